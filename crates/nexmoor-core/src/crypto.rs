@@ -5,13 +5,31 @@
 use alloc::vec::Vec;
 use core::fmt;
 
-pub use ed25519_dalek::{Signature, SigningKey};
+pub use ed25519_dalek::SigningKey;
 use ed25519_dalek::{Signer, VerifyingKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// An Ed25519 or X25519 public key.
 pub type PublicKey = [u8; 32];
+
+/// An Ed25519 signature. Unlike the library's type, it encodes without a length prefix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature([[u8; 32]; 2]);
+
+impl Signature {
+    /// Wraps the standard encoding.
+    pub fn from_bytes(bytes: &[u8; 64]) -> Self {
+        let mut signature = Self([[0; 32]; 2]);
+        signature.0.as_flattened_mut().copy_from_slice(bytes);
+        signature
+    }
+
+    /// Returns the standard encoding.
+    pub fn to_bytes(&self) -> [u8; 64] {
+        core::array::from_fn(|index| self.0.as_flattened()[index])
+    }
+}
 
 /// A BLAKE3 hash, truncated to 160 bits to save airtime.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -20,9 +38,12 @@ pub struct Digest(pub [u8; 20]);
 impl Digest {
     /// Hashes the canonical encoding of `value` under `domain`.
     pub fn compute<T: Serialize + ?Sized>(domain: &str, value: &T) -> Self {
-        let mut digest = Self::default();
-        digest.0.copy_from_slice(&blake3::hash(&encode_value(&(domain, value))).as_bytes()[..20]);
-        digest
+        // Most values fit the stack buffer, which saves growing a vector byte by byte.
+        let hash = match postcard::to_slice(&(domain, value), &mut [0; 1024]) {
+            Ok(bytes) => blake3::hash(bytes),
+            Err(_) => blake3::hash(&encode_value(&(domain, value))),
+        };
+        Self(core::array::from_fn(|index| hash.as_bytes()[index]))
     }
 
     /// Returns the first `N` bytes, for uses that need no collision resistance.
@@ -60,7 +81,7 @@ pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 
 /// Signs `digest`.
 pub fn sign_digest(key: &SigningKey, digest: Digest) -> Signature {
-    key.sign(&digest.0)
+    Signature::from_bytes(&key.sign(&digest.0).to_bytes())
 }
 
 /// A device's private keys.
@@ -91,6 +112,7 @@ pub struct SoftwareVerifier;
 
 impl Verifier for SoftwareVerifier {
     fn verify_signature(&self, key: &PublicKey, digest: Digest, signature: &Signature) -> bool {
-        VerifyingKey::from_bytes(key).is_ok_and(|key| key.verify_strict(&digest.0, signature).is_ok())
+        let signature = ed25519_dalek::Signature::from_bytes(&signature.to_bytes());
+        VerifyingKey::from_bytes(key).is_ok_and(|key| key.verify_strict(&digest.0, &signature).is_ok())
     }
 }

@@ -207,6 +207,11 @@ impl Agent {
         self.protocol.get_last_settled_answer(stage_index)
     }
 
+    /// Returns the bytes that wait on the links, as in [`Status::pending_bytes`].
+    pub fn get_pending_bytes(&self) -> usize {
+        self.transport.links.get_pending_bytes()
+    }
+
     /// Returns a snapshot for diagnosis.
     pub fn get_status(&self, now: Instant) -> Status {
         let links = &self.transport.links;

@@ -187,7 +187,7 @@ impl Device {
         let Some(agent) = self.agent.as_ref().filter(|_| !self.environment.is_corrupt(self.node)) else {
             return;
         };
-        let pending_bytes = agent.get_status(self.get_instant()).pending_bytes;
+        let pending_bytes = agent.get_pending_bytes();
         let limit = self.environment.options.max_pending_bytes;
         if pending_bytes > limit && self.statistics.max_pending_bytes <= limit {
             self.report_violation(format!("{pending_bytes} bytes are pending; the limit is {limit}"));
