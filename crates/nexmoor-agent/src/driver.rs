@@ -2,7 +2,6 @@
 //!
 //! It never blocks, and it sleeps until a datagram, a request, a write result or a timer arrives.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -66,8 +65,7 @@ pub(crate) struct Driver {
     origin: Duration,
     /// The Unix time at `origin`, as the state machine last learned it.
     unix_origin: Option<Duration>,
-    /// Ascending by ticket.
-    submissions: VecDeque<(Ticket, oneshot::Sender<Receipt>)>,
+    submissions: Vec<(Ticket, oneshot::Sender<Receipt>)>,
     changes: watch::Sender<()>,
 }
 
@@ -85,7 +83,7 @@ impl Driver {
             writer,
             origin: read_boot_time(),
             unix_origin: None,
-            submissions: VecDeque::new(),
+            submissions: Vec::new(),
             changes: watch::Sender::new(()),
         }
     }
@@ -113,7 +111,7 @@ impl Driver {
             self.submissions.retain(|(_, sender)| !sender.is_closed());
         }
         let (sender, receiver) = oneshot::channel();
-        self.submissions.push_back((ticket, sender));
+        self.submissions.push((ticket, sender));
         receiver
     }
 
@@ -276,7 +274,8 @@ impl Driver {
         let mesh = self.get_mesh().clone();
         self.hooks.observe_event(now, &mesh, event);
         if let Event::Submission { ticket, receipt } = event {
-            while let Some((_, sender)) = self.submissions.pop_front_if(|(waiting, _)| *waiting <= *ticket) {
+            for (_, sender) in self.submissions.extract_if(.., |(waiting, _)| waiting.is_answered_by(*ticket))
+            {
                 self.counters.receipts[*receipt as usize] += 1;
                 let _ = sender.send(*receipt);
             }

@@ -46,16 +46,33 @@ pub enum StartError {
     ForeignState(String),
 }
 
-/// Identifies a submission. Tickets increase.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(pub u64);
+/// Identifies a submission. Inputs and parameters are answered separately, since a parameter takes longer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Ticket {
+    Input(u64),
+    Parameter(u64),
+}
+
+impl Ticket {
+    /// Returns whether the receipt for `latest` also answers this submission: it is of the same kind, and no later.
+    pub fn is_answered_by(self, latest: Self) -> bool {
+        match (self, latest) {
+            (Self::Input(index), Self::Input(latest)) | (Self::Parameter(index), Self::Parameter(latest)) => {
+                index <= latest
+            }
+            _ => false,
+        }
+    }
+}
 
 /// What became of a submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Receipt {
     /// It is durable, and every round that begins from now on reflects it.
     Acknowledged,
-    /// It is durable, but the device is out of contact, so it counts only once contact returns.
+    /// It is durable, but the device is out of contact or too few others confirmed a parameter, so it counts only
+    /// once contact returns.
     Stored,
     /// The write failed. The previous value stays.
     WriteFailed,
@@ -64,7 +81,7 @@ pub enum Receipt {
 /// Something that the driver should report.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
-    /// The outcome of every unanswered submission up to and including `ticket`.
+    /// The outcome of every unanswered submission that [`Ticket::is_answered_by`] `ticket`.
     #[allow(missing_docs)]
     Submission { ticket: Ticket, receipt: Receipt },
     /// The device signed its record for `round`.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::extent::Extent;
 pub(crate) use self::flood_order::FloodRole;
 pub use self::mesh::{Mesh, Neighbor};
-pub(crate) use self::paths::{Obstacles, Route, find_routes};
+pub(crate) use self::paths::{Obstacles, Route, find_nearest_nodes, find_routes};
 pub use self::signed::{MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES, ManifestHeader, SignedManifest};
 pub(crate) use self::signed::{compute_chunk_digest, list_children};
 pub use self::workflow::{

@@ -80,3 +80,18 @@ pub(crate) fn find_routes(
     });
     routes
 }
+
+/// Returns the `count` other devices that are nearest to `source`, without the `avoided` ones, which must ascend.
+pub(crate) fn find_nearest_nodes(
+    mesh: &Mesh,
+    source: NodeId,
+    avoided: &[NodeId],
+    count: usize,
+) -> Vec<NodeId> {
+    let mut nodes = Vec::with_capacity(count);
+    visit_routes(mesh, source, Obstacles { nodes: avoided, links: &[] }, |node, _| {
+        nodes.extend((node != source && avoided.binary_search(&node).is_err()).then_some(node));
+        nodes.len() < count
+    });
+    nodes
+}

@@ -17,11 +17,16 @@ pub(crate) struct Absence {
     expected: NodeSet,
 }
 
-/// Returns whether the devices that are not `missing` are a quorum.
-pub(crate) fn has_quorum(mesh: &Mesh, missing: &NodeSet) -> bool {
+/// Returns the most devices that a quorum can do without.
+pub(crate) fn get_max_absent_count(mesh: &Mesh) -> usize {
     let node_count = mesh.get_node_count();
     // The epsilon keeps an exact share, such as 18 of 20 at 0.9, from failing on rounding.
-    (node_count - missing.get_count()) as f64 >= mesh.get_policy().quorum * node_count as f64 - 1e-9
+    node_count - libm::ceil(mesh.get_policy().quorum * node_count as f64 - 1e-9) as usize
+}
+
+/// Returns whether the devices that are not `missing` are a quorum.
+pub(crate) fn has_quorum(mesh: &Mesh, missing: &NodeSet) -> bool {
+    missing.get_count() <= get_max_absent_count(mesh)
 }
 
 impl Absence {

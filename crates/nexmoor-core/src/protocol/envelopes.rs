@@ -123,7 +123,11 @@ impl Protocol {
         match item {
             Item::Aggregate(signed) => self.handle_routed_aggregate(signed),
             Item::Fetch(fetch) if round == self.current.round => self.answer_cell_fetch(&fetch.content),
-            Item::Acknowledgment(signed) => self.handle_audit_acknowledgment(&signed.content),
+            Item::Acknowledgment(signed) => {
+                self.handle_audit_acknowledgment(&signed.content);
+                self.parameters.handle_acknowledgment(&signed.content);
+            }
+            Item::ParameterOffer(offer) => return self.handle_offer(&offer.content),
             Item::Record(record) if !self.admit_record(record) => return,
             Item::Value(_) if self.may_be_overtaken(round) => return,
             _ => {}

@@ -9,7 +9,7 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use super::Protocol;
-use super::absence::{Absence, has_quorum};
+use super::absence::Absence;
 use super::recovery::LISTENING_HOPS;
 use crate::wire::Certified;
 use crate::{Instant, NodeId};
@@ -42,7 +42,10 @@ impl Handover {
 
 impl Protocol {
     pub fn is_quiescent(&self) -> bool {
-        self.store.is_idle() && self.submissions.is_idle() && self.environment.events.is_empty()
+        self.store.is_idle()
+            && self.submissions.is_idle()
+            && self.parameters.is_idle()
+            && self.environment.events.is_empty()
     }
 
     pub fn encode_state(&self) -> Vec<u8> {
@@ -94,9 +97,7 @@ impl Protocol {
             self.handover.is_established &= !basis.census.missing.contains(node);
             self.handover.is_established |=
                 counts_device(&basis.root) && self.previous_census.as_ref().is_some_and(counts_device);
-            self.handover
-                .inherited_until
-                .take_if(|_| has_quorum(&self.environment.mesh, &basis.census.missing));
+            self.handover.inherited_until.take_if(|_| basis.has_quorum());
         }
         if self.handover.inherited_until.take_if(|time| *time <= self.environment.now).is_some() {
             self.absence = Absence::default();

@@ -5,8 +5,8 @@
 
 use alloc::sync::Arc;
 
+use super::Protocol;
 use super::round::{RoundState, send_evidence};
-use super::{LinkCommand, Protocol};
 use crate::Round;
 use crate::wire::{DecodeError, Item, Message, Record, SelfTest, Signed};
 
@@ -44,24 +44,7 @@ impl Protocol {
                 require(request.verify(&mesh, &*verifier))?;
                 self.neighbors[index].start_request = Some(request);
             }
-            Message::Parameter(parameter) => {
-                if self
-                    .store
-                    .state
-                    .get_parameter(&parameter.name)
-                    .is_some_and(|held| held.signed == parameter)
-                {
-                    let slot_key = Message::Parameter(parameter).get_slot_key();
-                    self.environment
-                        .link_commands
-                        .push_back(LinkCommand::Cancel { neighbor: sender, slot_key });
-                    return Ok(());
-                }
-                require(parameter.validate(&mesh, &*verifier).is_ok())?;
-                if self.store.adopt_parameter(&parameter) {
-                    self.environment.broadcast_message(&Message::Parameter(parameter), Some(sender));
-                }
-            }
+            Message::Parameter(parameter) => self.handle_parameter(sender, parameter)?,
             Message::Root(root) => self.handle_root_message(index, &root)?,
             Message::Confirmation(root) => self.neighbors[index].add_confirmation(root),
             Message::Value(value) => {

@@ -8,7 +8,6 @@
 use alloc::vec::Vec;
 
 use super::Protocol;
-use super::absence::has_quorum;
 use super::neighbors::{Neighbor, select_neighbors};
 use super::round::{RoundState, Seal};
 use crate::ids::collect_unique_nodes;
@@ -94,8 +93,7 @@ impl Protocol {
         let (mesh, age) = (self.environment.mesh.clone(), self.environment.now - left.entered);
         let (basis, is_successor) =
             (left.pipeline.basis.as_ref(), left.round.get_next() == self.current.round);
-        let quorum_census =
-            basis.map(|basis| &basis.census).filter(|census| has_quorum(&mesh, &census.missing));
+        let quorum_census = basis.filter(|basis| basis.has_quorum()).map(|basis| &basis.census);
         let is_contiguous = match quorum_census {
             Some(_) => {
                 is_successor || age <= mesh.get_policy().period + self.environment.timing.get_stall_timeout()
@@ -218,7 +216,7 @@ impl Protocol {
         let is_rerun = self.is_round_restored()
             && basis.is_some_and(|basis| {
                 !basis.census.is_accepted
-                    && has_quorum(&self.environment.mesh, &basis.census.missing)
+                    && basis.has_quorum()
                     && basis.root.get_signed().witnesses.get_signers().contains(&node)
             });
         let is_unsealable = has_round && matches!(self.current.seal, Seal::Forbidden);
@@ -257,10 +255,7 @@ impl Protocol {
     /// lacks is sent again. A device behind more faults than an envelope can discover is then counted, not absent.
     fn reroute_late_census(&mut self) {
         let basis = self.current.pipeline.basis.as_ref().filter(|_| !self.current.deliveries.has_rerouted);
-        let mesh = &self.environment.mesh;
-        let Some(basis) =
-            basis.filter(|basis| !basis.census.is_accepted && has_quorum(mesh, &basis.census.missing))
-        else {
+        let Some(basis) = basis.filter(|basis| !basis.census.is_accepted && basis.has_quorum()) else {
             return;
         };
         if self.environment.is_due(self.current.entered + self.environment.timing.get_stall_timeout()) {

@@ -17,6 +17,7 @@ mod labels;
 mod lifecycle;
 mod neighbors;
 mod obsolescence;
+mod parameters;
 mod pipeline;
 mod pubsub;
 mod recovery;
@@ -42,6 +43,7 @@ use self::hosting::WarmStarts;
 use self::labels::{LabelView, Labels};
 use self::neighbors::{Neighbor, build_neighbors};
 use self::obsolescence::is_obsolete;
+use self::parameters::Parameters;
 use self::pubsub::Pubsub;
 use self::recovery::Recovery;
 use self::root_flood::RootFlood;
@@ -65,6 +67,7 @@ pub(crate) struct Protocol {
     neighbors: Vec<Neighbor>,
     store: Store,
     submissions: Submissions,
+    parameters: Parameters,
     recovery: Recovery,
     schedule: Schedule,
     absence: Absence,
@@ -125,6 +128,7 @@ impl Protocol {
             current: RoundState::new(&environment, state.round),
             store: Store::new(state, unix_time.as_secs()),
             submissions: Submissions::new(Digest::compute("boot nonce", &config.seed)),
+            parameters: Parameters::default(),
             recovery: Recovery::new(now),
             schedule,
             absence: Absence::default(),
@@ -152,6 +156,7 @@ impl Protocol {
             self.advance_handover();
             self.advance_recovery();
             self.advance_submissions();
+            self.advance_parameters();
             self.root_flood.send_due_copies(&mut self.environment, &self.neighbors);
             self.refill_evidence();
             self.advance_pubsub();

@@ -6,6 +6,7 @@
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
+use super::absence::has_quorum;
 use super::details::{Details, MissingDetail};
 use super::environment::Environment;
 use crate::crypto::Digest;
@@ -22,6 +23,7 @@ pub(crate) struct Basis {
     pub parameters: Vec<Option<f64>>,
     /// The excluded and missing devices, ascending.
     pub inactive: Vec<NodeId>,
+    has_quorum: bool,
 }
 
 impl Basis {
@@ -31,6 +33,7 @@ impl Basis {
             root: root.clone(),
             parameters: census.get_parameter_values(mesh),
             inactive: census.get_inactive(),
+            has_quorum: has_quorum(mesh, &census.missing),
             census,
         })
     }
@@ -38,6 +41,11 @@ impl Basis {
     pub fn get_context<'a>(&'a self, mesh: &'a Mesh) -> Context<'a> {
         let (parameters, inactive) = (&self.parameters, &self.inactive);
         Context { mesh, parameters, contributor_count: self.census.contributor_count, inactive }
+    }
+
+    /// Returns whether the devices that the census does not miss are a quorum.
+    pub fn has_quorum(&self) -> bool {
+        self.has_quorum
     }
 
     pub fn is_inactive(&self, node: NodeId) -> bool {

@@ -9,9 +9,9 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::Protocol;
-use super::absence::has_quorum;
 use super::environment::Environment;
 use super::inbound::{Garbage, require};
+use super::pipeline::Basis;
 use super::round::{RoundState, Seal};
 use super::sites::{get_active_site, get_host, get_targets};
 use crate::crypto::{Digest, PublicKey};
@@ -317,12 +317,7 @@ impl Protocol {
         let has_listened = *now - self.recovery.last_connection > self.get_listening_time()
             && self.neighbors.iter().all(|neighbor| neighbor.has_sent_hello && neighbor.is_responsive)
             && (self.current.round == mesh.get_base_round()
-                || self
-                    .current
-                    .pipeline
-                    .basis
-                    .as_ref()
-                    .is_some_and(|basis| has_quorum(mesh, &basis.census.missing)));
+                || self.current.pipeline.basis.as_ref().is_some_and(Basis::has_quorum));
         self.recovery.is_rejoining && (is_running || !has_listened)
     }
 

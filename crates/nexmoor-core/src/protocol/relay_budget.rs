@@ -82,6 +82,7 @@ fn get_author(item: &Item) -> Option<NodeId> {
         Item::Commit(commit) => Some(commit.content.host),
         Item::Value(value) => Some(value.content.publisher),
         Item::Fetch(fetch) => Some(fetch.content.requester),
+        Item::ParameterOffer(offer) => Some(offer.content.requester),
         Item::Acknowledgment(acknowledgment) => Some(acknowledgment.content.signer),
         Item::Aggregate(_) | Item::Detail(_) | Item::Pubsub(_) => None,
     }

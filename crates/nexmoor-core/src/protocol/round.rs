@@ -136,7 +136,7 @@ impl RoundState {
             Item::Aggregate(signed) => signed.aggregate.header.query,
             Item::Vote(vote) => vote.header.query,
             Item::Value(value) => return self.hosting.insert_value(environment.now, &value.content, true),
-            Item::Fetch(_) | Item::Pubsub(_) => return,
+            Item::Fetch(_) | Item::ParameterOffer(_) | Item::Pubsub(_) => return,
             Item::Acknowledgment(signed) => {
                 return self.deliveries.handle_acknowledgment(environment, &signed.content);
             }

@@ -18,11 +18,21 @@ use crate::wire::{InputCopy, Record, Signed, StoredInput};
 #[derive(Default)]
 pub(crate) struct Batch {
     incarnation: u64,
-    pub last_ticket: Option<Ticket>,
+    /// The [`Store::parameter_revision`] that this write holds.
+    parameter_revision: u64,
+    /// The tickets of the latest input and of the latest parameter.
+    pub input_ticket: Option<Ticket>,
+    pub parameter_ticket: Option<Ticket>,
     pub input: Option<StoredInput>,
     pub parameters: Vec<SignedParameter>,
     /// The record that was sealed on this write's state. It is published when the write has finished.
     pub record: Option<Arc<Signed<Record>>>,
+}
+
+impl Batch {
+    pub fn get_tickets(&self) -> impl Iterator<Item = Ticket> + use<> {
+        [self.input_ticket, self.parameter_ticket].into_iter().flatten()
+    }
 }
 
 pub(crate) struct Store {
@@ -35,6 +45,9 @@ pub(crate) struct Store {
     in_flight: Option<Batch>,
     ticket_count: u64,
     sequence: u64,
+    /// Counts the parameters that were adopted from the mesh.
+    parameter_revision: u64,
+    durable_parameter_revision: u64,
     /// Whether `state.input` was submitted in this boot, which makes it newer than any recovered input.
     has_boot_input: bool,
 }
@@ -84,6 +97,8 @@ impl Store {
             in_flight: None,
             ticket_count: 0,
             sequence: 0,
+            parameter_revision: 0,
+            durable_parameter_revision: 0,
             has_boot_input: false,
         }
     }
@@ -96,22 +111,23 @@ impl Store {
 
     /// Returns whether every submission has been written.
     pub fn is_idle(&self) -> bool {
-        self.in_flight.is_none() && self.queued.last_ticket.is_none()
+        self.in_flight.is_none() && self.queued.get_tickets().next().is_none()
     }
 
     pub fn request_write(&mut self) {
         self.is_dirty = true;
     }
 
-    fn allocate_ticket(&mut self) -> Ticket {
+    fn count_submission(&mut self) -> u64 {
         self.ticket_count += 1;
         self.is_dirty = true;
-        *self.queued.last_ticket.insert(Ticket(self.ticket_count))
+        self.ticket_count
     }
 
     pub fn submit_input(&mut self, values: &[f64]) -> Ticket {
         self.queued.input = Some(StoredInput::new(self.allocate_version(), values.to_vec()));
-        self.allocate_ticket()
+        let ticket = Ticket::Input(self.count_submission());
+        *self.queued.input_ticket.insert(ticket)
     }
 
     /// Queues a validated parameter. Repeating the latest one is allowed, so that clients can retry.
@@ -127,14 +143,20 @@ impl Store {
         }
         self.queued.parameters.retain(|queued| queued.name != parameter.name);
         self.queued.parameters.push(parameter);
-        Ok(self.allocate_ticket())
+        let ticket = Ticket::Parameter(self.count_submission());
+        Ok(*self.queued.parameter_ticket.insert(ticket))
     }
 
     /// Stores a validated parameter from the mesh, and returns whether it is new.
     pub fn adopt_parameter(&mut self, parameter: &SignedParameter) -> bool {
         let is_new = self.state.insert_parameter(parameter, false);
         self.is_dirty |= is_new;
+        self.parameter_revision += u64::from(is_new);
         is_new
+    }
+
+    pub fn are_parameters_durable(&self) -> bool {
+        self.durable_parameter_revision == self.parameter_revision
     }
 
     /// Handles an input that this device signed, in this boot or an earlier one. Returns whether the input in
@@ -194,7 +216,7 @@ impl Store {
         }
         let (mut batch, mut snapshot) = (take(&mut self.queued), self.state.clone());
         snapshot.apply_batch(&batch);
-        batch.incarnation = snapshot.incarnation;
+        (batch.incarnation, batch.parameter_revision) = (snapshot.incarnation, self.parameter_revision);
         batch.record = seal(&snapshot);
         snapshot.record = batch.record.clone().or(snapshot.record);
         self.in_flight = Some(batch);
@@ -206,6 +228,7 @@ impl Store {
         let batch = self.in_flight.take()?;
         self.written_incarnation = batch.incarnation;
         if is_durable {
+            self.durable_parameter_revision = batch.parameter_revision;
             self.has_boot_input |= batch.input.is_some();
             self.state.apply_batch(&batch);
         }

@@ -4,18 +4,16 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::Protocol;
+use super::absence::get_max_absent_count;
 use super::neighbors::select_neighbors;
 use super::round::Seal;
-use super::store::get_parameter_order;
 use super::stored_state::StoredState;
 use crate::crypto::Digest;
 use crate::input::{InputError, SignedParameter, validate_input};
 use crate::interface::{Receipt, Ticket};
 use crate::wire::{InputCopy, Message, Record, SelfTest, Signed};
-use crate::{Event, Instant, Reason, ZoneId};
+use crate::{Event, Instant, Reason};
 
-/// Besides the device at which a parameter entered, one device in this many carries it into each round.
-const PARAMETER_CARRIER_SPACING: u32 = 16;
 /// Hop times between two backups of an input that keeps changing.
 const COPY_INTERVAL_HOPS: u32 = 10;
 /// Hop times after a start for which receipts wait for the catch-up, which decides between 200 and 202.
@@ -23,7 +21,7 @@ const RECEIPT_HOPS: u32 = 40;
 
 pub(super) struct Submissions {
     nonce: Digest,
-    /// The latest durable submission that has no receipt yet.
+    /// The latest durable input that has no receipt yet.
     unanswered: Option<Ticket>,
     pub is_copy_due: bool,
     next_copy: Instant,
@@ -59,12 +57,6 @@ impl Protocol {
     pub(super) fn has_record_of_this_boot(&self) -> bool {
         let boot_nonce = self.submissions.get_boot_nonce();
         self.current.get_record().is_some_and(|record| record.content.boot_nonce == boot_nonce)
-    }
-
-    fn is_carrier(&self) -> bool {
-        let node = self.environment.node;
-        node.0.is_multiple_of(PARAMETER_CARRIER_SPACING)
-            || self.environment.mesh.get_zone(ZoneId::ROOT).site.contains(&node)
     }
 
     /// Returns a function that signs this device's record for the current round on a given state.
@@ -104,21 +96,26 @@ impl Protocol {
 
     pub fn handle_write_result(&mut self, is_durable: bool) {
         let Some(batch) = self.store.finish_write(is_durable) else { return };
+        let has_refused_submission = !is_durable && batch.get_tickets().next().is_some();
         if is_durable {
-            self.submissions.unanswered = batch.last_ticket.or(self.submissions.unanswered);
+            self.submissions.unanswered = batch.input_ticket.or(self.submissions.unanswered);
+            batch.parameter_ticket.into_iter().for_each(|ticket| self.parameters.await_holders(ticket));
             self.submissions.is_copy_due |= batch.input.is_some();
             for parameter in batch.parameters {
                 self.environment.broadcast_message(&Message::Parameter(parameter), None);
             }
-        } else if let Some(ticket) = batch.last_ticket {
+        } else if has_refused_submission {
             self.emit_receipt();
-            self.environment.events.push_back(Event::Submission { ticket, receipt: Receipt::WriteFailed });
+            self.abandon_pending_parameters();
+            let refusals =
+                batch.get_tickets().map(|ticket| Event::Submission { ticket, receipt: Receipt::WriteFailed });
+            self.environment.events.extend(refusals);
         }
         let Some(mut record) = batch.record.filter(|record| record.content.round == self.current.round)
         else {
             return;
         };
-        if !is_durable && batch.last_ticket.is_some() {
+        if has_refused_submission {
             // The record holds a refused submission. It may have reached the disk all the same, so its
             // replacement takes a new nonce and the two cannot prove equivocation.
             self.submissions.nonce = Digest::compute("next nonce", &self.submissions.nonce);
@@ -163,11 +160,14 @@ impl Protocol {
         }
     }
 
+    /// Returns whether the catch-up has ended or timed out, so that receipts need not wait for it.
+    pub(super) fn is_contact_decided(&mut self) -> bool {
+        let deadline = self.recovery.started + self.environment.timing.get_timeout(RECEIPT_HOPS);
+        self.recovery.is_complete() || self.environment.is_due(deadline)
+    }
+
     pub(super) fn advance_submissions(&mut self) {
-        let receipt_deadline = self.recovery.started + self.environment.timing.get_timeout(RECEIPT_HOPS);
-        if self.submissions.unanswered.is_some()
-            && (self.recovery.is_complete() || self.environment.is_due(receipt_deadline))
-        {
+        if self.submissions.unanswered.is_some() && self.is_contact_decided() {
             self.emit_receipt();
         }
         if self.submissions.is_copy_due
@@ -205,8 +205,8 @@ impl Protocol {
         };
         root.and_then(|root| root.get_census()).is_none_or(|census| {
             // The devices that this side misses might be a quorum, which can settle without this side.
-            let may_be_outvoted = census.missing.get_count() as f64
-                >= mesh.get_policy().quorum * mesh.get_node_count() as f64 - 1e-9;
+            let may_be_outvoted =
+                census.missing.get_count() + get_max_absent_count(mesh) >= mesh.get_node_count();
             !(may_be_outvoted || census.missing.contains(*node) || census.excluded.contains(*node))
         })
     }
@@ -222,17 +222,6 @@ impl Protocol {
                 .parameters
                 .iter()
                 .any(|parameter| (parameter.is_local || is_responsible) && !is_carried(&parameter.signed))
-    }
-
-    /// Returns whether this device holds a later parameter than the accepted census.
-    fn has_newer_parameter(&self) -> bool {
-        let Some(basis) = self.current.pipeline.get_accepted_basis() else { return false };
-        let fields = &self.environment.mesh.get_manifest().workflow.parameters;
-        fields.iter().zip(&basis.census.parameters).any(|(field, used)| {
-            let held = self.store.state.get_parameter(&field.name).map(|held| &held.signed);
-            held.map(|held| get_parameter_order(held.version, held.value))
-                > used.map(|(version, value)| get_parameter_order(version, value))
-        })
     }
 
     /// Returns why an otherwise settled answer is out of date, if it is.

@@ -6,7 +6,8 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::pubsub::{PubsubMessage, verify_pubsub_message};
-use super::{Certified, Record, Signable, Signed, SignedAggregate, SignedDetail, Vote};
+use super::record::are_parameters_valid;
+use super::{Certified, ParameterOffer, Record, Signable, Signed, SignedAggregate, SignedDetail, Vote};
 use crate::crypto::{Digest, Verifier};
 use crate::stage::Payload;
 use crate::{Mesh, NodeId, Round, Version, ZoneId};
@@ -123,6 +124,8 @@ pub enum Item {
     Acknowledgment(Arc<Signed<Acknowledgment>>),
     /// A message of application pubsub.
     Pubsub(Arc<Signed<PubsubMessage>>),
+    /// Parameters for the targets to store and acknowledge.
+    ParameterOffer(Arc<Signed<ParameterOffer>>),
 }
 
 impl Item {
@@ -137,6 +140,7 @@ impl Item {
             Self::Detail(detail) => detail.header.round,
             Self::Fetch(fetch) => fetch.content.round,
             Self::Acknowledgment(acknowledgment) => acknowledgment.content.round,
+            Self::ParameterOffer(offer) => offer.content.round,
             Self::Pubsub(_) => return None,
         })
     }
@@ -174,6 +178,10 @@ impl Item {
             Self::Detail(detail) => detail.verify(mesh, verifier),
             Self::Fetch(fetch) => fetch.verify(mesh, verifier),
             Self::Acknowledgment(acknowledgment) => acknowledgment.verify(mesh, verifier),
+            Self::ParameterOffer(offer) => {
+                offer.verify(mesh, verifier)
+                    && are_parameters_valid(mesh, verifier, &offer.content.parameters)
+            }
             Self::Pubsub(signed) => verify_pubsub_message(signed, mesh, verifier),
         }
     }

@@ -30,7 +30,7 @@ pub use self::pubsub::{
     Boot, BootProof, LeaseDecision, LeaseReply, LeaseRequest, Publication, PublicationReply, PubsubBody,
     PubsubMessage, Stamp,
 };
-pub use self::record::{InputCopy, Record, SelfTest, StartRequest, StoredInput};
+pub use self::record::{InputCopy, ParameterOffer, Record, SelfTest, StartRequest, StoredInput};
 pub use self::roster::Roster;
 pub(crate) use self::roster::{Entry, Standing};
 pub use self::signed::{Signable, Signed};

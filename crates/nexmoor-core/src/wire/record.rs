@@ -1,4 +1,4 @@
-//! What a device says about itself: its input, its record for a round, and requests for rounds.
+//! What a device says about itself: its input, its record for a round, and its requests.
 
 use alloc::vec::Vec;
 
@@ -119,10 +119,11 @@ impl Signable for Record {
             omitted,
         } = self;
         let is_short = input.as_ref().is_some_and(|input| input.values.is_empty()) && parameters.is_empty();
-        let is_forged = omitted.is_some() && !(is_short && self.has_wrong_checksum());
+        let parts = self.get_part_digests();
+        let is_forged = omitted.is_some() && !(is_short && self.has_wrong_checksum(&parts));
         let input = input.as_ref().map(|input| (input.version, input.checksum));
         let header = (round, node, boot_nonce, is_scheduled, is_rejoining, previous_census, accused);
-        Digest::compute(Self::DOMAIN, &(mesh.get_digest(), header, input, self.get_part_digests(), is_forged))
+        Digest::compute(Self::DOMAIN, &(mesh.get_digest(), header, input, parts, is_forged))
     }
 }
 
@@ -135,15 +136,16 @@ impl Record {
         })
     }
 
-    fn has_wrong_checksum(&self) -> bool {
-        self.input.as_ref().is_some_and(|input| input.checksum != self.get_part_digests()[0].to_prefix())
+    fn has_wrong_checksum(&self, parts: &[Digest; 2]) -> bool {
+        self.input.as_ref().is_some_and(|input| input.checksum != parts[0].to_prefix())
     }
 
     /// Replaces the numbers of a record whose checksum fails by their digests. The signature stays valid, and
     /// the proof then also passes a relay whose firmware garbles numbers.
     pub(crate) fn shorten_to_proof(&mut self) {
-        if self.has_wrong_checksum() {
-            self.omitted = Some(self.get_part_digests());
+        let parts = self.get_part_digests();
+        if self.has_wrong_checksum(&parts) {
+            self.omitted = Some(parts);
             self.parameters.clear();
             self.input.iter_mut().for_each(|input| input.values.clear());
         }
@@ -155,8 +157,7 @@ impl Record {
             && self.input.as_ref().is_none_or(|input| input.is_valid(mesh, self.node))
             && self.accused.is_sorted_by(|a, b| a < b)
             && self.accused.iter().all(|accused| mesh.are_neighbors(self.node, *accused))
-            && self.parameters.len() <= mesh.get_manifest().workflow.parameters.len()
-            && self.parameters.iter().all(|parameter| parameter.validate(mesh, verifier).is_ok())
+            && are_parameters_valid(mesh, verifier, &self.parameters)
     }
 
     /// Returns the prefix of `boot_nonce` if `is_rejoining`. It shows a device which boot's record was counted.
@@ -167,6 +168,41 @@ impl Record {
     /// Returns the version of the input, which is lowest without one.
     pub fn get_input_version(&self) -> Option<Version> {
         self.input.as_ref().map(|input| input.version)
+    }
+}
+
+pub(super) fn are_parameters_valid(
+    mesh: &Mesh,
+    verifier: &dyn Verifier,
+    parameters: &[SignedParameter],
+) -> bool {
+    parameters.len() <= mesh.get_manifest().workflow.parameters.len()
+        && parameters.iter().all(|parameter| parameter.validate(mesh, verifier).is_ok())
+}
+
+/// A request to store parameters and to acknowledge that, from the device at which one of them entered.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ParameterOffer {
+    /// The requester's round.
+    pub round: Round,
+    /// The device to reply to.
+    pub requester: NodeId,
+    /// The parameters.
+    pub parameters: Vec<SignedParameter>,
+}
+
+impl Signable for ParameterOffer {
+    const DOMAIN: &'static str = "parameter offer";
+
+    fn get_signer(&self) -> NodeId {
+        self.requester
+    }
+}
+
+impl ParameterOffer {
+    /// Returns what a device acknowledges once it has stored these parameters or later ones.
+    pub fn get_token(&self) -> [u8; 8] {
+        Digest::compute("stored parameters", &self.parameters).to_prefix()
     }
 }
 

@@ -40,6 +40,7 @@ impl Signer {
                     *vote = Arc::new(Vote::sign(&self.mesh, &self.key, self.node, vote.header, vote.content));
                 }
                 Item::Fetch(fetch) => self.renew_signature(fetch),
+                Item::ParameterOffer(offer) => self.renew_signature(offer),
                 Item::Commit(commit) => self.renew_signature(commit),
                 Item::Value(value) => self.renew_signature(value),
                 Item::Acknowledgment(acknowledgment) => self.renew_signature(acknowledgment),

@@ -1,7 +1,5 @@
 //! The client of one simulated device. Every submission becomes exactly one history event.
 
-use std::collections::VecDeque;
-
 use nexmoor_core::agent::{Receipt, Ticket};
 
 use crate::history::HistoryEvent;
@@ -10,7 +8,7 @@ use crate::workload::InputSubmission;
 #[derive(Default)]
 pub(super) struct Client {
     /// The submissions that wait for a reply, each with its event and no acknowledgment time yet.
-    outstanding: VecDeque<(Ticket, HistoryEvent)>,
+    outstanding: Vec<(Ticket, HistoryEvent)>,
     /// The latest input, while it is one to retry and has no reply. It has a ticket if an agent received it.
     unanswered: Option<(Option<Ticket>, InputSubmission)>,
 }
@@ -30,7 +28,7 @@ impl Client {
         history: &mut Vec<HistoryEvent>,
     ) {
         match ticket {
-            Some(ticket) => self.outstanding.push_back((ticket, event)),
+            Some(ticket) => self.outstanding.push((ticket, event)),
             None => history.push(event),
         }
     }
@@ -42,8 +40,8 @@ impl Client {
         receipt: Receipt,
         history: &mut Vec<HistoryEvent>,
     ) {
-        self.unanswered.take_if(|(other, _)| other.is_some_and(|other| other <= ticket));
-        while let Some((_, mut event)) = self.outstanding.pop_front_if(|(other, _)| *other <= ticket) {
+        self.unanswered.take_if(|(other, _)| other.is_some_and(|other| other.is_answered_by(ticket)));
+        for (_, mut event) in self.outstanding.extract_if(.., |(other, _)| other.is_answered_by(ticket)) {
             let ack_s = (receipt == Receipt::Acknowledged).then_some(now_s);
             match &mut event {
                 HistoryEvent::Input(input) => input.ack_s = ack_s,

@@ -1,6 +1,7 @@
 //! Missing devices, restarts and the fault search. Every input starts at 1, so the total names who is counted.
 
 mod missing_devices;
+mod parameters;
 mod restarts;
 mod search;
 
