@@ -5,11 +5,11 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use nexmoor_core::agent::harness::{Harness, Stimulus};
-use nexmoor_core::crypto::Verifier;
+use nexmoor_agent::CachingVerifier;
+use nexmoor_core::crypto::{SoftwareVerifier, Verifier};
 use nexmoor_core::input::SignedParameter;
 use nexmoor_core::{AgentConfig, Answer, Event, Instant, NodeId};
 use nexmoor_plan::{KeySource, Plan, build_plan};
-use nexmoor_testbed::simulator::CachingVerifier;
 
 use crate::{SEED, create_scenario};
 
@@ -63,7 +63,8 @@ impl Recording {
             build_plan(&create_scenario(method).deployment, &registry, KeySource::Seeded(SEED)).unwrap();
         let mesh = plan.mesh.clone();
         let quota = SignedParameter::sign(&plan.operator_key, "quota_m3", 1, 12.0);
-        let mut recording = Self { plan, verifier: Arc::new(CachingVerifier::default()), traces: Vec::new() };
+        let verifier = Arc::new(CachingVerifier::new(SoftwareVerifier, 1 << 16));
+        let mut recording = Self { plan, verifier, traces: Vec::new() };
         let mut queue =
             BTreeMap::<Instant, Vec<_>>::from([(Instant(0), vec![(NodeId(0), Stimulus::Parameter(quota))])]);
         let mut devices = Vec::new();

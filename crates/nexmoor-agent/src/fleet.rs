@@ -21,10 +21,13 @@ use tracing::{error, info};
 use crate::driver::Driver;
 use crate::server::bind_links;
 use crate::types::UpdateReport;
-use crate::{AgentOptions, DeviceDirectory, DeviceIdentity, FileError, ServerError, generate_secret};
+use crate::{
+    AgentOptions, CachingVerifier, DeviceDirectory, DeviceIdentity, FileError, ServerError, generate_secret,
+};
 
 /// The wait before a failed write of a received manifest is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const SIGNATURE_CACHE_ENTRY_COUNT: usize = 1024;
 
 /// A manifest that this release can run.
 pub(crate) struct RunnableManifest {
@@ -140,7 +143,8 @@ impl Fleet {
                 ServerError::Retired { name, version }
             });
         };
-        let (seed, verifier) = (generate_secret()?, Arc::new(SoftwareVerifier));
+        let seed = generate_secret()?;
+        let verifier = Arc::new(CachingVerifier::new(SoftwareVerifier, SIGNATURE_CACHE_ENTRY_COUNT));
         Ok(AgentConfig {
             mesh,
             signed_manifest: signed,

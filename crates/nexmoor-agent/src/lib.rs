@@ -16,6 +16,7 @@ mod storage;
 mod tag_watchers;
 pub mod types;
 mod udp;
+mod verifier;
 
 pub use self::api::{DEFAULT_API_ADDRESS, build_openapi_document, guard_page_routes};
 pub use self::client::{Client, ClientError};
@@ -25,3 +26,4 @@ pub use self::device_directory::{
 pub use self::hooks::{Direction, Frame, Hooks, NoHooks};
 pub use self::server::{AgentOptions, AgentServer, ServerError, StartReport, run_agent};
 pub use self::types::DeviceName;
+pub use self::verifier::CachingVerifier;

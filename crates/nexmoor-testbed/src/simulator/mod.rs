@@ -21,12 +21,13 @@ mod messages;
 mod queue;
 mod scheduler;
 mod summary;
-mod verifier;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use nexmoor_agent::CachingVerifier;
+use nexmoor_core::crypto::SoftwareVerifier;
 use nexmoor_core::input::{InputError, SignedParameter};
 use nexmoor_core::stage::Registry;
 use nexmoor_core::{Agent, Event, Instant, Mesh, NodeId};
@@ -39,7 +40,6 @@ pub use self::messages::{MessageCount, MessageCounts};
 use self::queue::{Action, Microseconds, to_microseconds, to_seconds};
 use self::scheduler::Scheduler;
 pub use self::summary::{CycleSummary, Percentiles, StageSummary};
-pub use self::verifier::CachingVerifier;
 use crate::fault::{Fault, group_faults_by_node};
 use crate::history::{HistoryEvent, TrafficEvent};
 use crate::radio::RELATIVE_JITTER;
@@ -118,6 +118,7 @@ struct Environment {
     plan: Arc<Plan>,
     fleets: Fleets,
     options: SimulationOptions,
+    /// Shared by all devices, so that each signature is checked about once.
     verifier: Arc<CachingVerifier>,
     /// The Unix time of time 0.
     epoch: Duration,
@@ -168,9 +169,9 @@ impl Simulation {
         let plan = Arc::new(plan);
         let environment = Arc::new(Environment {
             fleets: Fleets::new(plan.clone()),
+            verifier: Arc::new(CachingVerifier::new(SoftwareVerifier, 128 * plan.mesh.get_node_count())),
             plan,
             options,
-            verifier: Arc::default(),
             epoch,
             lookahead,
             corruption_flags,
