@@ -343,6 +343,12 @@ impl Mesh {
         &self.nodes_by_zone[positions.start as usize..positions.end as usize]
     }
 
+    /// Returns the cells beneath `zone`, in the order of [`Self::get_zone_nodes`].
+    pub fn get_zone_cells(&self, zone: ZoneId) -> impl Iterator<Item = ZoneId> + '_ {
+        let cells = self.get_zone_nodes(zone).chunk_by(|a, b| self.get_cell(*a) == self.get_cell(*b));
+        cells.map(|members| self.get_cell(members[0]))
+    }
+
     /// Returns whether `node` is beneath `zone`.
     pub fn is_in_zone(&self, node: NodeId, zone: ZoneId) -> bool {
         let cell_start = self.zones[self.get_cell(node).to_index()].positions.start;

@@ -158,14 +158,16 @@ impl Protocol {
             self.advance_submissions();
             self.advance_parameters();
             self.root_flood.send_due_copies(&mut self.environment, &self.neighbors);
-            self.refill_evidence();
             self.advance_pubsub();
             self.advance_audits();
             let mut has_changed = false;
             if self.recovery.is_complete() {
                 if self.current.round > self.environment.mesh.get_base_round() {
+                    let boot_nonce = self.submissions.get_boot_nonce();
                     let Self { environment, absence, store, warm_starts, .. } = self;
-                    for certified in self.current.advance_round(environment, absence, store, warm_starts) {
+                    for certified in
+                        self.current.advance_round(environment, absence, store, warm_starts, boot_nonce)
+                    {
                         self.handle_certified(&certified, None);
                         has_changed = true;
                     }

@@ -12,14 +12,12 @@ use super::Protocol;
 use super::environment::Environment;
 use super::inbound::{Garbage, require};
 use super::pipeline::Basis;
-use super::round::{RoundState, Seal};
-use super::sites::{get_active_site, get_host, get_targets};
-use crate::crypto::{Digest, PublicKey};
-use crate::ids::collect_unique_nodes;
-use crate::stage::Placement;
+use super::round::Seal;
+use super::sites::{get_active_site, get_targets};
+use crate::crypto::PublicKey;
 use crate::time::Duration;
 use crate::wire::{Fetch, Hello, InputCopy, Item, Message, Record, Signed};
-use crate::{Instant, Round, ZoneId};
+use crate::{Instant, Round};
 
 /// Hop times to wait for the remaining neighbors once two, of which at most one is corrupt, have answered.
 const HELLO_HOPS: u32 = 20;
@@ -28,16 +26,10 @@ const SINGLE_HELLO_FACTOR: u32 = 3;
 /// Hop times in which the proof of a round crosses a group of devices that restarted together.
 pub(super) const LISTENING_HOPS: u32 = 100;
 
-/// Returns the [`Fetch::detail`] that asks for the records of `cell`.
-fn get_cell_key(cell: ZoneId) -> Digest {
-    Digest::compute("cell records", &cell)
-}
-
 pub(super) struct Recovery {
     pub started: Instant,
     first_hello: Option<Instant>,
     last_connection: Instant,
-    last_refill: Instant,
     is_complete: bool,
     /// Set while this device cannot rule out that an earlier boot signed a record for a round still to come.
     pub is_rejoining: bool,
@@ -57,7 +49,6 @@ impl Recovery {
             started: now,
             first_hello: None,
             last_connection: now,
-            last_refill: now,
             is_complete: false,
             is_rejoining: false,
             restored_round: Round::default(),
@@ -126,7 +117,7 @@ impl Protocol {
             self.environment.send_message(self.neighbors[index].node, message);
         }
         self.requested_round = None;
-        self.current.hosting.is_repeat_requested = true;
+        self.current.hosting.request_repetition();
     }
 
     /// Anything in a hello that does not verify is ignored: it may date from an earlier manifest.
@@ -253,62 +244,6 @@ impl Protocol {
         self.recovery.record_search.is_some_and(|(_, deadline)| self.environment.is_due(deadline))
     }
 
-    /// Asks for the records of each cell that this device hosts and lacks. Nothing else repeats them if they went
-    /// to an earlier boot, or if the census overtook them.
-    pub(super) fn refill_evidence(&mut self) {
-        let (round, mesh, node) = (self.current.round, self.environment.mesh.clone(), self.environment.node);
-
-        let Some(sweep) = self.current.pipeline.get_sweeps().find(|sweep| sweep.query.iteration.is_some())
-        else {
-            return;
-        };
-        let RoundState { witness, pipeline, details, progressed, .. } = &self.current;
-        let interval = self.environment.timing.get_retry_interval(0, 0);
-        if !self.environment.is_due(self.recovery.last_refill.max(*progressed) + interval) {
-            return;
-        }
-        let Some(view) = witness.get_sweep_view(&self.environment, pipeline, details, sweep) else { return };
-        let is_hosted = |cell: &ZoneId| {
-            let plan = sweep.query.iteration.as_ref().filter(|plan| plan.placement == Placement::Cell);
-            plan.is_some_and(|plan| get_host(&self.environment, *cell, &plan.moves) == node)
-        };
-        let cells = witness.get_cells(&mesh).map(|(cell, _)| cell).filter(is_hosted);
-        let lacking: Vec<ZoneId> = cells.filter(|cell| view.get_cell_inputs(*cell).is_err()).collect();
-        if lacking.is_empty() {
-            return;
-        }
-        self.recovery.last_refill = self.environment.now;
-        for cell in lacking {
-            let zone = mesh.get_zone(cell);
-            let targets = collect_unique_nodes(zone.members.iter().chain(&zone.site).copied());
-            let fetch = Fetch { round, detail: get_cell_key(cell), requester: node };
-            let fetch = Item::Fetch(self.environment.sign(fetch).into());
-            self.environment.route_item(&targets, None, &fetch, 0);
-        }
-        self.environment.is_due(self.environment.now + interval);
-    }
-
-    /// Sends the requester of a cell's records those that this device holds.
-    pub(super) fn answer_cell_fetch(&mut self, fetch: &Fetch) {
-        let (mesh, node) = (self.environment.mesh.clone(), self.environment.node);
-        let cells = self.current.witness.get_cells(&mesh).map(|(cell, _)| cell).chain([mesh.get_cell(node)]);
-        let Some(cell) = cells.into_iter().find(|cell| get_cell_key(*cell) == fetch.detail) else { return };
-        let own =
-            self.current.get_record().filter(|_| cell == mesh.get_cell(node)).cloned().map(Item::Record);
-        for record in self.current.witness.evidence.get_cell_records(&mesh, cell).iter().chain(&own) {
-            self.environment.route_item(&[fetch.requester], None, record, 0);
-        }
-    }
-
-    /// Returns whether a routed value may have been under way while an earlier boot used a newer one. Its publisher
-    /// repeats the latest value, so it is dropped.
-    pub(super) fn may_be_overtaken(&self, round: Round) -> bool {
-        let Environment { now, timing, .. } = &self.environment;
-        !self.recovery.is_complete
-            || (round <= self.recovery.restored_round
-                && *now - self.recovery.last_connection < timing.get_retry_interval(0, 0))
-    }
-
     /// Returns whether the record for a round that this device enters now must say that it is rejoining. A whole
     /// fleet that boots together would bloat the census, so a device that has listened for long enough in a mesh
     /// without a round, or with one that has a quorum, omits that for a round that it sees begin.
@@ -362,7 +297,6 @@ impl Protocol {
         if self.current.round > self.environment.mesh.get_base_round() {
             restarted.into_iter().for_each(|index| self.send_hello(index));
         }
-        self.current.hosting.is_restored = true;
         (self.submissions.is_copy_due, self.recovery.restored_round) = (true, self.current.round);
         if let Some(record) =
             self.store.state.record.clone().filter(|record| record.content.round == self.current.round)

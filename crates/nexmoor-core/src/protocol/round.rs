@@ -211,17 +211,21 @@ impl RoundState {
         absence: &Absence,
         store: &mut Store,
         warm_starts: &mut WarmStarts,
+        boot_nonce: [u8; 4],
     ) -> Vec<Certified> {
         self.update_estimates(environment);
         let record = self.get_record().cloned();
         let own_input =
             record.as_ref().map(|record| record.content.input.as_ref().map(|input| &input.values[..]));
+        let is_boot_counted =
+            self.get_counted_record(environment.node).is_some_and(|record| record.boot_nonce == boot_nonce);
         let Self { round, entered, pipeline, details, witness, deliveries, hosting, .. } = self;
         hosting.advance_units(
             environment,
             &mut HostView {
                 round: *round,
                 own_input,
+                challenge: (!is_boot_counted).then_some(boot_nonce),
                 pipeline,
                 witness,
                 details,

@@ -55,9 +55,9 @@ pub(crate) fn find_displaced_zones(environment: &Environment) -> Vec<(ZoneId, De
         .collect()
 }
 
-/// Returns the host of `cell`'s iteration after the moves in a plan: each witness of the active site in turn.
-pub(crate) fn get_host(environment: &Environment, cell: ZoneId, moves: &[(ZoneId, u8)]) -> NodeId {
-    let move_count = moves.binary_search_by_key(&cell, |(zone, _)| *zone).map_or(0, |index| moves[index].1);
-    let candidates = get_targets(environment, get_active_site(environment, cell).site, 0);
+/// Returns the host of `unit`'s iteration after the moves in a plan: each witness of the active site in turn.
+pub(crate) fn get_host(environment: &Environment, unit: ZoneId, moves: &[(ZoneId, u8)]) -> NodeId {
+    let move_count = moves.binary_search_by_key(&unit, |(zone, _)| *zone).map_or(0, |index| moves[index].1);
+    let candidates = get_targets(environment, get_active_site(environment, unit).site, 0);
     candidates[usize::from(move_count) % candidates.len()]
 }

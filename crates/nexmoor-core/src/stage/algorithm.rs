@@ -147,7 +147,7 @@ pub trait Algorithm: Send + Sync {
 
     /// Reduces one cell. `members` lists all its devices in ascending order, contributors or not.
     ///
-    /// `commits` is empty without an iteration. Otherwise it has one entry for the cell, or one for each
+    /// `commits` is empty without an iteration. Otherwise it has one entry for the cell's unit, or one for each
     /// member, as the placement says. An entry is `None` if its host is excluded, absent, late or inconsistent.
     /// A corrupt host can commit any valid payload.
     fn reduce_cell(
@@ -160,7 +160,7 @@ pub trait Algorithm: Send + Sync {
     ) -> Result<Reduction, StageError>;
 
     /// Reduces a zone from the `upward` payloads of its children. A child is `None` if all its devices are
-    /// absent, except in a sweep with [`Placement::Cell`](super::Placement::Cell), which reduces every zone.
+    /// absent, except in a sweep with [`Placement::Zone`](super::Placement::Zone), which reduces every zone.
     fn reduce_zone(
         &self,
         context: &Context<'_>,
@@ -182,7 +182,7 @@ pub trait Algorithm: Send + Sync {
         member: &Member<'_>,
     ) -> Result<Estimate, StageError>;
 
-    /// Starts the iteration of one device or cell at its host. It runs until the stage ends, across sweeps,
+    /// Starts the iteration of one device or zone at its host. It runs until the stage ends, across sweeps,
     /// unless a later query moves it to another host.
     fn start_iteration(
         &self,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Member, Payload, Query, StageError};
 use crate::time::Duration;
-use crate::{NodeId, Version, ZoneId};
+use crate::{Mesh, NodeId, Version, ZoneId};
 
 /// The unit of an iteration, and where it runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,9 +16,25 @@ pub enum Placement {
     /// Each device that is neither excluded nor absent is a unit, numbered by its [`NodeId`]. Its peers must be
     /// radio neighbors.
     Device,
-    /// Each cell is a unit, numbered by its [`ZoneId`] and hosted by one of its witnesses. Its peers are any
-    /// cells; values are signed and routed. The peer relation must be symmetric.
-    Cell,
+    /// The largest zones within `max_device_count` and the region size are units, as is each larger cell. A unit
+    /// is numbered by its [`ZoneId`] and hosted by one of its witnesses, which hold its inputs since the census.
+    /// Its peers are any units; values are signed and routed. The peer relation must be symmetric.
+    Zone {
+        /// The most devices in a unit that is not a cell. With 0, the units are the cells.
+        max_device_count: u32,
+    },
+}
+
+impl Placement {
+    /// Returns the unit that is `zone` or holds it. Returns `None` above the units, and for [`Self::Device`].
+    pub fn get_unit(self, mesh: &Mesh, zone: ZoneId) -> Option<ZoneId> {
+        let Self::Zone { max_device_count } = self else { return None };
+        let limit = mesh.get_manifest().workflow.get_region_limit().min(max_device_count as usize);
+        let is_small = |zone: &ZoneId| {
+            mesh.get_zone_nodes(*zone).len() <= limit || mesh.get_zone(*zone).children.is_empty()
+        };
+        mesh.get_path_to_root(zone).take_while(is_small).last()
+    }
 }
 
 /// How to run the iteration that precedes a sweep.
@@ -29,7 +45,7 @@ pub struct IterationPlan {
     /// A unit that has not converged commits after this many hop times, a hop time being the measured time to
     /// deliver a typical message over one link.
     pub timeout_hops: u32,
-    /// For [`Placement::Cell`]: how many times each cell has moved to its next host, ascending by cell. Cells
+    /// For [`Placement::Zone`]: how many times each unit has moved to its next host, ascending by zone. Units
     /// that have not moved are omitted.
     pub moves: Vec<(ZoneId, u8)>,
 }
@@ -40,7 +56,7 @@ pub struct IterationStart<'a> {
     pub query: &'a Query,
     /// The unit's number.
     pub unit: u32,
-    /// The unit's devices, ascending.
+    /// The unit's devices, in the order of [`Mesh::get_zone_nodes`].
     pub members: &'a [Member<'a>],
     /// The unit's latest commit that this host has seen, from this round or an earlier one. It is only a hint.
     pub previous_commit: Option<&'a Payload>,

@@ -19,14 +19,27 @@ pub struct Value {
     pub round: Round,
     /// The prefix of the stage's first query, which separates stages and the censuses that they rest on.
     pub stream: [u8; 4],
-    /// The device or cell.
+    /// The device or zone.
     pub unit: u32,
     /// The unit's host.
     pub publisher: NodeId,
     /// The version.
     pub version: Version,
+    /// Present if the unit is a zone, whose values are routed.
+    pub address: Option<ValueAddress>,
     /// The value.
     pub payload: Payload,
+}
+
+/// The unit that a routed value is for, and the proof of freshness that a restarted host needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ValueAddress {
+    /// The receiving unit.
+    pub recipient: u32,
+    /// The publisher's boot nonce, if it uses only values that echo it.
+    pub challenge: Option<[u8; 4]>,
+    /// The recipient's latest challenge.
+    pub echo: Option<[u8; 4]>,
 }
 
 impl Signable for Value {
@@ -44,8 +57,8 @@ pub struct Commit {
     pub round: Round,
     /// The sweep.
     pub query: Digest,
-    /// The cell that reduces it.
-    pub cell: ZoneId,
+    /// The zone that reduces it.
+    pub zone: ZoneId,
     /// The unit's host.
     pub host: NodeId,
     /// The value.
@@ -114,7 +127,7 @@ pub enum Item {
     Vote(Arc<Vote>),
     /// A commit.
     Commit(Arc<Signed<Commit>>),
-    /// A cell's value, for the hosts of its peers.
+    /// A zone's value, for the host of a peer.
     Value(Arc<Signed<Value>>),
     /// A zone's detail.
     Detail(Arc<SignedDetail>),
@@ -149,7 +162,7 @@ impl Item {
     pub(crate) fn get_reducing_zone(&self, mesh: &Mesh) -> Option<ZoneId> {
         match self {
             Self::Record(record) => Some(mesh.get_cell(record.content.node)),
-            Self::Commit(commit) => Some(commit.content.cell),
+            Self::Commit(commit) => Some(commit.content.zone),
             Self::Aggregate(signed) => mesh.get_parent(signed.aggregate.header.zone),
             _ => None,
         }
@@ -171,8 +184,8 @@ impl Item {
             Self::Aggregate(signed) => Certified::verify(mesh, verifier, signed).is_some(),
             Self::Vote(vote) => vote.verify(mesh, verifier),
             Self::Commit(commit) => {
-                let Commit { cell, payload, .. } = &commit.content;
-                mesh.has_zone(*cell) && payload.is_valid() && commit.verify(mesh, verifier)
+                let Commit { zone, payload, .. } = &commit.content;
+                mesh.has_zone(*zone) && payload.is_valid() && commit.verify(mesh, verifier)
             }
             Self::Value(value) => value.content.payload.is_valid() && value.verify(mesh, verifier),
             Self::Detail(detail) => detail.verify(mesh, verifier),
@@ -255,8 +268,11 @@ impl Envelope {
             Item::Aggregate(signed) => Digest::compute("aggregate slot", &signed.aggregate.header),
             Item::Vote(vote) => Digest::compute("vote slot", &(vote.header, vote.signer)),
             Item::Value(value) => {
-                let Value { stream, unit, publisher, .. } = &value.content;
-                Digest::compute("value slot", &(stream, unit, publisher))
+                let Value { stream, unit, publisher, address, .. } = &value.content;
+                Digest::compute(
+                    "value slot",
+                    &(stream, unit, publisher, address.map(|address| address.recipient)),
+                )
             }
             Item::Pubsub(signed) => signed.content.get_slot(),
             item => item.get_identity(),

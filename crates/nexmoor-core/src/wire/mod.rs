@@ -24,7 +24,9 @@ pub use self::aggregate::{
     Aggregate, Body, Census, Certified, Header, RoundProof, SignedAggregate, Vote, Witnesses, can_certify,
 };
 pub use self::detail::{Detail, DetailReference, SignedDetail};
-pub use self::envelope::{Acknowledgment, AuditMark, Commit, Destination, Envelope, Fetch, Item, Value};
+pub use self::envelope::{
+    Acknowledgment, AuditMark, Commit, Destination, Envelope, Fetch, Item, Value, ValueAddress,
+};
 pub use self::node_set::NodeSet;
 pub use self::pubsub::{
     Boot, BootProof, LeaseDecision, LeaseReply, LeaseRequest, Publication, PublicationReply, PubsubBody,

@@ -33,7 +33,7 @@ use self::accuracy::Accuracy;
 use self::direct::Direct;
 use self::encoding::{MAX_VALUE_BYTES, get_max_magnitude};
 use self::jacobi::{Attempt, Jacobi, Verdict};
-use self::plan::{Plan, build_plan};
+use self::plan::{MAX_OVERLAP, Plan, build_plan};
 use self::real::{DoubleDouble, Real};
 use self::system::{System, get_level_count};
 
@@ -92,7 +92,7 @@ fn read_settings(mesh: &Mesh, spec: &StageSpec) -> Result<(Arc<System>, Options)
     let value_bytes = settings.get_integer_in("value_bytes", 3..=MAX_VALUE_BYTES.into())?;
     let options = Options {
         method: settings.get_choice("method", &methods)?.unwrap_or(Method::Auto),
-        overlap: settings.get_integer_in("overlap", 0..=8)?,
+        overlap: settings.get_integer_in("overlap", 0..=MAX_OVERLAP)?,
         value_bytes: value_bytes.map(|byte_count| byte_count as u8),
         is_cell_answer: settings.get_choice("answer", &[("device", false), ("cell", true)])?.unwrap_or(false),
     };
@@ -177,9 +177,6 @@ impl<T: Real> LinearSolve<T> {
 
 impl<T: Real> Algorithm for LinearSolve<T> {
     fn prepare_device(&self, mesh: &Mesh, node: NodeId) {
-        if let Some(jacobi) = &self.jacobi {
-            jacobi.get_baseline();
-        }
         if self.options.method != Method::Jacobi {
             // An error recurs, and is reported, in the first sweep that needs the front.
             let _ = self.direct.prepare_device(mesh, node);

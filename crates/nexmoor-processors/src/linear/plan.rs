@@ -8,9 +8,9 @@ use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
 
-use nexmoor_core::Mesh;
 use nexmoor_core::manifest::StageSpec;
 use nexmoor_core::stage::SettingError;
+use nexmoor_core::{Mesh, ZoneId};
 use serde::{Deserialize, Serialize};
 
 use super::accuracy::RELATIVE_FLOOR;
@@ -19,23 +19,28 @@ use super::direct::{Direct, DirectGains};
 use super::encoding::{MAX_VALUE_BYTES, get_max_magnitude, select_value_bytes};
 use super::gains::compute_gains;
 use super::jacobi::JacobiPlan;
-use super::jacobi::subdomain::Extent;
-use super::prediction::{Cost, MAX_EXCHANGE_COUNT, Model};
+use super::jacobi::subdomain::{Decomposition, Extent};
+use super::prediction::{Cost, IterationCost, MAX_EXCHANGE_COUNT, Model};
 use super::real::DoubleDouble;
-use super::system::{System, get_cells, get_level_count};
+use super::system::{System, get_level_count};
 use super::{Method, Options};
 
 /// Jacobi's slowest runs take about this many times the predicted time. See `journal/linear-auto.md`.
 const JACOBI_MARGIN: f64 = 2.5;
 
-/// The default overlap, if subdomains and peer lists stay within the two limits below. See journal/jacobi.md.
-const PREFERRED_OVERLAP: u32 = 5;
-const MAX_PREFERRED_SUBDOMAIN_SIZE: usize = 400;
-const MAX_PREFERRED_PEER_COUNT: usize = 64;
-/// The first attempt's timeout over its predicted length. A congested bridge can treble the length, and a failed check
-/// costs a sweep and a further attempt. Under `auto` the direct method follows, so waiting gains less.
-const TIMEOUT_FACTOR: f64 = 5.0;
-const AUTO_TIMEOUT_FACTOR: f64 = 2.5;
+/// The deepest overlap. See journal/jacobi.md for this and the limits below.
+pub(super) const MAX_OVERLAP: u32 = 32;
+/// The most rows of a unit that is not a cell, since its commit goes to the other witnesses in one piece.
+const MAX_UNIT_ROW_COUNT: usize = 500;
+/// The default overlap keeps a subdomain within this many rows and this share of the system, so that no host
+/// solves the whole system, and a unit within this many peers, each of which gets its own publications.
+const MAX_SUBDOMAIN_ROW_COUNT: usize = 2_500;
+const MAX_SUBDOMAIN_SHARE: f64 = 0.75;
+const MAX_PEER_COUNT: usize = 16;
+/// A subdomain of this many rows is allowed whatever its share, as a smaller one would need dozens of exchanges.
+const MAX_WHOLE_SYSTEM_ROW_COUNT: usize = 64;
+/// The first attempt's timeout over its predicted length, with two spare exchanges.
+const TIMEOUT_FACTOR: f64 = 1.5;
 /// Fewer bytes per value miss the tolerance at a value near 0, even in a well-conditioned system.
 const MIN_VALUE_BYTES: u8 = 5;
 /// The typical error bound per unit of relative quantization error and of the condition number. A wrong guess
@@ -57,13 +62,43 @@ pub(super) struct Plan {
     pub max_failure_count: Option<u8>,
 }
 
-fn select_overlap(mesh: &Mesh, system: &System) -> u32 {
-    let is_small = |extent: Extent| {
-        extent.solved_count <= MAX_PREFERRED_SUBDOMAIN_SIZE && extent.peers.len() <= MAX_PREFERRED_PEER_COUNT
+/// Returns the largest units whose rows are few enough, and which leave at least two of them, without overlap.
+fn select_units(mesh: &Mesh, system: &System) -> Decomposition {
+    let mut decomposition = Decomposition { max_device_count: mesh.get_node_count() as u32 / 2, overlap: 0 };
+    let is_too_large = |unit: &ZoneId| {
+        !mesh.get_zone(*unit).children.is_empty()
+            && system.get_zone_rows(mesh, *unit).count() > MAX_UNIT_ROW_COUNT
     };
-    let is_acceptable =
-        |overlap: &u32| get_cells(mesh).all(|cell| is_small(Extent::new(mesh, system, cell, *overlap)));
-    (1..=PREFERRED_OVERLAP).take_while(is_acceptable).last().unwrap_or(0)
+    while let Some(unit) = decomposition.get_units(mesh).find(is_too_large) {
+        decomposition.max_device_count = mesh.get_zone_nodes(unit).len() as u32 - 1;
+    }
+    decomposition
+}
+
+/// Returns the least overlap that needs as few exchanges to reach `target` as any within the limits, with its cost.
+fn select_overlap(
+    mesh: &Mesh,
+    model: &Model<'_>,
+    system: &System,
+    units: Decomposition,
+    target: f64,
+) -> Option<(Decomposition, IterationCost)> {
+    let share_row_count = (MAX_SUBDOMAIN_SHARE * system.get_row_count() as f64) as usize;
+    let max_row_count = share_row_count.clamp(MAX_WHOLE_SYSTEM_ROW_COUNT, MAX_SUBDOMAIN_ROW_COUNT);
+    let is_within_limits = |decomposition: &Decomposition| {
+        let mut extents = units.get_units(mesh).map(|unit| Extent::new(mesh, system, *decomposition, unit));
+        extents.all(|extent| extent.solved_count <= max_row_count && extent.peers.len() <= MAX_PEER_COUNT)
+    };
+    let candidates: Vec<_> = (0..=MAX_OVERLAP).map(|overlap| Decomposition { overlap, ..units }).collect();
+    let candidates = &candidates[..candidates.partition_point(is_within_limits).max(1)];
+    let predict = |decomposition: &Decomposition| model.predict_iteration(system, *decomposition, target);
+    // One exchange would only spread the right-hand side, and leave no slack for a larger initial error.
+    let exchange_count = candidates.iter().rev().find_map(predict)?.exchange_count.max(2);
+    let is_slower = |decomposition: &Decomposition| {
+        predict(decomposition).is_some_and(|cost| cost.exchange_count > exchange_count)
+    };
+    let decomposition = candidates.get(candidates.partition_point(is_slower))?;
+    Some((*decomposition, predict(decomposition)?))
 }
 
 /// Returns half the smallest magnitude in the solution for the constant part, or 0 if that is below the floor of
@@ -89,7 +124,6 @@ fn plan_jacobi(
 ) -> Result<(JacobiPlan, Cost, String), String> {
     let residual_gain = residual_gain
         .ok_or("the matrix is not an H-matrix (diagonally dominant after scaling), so Jacobi may diverge")?;
-    let overlap = options.overlap.unwrap_or_else(|| select_overlap(mesh, system));
     let (expected_floor, target_ratio) = estimate_floor(system, fronts);
     let max_cell_count = system.get_rows().map(|row| {
         let mut cells: Vec<_> =
@@ -99,21 +133,33 @@ fn plan_jacobi(
         cells.len()
     });
     let max_term_count = (max_cell_count.max().unwrap_or(1) * get_level_count(mesh)) as f64;
-    let mut plan = JacobiPlan { overlap, residual_gain, max_term_count, expected_floor, timeout_hops: 0 };
-    let iteration = model
-        .predict_iteration(system, overlap, plan.get_error_budget(mesh) * target_ratio)
-        .ok_or_else(|| format!("with overlap {overlap}, the equations of a cell are too many to factor"))?;
-    let timeout_factor = if options.method == Method::Auto { AUTO_TIMEOUT_FACTOR } else { TIMEOUT_FACTOR };
-    plan.timeout_hops =
-        (timeout_factor * f64::from(iteration.exchange_count + 2) * iteration.exchange_hops.max(1.0)) as u32;
+    let (units, error_budget) = (select_units(mesh, system), mesh.get_policy().tolerance / residual_gain);
+    let target = error_budget * target_ratio;
+    let selection = match options.overlap.map(|overlap| Decomposition { overlap, ..units }) {
+        Some(given) => model.predict_iteration(system, given, target).map(|cost| (given, cost)),
+        None => select_overlap(mesh, model, system, units, target),
+    };
+    let (decomposition, iteration) = selection.ok_or("the equations of a zone are too dense to factor")?;
+    let timeout_hops =
+        (TIMEOUT_FACTOR * f64::from(iteration.exchange_count + 2) * iteration.exchange_hops.max(1.0)) as u32;
+    let plan = JacobiPlan {
+        decomposition,
+        residual_gain,
+        error_budget,
+        max_term_count,
+        expected_floor,
+        timeout_hops,
+    };
     let check = model.predict_check(system);
     let cost =
         Cost { seconds: iteration.cost.seconds + check.seconds, bytes: iteration.cost.bytes + check.bytes };
     let line = format!(
-        "spectral radius of point Jacobi at most {:.6}; {}{} exchanges between cells with overlap {overlap}; {}",
+        "spectral radius of point Jacobi at most {:.6}; {}{} exchanges between {} zones with overlap {}; {}",
         1.0 - 1.0 / residual_gain,
         if iteration.exchange_count == MAX_EXCHANGE_COUNT { "over " } else { "" },
         iteration.exchange_count,
+        units.get_units(mesh).count(),
+        decomposition.overlap,
         format_cost(cost)
     );
     Ok((plan, cost, line))

@@ -11,9 +11,10 @@ use core::cmp::Reverse;
 use nexmoor_core::{Mesh, NodeId, ZoneId};
 
 use super::direct::factors::Front;
+use super::encoding::get_max_magnitude;
 use super::jacobi::check::find_open_rows;
-use super::jacobi::subdomain::{Extent, Subdomain};
-use super::system::{System, get_cells, get_zones};
+use super::jacobi::subdomain::{Decomposition, Extent, Subdomain};
+use super::system::{System, get_zones};
 
 /// The measured time of a path over the sum of its links' expected costs.
 const PATH_SLOWDOWN: f64 = 1.15;
@@ -22,7 +23,7 @@ const ITERATION_SLOWDOWN: f64 = 1.7;
 /// The hops that the witnesses of one zone spend on a certificate.
 const CERTIFICATION_HOPS: f64 = 2.0;
 /// The bytes of a signed publication without its values.
-const PUBLICATION_OVERHEAD_BYTES: f64 = 170.0;
+const PUBLICATION_OVERHEAD_BYTES: usize = 170;
 /// Publications per host, per synchronous exchange.
 const PUBLICATIONS_PER_EXCHANGE: f64 = 1.5;
 /// The model stops here and reports this many exchanges.
@@ -153,37 +154,29 @@ impl<'a> Model<'a> {
 
     /// Predicts the iteration by running the hosts' contraction bound in synchronous exchanges until it reaches
     /// `target`. Returns `None` if a subdomain cannot be factored.
-    pub fn predict_iteration(&self, system: &System, overlap: u32, target: f64) -> Option<IterationCost> {
+    pub fn predict_iteration(
+        &self,
+        system: &System,
+        decomposition: Decomposition,
+        target: f64,
+    ) -> Option<IterationCost> {
         let mesh = self.mesh;
-        let subdomains = get_cells(mesh)
-            .map(|cell| Some((cell, Subdomain::new(system, Extent::new(mesh, system, cell, overlap))?)));
+        let subdomains = decomposition.get_units(mesh).map(|unit| {
+            Some((unit, Subdomain::new(system, Extent::new(mesh, system, decomposition, unit))?))
+        });
         let subdomains: Vec<(ZoneId, Subdomain)> = subdomains.collect::<Option<_>>()?;
-        let (mut contractions, mut exchange_count) = (vec![0.0; self.flood_routes.len()], 0);
-        subdomains.iter().for_each(|(cell, _)| contractions[cell.to_index()] = 1.0);
-        while exchange_count < MAX_EXCHANGE_COUNT
-            && contractions.iter().any(|contraction| *contraction > target)
-        {
-            let previous = contractions.clone();
-            for (cell, subdomain) in &subdomains {
-                let errors: Vec<f64> =
-                    subdomain.extent.peers.iter().map(|peer| previous[peer.to_index()]).collect();
-                contractions[cell.to_index()] = subdomain.propagate_errors(&errors).min(1.0);
-            }
-            exchange_count += 1;
-        }
-        let (mut exchange, mut exchange_hops) = (Cost::default(), 0.0);
-        for (cell, Subdomain { extent, .. }) in &subdomains {
+        let exchange_count = count_exchanges(system, &subdomains, target);
+        let (mut exchange, mut exchange_hops) = (Cost::default(), 0.0_f64);
+        for (unit, Subdomain { extent, .. }) in &subdomains {
             let hosts: Vec<NodeId> = extent.peers.iter().map(|peer| mesh.get_zone(*peer).site[0]).collect();
-            let routes = find_routes(mesh, mesh.get_zone(*cell).site[0], &hosts);
-            let value_bytes = 7 * extent.own_count;
-            let times = routes.iter().map(|route| self.get_route_seconds(*route, value_bytes));
-            exchange.seconds += times.fold(0.0, f64::max) / subdomains.len() as f64;
-            exchange_hops +=
-                routes.iter().map(|route| route.hop_count).fold(0.0, f64::max) / subdomains.len() as f64;
-            // The routes of one multicast share about half of their links.
-            let link_count = 0.5 * routes.iter().map(|route| route.hop_count).sum::<f64>();
-            exchange.bytes +=
-                link_count * (PUBLICATION_OVERHEAD_BYTES + value_bytes as f64) * self.repetition;
+            for (peer, route) in
+                extent.peers.iter().zip(find_routes(mesh, mesh.get_zone(*unit).site[0], &hosts))
+            {
+                let byte_count = PUBLICATION_OVERHEAD_BYTES + 5 * extent.find_positions(*peer, true).len();
+                exchange.seconds = exchange.seconds.max(self.get_route_seconds(route, byte_count));
+                exchange.bytes += route.hop_count * byte_count as f64 * self.repetition;
+                exchange_hops = exchange_hops.max(route.hop_count);
+            }
         }
         let exchanges = f64::from(exchange_count);
         let bytes = exchanges * PUBLICATIONS_PER_EXCHANGE * exchange.bytes / mesh.get_node_count() as f64;
@@ -193,4 +186,29 @@ impl<'a> Model<'a> {
             exchange_hops,
         })
     }
+}
+
+/// Returns the synchronous exchanges after which the contraction of every row is within `target`.
+fn count_exchanges(system: &System, subdomains: &[(ZoneId, Subdomain)], target: f64) -> u32 {
+    let (mut contractions, mut exchange_count) = (vec![1.0; system.get_row_count()], 0);
+    while exchange_count < MAX_EXCHANGE_COUNT && contractions.iter().any(|contraction| *contraction > target)
+    {
+        let previous = contractions.clone();
+        for (_, subdomain) in subdomains {
+            let extent = &subdomain.extent;
+            let get_peer_error = |peer: &ZoneId| {
+                get_max_magnitude(
+                    extent.find_ghosts(*peer).map(|ghost| previous[extent.rows[ghost] as usize]),
+                )
+            };
+            let errors = subdomain.propagate_errors(extent.peers.iter().map(get_peer_error).map(Some));
+            extent
+                .rows
+                .iter()
+                .zip(errors)
+                .for_each(|(row, error)| contractions[*row as usize] = error.min(1.0));
+        }
+        exchange_count += 1;
+    }
+    exchange_count
 }

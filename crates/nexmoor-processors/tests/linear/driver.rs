@@ -1,6 +1,6 @@
 //! Runs a stage as the runtime would, with random delays and losses in the iteration and a hook for corrupt hosts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use nexmoor_core::{Mesh, NodeId, Version, ZoneId};
 
 use crate::problem::{Problem, Random, build_mesh};
 
-/// Alters a publication (`false`) or a commit (`true`) of a cell's first host, or withholds it.
+/// Alters a publication (`false`) or a commit (`true`) of a unit's first host, or withholds it.
 pub type Tamper<'a> = &'a dyn Fn(ZoneId, bool, Payload) -> Option<Payload>;
 
 pub struct Driver {
@@ -26,7 +26,7 @@ pub struct Driver {
     pub commits: BTreeMap<ZoneId, Payload>,
     pub publication_count: usize,
     pub queries: Vec<Query>,
-    /// Each cell's move count and iteration.
+    /// Each unit's move count and iteration.
     hosts: BTreeMap<ZoneId, (u8, Box<dyn Iteration>)>,
     random: Random,
 }
@@ -60,20 +60,28 @@ impl Driver {
         Member { node, input, upstream: Vec::new() }
     }
 
-    fn get_members(&self, cell: ZoneId) -> Vec<Member<'_>> {
-        self.mesh.get_zone(cell).members.iter().map(|node| self.get_member(*node)).collect()
+    fn get_members(&self, zone: ZoneId) -> Vec<Member<'_>> {
+        self.mesh.get_zone_nodes(zone).iter().map(|node| self.get_member(*node)).collect()
+    }
+
+    /// Returns the unit of the iteration that holds `node`.
+    pub fn get_unit(&self, node: NodeId) -> ZoneId {
+        let Ok(Step::Sweep(query)) = self.algorithm.begin(&self.get_context(), None) else {
+            panic!("the stage does not begin with a sweep")
+        };
+        query.iteration.unwrap().placement.get_unit(&self.mesh, self.mesh.get_cell(node)).unwrap()
     }
 
     fn start_hosts(&mut self, query: &Query) {
         let moves: BTreeMap<_, _> = query.iteration.iter().flat_map(|plan| plan.moves.clone()).collect();
-        for cell in self.mesh.get_nodes().map(|node| self.mesh.get_cell(node)) {
-            let move_count = moves.get(&cell).copied().unwrap_or(0);
-            if self.hosts.get(&cell).is_none_or(|host| host.0 != move_count) {
-                let members = &self.get_members(cell);
+        for unit in self.mesh.get_nodes().map(|node| self.get_unit(node)).collect::<BTreeSet<_>>() {
+            let move_count = moves.get(&unit).copied().unwrap_or(0);
+            if self.hosts.get(&unit).is_none_or(|host| host.0 != move_count) {
+                let members = &self.get_members(unit);
                 let start =
-                    IterationStart { query, unit: cell.0, members, previous_commit: self.commits.get(&cell) };
+                    IterationStart { query, unit: unit.0, members, previous_commit: self.commits.get(&unit) };
                 let iteration = self.algorithm.start_iteration(&self.get_context(), &start).unwrap();
-                self.hosts.insert(cell, (move_count, iteration));
+                self.hosts.insert(unit, (move_count, iteration));
             }
         }
     }
@@ -84,14 +92,14 @@ impl Driver {
         // The newest undelivered publication for each receiver and publisher.
         let mut pending = BTreeMap::<ZoneId, BTreeMap<u32, Payload>>::new();
         for step in 0..=step_count {
-            for (cell, (move_count, iteration)) in &mut self.hosts {
+            for (unit, (move_count, iteration)) in &mut self.hosts {
                 let alter = |is_commit, value| {
-                    if *move_count == 0 { tamper(*cell, is_commit, value) } else { Some(value) }
+                    if *move_count == 0 { tamper(*unit, is_commit, value) } else { Some(value) }
                 };
                 let is_delivered =
                     |_: &u32, _: &mut Payload| self.random.draw_fraction() < self.delivery_probability;
                 let arrivals: Vec<_> =
-                    pending.entry(*cell).or_default().extract_if(.., is_delivered).collect();
+                    pending.entry(*unit).or_default().extract_if(.., is_delivered).collect();
                 if step > 0 && step < step_count && arrivals.is_empty() {
                     continue;
                 }
@@ -109,20 +117,21 @@ impl Driver {
                     assert!(publication.value.is_valid());
                     self.publication_count += 1;
                     if let Some(value) = alter(false, publication.value) {
-                        for peer in iteration.get_peers() {
-                            pending.entry(ZoneId(peer)).or_default().insert(cell.0, value.clone());
+                        for peer in publication.peer.map_or_else(|| iteration.get_peers(), |peer| vec![peer])
+                        {
+                            pending.entry(ZoneId(peer)).or_default().insert(unit.0, value.clone());
                         }
                     }
                 }
                 if update.is_converged || step == step_count {
-                    commits.entry(*cell).or_insert_with(|| alter(true, iteration.get_commit()));
+                    commits.entry(*unit).or_insert_with(|| alter(true, iteration.get_commit()));
                 }
             }
             if commits.len() == self.hosts.len() {
                 break;
             }
         }
-        self.commits = commits.into_iter().filter_map(|(cell, commit)| Some((cell, commit?))).collect();
+        self.commits = commits.into_iter().filter_map(|(unit, commit)| Some((unit, commit?))).collect();
     }
 
     fn reduce(
@@ -143,7 +152,10 @@ impl Driver {
                 query,
                 zone,
                 &self.get_members(zone),
-                &[self.commits.get(&zone)],
+                &[query
+                    .iteration
+                    .as_ref()
+                    .and_then(|plan| self.commits.get(&plan.placement.get_unit(&self.mesh, zone)?))],
             )
         } else {
             self.algorithm.reduce_zone(
@@ -222,7 +234,7 @@ impl Driver {
     }
 }
 
-pub fn keep_payload(_cell: ZoneId, _is_commit: bool, payload: Payload) -> Option<Payload> {
+pub fn keep_payload(_unit: ZoneId, _is_commit: bool, payload: Payload) -> Option<Payload> {
     Some(payload)
 }
 

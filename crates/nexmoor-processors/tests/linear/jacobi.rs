@@ -67,11 +67,11 @@ fn a_corrupt_host_fails_the_check_and_is_replaced() {
         &|is_commit, payload| scale_payload(payload, if is_commit { 1.0 } else { -3.0 }),
     ];
     let mut driver = Driver::new(Problem::build_aquifer(24, "jacobi")).unwrap();
-    let corrupt_cell = driver.mesh.get_cell(NodeId(250));
+    let corrupt_unit = driver.get_unit(NodeId(250));
     for (index, alter) in alterations.iter().enumerate() {
         driver.commits.clear();
-        let tamper = |cell: ZoneId, is_commit, payload| {
-            if cell == corrupt_cell { alter(is_commit, payload) } else { Some(payload) }
+        let tamper = |unit: ZoneId, is_commit, payload| {
+            if unit == corrupt_unit { alter(is_commit, payload) } else { Some(payload) }
         };
         driver.assert_round_settles("jacobi", &tamper);
         assert!(
@@ -85,11 +85,11 @@ fn a_corrupt_host_fails_the_check_and_is_replaced() {
 #[test]
 fn mutated_publications_and_commits_never_settle_wrongly() {
     let mut driver = Driver::new(Problem::build_aquifer(12, "jacobi")).unwrap();
-    let (random, corrupt_cell) = (std::cell::RefCell::new(Random(5)), driver.mesh.get_cell(NodeId(65)));
-    let tamper = |cell: ZoneId, _, mut payload: Payload| {
+    let (random, corrupt_unit) = (std::cell::RefCell::new(Random(5)), driver.get_unit(NodeId(65)));
+    let tamper = |unit: ZoneId, _, mut payload: Payload| {
         let [position, byte] = [payload.bytes.len(), 256]
             .map(|limit| (limit as f64 * random.borrow_mut().draw_fraction()) as usize);
-        if cell == corrupt_cell {
+        if unit == corrupt_unit {
             payload.bytes[position] = byte as u8;
         }
         Some(payload)
@@ -102,17 +102,17 @@ fn mutated_publications_and_commits_never_settle_wrongly() {
 #[test]
 fn only_the_silent_host_moves_when_its_peers_time_out() {
     let mut driver = Driver::new(Problem::build_aquifer(24, "jacobi")).unwrap();
-    let silent_cell = driver.mesh.get_cell(NodeId(250));
-    driver.assert_round_settles("jacobi", &|cell, _, payload| (cell != silent_cell).then_some(payload));
-    assert_eq!(driver.queries.last().unwrap().iteration.as_ref().unwrap().moves, [(silent_cell, 1)]);
+    let silent_unit = driver.get_unit(NodeId(250));
+    driver.assert_round_settles("jacobi", &|unit, _, payload| (unit != silent_unit).then_some(payload));
+    assert_eq!(driver.queries.last().unwrap().iteration.as_ref().unwrap().moves, [(silent_unit, 1)]);
 }
 
 #[test]
 fn a_host_that_always_claims_a_timeout_is_replaced() {
     let mut driver = Driver::new(Problem::build_aquifer(12, "jacobi")).unwrap();
-    let corrupt_cell = driver.mesh.get_cell(NodeId(65));
-    driver.assert_round_settles("jacobi", &|cell, is_commit, mut payload| {
-        if cell != corrupt_cell || !is_commit {
+    let corrupt_unit = driver.get_unit(NodeId(65));
+    driver.assert_round_settles("jacobi", &|unit, is_commit, mut payload| {
+        if unit != corrupt_unit || !is_commit {
             return Some(payload);
         }
         *payload.bytes.last_mut().unwrap() = 0;

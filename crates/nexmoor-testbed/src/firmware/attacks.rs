@@ -7,7 +7,7 @@ use nexmoor_core::pubsub::TagValue;
 use nexmoor_core::stage::Payload;
 use nexmoor_core::wire::{
     Acknowledgment, Commit, Destination, Envelope, Fetch, Header, Item, Message, StartRequest, StoredInput,
-    Value, Vote,
+    Value, ValueAddress, Vote,
 };
 use nexmoor_core::wire::{Boot, Publication, PubsubBody, PubsubMessage, Stamp};
 use nexmoor_core::{NodeId, Version, ZoneId};
@@ -180,13 +180,9 @@ impl Firmware {
                 Header { round, query, zone },
                 query,
             ))),
-            1 => Item::Commit(Arc::new(signer.sign_value(Commit {
-                round,
-                query,
-                cell: zone,
-                host: node,
-                payload,
-            }))),
+            1 => {
+                Item::Commit(Arc::new(signer.sign_value(Commit { round, query, zone, host: node, payload })))
+            }
             2 => Item::Acknowledgment(Arc::new(signer.sign_value(Acknowledgment {
                 round,
                 item: query.to_prefix(),
@@ -200,6 +196,7 @@ impl Firmware {
                     unit: zone.0,
                     publisher: node,
                     version,
+                    address: Some(ValueAddress { recipient: zone.0, challenge: None, echo: None }),
                     payload,
                 })))
             }

@@ -155,8 +155,8 @@ impl Evidence {
 
     /// Stores a verified commit, and returns whether it is new. Two for one unit already prove a conflict.
     pub fn insert_commit(&mut self, signed: &Arc<Signed<Commit>>) -> bool {
-        let Commit { query, cell, host, .. } = signed.content;
-        let held: Vec<_> = self.get_commits(query, cell, host).collect();
+        let Commit { query, zone, host, .. } = signed.content;
+        let held: Vec<_> = self.get_commits(query, zone, host).collect();
         if held.len() >= 2 || held.iter().any(|commit| commit.content == signed.content) {
             return false;
         }
@@ -169,11 +169,11 @@ impl Evidence {
     pub fn get_commits(
         &self,
         query: Digest,
-        cell: ZoneId,
+        zone: ZoneId,
         host: NodeId,
     ) -> impl Iterator<Item = &Arc<Signed<Commit>>> {
         let commits = self.commits.get(&host).into_iter().flatten();
-        commits.filter(move |commit| commit.content.query == query && commit.content.cell == cell)
+        commits.filter(move |commit| commit.content.query == query && commit.content.zone == zone)
     }
 
     pub fn remove_commits(&mut self, query: Digest) {

@@ -17,7 +17,7 @@ use alloc::vec::Vec;
 use self::census::CensusInputs;
 pub(crate) use self::evidence::Evidence;
 use self::hold_off::CensusClock;
-use self::reduction::Reduced;
+use self::reduction::{Reduced, get_computed_subtree};
 pub(crate) use self::reduction::{SweepView, Unready};
 use self::voting::{Ballot, Votes};
 use super::absence::Absence;
@@ -101,18 +101,9 @@ impl Witness {
         true
     }
 
-    /// Returns the cells that this device reduces, each with whether `node` is one of its peer witnesses.
-    pub fn get_cells<'a>(
-        &'a self,
-        mesh: &'a Mesh,
-    ) -> impl Iterator<Item = (ZoneId, impl Fn(NodeId) -> bool + 'a)> {
-        self.assignments.iter().filter(|(zone, _)| mesh.get_zone(**zone).children.is_empty()).map(
-            move |(zone, sites)| {
-                (*zone, move |node| {
-                    sites.iter().any(|destination| mesh.get_witnesses(destination.site).contains(&node))
-                })
-            },
-        )
+    /// Returns the zones that this device reduces.
+    pub fn get_zones(&self) -> impl Iterator<Item = ZoneId> {
+        self.assignments.keys().copied()
     }
 
     /// Makes the witness look at the inputs of the zones that `is_affected` selects again.
@@ -138,7 +129,7 @@ impl Witness {
 
     pub fn insert_commit(&mut self, signed: &Arc<Signed<Commit>>) {
         if self.evidence.insert_commit(signed) {
-            self.invalidate_zones(|zone| zone == signed.content.cell);
+            self.invalidate_zones(|zone| zone == signed.content.zone);
         }
     }
 
@@ -257,25 +248,22 @@ impl Witness {
         slot.due = Instant::NEVER;
         let timeout_hops = sweep.query.iteration.as_ref().map_or(0, |plan| plan.timeout_hops);
         let opened = *slot.opened.get_or_insert(environment.now);
-        // The zones beneath a region take part only if the region's own witnesses turn out to lack a roster.
-        let region = environment.mesh.get_region(header.zone).filter(|_| sweep.query.iteration.is_none());
-
-        let takeover = opened + environment.timing.get_region_timeout();
-        if region.is_some_and(|region| region != header.zone) && environment.now < takeover {
-            slot.due = takeover;
-            return None;
+        // The zones beneath a region take part only if the region's own witnesses turn out to lack a roster. Those
+        // beneath the unit of an iteration never do, as they lack its commit.
+        if get_computed_subtree(&environment.mesh, sweep, header.zone).is_some_and(|top| top != header.zone) {
+            let takeover = opened + environment.timing.get_region_timeout();
+            slot.due = if sweep.query.iteration.is_some() { Instant::NEVER } else { takeover };
+            if environment.now < slot.due {
+                return None;
+            }
+            slot.due = Instant::NEVER;
         }
         let commit_deadline = opened
             + environment.timing.get_timeout(timeout_hops)
             + environment.timing.get_timeout(COMMIT_MARGIN_HOPS);
         let sweep_view = self.get_sweep_view(environment, view.pipeline, view.details, sweep)?;
         let children = self.get_children(&environment.mesh, header);
-        let outcome = if children.is_empty() {
-            sweep_view.reduce_cell(header, environment.now >= commit_deadline)
-        } else {
-            sweep_view.reduce_zone(header, &children)
-        };
-        match outcome {
+        match sweep_view.reduce_zone(header, &children, environment.now >= commit_deadline) {
             Ok(reduced) => return Some(reduced),
             Err(Unready::Commit) => slot.due = commit_deadline,
             Err(Unready::Detail(missing)) => view.details.request_detail(environment, missing),
@@ -347,7 +335,7 @@ impl Witness {
         let children = self.get_children(&environment.mesh, header);
         let sweep_view =
             sweep.and_then(|sweep| self.get_sweep_view(environment, view.pipeline, view.details, sweep));
-        if let Some(sweep_view) = sweep_view.filter(|_| children.is_empty()) {
+        if let Some(sweep_view) = sweep_view {
             items.extend(
                 sweep_view
                     .get_unit_commits(header.zone)
@@ -359,7 +347,9 @@ impl Witness {
             );
         }
         let census_header = Header { query: view.pipeline.census_query, ..header };
-        let has_rosters = sweep.is_some() && environment.mesh.get_region(header.zone) == Some(header.zone);
+        let has_rosters = sweep.is_some_and(|sweep| {
+            get_computed_subtree(&environment.mesh, sweep, header.zone) == Some(header.zone)
+        });
         let rosters =
             if has_rosters { self.get_children(&environment.mesh, census_header) } else { Vec::new() };
         items.extend(

@@ -19,7 +19,7 @@ use crate::stage::{Member, Payload, Placement, Reduction, StageError};
 use crate::wire::{
     Aggregate, Body, Certified, Commit, Detail, DetailReference, Entry, Header, Roster, Signed, Standing,
 };
-use crate::{NodeId, ZoneId};
+use crate::{Mesh, NodeId, ZoneId};
 
 /// Why a zone cannot be reduced yet.
 pub(crate) enum Unready {
@@ -49,6 +49,15 @@ pub(crate) struct SweepView<'a> {
 
 /// An aggregate with the details that this witness computed for it and for zones beneath it, ascending by zone.
 pub(super) type Reduced = (Aggregate, Vec<(ZoneId, Detail)>);
+
+/// Returns the zone, `zone` or an ancestor, whose witnesses compute all aggregates beneath it from the rosters: the
+/// unit of the sweep's iteration, or without one the region.
+pub(super) fn get_computed_subtree(mesh: &Mesh, sweep: &Sweep, zone: ZoneId) -> Option<ZoneId> {
+    match &sweep.query.iteration {
+        Some(plan) => plan.placement.get_unit(mesh, zone),
+        None => mesh.get_region(zone),
+    }
+}
 
 impl<'a> SweepView<'a> {
     /// Returns a cell's inputs if this witness holds them as the census counts them: in a certified roster, or
@@ -88,13 +97,15 @@ impl<'a> SweepView<'a> {
             .ok_or(Unready::Input)
     }
 
-    /// Returns the members of a cell with their inputs and upstream values.
+    /// Returns the members of `cells` with their inputs and upstream values.
     pub fn build_members<'b>(
         &self,
-        inputs: &'b CellInputs,
+        cells: &'b [CellInputs],
     ) -> Result<Result<Vec<Member<'b>>, StageError>, Unready> {
-        let nodes = self.environment.mesh.get_zone(inputs.cell).members.iter();
-        let members = nodes.zip(&inputs.entries).map(|(node, (_, input))| {
+        let mesh = &self.environment.mesh;
+        let entries =
+            cells.iter().flat_map(|inputs| mesh.get_zone(inputs.cell).members.iter().zip(&inputs.entries));
+        let members = entries.map(|(node, (_, input))| {
             self.pipeline.build_member(
                 self.environment,
                 self.details,
@@ -110,30 +121,29 @@ impl<'a> SweepView<'a> {
         }
     }
 
-    /// Returns the commits held for each unit of `cell`, or `None` for a unit without a host.
-    pub(super) fn get_unit_commits(&self, cell: ZoneId) -> Vec<Option<Vec<&'a Arc<Signed<Commit>>>>> {
-        let get_commits = |host| self.witness.evidence.get_commits(self.sweep.id, cell, host).collect();
-        let members = self.environment.mesh.get_zone(cell).members.iter();
-        match &self.sweep.query.iteration {
-            None => Vec::new(),
-            Some(plan) if plan.placement == Placement::Cell => {
-                Vec::from([Some(get_commits(get_host(self.environment, cell, &plan.moves)))])
-            }
-            Some(_) => {
-                members.map(|node| (!self.basis.is_inactive(*node)).then(|| get_commits(*node))).collect()
-            }
+    /// Returns the commits held for the unit that holds `zone`, or for each of its members. A member that is not a
+    /// unit has `None`.
+    pub(super) fn get_unit_commits(&self, zone: ZoneId) -> Vec<Option<Vec<&'a Arc<Signed<Commit>>>>> {
+        let (mesh, Some(plan)) = (&self.environment.mesh, &self.sweep.query.iteration) else {
+            return Vec::new();
+        };
+        let get_commits = |zone, host| self.witness.evidence.get_commits(self.sweep.id, zone, host).collect();
+        if let Some(unit) = plan.placement.get_unit(mesh, zone) {
+            return Vec::from([Some(get_commits(unit, get_host(self.environment, unit, &plan.moves)))]);
         }
+        let members = mesh.get_zone(zone).members.iter();
+        members.map(|node| (!self.basis.is_inactive(*node)).then(|| get_commits(zone, *node))).collect()
     }
 
     fn is_skipped(&self, zone: ZoneId) -> bool {
-        let has_cell_hosts =
-            self.sweep.query.iteration.as_ref().is_some_and(|plan| plan.placement == Placement::Cell);
+        let has_zone_hosts =
+            self.sweep.query.iteration.as_ref().is_some_and(|plan| plan.placement != Placement::Device);
         let mut nodes = self.environment.mesh.get_zone_nodes(zone).iter();
-        !has_cell_hosts
+        !has_zone_hosts
             && nodes.all(|node| self.basis.is_inactive(*node) && self.basis.census.missing.contains(*node))
     }
 
-    pub(super) fn reduce_cell(&self, header: Header, are_commits_late: bool) -> Result<Reduced, Unready> {
+    fn reduce_cell(&self, header: Header, are_commits_late: bool) -> Result<Reduced, Unready> {
         let (cell, units) = (header.zone, self.get_unit_commits(header.zone));
         if self.is_skipped(cell) {
             return Err(Unready::Input);
@@ -149,34 +159,36 @@ impl<'a> SweepView<'a> {
         let (inputs, context) = (self.get_cell_inputs(cell)?, self.basis.get_context(&self.environment.mesh));
         let algorithm = &self.environment.stages[self.sweep.stage_index];
         let reduction = self
-            .build_members(&inputs)?
+            .build_members(core::slice::from_ref(&inputs))?
             .and_then(|members| algorithm.reduce_cell(&context, &self.sweep.query, cell, &members, &commits));
         let rank = units.iter().flatten().map(Vec::len).sum::<usize>();
         self.build_aggregate(header, rank as u64, inputs.digest, reduction, Vec::new())
     }
 
-    /// Reduces a zone from its `certified` children. Inside a region, a sweep without an iteration needs none:
-    /// the others are computed from the rosters.
+    /// Reduces a zone from its `certified` children. Inside a computed subtree it needs none: the others
+    /// are computed from the rosters.
     pub(super) fn reduce_zone(
         &self,
         header: Header,
         certified: &[Option<&Certified>],
+        are_commits_late: bool,
     ) -> Result<Reduced, Unready> {
         let mesh = &self.environment.mesh;
+        if mesh.get_zone(header.zone).children.is_empty() {
+            return self.reduce_cell(header, are_commits_late);
+        }
         if self.is_skipped(header.zone) {
             return Err(Unready::Input);
         }
-        let can_compute = self.sweep.query.iteration.is_none() && mesh.get_region(header.zone).is_some();
+        let can_compute = get_computed_subtree(mesh, self.sweep, header.zone).is_some();
         let (mut children, mut details) = (Vec::new(), Vec::new());
         for (index, zone) in mesh.get_zone(header.zone).children.iter().copied().enumerate() {
             children.push(match certified.get(index).copied().flatten() {
                 Some(child) => Some(Cow::Borrowed(&**child)),
                 None if self.is_skipped(zone) => None,
                 None if can_compute => {
-                    let (child, child_details) = match mesh.get_zone(zone).children.is_empty() {
-                        true => self.reduce_cell(Header { zone, ..header }, false)?,
-                        false => self.reduce_zone(Header { zone, ..header }, &[])?,
-                    };
+                    let (child, child_details) =
+                        self.reduce_zone(Header { zone, ..header }, &[], are_commits_late)?;
                     details.extend(child_details);
                     Some(Cow::Owned(child))
                 }

@@ -1,7 +1,7 @@
 //! The check sweep: the residual of the committed vector, each row divided by its diagonal entry.
 //!
 //! A cell contributes its right-hand side and the products of its own columns only, so the sum is the residual of
-//! one vector whatever its host told other cells. A row stays open until a zone holds all its terms.
+//! one vector whatever its host told other units. A row stays open until a zone holds all its terms.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -20,7 +20,7 @@ const MALFORMED: &str = "a zone's payload does not match its open rows";
 /// What a zone passes up besides the partial residuals of its open rows.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Summary {
-    /// The largest residual of a closed row. Infinite if a cell has no valid commit.
+    /// The largest residual of a closed row. Infinite if a unit has no valid commit.
     residual: Magnitude,
     /// The largest quantization and rounding error that one zone added to one row.
     term_error: Magnitude,
@@ -33,13 +33,13 @@ pub(super) struct Summary {
     smallest_value: Magnitude,
     /// Whether any host reported that it committed at the timeout.
     pub has_timeout: bool,
-    /// The cells with the largest residuals above the tolerance, worst first.
-    pub failed_cells: Vec<(Magnitude, ZoneId)>,
+    /// The units with the largest residuals above the tolerance, worst first.
+    pub failed_units: Vec<(Magnitude, ZoneId)>,
 }
 
 impl Summary {
     fn merge(mut self, other: Self) -> Self {
-        self.failed_cells.extend(other.failed_cells);
+        self.failed_units.extend(other.failed_units);
         Self {
             residual: self.residual.max(other.residual),
             term_error: self.term_error.max(other.term_error),
@@ -48,7 +48,7 @@ impl Summary {
             largest_value: self.largest_value.max(other.largest_value),
             smallest_value: self.smallest_value.min(other.smallest_value),
             has_timeout: self.has_timeout || other.has_timeout,
-            failed_cells: self.failed_cells,
+            failed_units: self.failed_units,
         }
     }
 }
@@ -62,13 +62,27 @@ pub(in crate::linear) fn find_open_rows(mesh: &Mesh, system: &System, zone: Zone
     cut_couplings.flatten().collect()
 }
 
-/// Decodes a commit, or a cell's detail, which is its commit: the values, and whether the host converged.
+/// Decodes a unit's commit: the values, and whether the host converged.
 pub(super) fn decode_commit(commit: &Payload, row_count: usize) -> Option<(Vec<f64>, bool)> {
     let (values, is_converged) = decode_block(commit, row_count)?;
     (get_max_magnitude(values.iter().copied()) <= MAX_MAGNITUDE).then_some((values, is_converged))
 }
 
 impl Jacobi {
+    /// Returns the values at the rows of `cell` in the `commit` of its `unit`, and whether the host converged.
+    fn read_cell_values(
+        &self,
+        mesh: &Mesh,
+        unit: ZoneId,
+        cell: ZoneId,
+        commit: &Payload,
+    ) -> Option<(Vec<f64>, bool)> {
+        let rows = || self.system.get_zone_rows(mesh, unit);
+        let (values, is_converged) = decode_commit(commit, rows().count())?;
+        let own = rows().zip(values).filter(|(row, _)| self.system.get_row_cell(*row) == cell);
+        Some((own.map(|(_, value)| value).collect(), is_converged))
+    }
+
     pub fn reduce_cell(
         &self,
         mesh: &Mesh,
@@ -79,10 +93,11 @@ impl Jacobi {
     ) -> Result<Reduction, StageError> {
         let system = &*self.system;
         let right_hand_side = system.read_right_hand_side(mesh, cell, members)?;
-        let ((committed, is_converged), detail) = commit
-            .filter(|_| !right_hand_side.is_empty())
-            .and_then(|commit| Some((decode_commit(commit, right_hand_side.len())?, commit.clone())))
-            .unwrap_or_default();
+        let unit = self.plan.decomposition.get_unit(mesh, cell);
+        let (mut committed, is_converged) =
+            commit.and_then(|commit| self.read_cell_values(mesh, unit, cell, commit)).unwrap_or_default();
+        // The devices will answer with the quantized values, so those are checked.
+        let detail = Block::quantize(&mut committed, self.plan.get_value_bytes());
         // For each row: the sum of this cell's terms, and the sum of their magnitudes.
         let mut sums = BTreeMap::<u32, (f64, f64)>::new();
         let (mut largest_input, mut input_error) = (0.0, 0.0);
@@ -113,13 +128,13 @@ impl Jacobi {
             largest_value: magnitudes.clone().max().unwrap_or_default(),
             smallest_value: magnitudes.min().unwrap_or(Magnitude::INFINITY),
             has_timeout: !committed.is_empty() && !is_converged,
-            failed_cells: if is_valid { Vec::new() } else { [(Magnitude::INFINITY, cell)].into() },
+            failed_units: if is_valid { Vec::new() } else { [(Magnitude::INFINITY, unit)].into() },
         };
         let residuals =
             sums.into_iter().map(|(row, sum)| (row, if is_valid { sum.0 } else { 0.0 })).collect();
         Ok(Reduction {
             upward: self.close_rows(mesh, attempt, cell, residuals, summary),
-            detail: Some(detail),
+            detail: Some(detail.into_payload(&())),
         })
     }
 
@@ -165,18 +180,18 @@ impl Jacobi {
         for (row, residual) in residuals {
             summary.residual = summary.residual.max(Magnitude::round_up(residual));
             if residual.abs() > 0.5 * residual_limit + term_error {
-                summary.failed_cells.push((Magnitude::round_up(residual), self.system.get_row_cell(row)));
+                let unit = self.plan.decomposition.get_unit(mesh, self.system.get_row_cell(row));
+                summary.failed_units.push((Magnitude::round_up(residual), unit));
             }
         }
-        summary.failed_cells.sort_unstable_by(|a, b| b.cmp(a));
-        let mut listed_cells = BTreeSet::new();
-        summary.failed_cells.retain(|(_, cell)| listed_cells.insert(*cell));
-        summary.failed_cells.truncate((16 + mesh.get_manifest().zones.len() / 32).min(256));
+        summary.failed_units.sort_unstable_by(|a, b| b.cmp(a));
+        let mut listed_units = BTreeSet::new();
+        summary.failed_units.retain(|(_, unit)| listed_units.insert(*unit));
+        summary.failed_units.truncate((16 + mesh.get_manifest().zones.len() / 32).min(256));
 
         // The precision does not rely on `expected_floor`, since the solution may cross zero in another zone.
-        let allowed_error =
-            0.1 * self.plan.get_error_budget(mesh) * RELATIVE_FLOOR * summary.largest_value.to_value()
-                / self.plan.max_term_count;
+        let allowed_error = 0.1 * self.plan.error_budget * RELATIVE_FLOOR * summary.largest_value.to_value()
+            / self.plan.max_term_count;
         let value_bytes = select_value_bytes(allowed_error / get_max_magnitude(open.iter().copied()));
         let block = Block::quantize(&mut open, value_bytes);
         summary.term_error = summary.term_error.max(Magnitude::round_up(block.error));

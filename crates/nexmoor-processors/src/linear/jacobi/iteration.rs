@@ -1,114 +1,141 @@
-//! The asynchronous iteration of one cell at its host. Nothing here is trusted: the check sweep decides the label.
+//! The asynchronous iteration of one unit at its host. Nothing here is trusted: the check sweep decides the label.
 //!
 //! Values that stop changing do not show convergence, since a peer may be late. So each publication carries its
 //! `contraction`: a bound on its error as a fraction of the mesh's largest initial error, propagated through the
-//! subdomain's influences. A host publishes when its contraction has improved enough, and commits when it meets
-//! the strictest `target` that any peer has reported. See journal/jacobi.md.
+//! subdomain's influences. A host publishes to a peer when that bound has improved enough and the peer still needs
+//! it, and commits when it meets the strictest `target` that any peer has reported. See journal/jacobi.md.
 
 use alloc::vec;
 use alloc::vec::Vec;
 
-use nexmoor_core::Mesh;
 use nexmoor_core::stage::{Iteration, Payload, Publication, Query, Sample, StageError, Update};
+use nexmoor_core::{Mesh, ZoneId};
 use serde::{Deserialize, Serialize};
 
-use super::subdomain::Subdomain;
-use super::{Attempt, Jacobi};
+use super::export::Export;
+use super::subdomain::{Extent, Subdomain};
+use super::{Attempt, Jacobi, JacobiPlan, MAX_MAGNITUDE};
 use crate::linear::SweepKind;
 use crate::linear::accuracy::RELATIVE_FLOOR;
 use crate::linear::direct::factors::index_labels;
-use crate::linear::encoding::{
-    Block, MAX_VALUE_BYTES, Magnitude, decode_block, get_max_magnitude, select_value_bytes,
-};
+use crate::linear::encoding::{Block, Magnitude, decode_block, get_max_magnitude};
 
 /// No target is below this, so a corrupt peer cannot demand publications without end.
 const MIN_TARGET: f64 = 1e-15;
-/// Quantization error relative to the error of the values. It must not slow the iteration.
-const PUBLICATION_PRECISION: f64 = 1e-3;
+/// If one exchange gains more than this, a solve without any peer's terms is a better start than an earlier commit.
+const MIN_WARM_START_GAIN: f64 = 0.01;
 /// From this attempt on, a host also publishes every change, which converges whatever peers claim.
 const UNPACED_ATTEMPT: u8 = 2;
 
-/// What a publication carries besides the deviation of the cell's values and right-hand side from the baseline.
+/// What a publication carries besides its terms.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Progress {
     attempt_index: u8,
     contraction: f32,
     target: Magnitude,
+    /// The publisher meets its target if the recipient's contraction is within this many targets.
+    slack: Magnitude,
 }
 
 struct Peer {
-    /// For each row of the peer: its position in the extent, if it is there.
-    positions: Vec<Option<usize>>,
-    /// From its best publication in this attempt.
-    contraction: Option<f64>,
+    /// The position in the extent of each term that the peer publishes, and the value that it is added to.
+    base_terms: Vec<(usize, f64)>,
+    export: Export,
+    /// The [`Progress::slack`] for this peer.
+    slack: Magnitude,
+    /// The peer's best publication in this attempt, and the latest one for it.
+    received: Option<Progress>,
+    published: Option<Progress>,
 }
 
-pub(super) struct CellIteration {
+pub(super) struct UnitIteration {
+    plan: JacobiPlan,
     subdomain: Subdomain,
     peers: Vec<Peer>,
-    /// The solution for the constant part, at the extent's rows.
+    /// At the own rows: the solution for the constant part, and the varying part divided by the diagonal.
     baseline: Vec<f64>,
-    /// The constant part divided by the diagonal, at the solved rows.
-    constants: Vec<f64>,
-    /// The current values at the extent's rows, and the right-hand side divided by the diagonal.
+    varying_part: Vec<f64>,
+    /// The argument of [`Subdomain::solve_own_rows`].
+    terms: Vec<f64>,
+    /// The values at the own rows: now, when the attempt began, and when they were last published to all peers.
     values: Vec<f64>,
-    right_hand_side: Vec<f64>,
-    /// The error of own values, per unit of the solution's floor, at which the check passes.
-    error_budget: f64,
-    attempt: Option<Attempt>,
     initial_values: Vec<f64>,
+    published_values: Vec<f64>,
+    /// The improvement of a contraction that is worth a publication.
+    required_gain: f64,
+    attempt: Option<Attempt>,
     /// The strictest target of any peer in this attempt.
     peer_target: f64,
+    /// Whether the attempt began with a solve without any terms of peers, whose ghosts have little influence.
+    is_cold_start: bool,
     is_converged: bool,
-    published: Option<(Progress, Vec<f64>)>,
 }
 
 fn get_max_difference(first: &[f64], second: &[f64]) -> f64 {
     get_max_magnitude(first.iter().zip(second).map(|(a, b)| a - b))
 }
 
-impl CellIteration {
+impl UnitIteration {
+    /// Returns `None` if the equations of `unit` are singular or too dense.
     pub fn new(
         jacobi: &Jacobi,
         mesh: &Mesh,
-        subdomain: Subdomain,
-        own_right_hand_side: impl Iterator<Item = f64>,
+        unit: ZoneId,
+        right_hand_side: impl Iterator<Item = f64>,
         previous_values: Option<Vec<f64>>,
-    ) -> Self {
-        let (system, extent) = (&*jacobi.system, &subdomain.extent);
-        let positions = index_labels(&extent.rows);
-        let peers = extent.peers.iter().map(|cell| Peer {
-            positions: system.get_zone_rows(mesh, *cell).map(|row| positions.get(&row).copied()).collect(),
-            contraction: None,
-        });
-        let baseline: Vec<f64> = extent.rows.iter().map(|row| jacobi.get_baseline()[*row as usize]).collect();
-        let solved_rows = &extent.rows[..extent.solved_count];
-        let constants: Vec<f64> =
-            solved_rows.iter().map(|row| system.get_constant(*row) / system.get_entry(*row, *row)).collect();
-        let (mut values, mut right_hand_side) = (baseline.clone(), constants.clone());
-        for ((scaled, row), value) in right_hand_side.iter_mut().zip(solved_rows).zip(own_right_hand_side) {
-            *scaled = value / system.get_entry(*row, *row);
-        }
-        let start = previous_values.unwrap_or_else(|| subdomain.solve_own_rows(&right_hand_side, &values));
-        values[..start.len()].copy_from_slice(&start);
-        Self {
-            peers: peers.collect(),
-            error_budget: jacobi.plan.get_error_budget(mesh),
-            attempt: None,
+    ) -> Option<Self> {
+        let (system, plan) = (&*jacobi.system, jacobi.plan);
+        let subdomain = Subdomain::new(system, Extent::new(mesh, system, plan.decomposition, unit))?;
+        let Extent { rows, own_count, solved_count, peers, .. } = &subdomain.extent;
+        // If all hosts waited for the full gain of one exchange, none could reach it before another publishes.
+        let exchange_gain = get_max_magnitude(subdomain.propagate_errors(peers.iter().map(|_| Some(1.0))));
+        let required_gain = libm::sqrt(exchange_gain).min(0.9999);
+        let own_positions = index_labels(&rows[..*own_count]);
+        let scale_term = |(row, term): (&u32, f64)| term / system.get_entry(*row, *row);
+        let get_baseline = |row: &u32| jacobi.get_baseline()[*row as usize];
+        let constant_part =
+            rows[..*solved_count].iter().map(|row| scale_term((row, system.get_constant(*row))));
+        let mut terms: Vec<f64> =
+            constant_part.chain(rows[*solved_count..].iter().map(get_baseline)).collect();
+        let scaled_terms = rows.iter().zip(right_hand_side).map(scale_term);
+        let varying_part = terms
+            .iter_mut()
+            .zip(scaled_terms)
+            .map(|(term, scaled)| scaled - core::mem::replace(term, scaled))
+            .collect();
+        let build_peer = |(peer, gain): (&ZoneId, f64)| {
+            let peer_extent = Extent::new(mesh, system, plan.decomposition, *peer);
+            let positions = subdomain.extent.find_positions(*peer, true);
+            Some(Peer {
+                base_terms: positions.into_iter().map(|position| (position, terms[position])).collect(),
+                export: Export::new(system, unit, &own_positions, &peer_extent)?,
+                // With any more, hosts could all stop just short of the target.
+                slack: Magnitude::round_down(
+                    (1.0 + (1.0 - required_gain) / (peers.len() as f64 * gain)).min(1.0 / MIN_TARGET),
+                ),
+                received: None,
+                published: None,
+            })
+        };
+        let peers = peers.iter().zip(subdomain.get_peer_gains()).map(build_peer).collect::<Option<_>>()?;
+        Some(Self {
+            is_cold_start: exchange_gain <= MIN_WARM_START_GAIN,
+            values: previous_values
+                .filter(|_| exchange_gain > MIN_WARM_START_GAIN)
+                .unwrap_or_else(|| subdomain.solve_own_rows(&terms)),
             initial_values: Vec::new(),
+            published_values: Vec::new(),
+            attempt: None,
             peer_target: 1.0,
             is_converged: false,
-            published: None,
+            baseline: rows[..*own_count].iter().map(get_baseline).collect(),
+            plan,
             subdomain,
-            baseline,
-            constants,
-            values,
-            right_hand_side,
-        }
-    }
-
-    fn get_own_values(&self) -> &[f64] {
-        &self.values[..self.subdomain.extent.own_count]
+            peers,
+            varying_part,
+            terms,
+            required_gain,
+        })
     }
 
     /// Keeps the plausible values and forgets all progress, since a failed check voids it.
@@ -118,100 +145,80 @@ impl CellIteration {
                 *value = *baseline;
             }
         }
-        self.peers.iter_mut().for_each(|peer| peer.contraction = None);
-        self.initial_values = self.get_own_values().to_vec();
-        (self.attempt, self.peer_target, self.published) = (Some(attempt), 1.0, None);
+        self.peers.iter_mut().for_each(|peer| (peer.received, peer.published) = (None, None));
+        (self.initial_values, self.published_values) = (self.values.clone(), self.values.clone());
+        self.is_cold_start &= attempt.index == 0;
+        (self.attempt, self.peer_target) = (Some(attempt), 1.0);
     }
 
     fn accept_sample(&mut self, attempt: &Attempt, sample: &Sample<'_>) -> Option<()> {
-        let peer_index = self.subdomain.extent.peers.iter().position(|cell| cell.0 == sample.peer)?;
+        let peer_index = self.subdomain.extent.peers.iter().position(|unit| unit.0 == sample.peer)?;
         let peer = &mut self.peers[peer_index];
-        let (deviations, progress): (_, Progress) = decode_block(sample.value, 2 * peer.positions.len())?;
+        let (terms, progress): (_, Progress) = decode_block(sample.value, peer.base_terms.len())?;
         // A host that restarted publishes its initial values again; the better ones already held stay.
-        let contraction = f64::from(progress.contraction);
+        let held_contraction = peer.received.map_or(1.0, |received| received.contraction);
         if progress.attempt_index != attempt.index
-            || !(0.0..=peer.contraction.unwrap_or(1.0)).contains(&contraction)
+            || !(0.0..=held_contraction).contains(&progress.contraction)
         {
             return None;
         }
-        peer.contraction = Some(contraction);
+        peer.received = Some(progress);
         self.peer_target = self.peer_target.min(progress.target.to_value());
-        let limit = attempt.plausible_limit;
-        for (position, pair) in peer.positions.iter().zip(deviations.chunks(2)) {
-            let Some(position) = position.as_ref().copied() else { continue };
-            self.values[position] = (self.baseline[position] + pair[0]).clamp(-limit, limit);
-            if let Some(constant) = self.constants.get(position) {
-                self.right_hand_side[position] = (constant + pair[1]).clamp(-limit, limit);
-            }
+        for ((position, base), term) in peer.base_terms.iter().zip(terms) {
+            self.terms[*position] = base + term.clamp(-MAX_MAGNITUDE, MAX_MAGNITUDE);
         }
         Some(())
     }
 
+    /// Solves the subdomain, and returns the contraction of each own row. Only a cold start goes ahead without the
+    /// terms of some peers, as any other start may be better than the result.
+    fn update_values(&mut self, attempt: &Attempt) -> Vec<f64> {
+        let contractions = self.peers.iter().map(|peer| Some(f64::from(peer.received?.contraction)));
+        if !self.is_cold_start && contractions.clone().any(|contraction| contraction.is_none()) {
+            return vec![1.0; self.values.len()];
+        }
+        let limit = attempt.plausible_limit;
+        self.values = self.subdomain.solve_own_rows(&self.terms);
+        self.values.iter_mut().for_each(|value| *value = value.max(-limit).min(limit));
+        self.subdomain.propagate_errors(contractions).into_iter().map(|error| error.min(1.0)).collect()
+    }
+
     /// Estimates the smallest denominator of any device's relative error.
     fn estimate_floor(&self, attempt: &Attempt) -> f64 {
-        let is_near_baseline =
-            get_max_difference(self.get_own_values(), &self.baseline) < attempt.expected_floor;
         let certain_floor = RELATIVE_FLOOR * get_max_magnitude(self.values.iter().copied());
+        let is_near_baseline = get_max_difference(&self.values, &self.baseline) < attempt.expected_floor;
         if is_near_baseline { attempt.expected_floor.max(certain_floor) } else { certain_floor }
     }
 
-    /// Estimates the initial error. A larger one may lie beyond the cells heard of, so it is never negligible.
-    fn estimate_initial_error(&self, attempt: &Attempt) -> f64 {
-        get_max_difference(self.get_own_values(), &self.initial_values)
-            .max(0.01 * self.estimate_floor(attempt))
-    }
-
-    /// Returns the contraction at which this cell, and every cell that it has heard of, expects to pass the check.
+    /// Returns the contraction at which this unit, and every unit that it has heard of, expects to pass the check.
     fn compute_target(&self, attempt: &Attempt) -> f64 {
         let floor = self.estimate_floor(attempt);
-        let ratio = if floor > 0.0 { floor / self.estimate_initial_error(attempt) } else { RELATIVE_FLOOR };
+        // A larger initial error may lie beyond the units heard of, so it is never negligible.
+        let initial_error = get_max_difference(&self.values, &self.initial_values).max(0.01 * floor);
+        let ratio = if floor > 0.0 { floor / initial_error } else { RELATIVE_FLOOR };
         // A failed check may mean that these estimates were wrong, so each further attempt iterates longer.
         let caution = libm::pow(0.25, f64::from(attempt.index));
-        let target = Magnitude::round_down(self.error_budget * ratio * caution).to_value();
-        target.min(self.peer_target).max(MIN_TARGET)
+        let target = (self.plan.error_budget * ratio * caution).min(self.peer_target).max(MIN_TARGET);
+        Magnitude::round_down(target).to_value()
     }
 
-    fn is_publication_due(&self, attempt: &Attempt, contraction: f64, target: f64) -> bool {
-        let Some((published, published_values)) = &self.published else { return true };
-        // If all hosts waited for the full gain of one exchange, none could reach it before another publishes.
-        let exchange_gain = self.subdomain.propagate_errors(&vec![1.0; self.peers.len()]);
-        let required_gain = libm::sqrt(exchange_gain).clamp(0.05, 0.9999);
+    fn is_publication_due(&self, peer: &Peer, contraction: f32, target: f64) -> bool {
+        let Some(published) = peer.published else { return true };
+        // Until the peer has stated its slack, this unit's own is a good guess.
+        let needed = target * peer.received.map_or(peer.slack, |received| received.slack).to_value();
         let published_contraction = f64::from(published.contraction);
-        let has_improved =
-            published_contraction > target && contraction < required_gain * published_contraction;
-        let needs_more = contraction > target
-            && target < published.target.to_value()
-            && published_contraction <= published.target.to_value();
-        let has_changed = attempt.index >= UNPACED_ATTEMPT
-            && get_max_difference(self.get_own_values(), published_values)
-                > 0.1 * self.error_budget * self.estimate_floor(attempt);
-        has_improved || needs_more || has_changed
-    }
-
-    fn build_publication(&self, attempt: &Attempt, progress: &Progress) -> Publication {
-        let mut deviations: Vec<f64> = (0..self.subdomain.extent.own_count)
-            .flat_map(|row| {
-                [self.values[row] - self.baseline[row], self.right_hand_side[row] - self.constants[row]]
-            })
-            .collect();
-        let error = f64::from(progress.contraction).max(progress.target.to_value())
-            * self.estimate_initial_error(attempt);
-        let value_bytes = match attempt.index {
-            UNPACED_ATTEMPT.. => MAX_VALUE_BYTES,
-            _ => select_value_bytes(
-                PUBLICATION_PRECISION * error / get_max_magnitude(deviations.iter().copied()),
-            ),
-        };
-        Publication {
-            peer: None,
-            value: Block::quantize(&mut deviations, value_bytes).into_payload(progress),
-        }
+        let has_improved = published_contraction > needed
+            && f64::from(contraction) <= needed.max(self.required_gain * published_contraction);
+        // The peer has met a target that has since become stricter, so it will not publish again unless told.
+        let reached_target =
+            peer.received.map_or(0.0, |received| f64::from(received.contraction)) / peer.slack.to_value();
+        has_improved || (target < reached_target && reached_target <= published.target.to_value())
     }
 }
 
-impl Iteration for CellIteration {
+impl Iteration for UnitIteration {
     fn get_peers(&self) -> Vec<u32> {
-        self.subdomain.extent.peers.iter().map(|cell| cell.0).collect()
+        self.subdomain.extent.peers.iter().map(|unit| unit.0).collect()
     }
 
     fn update(&mut self, query: &Query, samples: &[Sample<'_>]) -> Result<Update, StageError> {
@@ -223,36 +230,34 @@ impl Iteration for CellIteration {
         for sample in samples.iter().filter(|sample| sample.is_new || is_new_attempt) {
             self.accept_sample(&attempt, sample);
         }
-        // The overlap's right-hand side is unknown until every peer has published.
-        let mut contraction = 1.0;
-        if let Some(errors) = self.peers.iter().map(|peer| peer.contraction).collect::<Option<Vec<f64>>>() {
-            let solution = self.subdomain.solve_own_rows(&self.right_hand_side, &self.values);
-            let limit = attempt.plausible_limit;
-            self.values
-                .iter_mut()
-                .zip(solution)
-                .for_each(|(value, solved)| *value = solved.max(-limit).min(limit));
-            contraction = self.subdomain.propagate_errors(&errors).min(1.0);
+        let (contractions, target) = (self.update_values(&attempt), self.compute_target(&attempt));
+        let has_changed = attempt.index >= UNPACED_ATTEMPT
+            && get_max_difference(&self.values, &self.published_values)
+                > 0.1 * self.plan.error_budget * self.estimate_floor(&attempt);
+        if has_changed {
+            self.published_values.clone_from(&self.values);
         }
-        let target = self.compute_target(&attempt);
+        let deviations: Vec<f64> =
+            self.values.iter().zip(&self.baseline).map(|(value, base)| value - base).collect();
         let mut publications = Vec::new();
-        if !self.peers.is_empty() && self.is_publication_due(&attempt, contraction, target) {
-            let progress = Progress {
-                attempt_index: attempt.index,
-                contraction: contraction as f32,
-                target: Magnitude::round_down(target),
-            };
-            publications.push(self.build_publication(&attempt, &progress));
-            self.published = Some((progress, self.get_own_values().to_vec()));
+        for (index, unit) in self.subdomain.extent.peers.iter().enumerate() {
+            let peer = &self.peers[index];
+            let contraction = peer.export.get_ghost_error(&contractions) as f32;
+            if has_changed || self.is_publication_due(peer, contraction, target) {
+                let (target, slack) = (Magnitude::round_down(target), peer.slack);
+                let progress = Progress { attempt_index: attempt.index, contraction, target, slack };
+                let mut terms = peer.export.condense_terms(&self.varying_part, &deviations);
+                let block = Block::quantize(&mut terms, self.plan.get_value_bytes());
+                publications.push(Publication { peer: Some(unit.0), value: block.into_payload(&progress) });
+                self.peers[index].published = Some(progress);
+            }
         }
-        self.is_converged = contraction <= target;
+        self.is_converged = get_max_magnitude(contractions) <= target;
         Ok(Update { publications, is_converged: self.is_converged })
     }
 
     fn get_commit(&self) -> Payload {
-        let mut values = self.get_own_values().to_vec();
-        // Full precision whatever the target, since the solution may cross zero in a distant cell.
-        let precision = 0.1 * self.error_budget * RELATIVE_FLOOR;
-        Block::quantize(&mut values, select_value_bytes(precision)).into_payload(&self.is_converged)
+        Block::quantize(&mut self.values.clone(), self.plan.get_value_bytes())
+            .into_payload(&self.is_converged)
     }
 }

@@ -1,9 +1,11 @@
-//! Asynchronous block Jacobi with overlap, one host per cell, followed by a certified check of the residual.
+//! Asynchronous block Jacobi with overlap, one host per zone of up to a region, followed by a certified check of the residual.
 //!
-//! The iteration converges under any delay and loss for an H-matrix. When the check fails, the cells at fault move
+//! The iteration converges under any delay and loss for an H-matrix. When the check fails, the units at fault move
 //! to other hosts and a further attempt continues from the values reached.
 
 pub(super) mod check;
+mod equations;
+mod export;
 mod iteration;
 pub(super) mod subdomain;
 
@@ -13,33 +15,34 @@ use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
 
-use nexmoor_core::stage::{Iteration, IterationPlan, IterationStart, Payload, Placement, Query, StageError};
+use nexmoor_core::stage::{Iteration, IterationPlan, IterationStart, Payload, Query, StageError};
 use nexmoor_core::{Mesh, ZoneId};
 use once_cell::race::OnceBox;
 use serde::{Deserialize, Serialize};
 
 use self::check::decode_commit;
-use self::iteration::CellIteration;
-use self::subdomain::{Extent, Subdomain};
+use self::iteration::UnitIteration;
+use self::subdomain::{Decomposition, Extent};
 use super::SweepKind;
-use super::accuracy::Accuracy;
-use super::encoding::Magnitude;
+use super::accuracy::{Accuracy, RELATIVE_FLOOR};
+use super::encoding::{Magnitude, decode_block, select_value_bytes};
 use super::system::System;
 
 /// The largest magnitude of a committed value. Sums and products of such values stay finite.
 const MAX_MAGNITUDE: f64 = 1e150;
 /// The Gauss-Seidel sweeps that approximate the solution for the constant part.
-const BASELINE_SWEEP_COUNT: usize = 100;
+const BASELINE_SWEEP_COUNT: usize = 50;
 /// The longest timeout of one attempt, in hop times.
 const MAX_TIMEOUT_HOPS: u32 = 4_000;
 
 /// The planner's constants for Jacobi.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct JacobiPlan {
-    /// The couplings by which each subdomain extends beyond its cell.
-    pub overlap: u32,
+    pub decomposition: Decomposition,
     /// A bound on the largest error per unit of the largest |residual / diagonal|.
     pub residual_gain: f64,
+    /// The error of committed values, per unit of the solution's floor, at which the check passes.
+    pub error_budget: f64,
     /// A bound on the number of zones that add to the residual of one row.
     pub max_term_count: f64,
     /// See [`Attempt::expected_floor`].
@@ -49,9 +52,10 @@ pub(super) struct JacobiPlan {
 }
 
 impl JacobiPlan {
-    /// Returns the error of committed values, per unit of the solution's floor, at which the check passes.
-    pub fn get_error_budget(&self, mesh: &Mesh) -> f64 {
-        mesh.get_policy().tolerance / self.residual_gain
+    /// Returns the width of published and committed values. It suffices for a value of 0 whatever the expected
+    /// floor, since the solution may cross zero in a distant unit.
+    pub fn get_value_bytes(&self) -> u8 {
+        select_value_bytes(0.05 * self.error_budget * RELATIVE_FLOOR)
     }
 }
 
@@ -90,9 +94,9 @@ impl Jacobi {
         Self { system, plan, baseline: OnceBox::new() }
     }
 
-    /// Returns an approximate solution for the constant part, identical on all devices. Cold starts begin from it,
-    /// and publications are encoded as deviations from it.
-    pub fn get_baseline(&self) -> &[f64] {
+    /// Returns an approximate solution for the constant part, identical on all hosts. Ghosts start from it, and are
+    /// published as deviations from it.
+    fn get_baseline(&self) -> &[f64] {
         self.baseline.get_or_init(|| {
             let system = &*self.system;
             let mut values = vec![0.0; system.get_row_count()];
@@ -109,7 +113,7 @@ impl Jacobi {
         let growth = libm::pow(1.5, f64::from(attempt.index));
         let timeout_hops = ((f64::from(self.plan.timeout_hops) * growth) as u32).min(MAX_TIMEOUT_HOPS);
         SweepKind::Jacobi(attempt).into_query(Some(IterationPlan {
-            placement: Placement::Cell,
+            placement: self.plan.decomposition.get_placement(),
             timeout_hops,
             moves,
         }))
@@ -126,16 +130,14 @@ impl Jacobi {
         mesh: &Mesh,
         start: &IterationStart<'_>,
     ) -> Result<Box<dyn Iteration>, StageError> {
-        let cell =
-            Some(ZoneId(start.unit)).filter(|cell| mesh.has_zone(*cell)).ok_or("the unit is not a cell")?;
-        let right_hand_side = self.system.read_right_hand_side(mesh, cell, start.members)?;
-        let subdomain =
-            Subdomain::new(&self.system, Extent::new(mesh, &self.system, cell, self.plan.overlap))
-                .ok_or("the cell's equations are singular or too many")?;
+        let unit = Some(ZoneId(start.unit)).filter(|zone| self.plan.decomposition.is_unit(mesh, *zone));
+        let unit = unit.ok_or("the zone is not a unit of the iteration")?;
+        let right_hand_side = self.system.read_right_hand_side(mesh, unit, start.members)?;
         let previous_values =
             start.previous_commit.and_then(|commit| Some(decode_commit(commit, right_hand_side.len())?.0));
         let right_hand_side = right_hand_side.iter().map(|element| element.value);
-        Ok(Box::new(CellIteration::new(self, mesh, subdomain, right_hand_side, previous_values)))
+        let iteration = UnitIteration::new(self, mesh, unit, right_hand_side, previous_values);
+        Ok(Box::new(iteration.ok_or("the unit's equations are singular or too dense")?))
     }
 
     pub fn finish_attempt(
@@ -155,25 +157,25 @@ impl Jacobi {
         // Hosts that timed out are probably slow, not corrupt, and moving them discards their state. A corrupt host can
         // claim a timeout too, so this holds for every second attempt only.
         let is_slow = summary.has_timeout && attempt.index.is_multiple_of(2);
-        let must_move = |(residual, cell): &&(Magnitude, ZoneId)| {
-            mesh.has_zone(*cell) && (!is_slow || *residual == Magnitude::INFINITY)
+        let must_move = |(residual, unit): &&(Magnitude, ZoneId)| {
+            self.plan.decomposition.is_unit(mesh, *unit) && (!is_slow || *residual == Magnitude::INFINITY)
         };
-        for (_, cell) in summary.failed_cells.iter().filter(must_move) {
-            suspects.insert(*cell);
+        for (_, unit) in summary.failed_units.iter().filter(must_move) {
+            suspects.insert(*unit);
             // A host can mislead its peers and still commit right values itself.
-            if moves.contains_key(cell) {
-                suspects.extend(Extent::new(mesh, &self.system, *cell, self.plan.overlap).peers);
+            if moves.contains_key(unit) {
+                suspects.extend(Extent::new(mesh, &self.system, self.plan.decomposition, *unit).peers);
             }
         }
-        for cell in suspects {
-            let move_count = moves.entry(cell).or_default();
+        for unit in suspects {
+            let move_count = moves.entry(unit).or_default();
             *move_count = move_count.saturating_add(1);
         }
         let limit = 2.0 * self.plan.residual_gain * summary.largest_input.to_value();
         let next_attempt = Attempt {
             index: attempt.index.saturating_add(1),
-            // If no cell missed its limit, the limit was too loose.
-            expected_floor: if summary.failed_cells.is_empty() { 0.0 } else { attempt.expected_floor },
+            // If no unit missed its limit, the limit was too loose.
+            expected_floor: if summary.failed_units.is_empty() { 0.0 } else { attempt.expected_floor },
             plausible_limit: limit.min(MAX_MAGNITUDE),
         };
         Ok(Verdict::Retry(self.build_query(next_attempt, moves.into_iter().collect())))
@@ -190,7 +192,7 @@ impl Jacobi {
         if row_count == 0 {
             return Ok(Vec::new());
         }
-        let values = details.last().and_then(|detail| Some(decode_commit(detail, row_count)?.0));
+        let values = details.last().and_then(|detail| Some(decode_block::<()>(detail, row_count)?.0));
         values.ok_or_else(|| "the cell's detail does not match its rows".into())
     }
 }

@@ -1,120 +1,163 @@
-//! One cell's share of the restricted additive Schwarz iteration: its own rows plus an overlap, solved exactly.
+//! One unit's share of the restricted additive Schwarz iteration: its own rows plus an overlap, solved exactly.
 //!
-//! Rows just outside the overlap are ghosts, whose values come from peer cells. The peers are all cells within
+//! Rows just outside the overlap are ghosts, whose values come from peers. The peers are all units within
 //! `overlap + 1` couplings, which is a symmetric relation.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeSet;
 use alloc::vec;
 use alloc::vec::Vec;
 
+use nexmoor_core::stage::Placement;
 use nexmoor_core::{Mesh, ZoneId};
+use serde::{Deserialize, Serialize};
 
-use crate::linear::dense::{DenseFactors, DenseMatrix, MAX_DENSE_SIZE};
-use crate::linear::direct::factors::index_labels;
-use crate::linear::system::System;
+use super::equations::Equations;
+use crate::linear::system::{System, get_zones};
 
-/// The rows that one cell reads.
+/// How the rows are divided into overlapping subdomains.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(in crate::linear) struct Decomposition {
+    /// See [`Placement::Zone`].
+    pub max_device_count: u32,
+    /// The couplings by which each subdomain extends beyond its unit.
+    pub overlap: u32,
+}
+
+impl Decomposition {
+    pub fn get_placement(self) -> Placement {
+        Placement::Zone { max_device_count: self.max_device_count }
+    }
+
+    pub fn get_unit(self, mesh: &Mesh, cell: ZoneId) -> ZoneId {
+        self.get_placement().get_unit(mesh, cell).unwrap_or(cell)
+    }
+
+    pub fn is_unit(self, mesh: &Mesh, zone: ZoneId) -> bool {
+        mesh.has_zone(zone) && self.get_placement().get_unit(mesh, zone) == Some(zone)
+    }
+
+    /// Returns all units, ascending.
+    pub fn get_units(self, mesh: &Mesh) -> impl Iterator<Item = ZoneId> + '_ {
+        get_zones(mesh).filter(move |zone| self.is_unit(mesh, *zone))
+    }
+}
+
+/// The rows that one unit reads.
 pub(in crate::linear) struct Extent {
-    /// The cell's rows in the order of [`System::get_zone_rows`], then the overlap, then the ghosts.
+    /// The unit's rows in the order of [`System::get_zone_rows`], then the overlap, then the ghosts.
     pub rows: Vec<u32>,
+    /// The unit that owns each of `rows`.
+    pub owners: Vec<ZoneId>,
     pub own_count: usize,
     /// The number of own and overlap rows.
     pub solved_count: usize,
-    /// The other cells that own any of `rows`, ascending.
+    /// The other units that own any of `rows`, ascending.
     pub peers: Vec<ZoneId>,
+    /// Whether each of `rows` is coupled to a solved row of another owner.
+    is_shared: Vec<bool>,
 }
 
 impl Extent {
-    pub fn new(mesh: &Mesh, system: &System, cell: ZoneId, overlap: u32) -> Self {
-        let mut rows: Vec<u32> = system.get_zone_rows(mesh, cell).collect();
-        let mut visited: BTreeSet<u32> = rows.iter().copied().collect();
+    pub fn new(mesh: &Mesh, system: &System, decomposition: Decomposition, unit: ZoneId) -> Self {
+        let get_owner = |row: &u32| decomposition.get_unit(mesh, system.get_row_cell(*row));
+        let mut rows: Vec<u32> = system.get_zone_rows(mesh, unit).collect();
+        let mut is_visited = vec![false; system.get_row_count()];
+        rows.iter().for_each(|row| is_visited[*row as usize] = true);
         let (own_count, mut solved_count) = (rows.len(), 0);
-        for _ in 0..=overlap {
+        for _ in 0..=decomposition.overlap {
             let layer = solved_count..rows.len();
             solved_count = layer.end;
             for position in layer {
+                let coupled_rows = system.get_coupled_rows(rows[position]).iter();
                 rows.extend(
-                    system.get_coupled_rows(rows[position]).iter().filter(|row| visited.insert(**row)),
+                    coupled_rows.filter(|row| !core::mem::replace(&mut is_visited[**row as usize], true)),
                 );
             }
         }
-        let peers: BTreeSet<ZoneId> = rows[own_count..].iter().map(|row| system.get_row_cell(*row)).collect();
-        Self { rows, own_count, solved_count, peers: peers.into_iter().collect() }
+        let owners: Vec<ZoneId> = rows.iter().map(get_owner).collect();
+        let mut shared_rows = BTreeSet::<u32>::new();
+        for (row, owner) in rows[..solved_count].iter().zip(&owners) {
+            let is_foreign = |other: &&u32| {
+                system.get_row_cell(**other) != system.get_row_cell(*row) && get_owner(other) != *owner
+            };
+            shared_rows.extend(system.get_coupled_rows(*row).iter().filter(is_foreign));
+        }
+        let peers: BTreeSet<ZoneId> = owners[own_count..].iter().copied().collect();
+        let is_shared = rows.iter().map(|row| shared_rows.contains(row)).collect();
+        Self { rows, owners, own_count, solved_count, peers: peers.into_iter().collect(), is_shared }
+    }
+
+    /// Returns the positions of the rows of `peer` that are shared, or of those that are not, ascending. A
+    /// publication has one element for each shared row.
+    pub fn find_positions(&self, peer: ZoneId, is_shared: bool) -> Vec<usize> {
+        let is_match =
+            |position: &usize| self.owners[*position] == peer && self.is_shared[*position] == is_shared;
+        (self.own_count..self.rows.len()).filter(is_match).collect()
+    }
+
+    /// Returns the positions of the ghosts that `peer` owns.
+    pub fn find_ghosts(&self, peer: ZoneId) -> impl Iterator<Item = usize> {
+        (self.solved_count..self.rows.len()).filter(move |position| self.owners[*position] == peer)
     }
 }
 
-/// The factored equations of an [`Extent`], each divided by its diagonal entry.
+/// The factored equations of an [`Extent`].
 pub(in crate::linear) struct Subdomain {
     pub extent: Extent,
-    /// Labeled with positions in `extent.rows`.
-    factors: DenseFactors,
-    /// The row position, column position and value of each entry in a ghost column.
-    ghost_entries: Vec<(usize, usize, f64)>,
-    /// For each own row and peer: the row's largest error per unit of error in that peer's values.
+    equations: Equations,
+    /// For each peer and own row: the row's largest error per unit of error in that peer's values.
     influences: Vec<Vec<f64>>,
+    /// The same with as large an error in each of the peer's terms, which applies until it has published.
+    initial_influences: Vec<Vec<f64>>,
 }
 
 impl Subdomain {
-    /// Returns `None` if the equations are too many or singular.
+    /// Returns `None` if the equations are singular or too dense.
     pub fn new(system: &System, extent: Extent) -> Option<Self> {
-        let size = Some(extent.solved_count).filter(|size| *size <= MAX_DENSE_SIZE)?;
-        let positions = index_labels(&extent.rows);
-        let labels: Vec<u32> = (0..size as u32).collect();
-        let (mut matrix, mut ghost_entries) = (DenseMatrix::new(labels.clone(), labels), Vec::new());
-        for (position, row) in extent.rows[..size].iter().enumerate() {
-            let diagonal = system.get_entry(*row, *row);
-            for (column, value) in system.get_entries(*row).filter(|entry| entry.1 != 0.0) {
-                match positions[&column] {
-                    ghost if ghost >= size => ghost_entries.push((position, ghost, value / diagonal)),
-                    solved => matrix.add_entry(position, solved, value / diagonal),
-                }
+        let equations = Equations::new(system, &extent.rows, extent.solved_count)?;
+        let compute_influence = |peer: ZoneId, shared_positions: &[usize]| {
+            let mut bounds = vec![0.0; extent.rows.len()];
+            extent
+                .find_ghosts(peer)
+                .chain(shared_positions.iter().copied())
+                .for_each(|position| bounds[position] = 1.0);
+            equations.bound_rows(&mut bounds);
+            bounds[..extent.own_count].to_vec()
+        };
+        let peers = || extent.peers.iter().copied();
+        Some(Self {
+            influences: peers().map(|peer| compute_influence(peer, &[])).collect(),
+            initial_influences: peers()
+                .map(|peer| compute_influence(peer, &extent.find_positions(peer, true)))
+                .collect(),
+            extent,
+            equations,
+        })
+    }
+
+    /// Returns the solution at the own rows. `terms` holds the scaled right-hand side of the solved rows, and then
+    /// the values of the ghosts.
+    pub fn solve_own_rows(&self, terms: &[f64]) -> Vec<f64> {
+        let mut values = terms.to_vec();
+        self.equations.solve_rows(&mut values);
+        values[..self.extent.own_count].to_vec()
+    }
+
+    /// Returns a bound on the error of each own row, given a bound on the error of each peer's values, or `None`
+    /// for a peer that has not published.
+    pub fn propagate_errors(&self, peer_errors: impl Iterator<Item = Option<f64>>) -> Vec<f64> {
+        let mut errors = vec![0.0; self.extent.own_count];
+        for (index, peer_error) in peer_errors.enumerate() {
+            let influences = if peer_error.is_some() { &self.influences } else { &self.initial_influences };
+            for (error, gain) in errors.iter_mut().zip(&influences[index]) {
+                *error += gain * peer_error.unwrap_or(1.0);
             }
         }
-        let factors = Some(matrix.factor(size).0).filter(|factors| factors.pivot_count == size)?;
-        let mut subdomain = Self { extent, factors, ghost_entries, influences: Vec::new() };
-        subdomain.influences = subdomain.compute_influences(system);
-        Some(subdomain)
+        errors
     }
 
-    fn compute_influences(&self, system: &System) -> Vec<Vec<f64>> {
-        let Extent { rows, own_count, solved_count, peers } = &self.extent;
-        let peer_indexes: BTreeMap<ZoneId, usize> = peers.iter().copied().zip(0..).collect();
-        let mut influences = vec![vec![0.0; peers.len()]; *own_count];
-        for ghost in *solved_count..rows.len() {
-            let mut values = vec![0.0; rows.len()];
-            values[ghost] = 1.0;
-            let peer_index = peer_indexes[&system.get_row_cell(rows[ghost])];
-            for (row, response) in
-                influences.iter_mut().zip(self.solve_own_rows(&vec![0.0; *solved_count], &values))
-            {
-                row[peer_index] += response.abs();
-            }
-        }
-        influences
-    }
-
-    /// Returns the solution at the own rows. Both slices are in the order of the extent's rows.
-    pub fn solve_own_rows(&self, right_hand_side: &[f64], values: &[f64]) -> Vec<f64> {
-        let mut reduced = right_hand_side.to_vec();
-        self.ghost_entries.iter().for_each(|(row, ghost, entry)| reduced[*row] -= entry * values[*ghost]);
-        let mut permuted: Vec<f64> = self.factors.rows.iter().map(|row| reduced[*row as usize]).collect();
-        self.factors.eliminate_forward(&mut permuted);
-        self.factors.substitute_backward(&mut permuted);
-        self.factors
-            .columns
-            .iter()
-            .zip(permuted)
-            .for_each(|(column, value)| reduced[*column as usize] = value);
-        reduced.truncate(self.extent.own_count);
-        reduced
-    }
-
-    /// Returns a bound on the error of the own rows, given a bound on the error of each peer's values.
-    pub fn propagate_errors(&self, peer_errors: &[f64]) -> f64 {
-        let errors = self
-            .influences
-            .iter()
-            .map(|row| row.iter().zip(peer_errors).map(|(gain, error)| gain * error).sum());
-        errors.fold(0.0, f64::max)
+    /// Returns the largest error of an own row per unit of error in the values of each peer.
+    pub fn get_peer_gains(&self) -> impl Iterator<Item = f64> {
+        self.influences.iter().map(|influence| influence.iter().copied().fold(0.0, f64::max))
     }
 }
