@@ -20,13 +20,15 @@ use super::encoding::{MAX_VALUE_BYTES, get_max_magnitude, select_value_bytes};
 use super::gains::compute_gains;
 use super::jacobi::JacobiPlan;
 use super::jacobi::subdomain::{Decomposition, Extent};
-use super::prediction::{Cost, IterationCost, MAX_EXCHANGE_COUNT, Model};
+use super::prediction::{Cost, MAX_EXCHANGE_COUNT, Model};
 use super::real::DoubleDouble;
 use super::system::{System, get_level_count};
 use super::{Method, Options};
 
-/// Jacobi's slowest runs take about this many times the predicted time. See `journal/linear-auto.md`.
-const JACOBI_MARGIN: f64 = 2.5;
+/// The slowest rounds take about this many times the predicted time. See `journal/linear-auto.md`.
+const ROUND_MARGIN: f64 = 1.5;
+/// Under `auto`, the most failed checks before the direct method.
+const MAX_FAILURE_COUNT: f64 = 2.0;
 
 /// The deepest overlap. See journal/jacobi.md for this and the limits below.
 pub(super) const MAX_OVERLAP: u32 = 32;
@@ -39,6 +41,9 @@ const MAX_SUBDOMAIN_SHARE: f64 = 0.75;
 const MAX_PEER_COUNT: usize = 16;
 /// A subdomain of this many rows is allowed whatever its share, as a smaller one would need dozens of exchanges.
 const MAX_WHOLE_SYSTEM_ROW_COUNT: usize = 64;
+/// The default overlap aims at this fraction of the contraction that the check needs. Distant peers, whose values are
+/// the slowest, then need fewer exchanges than near ones.
+const OVERLAP_HEADROOM: f64 = 1e-4;
 /// The first attempt's timeout over its predicted length, with two spare exchanges.
 const TIMEOUT_FACTOR: f64 = 1.5;
 /// Fewer bytes per value miss the tolerance at a value near 0, even in a well-conditioned system.
@@ -75,14 +80,14 @@ fn select_units(mesh: &Mesh, system: &System) -> Decomposition {
     decomposition
 }
 
-/// Returns the least overlap that needs as few exchanges to reach `target` as any within the limits, with its cost.
+/// Returns the least overlap that needs as few exchanges to reach `target` as any within the limits.
 fn select_overlap(
     mesh: &Mesh,
     model: &Model<'_>,
     system: &System,
     units: Decomposition,
     target: f64,
-) -> Option<(Decomposition, IterationCost)> {
+) -> Option<Decomposition> {
     let share_row_count = (MAX_SUBDOMAIN_SHARE * system.get_row_count() as f64) as usize;
     let max_row_count = share_row_count.clamp(MAX_WHOLE_SYSTEM_ROW_COUNT, MAX_SUBDOMAIN_ROW_COUNT);
     let is_within_limits = |decomposition: &Decomposition| {
@@ -91,14 +96,21 @@ fn select_overlap(
     };
     let candidates: Vec<_> = (0..=MAX_OVERLAP).map(|overlap| Decomposition { overlap, ..units }).collect();
     let candidates = &candidates[..candidates.partition_point(is_within_limits).max(1)];
-    let predict = |decomposition: &Decomposition| model.predict_iteration(system, *decomposition, target);
-    // One exchange would only spread the right-hand side, and leave no slack for a larger initial error.
-    let exchange_count = candidates.iter().rev().find_map(predict)?.exchange_count.max(2);
-    let is_slower = |decomposition: &Decomposition| {
-        predict(decomposition).is_some_and(|cost| cost.exchange_count > exchange_count)
+    let count_exchanges = |decomposition: &Decomposition| {
+        Some(model.predict_iteration(system, *decomposition, OVERLAP_HEADROOM * target)?.exchange_count)
     };
-    let decomposition = candidates.get(candidates.partition_point(is_slower))?;
-    Some((*decomposition, predict(decomposition)?))
+    // With one exchange, the overlap would grow to its limits for the sake of a few units.
+    let exchange_count = candidates.iter().rev().find_map(count_exchanges)?.max(2);
+    let is_slower = |decomposition: &Decomposition| {
+        count_exchanges(decomposition).is_some_and(|count| count > exchange_count)
+    };
+    // A system that is too stiff for the model gains the most from the deepest overlap.
+    let index = if exchange_count < MAX_EXCHANGE_COUNT {
+        candidates.partition_point(is_slower)
+    } else {
+        candidates.len() - 1
+    };
+    candidates.get(index).copied()
 }
 
 /// Returns half the smallest magnitude in the solution for the constant part, or 0 if that is below the floor of
@@ -113,7 +125,8 @@ fn estimate_floor(system: &System, fronts: &[&Front]) -> (f64, f64) {
     }
 }
 
-/// Returns Jacobi's constants, the cost of one attempt and a line for the report, or why Jacobi cannot run.
+/// Returns Jacobi's constants, the seconds that an attempt with a failed check takes, and a line for the report;
+/// or why Jacobi cannot run.
 fn plan_jacobi(
     mesh: &Mesh,
     model: &Model<'_>,
@@ -121,7 +134,7 @@ fn plan_jacobi(
     fronts: &[&Front],
     options: &Options,
     residual_gain: Option<f64>,
-) -> Result<(JacobiPlan, Cost, String), String> {
+) -> Result<(JacobiPlan, f64, String), String> {
     let residual_gain = residual_gain
         .ok_or("the matrix is not an H-matrix (diagonally dominant after scaling), so Jacobi may diverge")?;
     let (expected_floor, target_ratio) = estimate_floor(system, fronts);
@@ -135,11 +148,13 @@ fn plan_jacobi(
     let max_term_count = (max_cell_count.max().unwrap_or(1) * get_level_count(mesh)) as f64;
     let (units, error_budget) = (select_units(mesh, system), mesh.get_policy().tolerance / residual_gain);
     let target = error_budget * target_ratio;
-    let selection = match options.overlap.map(|overlap| Decomposition { overlap, ..units }) {
-        Some(given) => model.predict_iteration(system, given, target).map(|cost| (given, cost)),
-        None => select_overlap(mesh, model, system, units, target),
-    };
-    let (decomposition, iteration) = selection.ok_or("the equations of a zone are too dense to factor")?;
+    let given = options.overlap.map(|overlap| Decomposition { overlap, ..units });
+    let (decomposition, iteration) = given
+        .or_else(|| select_overlap(mesh, model, system, units, target))
+        .and_then(|decomposition| {
+            Some((decomposition, model.predict_iteration(system, decomposition, target)?))
+        })
+        .ok_or("the equations of a zone are too dense to factor")?;
     let timeout_hops =
         (TIMEOUT_FACTOR * f64::from(iteration.exchange_count + 2) * iteration.exchange_hops.max(1.0)) as u32;
     let plan = JacobiPlan {
@@ -150,7 +165,7 @@ fn plan_jacobi(
         expected_floor,
         timeout_hops,
     };
-    let check = model.predict_check(system);
+    let (check_seconds, check) = model.predict_check(system, decomposition);
     let cost =
         Cost { seconds: iteration.cost.seconds + check.seconds, bytes: iteration.cost.bytes + check.bytes };
     let line = format!(
@@ -162,7 +177,8 @@ fn plan_jacobi(
         decomposition.overlap,
         format_cost(cost)
     );
-    Ok((plan, cost, line))
+    // A failed check is not flooded beyond the regions before the next sweep starts.
+    Ok((plan, iteration.cost.seconds + check_seconds, line))
 }
 
 fn format_cost(cost: Cost) -> String {
@@ -230,9 +246,9 @@ pub(super) fn build_plan(
     report.push(format!("jacobi: {}", jacobi.as_ref().map_or_else(|cause| cause, |(_, _, line)| line)));
 
     // The margin is the time to turn to the direct method within the round, should the check fail.
-    let preceding_seconds =
-        count_preceding_sweeps(mesh, spec) as f64 * model.predict_sweep(|_| (0, 0)).seconds;
-    let spare_seconds = policy.deadline.as_secs_f64() - preceding_seconds - direct_cost.seconds;
+    let preceding_seconds = model.predict_preceding_sweeps(count_preceding_sweeps(mesh, spec));
+    let spare_seconds =
+        policy.deadline.as_secs_f64() / ROUND_MARGIN - preceding_seconds - direct_cost.seconds;
     let context = format!(
         "the deadline is {:?}, and earlier sweeps take about {preceding_seconds:.1} s",
         policy.deadline
@@ -243,8 +259,10 @@ pub(super) fn build_plan(
         }
         (Method::Jacobi, Ok((plan, ..))) => (Some(plan), None, format!("jacobi, as set; {context}")),
         (Method::Direct, _) => (None, None, format!("direct, as set; {context}")),
-        (Method::Auto, Ok((plan, cost, _))) if JACOBI_MARGIN * cost.seconds <= spare_seconds => {
-            (Some(plan), Some(2), format!("jacobi, then direct after two failed checks; {context}"))
+        (Method::Auto, Ok((plan, attempt_seconds, _))) if attempt_seconds <= spare_seconds => {
+            let failure_count = (spare_seconds / attempt_seconds).min(MAX_FAILURE_COUNT) as u8;
+            let checks = if failure_count == 1 { "a failed check" } else { "two failed checks" };
+            (Some(plan), Some(failure_count), format!("jacobi, then direct after {checks}; {context}"))
         }
         (Method::Auto, Ok(_)) => (
             None,

@@ -1,6 +1,6 @@
 //! The planner's model of the time and bytes of each method. It chooses a method and never affects a bound.
 //!
-//! A sweep climbs the zones' sites and floods back from the root's; the model follows the slowest such path over
+//! A sweep climbs the sites from its cells, regions or units, and floods back from the root's; the model follows the slowest such path over
 //! the manifest's links. journal/linear-auto.md compares it with measurements.
 
 use alloc::collections::{BTreeMap, BinaryHeap};
@@ -8,6 +8,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 
+use nexmoor_core::stage::Placement;
 use nexmoor_core::{Mesh, NodeId, ZoneId};
 
 use super::direct::factors::Front;
@@ -16,16 +17,18 @@ use super::jacobi::check::find_open_rows;
 use super::jacobi::subdomain::{Decomposition, Extent, Subdomain};
 use super::system::{System, get_zones};
 
-/// The measured time of a path over the sum of its links' expected costs.
-const PATH_SLOWDOWN: f64 = 1.15;
-/// The measured time of the iteration over that of its exchanges on idle links.
-const ITERATION_SLOWDOWN: f64 = 1.7;
+/// The measured time of the slowest path over the sum of its links' expected costs.
+const PATH_SLOWDOWN: f64 = 1.55;
 /// The hops that the witnesses of one zone spend on a certificate.
 const CERTIFICATION_HOPS: f64 = 2.0;
 /// The bytes of a signed publication without its values.
 const PUBLICATION_OVERHEAD_BYTES: usize = 170;
 /// Publications per host, per synchronous exchange.
 const PUBLICATIONS_PER_EXCHANGE: f64 = 1.5;
+/// The bytes of one device's input in a census.
+const ROSTER_BYTES_PER_DEVICE: usize = 10;
+/// The zones at which a sweep without an iteration starts.
+const REGIONS: Placement = Placement::Zone { max_device_count: u32::MAX };
 /// The model stops here and reports this many exchanges.
 pub(super) const MAX_EXCHANGE_COUNT: u32 = 1_000;
 
@@ -80,6 +83,8 @@ pub(super) struct Model<'a> {
     upward_routes: Vec<Route>,
     /// For each zone: from its site to its farthest device.
     flood_routes: Vec<Route>,
+    /// For each zone: from the root's site to its own.
+    root_routes: Vec<Route>,
     hop_seconds: f64,
     /// Transmissions per delivered frame.
     repetition: f64,
@@ -105,6 +110,11 @@ impl<'a> Model<'a> {
             flood_routes: get_zones(mesh)
                 .map(|zone| find_farthest(zone, mesh.get_zone_nodes(zone)))
                 .collect(),
+            root_routes: find_routes(
+                mesh,
+                get_site(ZoneId::ROOT),
+                &get_zones(mesh).map(get_site).collect::<Vec<_>>(),
+            ),
             hop_seconds: 1e-6 * total_cost_us / link_count,
             repetition: 1.0 / (1.0 - mean_loss.min(0.95)),
         }
@@ -115,37 +125,72 @@ impl<'a> Model<'a> {
         route.seconds + route.hop_count * airtime * self.repetition
     }
 
-    /// Predicts a sweep in which `get_byte_counts` gives each zone's upward and detail bytes.
-    pub fn predict_sweep(&self, get_byte_counts: impl Fn(ZoneId) -> (usize, usize)) -> Cost {
+    /// Predicts a sweep that starts at the zones for which `get_start_seconds` gives a time. `get_byte_counts` gives
+    /// each zone's upward and detail bytes. Returns the time until the root is certified, and the whole cost.
+    fn predict_sweep(
+        &self,
+        get_start_seconds: impl Fn(ZoneId) -> Option<f64>,
+        get_byte_counts: impl Fn(ZoneId) -> (usize, usize),
+    ) -> (f64, Cost) {
         let mesh = self.mesh;
-        let (mut ready_times, mut cost) = (vec![0.0_f64; self.flood_routes.len()], Cost::default());
+        let mut ready_times: Vec<Option<f64>> = get_zones(mesh).map(get_start_seconds).collect();
+        let (mut certified_time, mut cost) = (0.0, Cost::default());
         for zone in get_zones(mesh).rev() {
             let (upward_bytes, detail_bytes) = get_byte_counts(zone);
             let (upward, flood) = (self.upward_routes[zone.to_index()], self.flood_routes[zone.to_index()]);
-            let collection_time = if mesh.get_zone(zone).children.is_empty() { flood.seconds } else { 0.0 };
-            let certified_time =
-                ready_times[zone.to_index()] + collection_time + CERTIFICATION_HOPS * self.hop_seconds;
+            let byte_share = self.repetition / mesh.get_node_count() as f64;
+            cost.bytes += (mesh.get_zone_nodes(zone).len() * detail_bytes) as f64 * byte_share;
+            let Some(ready_time) = ready_times[zone.to_index()] else { continue };
+            certified_time = ready_time + CERTIFICATION_HOPS * self.hop_seconds;
             cost.seconds = cost.seconds.max(certified_time + self.get_route_seconds(flood, detail_bytes));
-            let byte_count = upward.hop_count * upward_bytes as f64
-                + (mesh.get_zone_nodes(zone).len() * detail_bytes) as f64;
-            cost.bytes += byte_count * self.repetition / mesh.get_node_count() as f64;
+            cost.bytes += upward.hop_count * upward_bytes as f64 * byte_share;
             if let Some(parent) = mesh.get_parent(zone) {
                 let arrival_time = certified_time + self.get_route_seconds(upward, upward_bytes);
-                ready_times[parent.to_index()] = ready_times[parent.to_index()].max(arrival_time);
+                let parent_time = ready_times[parent.to_index()].get_or_insert(0.0);
+                *parent_time = parent_time.max(arrival_time);
             }
         }
-        cost
+        (certified_time, cost)
+    }
+
+    /// Predicts a sweep that starts when the previous root reaches the witnesses of each unit of `placement`.
+    fn predict_later_sweep(
+        &self,
+        placement: Placement,
+        get_byte_counts: impl Fn(ZoneId) -> (usize, usize),
+    ) -> (f64, Cost) {
+        let is_unit = |zone| placement.get_unit(self.mesh, zone) == Some(zone);
+        self.predict_sweep(
+            |zone| is_unit(zone).then(|| self.root_routes[zone.to_index()].seconds),
+            get_byte_counts,
+        )
+    }
+
+    /// Predicts the time until the root of the last of `sweep_count` sweeps, the first of which is the census.
+    pub fn predict_preceding_sweeps(&self, sweep_count: usize) -> f64 {
+        let mesh = self.mesh;
+        let get_collection_seconds = |zone: ZoneId| {
+            mesh.get_zone(zone).children.is_empty().then(|| self.flood_routes[zone.to_index()].seconds)
+        };
+        let get_roster_bytes = |zone| match mesh.get_region(zone) {
+            Some(region) if region != zone => (ROSTER_BYTES_PER_DEVICE * mesh.get_zone_nodes(zone).len(), 0),
+            _ => (0, 0),
+        };
+        self.predict_sweep(get_collection_seconds, get_roster_bytes).0
+            + sweep_count.saturating_sub(1) as f64 * self.predict_later_sweep(REGIONS, |_| (0, 0)).0
     }
 
     pub fn predict_direct(&self, fronts: &[&Front], value_bytes: u8) -> Cost {
-        self.predict_sweep(|zone| {
+        let get_byte_counts = |zone: ZoneId| {
             let (factors, value_bytes) = (&fronts[zone.to_index()].factors, usize::from(value_bytes));
             ((factors.get_size() - factors.pivot_count) * value_bytes, factors.pivot_count * value_bytes)
-        })
+        };
+        self.predict_later_sweep(REGIONS, get_byte_counts).1
     }
 
-    pub fn predict_check(&self, system: &System) -> Cost {
-        self.predict_sweep(|zone| {
+    /// Returns the time from the query to the root of Jacobi's check, without the iteration, and the whole cost.
+    pub fn predict_check(&self, system: &System, decomposition: Decomposition) -> (f64, Cost) {
+        self.predict_later_sweep(decomposition.get_placement(), |zone| {
             let own_rows =
                 self.mesh.get_zone(zone).members.iter().map(|node| system.get_device_rows(*node).len());
             (5 * find_open_rows(self.mesh, system, zone).len(), 5 * own_rows.sum::<usize>())
@@ -181,7 +226,7 @@ impl<'a> Model<'a> {
         let exchanges = f64::from(exchange_count);
         let bytes = exchanges * PUBLICATIONS_PER_EXCHANGE * exchange.bytes / mesh.get_node_count() as f64;
         Some(IterationCost {
-            cost: Cost { seconds: ITERATION_SLOWDOWN * exchanges * exchange.seconds, bytes },
+            cost: Cost { seconds: exchanges * exchange.seconds, bytes },
             exchange_count,
             exchange_hops,
         })
