@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
 use tracing::info;
 
 use crate::api::{self, AccessPolicy};
@@ -163,11 +164,15 @@ impl AgentServer {
             stop_sender.send_replace(true);
             tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
         };
+        // In a task of its own, the listener is not polled for every frame. Dropping the set aborts it.
+        let mut api_task = JoinSet::new();
+        api_task.spawn(api::serve_connections(listener, router, handle));
         let result = tokio::select! {
             result = driver.run_loop(command_receiver) => result,
-            () = api::serve_connections(listener, router, handle) => Ok(()),
+            _ = api_task.join_next() => Ok(()),
             () = stop_agent => Ok(()),
         };
+        api_task.shutdown().await;
         let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, driver.stop_storage()).await;
         result
     }
