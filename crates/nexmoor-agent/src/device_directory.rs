@@ -152,7 +152,7 @@ impl DeviceDirectory {
     pub fn read_signed_manifest(&self, operator_key: &PublicKey) -> Result<SignedManifest, FileError> {
         let path = self.get_manifest_path();
         let bytes = fs::read(&path).map_err(|error| FileError::new(&path, error))?;
-        SignedManifest::decode(&bytes, operator_key).map_err(|error| FileError::new(&path, error))
+        SignedManifest::decode(bytes, operator_key).map_err(|error| FileError::new(&path, error))
     }
 }
 

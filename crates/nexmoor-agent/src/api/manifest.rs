@@ -56,8 +56,7 @@ async fn store_manifest(handle: &AgentHandle, request: Request) -> Result<Json<M
         _ => ManifestError::Malformed,
     })?;
     let operator_key = handle.call_driver(|driver| driver.fleet.get_operator_key()).await?;
-    let signed = SignedManifest::decode(&body, &operator_key)?;
-    drop(body);
+    let signed = SignedManifest::decode(body.into(), &operator_key)?;
     let version = signed.get_header().version;
     handle.call_driver(|driver| driver.submit_manifest(signed)).await?.await.map_err(|_| Stopping)??;
     let update = handle.call_driver(|driver| driver.report_update()).await?;

@@ -93,7 +93,7 @@ impl Mesh {
     pub fn new(manifest: Manifest) -> Result<Self, ManifestError> {
         let mut mesh = Self {
             digest: Digest::compute("mesh", &manifest),
-            neighbor_offsets: vec![0],
+            neighbor_offsets: Vec::new(),
             neighbors: Vec::new(),
             zones: vec![ZoneIndex::default(); manifest.zones.len()],
             nodes_by_zone: Vec::new(),
@@ -140,28 +140,37 @@ impl Mesh {
         })
     }
 
+    /// Fills the lists in place, since an allocator rarely returns temporary lists to the operating system.
     fn index_links(&mut self) -> Result<(), ManifestError> {
-        let mut lists = vec![Vec::new(); self.get_node_count()];
-        for (link_index, link) in (0..).zip(&self.manifest.links) {
-            let [first, second] = link.nodes;
-            require(self.has_node(first) && self.has_node(second) && first != second, || {
+        let Manifest { links, devices, radio, .. } = &self.manifest;
+        // Each offset is first the end of its list, and moves to the start as the list is filled.
+        let mut offsets = vec![0_u32; devices.len() + 1];
+        for (link_index, Link { nodes: [first, second], .. }) in links.iter().enumerate() {
+            require(self.has_node(*first) && self.has_node(*second) && first != second, || {
                 format!("link {link_index} does not join two devices")
             })?;
-            let cost_us = self.manifest.radio.estimate_link_cost_us(link);
-            lists[first.to_index()].push(Neighbor { node: second, link_index, cost_us });
-            lists[second.to_index()].push(Neighbor { node: first, link_index, cost_us });
+            [first, second].into_iter().for_each(|node| offsets[node.to_index()] += 1);
         }
-        for (mut list, device) in lists.into_iter().zip(&self.manifest.devices) {
-            list.sort_by_key(|neighbor| neighbor.node);
+        (1..offsets.len()).for_each(|index| offsets[index] += offsets[index - 1]);
+        let mut neighbors = vec![Neighbor { node: NodeId(0), link_index: 0, cost_us: 0 }; 2 * links.len()];
+        for (link_index, link) in (0..).zip(links) {
+            let ([first, second], cost_us) = (link.nodes, radio.estimate_link_cost_us(link));
+            for (owner, node) in [(first, second), (second, first)] {
+                offsets[owner.to_index()] -= 1;
+                neighbors[offsets[owner.to_index()] as usize] = Neighbor { node, link_index, cost_us };
+            }
+        }
+        for (range, device) in offsets.windows(2).zip(devices) {
+            let list = &mut neighbors[range[0] as usize..range[1] as usize];
+            list.sort_unstable_by_key(|neighbor| neighbor.node);
             require(list.len() <= MAX_NEIGHBOR_COUNT && list.is_sorted_by(|a, b| a.node < b.node), || {
                 format!(
                     "device {} has a duplicate link or more than {MAX_NEIGHBOR_COUNT} neighbors",
                     device.name
                 )
             })?;
-            self.neighbors.extend(list);
-            self.neighbor_offsets.push(self.neighbors.len() as u32);
         }
+        (self.neighbor_offsets, self.neighbors) = (offsets, neighbors);
         Ok(())
     }
 

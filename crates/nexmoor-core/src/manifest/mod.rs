@@ -126,6 +126,6 @@ pub enum ManifestError {
 impl Manifest {
     /// Decodes the output of [`SignedManifest::get_bytes`], verifying the signature before the content is parsed.
     pub fn decode_signed(bytes: &[u8], operator_key: &PublicKey) -> Result<Self, ManifestError> {
-        SignedManifest::decode(bytes, operator_key)?.to_manifest()
+        SignedManifest::decode(bytes.into(), operator_key)?.to_manifest()
     }
 }

@@ -124,23 +124,16 @@ impl SignedManifest {
     }
 
     /// Verifies the output of [`Self::get_bytes`]. The content is not parsed.
-    pub fn decode(bytes: &[u8], operator_key: &PublicKey) -> Result<Self, ManifestError> {
+    pub fn decode(bytes: Vec<u8>, operator_key: &PublicKey) -> Result<Self, ManifestError> {
         let (format_version, rest) = bytes.split_first().ok_or(ManifestError::Malformed)?;
         if *format_version != MANIFEST_FORMAT_VERSION {
             return Err(ManifestError::UnsupportedFormat(*format_version));
         }
-        let (header, mut rest) =
-            postcard::take_from_bytes::<ManifestHeader>(rest).map_err(|_| ManifestError::Malformed)?;
+        let header = postcard::from_bytes::<ManifestHeader>(rest).map_err(|_| ManifestError::Malformed)?;
         if !header.verify(operator_key, &SoftwareVerifier) {
             return Err(ManifestError::BadSignature);
         }
-        let chunks = core::iter::from_fn(|| {
-            let (chunk, remainder) = postcard::take_from_bytes::<&[u8]>(rest).ok()?;
-            rest = remainder;
-            Some(chunk)
-        });
-        let signed = Self::from_chunks(header, chunks)?;
-        if signed.bytes == bytes { Ok(signed) } else { Err(ManifestError::Malformed) }
+        Self::from_bytes(header, bytes)
     }
 
     /// Verifies `chunks` against `header`, whose signature the caller has verified.
@@ -149,17 +142,27 @@ impl SignedManifest {
         chunks: impl Iterator<Item = &'a [u8]>,
     ) -> Result<Self, ManifestError> {
         let mut bytes = encode_value(&(MANIFEST_FORMAT_VERSION, header));
+        chunks.for_each(|chunk| bytes.extend(encode_value(chunk)));
+        Self::from_bytes(header, bytes)
+    }
+
+    /// Verifies that `bytes` is the canonical encoding of `header` and its chunks, and keeps it without a copy.
+    fn from_bytes(header: ManifestHeader, mut bytes: Vec<u8>) -> Result<Self, ManifestError> {
+        if bytes.len() > MAX_MANIFEST_BYTES {
+            return Err(ManifestError::TooLarge);
+        }
+        let prefix = encode_value(&(MANIFEST_FORMAT_VERSION, header));
+        let mut rest = bytes.strip_prefix(&prefix[..]).ok_or(ManifestError::Malformed)?;
         let (mut expected_digests, mut chunk_ranges) = (vec![header.root], Vec::new());
-        for chunk in chunks {
+        while !rest.is_empty() {
+            let chunk = postcard::from_bytes::<&[u8]>(rest).map_err(|_| ManifestError::Malformed)?;
+            rest = rest.strip_prefix(&encode_value(chunk)[..]).ok_or(ManifestError::Malformed)?;
             if expected_digests.get(chunk_ranges.len()) != Some(&compute_chunk_digest(chunk)) {
                 return Err(ManifestError::Malformed);
             }
             expected_digests.extend(list_children(chunk));
-            bytes.extend(encode_value(chunk));
-            if bytes.len() > MAX_MANIFEST_BYTES {
-                return Err(ManifestError::TooLarge);
-            }
-            chunk_ranges.push((bytes.len() - chunk.len()) as u32..bytes.len() as u32);
+            let end = bytes.len() - rest.len();
+            chunk_ranges.push((end - chunk.len()) as u32..end as u32);
         }
         if [expected_digests.len(), chunk_ranges.len()] != [header.chunk_count as usize; 2] {
             return Err(ManifestError::Malformed);
