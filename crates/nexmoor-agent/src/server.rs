@@ -104,6 +104,7 @@ pub struct AgentServer {
     driver: Driver,
     listener: TcpListener,
     access_policy: AccessPolicy,
+    api_routes: axum::Router<AgentHandle>,
     hook_routes: axum::Router,
     report: StartReport,
 }
@@ -116,6 +117,8 @@ impl AgentServer {
         mut hooks: impl Hooks + 'static,
     ) -> Result<Self, ServerError> {
         let access_policy = AccessPolicy::new(options.api_address, options.api_token.as_deref())?;
+        // The routes come first, so that the manifest reuses the heap that their construction frees.
+        let api_routes = api::build_api_routes();
         let identity = options.device_directory.read_identity()?;
         options.device_directory.warn_about_exposed_key();
         let (store, recovery) = Store::open(&options.data_directory)?;
@@ -142,7 +145,7 @@ impl AgentServer {
         if let Some(damage) = recovery.damage.or(manifest_damage) {
             driver.report_damage(damage);
         }
-        Ok(Self { driver, listener, access_policy, hook_routes, report })
+        Ok(Self { driver, listener, access_policy, api_routes, hook_routes, report })
     }
 
     /// Returns the device's name and the bound addresses.
@@ -152,12 +155,12 @@ impl AgentServer {
 
     /// Runs the agent until `shutdown` completes, and then answers the submissions in progress.
     pub async fn run_until(self, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
-        let Self { mut driver, listener, access_policy, hook_routes, report } = self;
+        let Self { mut driver, listener, access_policy, api_routes, hook_routes, report } = self;
         info!(device = report.device.0, api = %report.api_address, udp = %report.udp_address, "agent started");
         let (commands, command_receiver) = mpsc::channel(api::MAX_CONNECTION_COUNT);
         let (stop_sender, is_stopping) = watch::channel(false);
         let handle = AgentHandle { commands, changes: driver.subscribe_to_changes(), is_stopping };
-        let router = api::build_router(handle.clone(), access_policy, hook_routes);
+        let router = api::build_router(api_routes.with_state(handle.clone()), access_policy, hook_routes);
         let stop_agent = async {
             shutdown.await;
             info!("agent stopping");

@@ -10,6 +10,8 @@ use ed25519_dalek::{Signer, VerifyingKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+const ENCODING_INVARIANT: &str = "encoding to memory fails only for sequences of unknown length";
+
 /// An Ed25519 or X25519 public key.
 pub type PublicKey = [u8; 32];
 
@@ -35,14 +37,37 @@ impl Signature {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 20]);
 
+/// Hashes an encoding without storing it. Serde writes most values byte by byte, which the buffer batches.
+struct HashWriter<'a> {
+    hasher: &'a mut blake3::Hasher,
+    buffer: [u8; 256],
+    length: usize,
+}
+
+impl postcard::ser_flavors::Flavor for HashWriter<'_> {
+    type Output = blake3::Hash;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        if self.length >= self.buffer.len() {
+            self.hasher.update(&self.buffer);
+            self.length = 0;
+        }
+        self.buffer[self.length] = byte;
+        self.length += 1;
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<blake3::Hash> {
+        Ok(self.hasher.update(&self.buffer[..self.length]).finalize())
+    }
+}
+
 impl Digest {
     /// Hashes the canonical encoding of `value` under `domain`.
     pub fn compute<T: Serialize + ?Sized>(domain: &str, value: &T) -> Self {
-        // Most values fit the stack buffer, which saves growing a vector byte by byte.
-        let hash = match postcard::to_slice(&(domain, value), &mut [0; 1024]) {
-            Ok(bytes) => blake3::hash(bytes),
-            Err(_) => blake3::hash(&encode_value(&(domain, value))),
-        };
+        let writer = HashWriter { hasher: &mut blake3::Hasher::new(), buffer: [0; 256], length: 0 };
+        let hash = postcard::serialize_with_flavor(&(domain, value), writer).expect(ENCODING_INVARIANT);
         Self(core::array::from_fn(|index| hash.as_bytes()[index]))
     }
 
@@ -71,7 +96,7 @@ impl fmt::Debug for Digest {
 
 /// Returns the canonical (postcard) encoding of `value`.
 pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_allocvec(value).expect("encoding to memory fails only for sequences of unknown length")
+    postcard::to_allocvec(value).expect(ENCODING_INVARIANT)
 }
 
 /// Decodes a value that fills `bytes` exactly.
@@ -114,5 +139,19 @@ impl Verifier for SoftwareVerifier {
     fn verify_signature(&self, key: &PublicKey, digest: Digest, signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.to_bytes());
         VerifyingKey::from_bytes(key).is_ok_and(|key| key.verify_strict(&digest.0, &signature).is_ok())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_digest_is_the_hash_of_the_encoding_at_every_length() {
+        for length in 0..1200_usize {
+            let bytes: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
+            let expected = blake3::hash(&encode_value(&("domain", &bytes)));
+            assert_eq!(Digest::compute("domain", &bytes).0, expected.as_bytes()[..20], "length {length}");
+        }
     }
 }

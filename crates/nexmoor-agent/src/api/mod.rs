@@ -67,8 +67,13 @@ async fn get_openapi_document() -> Json<serde_json::Value> {
     Json(build_openapi_document())
 }
 
-pub(crate) fn build_router(handle: AgentHandle, access_policy: AccessPolicy, hook_routes: Router) -> Router {
-    Router::from(collect_routes().with_state(handle))
+/// Returns the API's routes. Their descriptions take about 0.6 MB until this returns.
+pub(crate) fn build_api_routes() -> Router<AgentHandle> {
+    collect_routes().into()
+}
+
+pub(crate) fn build_router(api_routes: Router, access_policy: AccessPolicy, hook_routes: Router) -> Router {
+    api_routes
         .merge(hook_routes)
         .fallback(async |uri: Uri| {
             let message = format!("there is no route {}; /v1/openapi.json lists the routes", uri.path());
