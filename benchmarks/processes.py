@@ -98,7 +98,7 @@ def measure_agent_resources(run: Run) -> Json:
 
 def measure_device_binary(run: Run) -> Json:
     """Starts one `nexmoor-device` with the whole manifest, and measures its mapped code."""
-    build = ["cargo", "build", "--profile=device", "--features=device", "--bin=nexmoor-device"]
+    build = ["cargo", "build", "--profile=device", "--no-default-features", "--features=device"]
     subprocess.run(build, cwd=REPOSITORY, check=True, capture_output=True, text=True)
     scenario_path, plan_path = run.get_scenario_path(), run.directory / "plan"
     links = [(row["node_a"], row["node_b"]) for row in read_rows(scenario_path / "links.csv")]

@@ -6,4 +6,5 @@ cd "$(dirname "$0")/.."
 export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc
 export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER="qemu-aarch64 -L /usr/aarch64-linux-gnu"
 export CC_aarch64_unknown_linux_gnu=aarch64-linux-gnu-gcc
-cargo run --profile device --features device --bin nexmoor-device --target aarch64-unknown-linux-gnu "$@" -- --version
+cargo run --profile device --no-default-features --features device --bin nexmoor-device \
+  --target aarch64-unknown-linux-gnu "$@" -- --version

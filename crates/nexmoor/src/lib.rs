@@ -18,8 +18,12 @@ pub use nexmoor_agent as agent;
 pub use nexmoor_core::stage::Registry;
 pub use nexmoor_core::{Answer, Label, Manifest, Mesh, NodeId, Reason, Round, Version, ZoneId};
 pub use nexmoor_core::{crypto, impl_payload_value, input, manifest, stage, time};
+#[cfg(feature = "tools")]
 pub use nexmoor_plan as plan;
 pub use nexmoor_processors::{self as processors, build_registry};
+#[cfg(feature = "tools")]
 pub use nexmoor_testbed as testbed;
 
-pub use self::cli::{run_cli, run_device_cli};
+#[cfg(feature = "tools")]
+pub use self::cli::run_cli;
+pub use self::cli::run_device_cli;

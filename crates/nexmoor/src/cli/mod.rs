@@ -5,26 +5,14 @@
 
 mod agent;
 mod answer;
-mod check;
-mod cluster;
-mod completions;
 mod connection;
-mod dashboard;
-mod demo;
 mod device;
-mod generate;
-mod interruption;
-mod overrides;
-mod plan;
 mod publish;
-mod search;
-mod set_parameter;
-mod simulate;
-mod solve;
-mod spinner;
 mod status;
 mod submit;
 mod subscribe;
+#[cfg(feature = "tools")]
+mod tools;
 mod update_manifest;
 
 use std::io::{self, Write};
@@ -35,6 +23,8 @@ use nexmoor_core::stage::Registry;
 use serde::Serialize;
 
 pub use self::device::run_device_cli;
+#[cfg(feature = "tools")]
+pub use self::tools::run_cli;
 
 const EXIT_CODE_HELP: &str = "Exit codes:
   0  success
@@ -46,59 +36,12 @@ const EXIT_CODE_HELP: &str = "Exit codes:
 /// Verified averages, optimizations and linear solves on a radio mesh with no coordinator.
 #[derive(Parser)]
 #[command(name = "nexmoor", version, after_help = EXIT_CODE_HELP)]
-struct Cli<C: Subcommand = Command> {
+struct Cli<C: Subcommand> {
     /// Print results as JSON
     #[arg(long, global = true, display_order = 900)]
     json: bool,
     #[command(subcommand)]
     command: C,
-}
-
-#[derive(Subcommand)]
-enum Command {
-    /// Build keys, a signed manifest and one directory per device from nodes.csv and links.csv
-    Plan(plan::Arguments),
-    #[command(flatten)]
-    Device(device::DeviceCommand),
-    /// Sign a parameter, such as the quota, and submit it at any agent
-    SetParameter(set_parameter::Arguments),
-    /// Run a scenario in virtual time, with the real agents and a modelled radio
-    Simulate(simulate::Arguments),
-    /// Solve a sparse system from Matrix Market files on a local mesh
-    Solve(solve::Arguments),
-    /// Write a realistic scenario of any size
-    Generate(generate::Arguments),
-    /// Judge a history against the promises and a central solver
-    Check(check::Arguments),
-    /// Test the promises on random small meshes under random faults
-    Search(search::Arguments),
-    /// Run a mesh as one real process per device
-    Cluster(cluster::Arguments),
-    /// Run one irrigation cycle on a few dozen processes, and check the answers
-    Demo(demo::Arguments),
-    /// Show a map of the mesh in a browser, live from an agent or replayed from a history
-    Dashboard(dashboard::Arguments),
-    /// Print a shell completion script
-    Completions(completions::Arguments),
-}
-
-impl Command {
-    fn run_command(self, context: &Context) -> anyhow::Result<Outcome> {
-        match self {
-            Self::Plan(arguments) => plan::run_command(arguments, context),
-            Self::Device(command) => command.run_command(context),
-            Self::SetParameter(arguments) => set_parameter::run_command(arguments, context),
-            Self::Simulate(arguments) => simulate::run_command(arguments, context),
-            Self::Solve(arguments) => solve::run_command(arguments, context),
-            Self::Generate(arguments) => generate::run_command(arguments, context),
-            Self::Check(arguments) => check::run_command(arguments, context),
-            Self::Search(arguments) => search::run_command(arguments, context),
-            Self::Cluster(arguments) => cluster::run_command(arguments, context),
-            Self::Demo(arguments) => demo::run_command(arguments, context),
-            Self::Dashboard(arguments) => dashboard::run_command(arguments, context),
-            Self::Completions(arguments) => completions::run_command(arguments, context),
-        }
-    }
 }
 
 /// The exit code of a subcommand that returned no error. An error exits with 1, and a usage error with 2.
@@ -125,12 +68,6 @@ impl Context {
         let text = if self.is_json { serde_json::to_string(result)? } else { format_text() };
         writeln!(io::stdout(), "{}", text.trim_end())
     }
-}
-
-/// Parses the process's arguments and runs the subcommand with the processors of `registry`.
-pub fn run_cli(registry: Registry) -> ExitCode {
-    let Cli::<Command> { json: is_json, command } = Cli::parse();
-    report_outcome(command.run_command(&Context { registry, is_json }), is_json)
 }
 
 fn report_outcome(result: anyhow::Result<Outcome>, is_json: bool) -> ExitCode {

@@ -10,7 +10,7 @@ use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::WARM_UP_S;
 
 use super::{LaunchArguments, SHORT_WARM_UP_S, watch_cluster};
-use crate::cli::interruption::Interruption;
+use crate::cli::tools::interruption::Interruption;
 use crate::cli::{Context, Outcome};
 
 #[derive(clap::Args)]

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use clap::CommandFactory;
 
-use super::{Cli, Context, Outcome};
+use super::{Cli, Command, Context, Outcome};
 
 #[derive(clap::Args)]
 pub(super) struct Arguments {
@@ -15,7 +15,7 @@ pub(super) struct Arguments {
 pub(super) fn run_command(arguments: Arguments, _context: &Context) -> anyhow::Result<Outcome> {
     // `generate` panics on a write error, so it writes to memory.
     let mut script = Vec::new();
-    clap_complete::generate(arguments.shell, &mut <Cli>::command(), "nexmoor", &mut script);
+    clap_complete::generate(arguments.shell, &mut Cli::<Command>::command(), "nexmoor", &mut script);
     io::stdout().write_all(&script)?;
     Ok(Outcome::Success)
 }

@@ -10,8 +10,8 @@ use nexmoor_testbed::history::HistoryEvent;
 use serde_json::{Map, Value, json};
 
 use super::{LaunchArguments, SHORT_WARM_UP_S, watch_cluster};
-use crate::cli::dashboard::{ListenArguments, read_scenario_or_deployment};
-use crate::cli::interruption::Interruption;
+use crate::cli::tools::dashboard::{ListenArguments, read_scenario_or_deployment};
+use crate::cli::tools::interruption::Interruption;
 use crate::cli::{Context, Outcome};
 
 const MAX_LISTED_DEVICE_COUNT: usize = 8;

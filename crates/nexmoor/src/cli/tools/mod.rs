@@ -1,0 +1,76 @@
+//! The full command: the subcommands of a workstation, and those of a device.
+
+mod check;
+mod cluster;
+mod completions;
+mod dashboard;
+mod demo;
+mod generate;
+mod interruption;
+mod overrides;
+mod plan;
+mod search;
+mod set_parameter;
+mod simulate;
+mod solve;
+mod spinner;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use nexmoor_core::stage::Registry;
+
+use super::{Cli, Context, Outcome, connection, device, report_outcome};
+
+#[derive(Subcommand)]
+enum Command {
+    /// Build keys, a signed manifest and one directory per device from nodes.csv and links.csv
+    Plan(plan::Arguments),
+    #[command(flatten)]
+    Device(device::DeviceCommand),
+    /// Sign a parameter, such as the quota, and submit it at any agent
+    SetParameter(set_parameter::Arguments),
+    /// Run a scenario in virtual time, with the real agents and a modelled radio
+    Simulate(simulate::Arguments),
+    /// Solve a sparse system from Matrix Market files on a local mesh
+    Solve(solve::Arguments),
+    /// Write a realistic scenario of any size
+    Generate(generate::Arguments),
+    /// Judge a history against the promises and a central solver
+    Check(check::Arguments),
+    /// Test the promises on random small meshes under random faults
+    Search(search::Arguments),
+    /// Run a mesh as one real process per device
+    Cluster(cluster::Arguments),
+    /// Run one irrigation cycle on a few dozen processes, and check the answers
+    Demo(demo::Arguments),
+    /// Show a map of the mesh in a browser, live from an agent or replayed from a history
+    Dashboard(dashboard::Arguments),
+    /// Print a shell completion script
+    Completions(completions::Arguments),
+}
+
+impl Command {
+    fn run_command(self, context: &Context) -> anyhow::Result<Outcome> {
+        match self {
+            Self::Plan(arguments) => plan::run_command(arguments, context),
+            Self::Device(command) => command.run_command(context),
+            Self::SetParameter(arguments) => set_parameter::run_command(arguments, context),
+            Self::Simulate(arguments) => simulate::run_command(arguments, context),
+            Self::Solve(arguments) => solve::run_command(arguments, context),
+            Self::Generate(arguments) => generate::run_command(arguments, context),
+            Self::Check(arguments) => check::run_command(arguments, context),
+            Self::Search(arguments) => search::run_command(arguments, context),
+            Self::Cluster(arguments) => cluster::run_command(arguments, context),
+            Self::Demo(arguments) => demo::run_command(arguments, context),
+            Self::Dashboard(arguments) => dashboard::run_command(arguments, context),
+            Self::Completions(arguments) => completions::run_command(arguments, context),
+        }
+    }
+}
+
+/// Parses the process's arguments and runs the subcommand with the processors of `registry`.
+pub fn run_cli(registry: Registry) -> ExitCode {
+    let Cli::<Command> { json: is_json, command } = Cli::parse();
+    report_outcome(command.run_command(&Context { registry, is_json }), is_json)
+}
