@@ -33,7 +33,7 @@ pub trait Hooks {
 
     /// Returns the UDP address of `node`, as `host:port`.
     fn get_address(&self, mesh: &Mesh, node: NodeId) -> Option<String> {
-        mesh.get_manifest().devices[node.to_index()].address.clone()
+        mesh.get_manifest().devices[node.to_index()].address.as_deref().map(String::from)
     }
 
     /// Runs before the state machine handles anything, and again after each change of the manifest.

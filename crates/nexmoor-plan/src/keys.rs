@@ -76,7 +76,7 @@ fn reissue_keys(
     let version =
         previous.version.checked_add(1).ok_or_else(|| PlanError::new("the manifest version overflows"))?;
     let mut kept: HashMap<_, _> =
-        previous.devices.iter().map(|device| (&device.name, device.signing_key)).collect();
+        previous.devices.iter().map(|device| (device.name.to_string(), device.signing_key)).collect();
     for name in replaced {
         if !kept.contains_key(name) || !devices.iter().any(|device| device.name == *name) {
             let message =

@@ -91,10 +91,10 @@ fn check_devices(devices: &[DeviceSpec]) -> Result<(), PlanError> {
 
 fn build_manifest(deployment: &Deployment, keys: &Keys) -> Manifest {
     let build_device = |(device, keys): (&DeviceSpec, &DeviceKeys)| Device {
-        name: device.name.clone(),
-        group: device.group.clone(),
+        name: device.name.as_str().into(),
+        group: device.group.as_str().into(),
         position: device.position,
-        address: device.address.clone(),
+        address: device.address.as_deref().map(Into::into),
         signing_key: derive_signing_public_key(keys),
         link_key: derive_link_public_key(&keys.link_secret),
         input_maximums: (deployment.maximum_columns.iter())

@@ -60,7 +60,7 @@ impl Project {
         let manifest = directory.read_manifest(&identity.operator_key).unwrap();
         let device = manifest.devices.iter().find(|device| device.name == identity.name).unwrap();
         assert_eq!(device.signing_key, identity.keys.to_signing_key().verifying_key().to_bytes());
-        (manifest.version, device.address.clone().unwrap_or_default())
+        (manifest.version, device.address.clone().unwrap_or_default().into_string())
     }
 }
 

@@ -17,7 +17,7 @@ pub struct DeviceName(pub String);
 impl DeviceName {
     /// Returns the name of `node`.
     pub fn from_node(mesh: &Mesh, node: NodeId) -> Self {
-        Self(mesh.get_manifest().devices[node.to_index()].name.clone())
+        Self(mesh.get_manifest().devices[node.to_index()].name.to_string())
     }
 
     /// Returns the names of `nodes`.

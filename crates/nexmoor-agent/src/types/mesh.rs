@@ -93,8 +93,8 @@ impl MeshReport {
     pub fn from_mesh(mesh: &Mesh) -> Self {
         let manifest = mesh.get_manifest();
         let devices = manifest.devices.iter().map(|device| DeviceReport {
-            name: DeviceName(device.name.clone()),
-            group: device.group.clone(),
+            name: DeviceName(device.name.to_string()),
+            group: device.group.to_string(),
             x_m: device.position[0],
             y_m: device.position[1],
         });

@@ -10,6 +10,7 @@ mod workflow;
 use alloc::string::String;
 use alloc::vec::Vec;
 
+use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::extent::Extent;
@@ -61,17 +62,17 @@ pub struct Radio {
     pub frame_overhead_bytes: u16,
 }
 
-/// One device.
+/// One device. Its strings are inline, since every agent holds every device.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Device {
     /// The operator's unique name for the device, such as `17` or `V-0412`.
-    pub name: String,
+    pub name: CompactString,
     /// The operator's group for the device, such as a farm. For display only.
-    pub group: String,
+    pub group: CompactString,
     /// The position in meters. For display only.
     pub position: [f32; 2],
     /// The UDP address, as `host:port`.
-    pub address: Option<String>,
+    pub address: Option<CompactString>,
     /// The Ed25519 key that verifies the device's signatures.
     pub signing_key: PublicKey,
     /// The X25519 key that authenticates the device's links.

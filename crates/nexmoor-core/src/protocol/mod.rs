@@ -113,7 +113,9 @@ impl Protocol {
         if device
             .is_none_or(|device| device.signing_key != environment.signing_key.verifying_key().to_bytes())
         {
-            return Err(StartError::WrongKey(device.map(|device| device.name.clone()).unwrap_or_default()));
+            return Err(StartError::WrongKey(
+                device.map(|device| device.name.as_str().into()).unwrap_or_default(),
+            ));
         }
         let decoded = config.stored_state.as_deref().map(StoredState::decode).transpose()?;
         if matches!(decoded, Some(None)) {

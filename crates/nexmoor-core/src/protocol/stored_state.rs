@@ -68,7 +68,7 @@ impl StoredState {
         let manifest = mesh.get_manifest();
         let device = &manifest.devices[node.to_index()];
         if ![PublicKey::default(), device.signing_key].contains(&self.owner) {
-            return Err(StartError::ForeignState(device.name.clone()));
+            return Err(StartError::ForeignState(device.name.as_str().into()));
         }
         let fields: Vec<String> = manifest.workflow.inputs.iter().map(|field| field.name.clone()).collect();
         self.input = self.input.take().and_then(|input| {

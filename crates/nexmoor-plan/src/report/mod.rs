@@ -82,7 +82,7 @@ impl<Name> Report<Name> {
     /// Analyzes `plan`. `convert_name` wraps each device name; pass `String::from` for plain strings.
     pub fn build(plan: &Plan, convert_name: impl Fn(String) -> Name) -> Self {
         let (mesh, manifest) = (&*plan.mesh, plan.mesh.get_manifest());
-        let get_name = |node: usize| convert_name(manifest.devices[node].name.clone());
+        let get_name = |node: usize| convert_name(manifest.devices[node].name.to_string());
         let graph = Graph::from_links(mesh.get_node_count(), &manifest.links, &manifest.radio);
         let nodes = 0..mesh.get_node_count();
         let is_robust = find_robust_nodes(mesh, &[]);

@@ -52,8 +52,8 @@ pub fn build_mesh(side: usize) -> Mesh {
     let mut zones = Vec::new();
     add_zone(&mut zones, side, 0..side, 0..side);
     let build_device = |index: usize| Device {
-        name: index.to_string(),
-        group: String::new(),
+        name: index.to_string().into(),
+        group: "".into(),
         position: [0.0; 2],
         address: None,
         signing_key: Default::default(),

@@ -51,8 +51,8 @@ fn record_payload(bytes: &mut SweepBytes, depth: usize, payload: &Payload) {
 impl Driver {
     pub fn new(workflow: &str, node_count: usize, registry: &Registry) -> Result<Self, SettingError> {
         let build_device = |index: usize| Device {
-            name: index.to_string(),
-            group: String::new(),
+            name: index.to_string().into(),
+            group: "".into(),
             position: [0.0; 2],
             address: None,
             signing_key: [0; 32],

@@ -113,11 +113,14 @@ impl Model {
     fn new(mesh: Arc<Mesh>, node: NodeId, seed: u64, control: Option<&Control>) -> Self {
         let format = HistoryFormat::from_manifest(mesh.get_manifest());
         let mut faults = control.map(|control| control.faults.clone()).unwrap_or_default();
-        let names: HashMap<_, _> =
-            control.iter().flat_map(|control| &control.names).map(|(node, name)| (name, *node)).collect();
+        let names: HashMap<_, _> = control
+            .iter()
+            .flat_map(|control| &control.names)
+            .map(|(node, name)| (name.as_str(), *node))
+            .collect();
         let devices = mesh.get_manifest().devices.iter().zip(mesh.get_nodes());
         let nodes: HashMap<_, _> =
-            devices.filter_map(|(device, node)| Some((*names.get(&device.name)?, node))).collect();
+            devices.filter_map(|(device, node)| Some((*names.get(device.name.as_str())?, node))).collect();
         let renumber_nodes = |list: &mut Vec<NodeId>| {
             *list = list.iter().filter_map(|node| nodes.get(node).copied()).collect()
         };
@@ -225,7 +228,7 @@ impl Hooks for DeviceHooks {
     }
 
     fn get_address(&self, mesh: &Mesh, node: NodeId) -> Option<String> {
-        let address = mesh.get_manifest().devices[node.to_index()].address.clone()?;
+        let address = mesh.get_manifest().devices[node.to_index()].address.as_deref()?.to_owned();
         // A later manifest may hold the addresses of real devices, which a local cluster must not contact.
         let Some(host) = &self.setup.host else {
             return address

@@ -153,7 +153,10 @@ impl ClusterHandle {
                 node: device.node,
                 device: DeviceName(self.shared.get_name(device.node).into()),
                 api_address: device.api_address,
-                udp_address: self.shared.mesh.get_manifest().devices[device.node.to_index()].address.clone(),
+                udp_address: self.shared.mesh.get_manifest().devices[device.node.to_index()]
+                    .address
+                    .as_deref()
+                    .map(String::from),
                 directory: device.directory.get_path().into(),
                 state,
                 process_id,

@@ -153,7 +153,7 @@ impl WorkDirectory {
         let manifest = plan.mesh.get_manifest();
         for (index, device) in manifest.devices.iter().enumerate().filter(|(index, _)| is_local(*index)) {
             let directory = DeviceDirectory::from_plan(&self.path, &device.name);
-            let (name, keys) = (device.name.clone(), plan.device_keys[index].clone());
+            let (name, keys) = (device.name.to_string(), plan.device_keys[index].clone());
             directory.write_identity(&DeviceIdentity { name, keys, operator_key: manifest.operator_key })?;
             directory.link_manifest(&root.get_manifest_path(), plan.signed_manifest.get_bytes())?;
         }

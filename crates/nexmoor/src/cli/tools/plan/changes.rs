@@ -35,7 +35,7 @@ impl FleetChanges {
             devices
                 .iter()
                 .filter(|device| is_selected(device))
-                .map(|device| DeviceName(device.name.clone()))
+                .map(|device| DeviceName(device.name.to_string()))
                 .collect()
         };
         let (previous_keys, current_keys) = (index_keys(previous), index_keys(current));

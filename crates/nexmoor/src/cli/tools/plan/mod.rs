@@ -79,13 +79,14 @@ fn fill_addresses(
     let mut used: HashSet<String> = devices.iter().filter_map(|device| device.address.clone()).collect();
     let mut kept: HashMap<_, _> = (previous.iter())
         .filter_map(|device| {
-            Some((&device.name, device.address.clone().filter(|address| used.insert(address.clone()))?))
+            let address = device.address.as_ref()?.to_string();
+            used.insert(address.clone()).then_some((device.name.as_str(), address))
         })
         .collect();
     let ports = base_port.into_iter().flat_map(|port| port.get()..=u16::MAX);
     let mut unused = ports.map(|port| format!("127.0.0.1:{port}")).filter(|address| !used.contains(address));
     for device in devices.iter_mut().filter(|device| device.address.is_none()) {
-        device.address = kept.remove(&device.name).or_else(|| unused.next());
+        device.address = kept.remove(device.name.as_str()).or_else(|| unused.next());
         ensure!(
             device.address.is_some() || base_port.is_none(),
             "no port is left for device {}; lower --base-port",

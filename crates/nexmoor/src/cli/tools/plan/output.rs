@@ -119,7 +119,7 @@ impl OutputDirectory {
         let manifest = plan.mesh.get_manifest();
         for (device, keys) in manifest.devices.iter().zip(&plan.device_keys) {
             let directory = DeviceDirectory::new(self.get_device_path(&device.name));
-            let (name, keys) = (device.name.clone(), keys.clone());
+            let (name, keys) = (device.name.to_string(), keys.clone());
             directory.write_identity(&DeviceIdentity { name, keys, operator_key: manifest.operator_key })?;
             directory.link_manifest(&manifest_path, plan.signed_manifest.get_bytes())?;
         }
