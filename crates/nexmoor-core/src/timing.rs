@@ -86,10 +86,9 @@ impl Timing {
             + self.extent.list_time * 2
     }
 
-    /// Returns how long after a root of `byte_count` bytes its details may still be on their way.
-    pub fn get_detail_timeout(&self, mesh: &Mesh, byte_count: usize) -> Duration {
-        let airtime = mesh.get_manifest().radio.get_airtime(byte_count as u32);
-        (self.hop_time + airtime * 2) * (8 + self.extent.radius_hops / 3)
+    /// Returns how long after a root its details or cell results may still be on their way.
+    pub fn get_detail_timeout(&self) -> Duration {
+        self.get_timeout(8 + self.extent.radius_hops / 2)
     }
 
     /// Returns how long a round may go without a new root before it counts as stalled.

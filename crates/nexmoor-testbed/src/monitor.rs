@@ -124,14 +124,24 @@ impl Algorithm for MonitoredAlgorithm {
         self.inner.finish(context, query, total)
     }
 
+    fn evaluate_cell(
+        &self,
+        context: &Context<'_>,
+        result: &Payload,
+        cell: ZoneId,
+        details: &[&Payload],
+    ) -> Result<Payload, StageError> {
+        self.inner.evaluate_cell(context, result, cell, details)
+    }
+
     fn evaluate(
         &self,
         context: &Context<'_>,
         result: &Payload,
-        details: &[&Payload],
+        cell_result: &Payload,
         member: &Member<'_>,
     ) -> Result<Estimate, StageError> {
-        self.inner.evaluate(context, result, details, member)
+        self.inner.evaluate(context, result, cell_result, member)
     }
 
     fn start_iteration(

@@ -16,7 +16,7 @@ use crate::{Instant, Mesh, NodeId};
 const MAX_THROTTLED_BACKLOG_BYTES: usize = 32_000;
 
 /// A multicast with this many targets left is far from its last hop, and worth spending bytes on for latency.
-const TRUNK_TARGET_COUNT: usize = 9;
+const TRUNK_TARGET_COUNT: usize = 4;
 
 pub(super) struct Transport {
     node: NodeId,

@@ -11,8 +11,8 @@ use super::details::{Details, MissingDetail};
 use super::environment::Environment;
 use crate::crypto::Digest;
 use crate::stage::{Context, Estimate, Member, Payload, Query, Settled, StageError, Step};
-use crate::wire::{Body, Census, Certified, Header};
-use crate::{Mesh, NodeId, Reason, Round};
+use crate::wire::{Body, Census, Certified, DetailReference, Header};
+use crate::{Mesh, NodeId, Reason, Round, ZoneId};
 
 const MAX_ERROR_CHARACTERS: usize = 200;
 
@@ -246,6 +246,35 @@ impl Pipeline {
         Ok(Member { node, input, upstream })
     }
 
+    /// Returns the census, the result and the last root of a finished stage.
+    fn get_finished_stage(&self, stage_index: usize) -> Result<(&Basis, &Payload, &Certified), StageError> {
+        match (&self.basis, self.stages.get(stage_index)) {
+            (Some(basis), Some(StageState::Done { result, root, .. })) => Ok((basis, result, root)),
+            _ => Err(StageError::new(Reason::WaitingForUpstream, "an upstream stage has not finished")),
+        }
+    }
+
+    /// Returns the result of a finished stage for `cell`: the certified one, or the same bits from the details.
+    pub fn evaluate_cell(
+        &self,
+        environment: &Environment,
+        details: &Details,
+        stage_index: usize,
+        cell: ZoneId,
+    ) -> Result<Payload, Obstacle> {
+        let (mesh, (basis, result, root)) = (&environment.mesh, self.get_finished_stage(stage_index)?);
+        if root.detail == DetailReference::None {
+            return Ok(Payload::default());
+        }
+        if let Some(cell_result) = details.get_cell_result(root, cell) {
+            return Ok(cell_result.clone());
+        }
+        let path = details.get_path(mesh, root, cell)?;
+        let cell_result =
+            environment.stages[stage_index].evaluate_cell(&basis.get_context(mesh), result, cell, &path);
+        Ok(sanitize_result(cell_result, Payload::is_valid)?)
+    }
+
     /// Returns the value of a finished stage at `node`, whose input in this round is `input`.
     pub fn evaluate_stage(
         &self,
@@ -255,18 +284,11 @@ impl Pipeline {
         node: NodeId,
         input: Option<&[f64]>,
     ) -> Result<Estimate, Obstacle> {
-        let (Some(basis), Some(StageState::Done { result, root, .. })) =
-            (&self.basis, self.stages.get(stage_index))
-        else {
-            return Err(
-                StageError::new(Reason::WaitingForUpstream, "an upstream stage has not finished").into()
-            );
-        };
-        let mesh = &environment.mesh;
+        let (mesh, (basis, result, _)) = (&environment.mesh, self.get_finished_stage(stage_index)?);
         let member = self.build_member(environment, details, stage_index, node, input)?;
-        let path = details.get_path(mesh, root, mesh.get_cell(node))?;
+        let cell_result = self.evaluate_cell(environment, details, stage_index, mesh.get_cell(node))?;
         let estimate =
-            environment.stages[stage_index].evaluate(&basis.get_context(mesh), result, &path, &member);
+            environment.stages[stage_index].evaluate(&basis.get_context(mesh), result, &cell_result, &member);
         Ok(sanitize_result(estimate, |estimate| {
             estimate.values.iter().all(|value| value.is_finite())
                 && estimate.absolute_error >= 0.0

@@ -234,7 +234,9 @@ impl Protocol {
             let mut targets = get_targets(&self.environment, site, 0);
             targets.retain(|target| *target != node);
             let fetch = Item::Fetch(
-                self.environment.sign(Fetch { round, detail: Fetch::OWN_RECORD, requester: node }).into(),
+                self.environment
+                    .sign(Fetch { round, detail: Fetch::OWN_RECORD, cell_result: None, requester: node })
+                    .into(),
             );
             self.environment.route_item(&targets, None, &fetch, 0);
             let timeout =

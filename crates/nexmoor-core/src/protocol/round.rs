@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use super::absence::Absence;
 use super::delivery::{Deliveries, acknowledge_item};
-use super::details::Details;
+use super::details::{Audience, Details, push_details};
 use super::environment::Environment;
 use super::hosting::{HostView, Hosting, WarmStarts};
 use super::pipeline::{Obstacle, Pipeline, StageState};
@@ -14,7 +14,9 @@ use super::store::Store;
 use super::witness::{RoundView, Witness};
 use crate::ids::collect_unique_nodes;
 use crate::stage::{Estimate, StageError};
-use crate::wire::{Certified, Destination, Detail, Item, Record, Signed, SignedDetail, StartRequest};
+use crate::wire::{
+    Certified, Destination, Detail, DetailReference, Item, Record, Signed, SignedDetail, StartRequest,
+};
 use crate::{Instant, NodeId, Round, ZoneId};
 
 /// The state of this device's own record.
@@ -115,7 +117,7 @@ impl RoundState {
         } else {
             // The witness that assembled the root may be corrupt, and keep its details to itself.
             let details = self.witness.close_sweep(root);
-            self.publish_details(environment, root, details);
+            self.publish_details(environment, root, details, Audience::from_root(root));
         }
         self.witness.invalidate_zones(|zone| zone == ZoneId::ROOT);
         (self.progressed, self.are_estimates_stale) = (environment.now, true);
@@ -141,13 +143,11 @@ impl RoundState {
                 return self.deliveries.handle_acknowledgment(environment, &signed.content);
             }
             Item::Detail(signed) => {
-                return self.insert_detail(
-                    environment,
-                    signed,
-                    destination
-                        .map(|destination| destination.site)
-                        .filter(|site| environment.mesh.has_zone(*site)),
-                );
+                let zone = destination.map(|destination| destination.site);
+                if let Some(zone) = zone.filter(|site| environment.mesh.has_zone(*site)) {
+                    push_details(environment, signed, zone, Audience::Devices);
+                }
+                return self.insert_details(environment, signed);
             }
         };
         if query != self.pipeline.census_query && self.pipeline.get_root(query).is_some() {
@@ -171,36 +171,35 @@ impl RoundState {
         }
     }
 
-    /// Stores and passes down the details that this witness computed for `certified`.
+    /// Stores the details that this witness computed for `certified`, and passes them on to `audience`.
     fn publish_details(
         &mut self,
         environment: &mut Environment,
         certified: &Certified,
         details: Vec<(ZoneId, Detail)>,
+        audience: Audience,
     ) {
-        let header = certified.header;
-        // The root's own detail is flooded with it.
-        if details.len() > usize::from(header.zone == ZoneId::ROOT) {
-            let (summary, witnesses) =
-                (certified.get_summary_digest(), certified.get_signed().witnesses.clone());
-            self.insert_detail(
-                environment,
-                &Arc::new(SignedDetail { header, summary, details, witnesses }),
-                Some(header.zone),
-            );
+        if details.len() > usize::from(matches!(certified.detail, DetailReference::Inline(_))) {
+            let signed = Arc::new(SignedDetail::new(&environment.mesh, certified, details));
+            push_details(environment, &signed, certified.header.zone, audience);
+            self.insert_details(environment, &signed);
         }
     }
 
-    /// Stores a detail, and passes it down from `zone` if it is on its way down the tree of sites.
-    fn insert_detail(
-        &mut self,
-        environment: &mut Environment,
-        signed: &Arc<SignedDetail>,
-        zone: Option<ZoneId>,
-    ) {
-        if self.details.insert_details(environment, signed, zone) {
+    fn insert_details(&mut self, environment: &Environment, signed: &Arc<SignedDetail>) {
+        if self.details.insert_details(&environment.mesh, signed) {
             self.witness.invalidate_zones(|_| true);
             self.are_estimates_stale = true;
+        }
+    }
+
+    /// Certifies and publishes the cell results of the regions that this device witnesses.
+    fn advance_cell_results(&mut self, environment: &mut Environment, absence: &Absence) {
+        let Self { round, entered, pipeline, details, witness, are_estimates_stale, .. } = self;
+        let mut view = RoundView { round: *round, entered: *entered, pipeline, details, absence };
+        for (certified, results) in witness.advance_cell_results(environment, &mut view, *are_estimates_stale)
+        {
+            self.publish_details(environment, &certified, results, Audience::Devices);
         }
     }
 
@@ -213,6 +212,7 @@ impl RoundState {
         warm_starts: &mut WarmStarts,
         boot_nonce: [u8; 4],
     ) -> Vec<Certified> {
+        self.advance_cell_results(environment, absence);
         self.update_estimates(environment);
         let record = self.get_record().cloned();
         let own_input =
@@ -249,7 +249,11 @@ impl RoundState {
             }
             // The aggregate is on the critical path, so it is queued before its detail.
             self.deliveries.send_due_attempts(environment, &self.pipeline);
-            self.publish_details(environment, certified, details.clone());
+            let sweep = self.pipeline.get_sweeps().find(|sweep| sweep.id == header.query);
+            if let Some(sweep) = sweep {
+                let audience = Audience::from_query(&environment.mesh, &sweep.query);
+                self.publish_details(environment, certified, details.clone(), audience);
+            }
         }
         self.deliveries.send_due_attempts(environment, &self.pipeline);
         self.details.send_fetches(environment, self.round);

@@ -93,7 +93,7 @@ impl Step {
 pub struct Reduction {
     /// Goes to the parent zone, or from the root to [`Algorithm::finish`].
     pub upward: Payload,
-    /// Goes to every device of the zone, for [`Algorithm::evaluate`]. In one sweep either every zone has a
+    /// Goes to [`Algorithm::evaluate_cell`] for every cell of the zone. In one sweep either every zone has a
     /// detail, which may be empty, or none has.
     pub detail: Option<Payload>,
 }
@@ -172,13 +172,25 @@ pub trait Algorithm: Send + Sync {
     /// Decides what follows a sweep, from the root's `upward` payload.
     fn finish(&self, context: &Context<'_>, query: &Query, total: Payload) -> Result<Step, StageError>;
 
-    /// Returns the value at `member`. `details` holds the last sweep's details from the root down to the
-    /// member's cell, and is empty if that sweep had none.
+    /// Returns what the devices of `cell` need from `details`, the last sweep's details from the root down to that
+    /// cell. The witnesses of a region usually do this for all its cells, so that only the output travels on.
+    fn evaluate_cell(
+        &self,
+        _context: &Context<'_>,
+        _result: &Payload,
+        _cell: ZoneId,
+        details: &[&Payload],
+    ) -> Result<Payload, StageError> {
+        Ok(details.last().copied().cloned().unwrap_or_default())
+    }
+
+    /// Returns the value at `member`. `cell_result` is the output of [`Self::evaluate_cell`] for the member's
+    /// cell, and is empty if the last sweep had no details.
     fn evaluate(
         &self,
         context: &Context<'_>,
         result: &Payload,
-        details: &[&Payload],
+        cell_result: &Payload,
         member: &Member<'_>,
     ) -> Result<Estimate, StageError>;
 

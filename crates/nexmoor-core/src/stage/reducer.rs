@@ -255,7 +255,7 @@ impl<R: Reducer> Algorithm for Adapter<R> {
         &self,
         context: &Context<'_>,
         result: &Payload,
-        _details: &[&Payload],
+        _cell_result: &Payload,
         member: &Member<'_>,
     ) -> Result<Estimate, StageError> {
         self.reducer.evaluate(context, R::Output::from_payload(result)?, member)

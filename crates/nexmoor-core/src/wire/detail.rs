@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::aggregate::combine_content;
-use super::{Header, Witnesses};
+use super::{Certified, Header, Witnesses};
 use crate::crypto::{Digest, Verifier};
 use crate::stage::Payload;
 use crate::{Mesh, ZoneId};
@@ -27,10 +27,31 @@ impl Detail {
 
     /// Returns the digest that this detail lists for `child`, a child of its zone.
     pub fn get_child_digest(&self, mesh: &Mesh, child: ZoneId) -> Option<Digest> {
-        let index =
-            mesh.get_zone(mesh.get_parent(child)?).children.iter().position(|other| *other == child)?;
-        *self.children.get(index)?
+        *self.children.get(get_child_index(mesh, child)?)?
     }
+}
+
+fn get_child_index(mesh: &Mesh, child: ZoneId) -> Option<usize> {
+    mesh.get_zone(mesh.get_parent(child)?).children.iter().position(|other| *other == child)
+}
+
+/// Returns where the parent of `child` lists it, if the parent is among `details`, which are ascending by zone.
+fn find_listing<'a>(
+    mesh: &Mesh,
+    details: &'a mut [(ZoneId, Detail)],
+    child: ZoneId,
+) -> Option<&'a mut Option<Digest>> {
+    let index = details.binary_search_by_key(&mesh.get_parent(child)?, |(zone, _)| *zone).ok()?;
+    details[index].1.children.get_mut(get_child_index(mesh, child)?)
+}
+
+/// Removes the digests that a receiver can compute from `details` themselves.
+fn omit_digests(mesh: &Mesh, mut details: Vec<(ZoneId, Detail)>) -> Vec<(ZoneId, Detail)> {
+    for index in 1..details.len() {
+        let child = details[index].0;
+        find_listing(mesh, &mut details, child).map(Option::take);
+    }
+    details
 }
 
 /// An aggregate's detail.
@@ -38,9 +59,9 @@ impl Detail {
 pub enum DetailReference {
     /// The sweep has no details.
     None,
-    /// Below the root, the detail travels separately.
+    /// The detail travels separately.
     Digest(Digest),
-    /// At the root, it is flooded with the aggregate.
+    /// The root's detail is flooded with it, if the sweep's details go to the devices and not to the regions.
     Inline(Detail),
 }
 
@@ -62,41 +83,56 @@ pub struct SignedDetail {
     pub header: Header,
     /// [`Aggregate::get_summary_digest`](super::Aggregate::get_summary_digest).
     pub summary: Digest,
-    /// The detail of the aggregate's zone, then any of its descendants', ascending by zone.
+    /// The detail of the aggregate's zone, then any of its descendants', ascending by zone. A child that is
+    /// among them has `None` in place of its digest.
     pub details: Vec<(ZoneId, Detail)>,
     /// The aggregate's certificate.
     pub witnesses: Witnesses,
 }
 
 impl SignedDetail {
+    /// Joins the certificate of an aggregate and the `details` that were computed for it, ascending by zone.
+    pub fn new(mesh: &Mesh, certified: &Certified, details: Vec<(ZoneId, Detail)>) -> Self {
+        Self {
+            header: certified.header,
+            summary: certified.get_summary_digest(),
+            details: omit_digests(mesh, details),
+            witnesses: certified.get_signed().witnesses.clone(),
+        }
+    }
+
+    /// Returns the details with all digests, or `None` unless they form a tree under the aggregate's zone.
+    pub fn expand_details(&self, mesh: &Mesh) -> Option<Vec<(ZoneId, Detail)>> {
+        let is_well_formed = self.details.first()?.0 == self.header.zone
+            && self.details.is_sorted_by(|first, second| first.0 < second.0)
+            && self.details.iter().all(|(zone, _)| mesh.has_zone(*zone));
+        let mut details = is_well_formed.then(|| self.details.clone())?;
+        for index in (1..details.len()).rev() {
+            let (child, digest) = (details[index].0, details[index].1.get_digest());
+            *find_listing(mesh, &mut details, child).filter(|listing| listing.is_none())? = Some(digest);
+        }
+        Some(details)
+    }
+
+    /// Returns the digest that the witnesses must have voted for.
+    pub fn get_content_digest(&self, mesh: &Mesh) -> Option<Digest> {
+        Some(combine_content(self.summary, Some(self.expand_details(mesh)?[0].1.get_digest())))
+    }
+
     /// Returns whether the certificate covers every detail.
     pub fn verify(&self, mesh: &Mesh, verifier: &dyn Verifier) -> bool {
-        let Some(((top_zone, top), descendants)) = self.details.split_first() else { return false };
-        let is_listed = |(zone, detail): &(ZoneId, Detail)| {
-            let parent = mesh
-                .get_parent(*zone)
-                .and_then(|parent| self.details.iter().find(|(zone, _)| *zone == parent));
-            parent
-                .is_some_and(|(_, parent)| parent.get_child_digest(mesh, *zone) == Some(detail.get_digest()))
-        };
-        *top_zone == self.header.zone
-            && self.details.is_sorted_by(|first, second| first.0 < second.0)
-            && self.details.iter().all(|(zone, _)| mesh.has_zone(*zone))
-            && self.witnesses.verify(
-                mesh,
-                verifier,
-                &self.header,
-                combine_content(self.summary, Some(top.get_digest())),
-            )
-            && descendants.iter().all(is_listed)
+        let content = self.get_content_digest(mesh);
+        content.is_some_and(|content| self.witnesses.verify(mesh, verifier, &self.header, content))
     }
 
     /// Returns a copy with only the details that devices of `zone` need.
     pub fn select_details(&self, mesh: &Mesh, zone: ZoneId) -> Self {
         let is_above =
             |upper: ZoneId, lower: ZoneId| mesh.get_path_to_root(lower).any(|ancestor| ancestor == upper);
-        let needed =
-            self.details.iter().filter(|(other, _)| is_above(*other, zone) || is_above(zone, *other));
-        Self { details: needed.cloned().collect(), witnesses: self.witnesses.clone(), ..*self }
+        let mut details = self.expand_details(mesh).unwrap_or_default();
+        details.retain(|(other, _)| {
+            *other == self.header.zone || is_above(*other, zone) || is_above(zone, *other)
+        });
+        Self { details: omit_digests(mesh, details), witnesses: self.witnesses.clone(), ..*self }
     }
 }

@@ -99,6 +99,8 @@ pub struct Fetch {
     pub round: Round,
     /// The detail's digest, or [`Self::OWN_RECORD`].
     pub detail: Digest,
+    /// The key of a cell result that would serve in place of the detail.
+    pub cell_result: Option<Digest>,
     /// The device to reply to.
     pub requester: NodeId,
 }

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 
 use self::accuracy::Accuracy;
 use self::direct::Direct;
-use self::encoding::{MAX_VALUE_BYTES, get_max_magnitude};
+use self::encoding::{Block, MAX_VALUE_BYTES, Magnitude, decode_block};
 use self::jacobi::{Attempt, Jacobi, Verdict};
 use self::plan::{MAX_OVERLAP, Plan, build_plan};
 use self::real::{DoubleDouble, Real};
@@ -132,8 +132,8 @@ impl Factory for LinearSolveFactory {
             }
         };
         Ok(match plan.is_extended_precision {
-            true => Arc::new(LinearSolve::<DoubleDouble>::new(mesh, system, options, plan)),
-            false => Arc::new(LinearSolve::<f64>::new(mesh, system, options, plan)),
+            true => Arc::new(LinearSolve::<DoubleDouble>::new(mesh, spec, system, options, plan)),
+            false => Arc::new(LinearSolve::<f64>::new(mesh, spec, system, options, plan)),
         })
     }
 }
@@ -145,6 +145,8 @@ struct LinearSolve<T> {
     jacobi: Option<Jacobi>,
     value_bytes: u8,
     max_failure_count: Option<u8>,
+    /// A downstream stage may amplify errors, so answers are then not shortened.
+    has_downstream: bool,
 }
 
 fn build_direct_step(value_bytes: u8) -> Step {
@@ -158,9 +160,25 @@ fn build_result(method: Method, accuracy: Accuracy) -> Step {
     })
 }
 
+/// Returns whether Jacobi produced a result of [`build_result`], and its accuracy.
+fn decode_result(result: &Payload) -> Result<(bool, Accuracy), StageError> {
+    let (&[absolute_error, largest_value], &[method_code]) = (&result.reals[..], &result.bytes[..]) else {
+        return Err("the result is malformed".into());
+    };
+    Ok((method_code == Method::Jacobi as u8, Accuracy { absolute_error, largest_value }))
+}
+
+/// Returns whether another stage reads the values of `spec`.
+fn has_downstream(mesh: &Mesh, spec: &StageSpec) -> bool {
+    let stages = &mesh.get_manifest().workflow.stages;
+    let mut upstream = stages.iter().flat_map(|stage| &stage.upstream);
+    upstream.any(|index| stages[usize::from(*index)].name == spec.name)
+}
+
 impl<T: Real> LinearSolve<T> {
-    fn new(mesh: &Mesh, system: Arc<System>, options: Options, plan: Plan) -> Self {
+    fn new(mesh: &Mesh, spec: &StageSpec, system: Arc<System>, options: Options, plan: Plan) -> Self {
         Self {
+            has_downstream: has_downstream(mesh, spec),
             direct: Direct::new(mesh, system.clone(), plan.gains),
             jacobi: plan.jacobi.map(|plan| Jacobi::new(system.clone(), plan)),
             value_bytes: plan.value_bytes,
@@ -257,26 +275,41 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         })
     }
 
+    fn evaluate_cell(
+        &self,
+        context: &Context<'_>,
+        result: &Payload,
+        cell: ZoneId,
+        details: &[&Payload],
+    ) -> Result<Payload, StageError> {
+        let (mesh, (is_jacobi, accuracy)) = (context.mesh, decode_result(result)?);
+        let mut values = match is_jacobi {
+            true => self.get_jacobi()?.solve_cell(mesh, cell, details)?,
+            false => self.direct.solve_cell(mesh, cell, details)?,
+        };
+        let value_bytes = match self.has_downstream {
+            true => MAX_VALUE_BYTES,
+            false => accuracy.select_answer_bytes(&values, mesh.get_policy().tolerance),
+        };
+        let block = Block::quantize(&mut values, value_bytes);
+        let error = Magnitude::round_up(block.error);
+        Ok(block.into_payload(&error))
+    }
+
     fn evaluate(
         &self,
         context: &Context<'_>,
         result: &Payload,
-        details: &[&Payload],
+        cell_result: &Payload,
         member: &Member<'_>,
     ) -> Result<Estimate, StageError> {
         let (mesh, cell) = (context.mesh, context.mesh.get_cell(member.node));
-        let (&[absolute_error, largest_value], &[method_code]) = (&result.reals[..], &result.bytes[..])
-        else {
-            return Err("the result is malformed".into());
-        };
-        let (method, mut values) = match method_code == Method::Jacobi as u8 {
-            true => ("jacobi", self.get_jacobi()?.solve_cell(mesh, cell, details)?),
-            false => ("direct", self.direct.solve_cell(mesh, cell, details)?),
-        };
-        let accuracy = Accuracy {
-            absolute_error,
-            largest_value: largest_value.max(get_max_magnitude(values.iter().copied())),
-        };
+        let (is_jacobi, accuracy) = decode_result(result)?;
+        let (mut values, error): (_, Magnitude) =
+            decode_block(cell_result, self.system.get_zone_rows(mesh, cell).count())
+                .ok_or("the cell's result does not match its rows")?;
+        let accuracy = accuracy.add_error(error.to_value()).include_values(&values);
+        let (method, absolute_error) = (if is_jacobi { "jacobi" } else { "direct" }, accuracy.absolute_error);
         if !self.options.is_cell_answer {
             let own_rows = self.system.get_device_rows(member.node);
             let mut cell_rows = self.system.get_zone_rows(mesh, cell);

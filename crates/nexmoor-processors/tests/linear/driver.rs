@@ -193,13 +193,11 @@ impl Driver {
             }
         };
         let evaluate = |node| {
-            let mut path: Vec<_> =
-                self.mesh.get_path_to_root(self.mesh.get_cell(node)).map(|zone| &details[&zone]).collect();
+            let (context, cell) = (self.get_context(), self.mesh.get_cell(node));
+            let mut path: Vec<_> = self.mesh.get_path_to_root(cell).map(|zone| &details[&zone]).collect();
             path.reverse();
-            (
-                node,
-                self.algorithm.evaluate(&self.get_context(), &result, &path, &self.get_member(node)).unwrap(),
-            )
+            let cell_result = self.algorithm.evaluate_cell(&context, &result, cell, &path).unwrap();
+            (node, self.algorithm.evaluate(&context, &result, &cell_result, &self.get_member(node)).unwrap())
         };
         Some(
             self.mesh

@@ -142,7 +142,7 @@ impl Driver {
         assert!(result.is_valid(), "{result:?}");
         run.estimates = members
             .iter()
-            .map(|member| stage.evaluate(context, &result, &[], member))
+            .map(|member| stage.evaluate(context, &result, &Payload::default(), member))
             .collect::<Result<_, _>>()?;
         Ok(run)
     }

@@ -146,8 +146,12 @@ impl Firmware {
     }
 
     pub(super) fn create_interest(&mut self) -> Item {
-        let fetch =
-            Fetch { round: self.round, detail: Digest(self.generator.random()), requester: self.signer.node };
+        let fetch = Fetch {
+            round: self.round,
+            detail: Digest(self.generator.random()),
+            cell_result: None,
+            requester: self.signer.node,
+        };
         Item::Fetch(self.signer.sign_value(fetch).into())
     }
 

@@ -78,8 +78,12 @@ impl InputFetcher {
         }
         sources.dedup();
         for (zone, targets) in sources.iter().take(MAX_FETCH_COUNT) {
-            let fetch =
-                Fetch { round: view.round, detail: encode_zone_key(*zone), requester: environment.node };
+            let fetch = Fetch {
+                round: view.round,
+                detail: encode_zone_key(*zone),
+                cell_result: None,
+                requester: environment.node,
+            };
             environment.route_item(targets, None, &Item::Fetch(environment.sign(fetch).into()), 0);
         }
         self.attempt = self.attempt.wrapping_add(u8::from(!sources.is_empty()));

@@ -3,6 +3,7 @@
 //! A witness votes only for what it computed from signed records and certified children. It reduces the zones
 //! whose site it belongs to, and any other zone whose inputs are addressed to one of its sites.
 
+mod cell_results;
 mod census;
 mod evidence;
 mod hold_off;
@@ -14,6 +15,7 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use self::cell_results::ResultBallots;
 use self::census::CensusInputs;
 pub(crate) use self::evidence::Evidence;
 use self::hold_off::CensusClock;
@@ -67,6 +69,7 @@ pub(crate) struct Witness {
     assignments: BTreeMap<ZoneId, Vec<Destination>>,
     slots: BTreeMap<(Digest, ZoneId), Slot>,
     votes: Votes,
+    result_ballots: ResultBallots,
 }
 
 impl Witness {

@@ -11,7 +11,7 @@ use super::Witness;
 use super::evidence::{Verdict, build_roster, hash_parts};
 
 use crate::crypto::Digest;
-use crate::protocol::details::{Details, MissingDetail};
+use crate::protocol::details::{Audience, Details, MissingDetail};
 use crate::protocol::environment::Environment;
 use crate::protocol::pipeline::{Basis, Obstacle, Pipeline, Sweep, sanitize_result, sanitize_step};
 use crate::protocol::sites::get_host;
@@ -236,10 +236,10 @@ impl<'a> SweepView<'a> {
             Err(error) => (Err(error), None),
         };
         let details = detail.iter().map(|detail| (header.zone, detail.clone())).collect();
+        let reference = detail
+            .as_ref()
+            .map_or(DetailReference::None, |detail| DetailReference::Digest(detail.get_digest()));
         if header.zone != ZoneId::ROOT {
-            let reference = detail
-                .as_ref()
-                .map_or(DetailReference::None, |detail| DetailReference::Digest(detail.get_digest()));
             return Ok((
                 Aggregate { header, rank, records, body: Body::Upward(upward), detail: reference },
                 details,
@@ -254,7 +254,10 @@ impl<'a> SweepView<'a> {
         );
         let step =
             sanitize_step(upward.and_then(|total| algorithm.finish(&context, &self.sweep.query, total)));
-        let detail = detail.map_or(DetailReference::None, DetailReference::Inline);
+        let detail = match (detail, Audience::from_query(&self.environment.mesh, &self.sweep.query)) {
+            (Some(detail), Audience::Devices) => DetailReference::Inline(detail),
+            _ => reference,
+        };
         Ok((Aggregate { header, rank, records, body: Body::Step(step), detail }, details))
     }
 }

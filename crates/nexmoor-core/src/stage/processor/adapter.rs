@@ -170,8 +170,8 @@ impl<P: Processor> Adapter<P> {
     }
 }
 
-fn find_snapshot(details: &[&Payload], node: NodeId) -> Option<Vec<f64>> {
-    let snapshots = Vec::<(u32, Vec<f64>)>::from_payload(details.last()?).ok()?;
+fn find_snapshot(cell_result: &Payload, node: NodeId) -> Option<Vec<f64>> {
+    let snapshots = Vec::<(u32, Vec<f64>)>::from_payload(cell_result).ok()?;
     snapshots.into_iter().find_map(|(index, value)| (index == node.0).then_some(value))
 }
 
@@ -270,7 +270,7 @@ impl<P: Processor> Algorithm for Adapter<P> {
         &self,
         _context: &Context<'_>,
         result: &Payload,
-        details: &[&Payload],
+        cell_result: &Payload,
         member: &Member<'_>,
     ) -> Result<Estimate, StageError> {
         let conclusion = Conclusion::from_payload(result)?;
@@ -278,7 +278,7 @@ impl<P: Processor> Algorithm for Adapter<P> {
             (Some(answer), _) => answer.clone(),
             (None, Scope::Common) => self.processor.get_answer(member, &conclusion.candidate)?,
             (None, Scope::PerDevice) => {
-                let value = find_snapshot(details, member.node).ok_or_else(|| {
+                let value = find_snapshot(cell_result, member.node).ok_or_else(|| {
                     StageError::new(
                         Reason::NotCounted,
                         "an excluded or absent device has no value in this stage",

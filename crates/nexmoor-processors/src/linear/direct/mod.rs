@@ -7,6 +7,7 @@
 mod dissection;
 pub(super) mod factors;
 
+use alloc::collections::BTreeSet;
 use alloc::string::ToString;
 use alloc::sync::Arc;
 use alloc::vec;
@@ -21,7 +22,7 @@ use super::accuracy::Accuracy;
 use super::dense::MAX_DENSE_SIZE;
 use super::encoding::{Block, MAX_VALUE_BYTES, Magnitude, decode_block, get_max_magnitude};
 use super::real::Real;
-use super::system::{System, get_depth};
+use super::system::{System, get_depth, get_zones};
 
 /// Covers the rounding in the computation of the bound itself, which is of second order.
 const BOUND_MARGIN: f64 = 1.25;
@@ -86,11 +87,17 @@ impl<T: Real> Direct<T> {
         Self { factors: Factors::new(mesh, system.clone(), MatrixKind::Original), system, gains }
     }
 
-    /// Computes the fronts on the path of `node` and of the zones that it witnesses.
+    /// Computes the fronts that `node` uses in a round without faults. The witnesses of a region reduce and solve
+    /// all of it, so only a device outside any region needs its own path.
     pub fn prepare_device(&self, mesh: &Mesh, node: NodeId) -> Result<(), FactorError> {
-        self.factors.load_fronts(mesh, &|zone| {
-            mesh.is_in_zone(node, zone) || mesh.get_zone(zone).site.contains(&node)
-        })
+        let is_witness = |zone: ZoneId| mesh.get_zone(zone).site.contains(&node);
+        let is_solver = |zone: &ZoneId| match mesh.get_region(*zone) {
+            Some(region) => is_witness(region),
+            None => is_witness(*zone) || *zone == mesh.get_cell(node),
+        };
+        let needed: BTreeSet<ZoneId> =
+            get_zones(mesh).filter(is_solver).flat_map(|zone| mesh.get_path_to_root(zone)).collect();
+        self.factors.load_fronts(mesh, &|zone| needed.contains(&zone))
     }
 
     pub fn reduce_cell(

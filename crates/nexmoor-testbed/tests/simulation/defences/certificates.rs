@@ -64,7 +64,10 @@ fn a_detail_must_be_in_the_hash_tree_of_its_certificate() {
     let signed = SignedDetail {
         header: HEADER,
         summary: aggregate.get_summary_digest(),
-        details: vec![(ZoneId::ROOT, top), (plan.mesh.get_zone(ZoneId::ROOT).children[0], leaf)],
+        details: vec![
+            (ZoneId::ROOT, Detail { children: vec![None], ..top }),
+            (plan.mesh.get_zone(ZoneId::ROOT).children[0], leaf),
+        ],
         witnesses: sign_certificate(&plan, &[0, 1, 2], HEADER, aggregate.get_content_digest()),
     };
     assert!(signed.verify(&plan.mesh, &SoftwareVerifier));

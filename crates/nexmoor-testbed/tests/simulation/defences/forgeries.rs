@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use nexmoor_core::crypto::Digest;
-use nexmoor_core::wire::{Body, Envelope, Item, Message, Record, Signed, SignedDetail, StoredInput};
+use nexmoor_core::wire::{Body, Envelope, Item, Message, Record, Signed, StoredInput};
 use nexmoor_core::{NodeId, Reason, Round, Version, ZoneId};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
@@ -97,7 +97,18 @@ fn a_record_that_names_no_previous_census_prevents_only_the_proof_of_freshness()
 /// One sweep can have several certified details for a zone, as after a change of host.
 #[test]
 fn a_certified_detail_that_the_root_does_not_name_is_not_used() {
-    let overrides = vec![("groundwater.method".into(), "direct".into())];
+    assert_altered_details_are_not_used("0", |query| query);
+}
+
+/// The query of a cell result is a hash of the root that it follows from.
+#[test]
+fn a_certified_cell_result_of_another_root_is_not_used() {
+    assert_altered_details_are_not_used("400", |query| Digest::compute("another root", &query));
+}
+
+fn assert_altered_details_are_not_used(region_size: &str, alter_query: fn(Digest) -> Digest) {
+    let overrides =
+        vec![("groundwater.method".into(), "direct".into()), ("region_size".into(), region_size.into())];
     let options = GenerateOptions { overrides, ..GenerateOptions::new(Kind::Ideal, 40, 1) };
     let scenario = generate_scenario(&options).unwrap();
     let (mut simulation, plan) = (Simulation::new(&scenario, 1).unwrap(), build_plan(&scenario));
@@ -106,18 +117,11 @@ fn a_certified_detail_that_the_root_does_not_name_is_not_used() {
     signers.sort_unstable();
     edit_messages(&mut simulation, 0..40, move |message| {
         let Message::Routed(Envelope { item: Item::Detail(signed), .. }) = message else { return };
-        let SignedDetail { header, summary, details, witnesses } = Arc::make_mut(signed);
-        for index in (0..details.len()).rev() {
-            let (zone, detail) = (details[index].0, &mut details[index].1);
-            detail.payload.bytes.push(0);
-            let digest = Some(detail.get_digest());
-            for (parent, detail) in details.iter_mut() {
-                let children = detail.children.iter_mut().zip(&plan.mesh.get_zone(*parent).children);
-                children.filter(|(_, child)| **child == zone).for_each(|(listed, _)| *listed = digest);
-            }
-        }
-        let content = Digest::compute("aggregate content", &(*summary, Some(details[0].1.get_digest())));
-        *witnesses = sign_certificate(&plan, &signers, *header, content);
+        let signed = Arc::make_mut(signed);
+        signed.details.iter_mut().for_each(|(_, detail)| detail.payload.bytes.push(0));
+        signed.header.query = alter_query(signed.header.query);
+        let content = signed.get_content_digest(&plan.mesh).unwrap();
+        signed.witnesses = sign_certificate(&plan, &signers, signed.header, content);
     });
     simulation.run_until(scenario.get_input_window_s() + 4.0);
     let reasons: Vec<_> = (0..40).map(|node| get_reason(&simulation, node, 2)).collect();
