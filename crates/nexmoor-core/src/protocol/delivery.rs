@@ -77,8 +77,14 @@ fn get_senders(mesh: &Mesh, item: &Item) -> Vec<NodeId> {
     }
 }
 
-/// Tells the senders of a repeated `item` that this witness holds it.
-pub(crate) fn acknowledge_item(environment: &mut Environment, item: &Item, attempt: u8) {
+/// Tells the senders of `item` that this witness of `site` holds it. Every witness acknowledges a repetition, and
+/// one the first attempt of an aggregate.
+pub(crate) fn acknowledge_item(environment: &mut Environment, item: &Item, site: ZoneId, attempt: u8) {
+    if attempt == 0
+        && !(matches!(item, Item::Aggregate(_)) && get_targets(environment, site, 0)[0] == environment.node)
+    {
+        return;
+    }
     let (Some(round), signer) = (item.get_round(), environment.node) else { return };
     let acknowledgment =
         environment.sign(Acknowledgment { round, item: item.get_identity().to_prefix(), signer });
@@ -236,6 +242,10 @@ impl Deliveries {
             });
             if is_held {
                 delivery.due = SUSPENDED;
+            } else if delivery.attempt == 1 && delivery.due != SUSPENDED && !delivery.acknowledgers.is_empty()
+            {
+                // One witness may lie, so its word only postpones the repetition.
+                delivery.due = environment.now + environment.timing.get_root_timeout(mesh);
             }
         }
     }

@@ -163,11 +163,8 @@ impl RoundState {
             return;
         };
         let is_witness = self.witness.accept_assignment(environment, zone, destination);
-        if is_witness
-            && attempt > 0
-            && [zone, get_active_site(environment, zone).site].contains(&destination.site)
-        {
-            acknowledge_item(environment, item, attempt);
+        if is_witness && [zone, get_active_site(environment, zone).site].contains(&destination.site) {
+            acknowledge_item(environment, item, destination.site, attempt);
         }
     }
 
