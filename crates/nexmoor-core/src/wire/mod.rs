@@ -5,6 +5,7 @@
 //! handshake carries the version of this format.
 
 mod aggregate;
+mod column;
 mod detail;
 mod envelope;
 mod node_set;

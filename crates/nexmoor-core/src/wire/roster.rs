@@ -7,14 +7,9 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::crypto::{Digest, encode_value};
+use super::column::{decode_integers, decode_reals, encode_integers, encode_reals};
+use crate::crypto::Digest;
 use crate::{Mesh, ZoneId};
-
-/// The low four bits of a real's first varint give its number of decimals, or one of these two.
-const SINGLE_PRECISION: u64 = 14;
-const DOUBLE_PRECISION: u64 = 15;
-/// A longer mantissa saves nothing over eight raw bytes.
-const MAX_MANTISSA: f64 = 1e15;
 
 /// How one device enters a census.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,57 +32,24 @@ pub struct Roster {
     bytes: Vec<u8>,
 }
 
-fn scale_down(mantissa: i64, decimal_count: u64) -> f64 {
-    mantissa as f64 / 10u64.pow(decimal_count as u32) as f64
-}
-
-/// Readings are mostly short decimals, which take two or three bytes.
-fn encode_real(real: f64, bytes: &mut Vec<u8>) {
-    let decimal = (0..SINGLE_PRECISION).find_map(|decimal_count| {
-        let mantissa = libm::round(real * 10u64.pow(decimal_count as u32) as f64);
-        let is_exact = mantissa.abs() < MAX_MANTISSA
-            && scale_down(mantissa as i64, decimal_count).to_bits() == real.to_bits();
-        is_exact.then(|| (mantissa.abs() as u64) << 5 | u64::from(mantissa < 0.0) << 4 | decimal_count)
-    });
-    bytes.extend(match decimal {
-        Some(code) => encode_value(&code),
-        None if f64::from(real as f32).to_bits() == real.to_bits() => {
-            encode_value(&(SINGLE_PRECISION, real as f32))
-        }
-        None => encode_value(&(DOUBLE_PRECISION, real)),
-    });
-}
-
-fn take_value<T: serde::de::DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
-    let value;
-    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
-    Some(value)
-}
-
-fn decode_real(bytes: &mut &[u8]) -> Option<f64> {
-    let code: u64 = take_value(bytes)?;
-    match code & 15 {
-        SINGLE_PRECISION => take_value::<f32>(bytes).map(f64::from),
-        DOUBLE_PRECISION => take_value(bytes),
-        decimal_count => {
-            Some(scale_down((code >> 5) as i64 * if code & 16 == 0 { 1 } else { -1 }, decimal_count))
-        }
-    }
-}
-
 const STANDINGS: [Standing; 4] =
     [Standing::Missing, Standing::Excluded, Standing::Counted, Standing::Replaced];
 
 impl Roster {
-    /// Encodes one entry for each member of `cell`.
+    /// Encodes one entry for each member of `cell`: a column of states, then one for each input field.
     pub(crate) fn encode<'a>(
         cell: ZoneId,
         entries: impl Iterator<Item = (Standing, Option<&'a [f64]>)>,
     ) -> Self {
-        let mut bytes = Vec::new();
-        for (standing, input) in entries {
-            bytes.push((standing as u8) << 1 | u8::from(input.is_some()));
-            input.into_iter().flatten().for_each(|real| encode_real(*real, &mut bytes));
+        let (states, inputs): (Vec<u64>, Vec<_>) = entries
+            .map(|(standing, input)| ((standing as u64) << 1 | u64::from(input.is_some()), input))
+            .unzip();
+        let (inputs, mut bytes): (Vec<&[f64]>, _) = (inputs.into_iter().flatten().collect(), Vec::new());
+        encode_integers(&states, &mut bytes);
+        for field_index in 0..inputs.first().map_or(0, |input| input.len()) {
+            let column: Vec<f64> =
+                inputs.iter().filter_map(|input| input.get(field_index).copied()).collect();
+            encode_reals(&column, &mut bytes);
         }
         Self { cell, bytes }
     }
@@ -95,17 +57,22 @@ impl Roster {
     /// Returns one entry for each member, or `None` if the roster does not fit `mesh`.
     pub(crate) fn decode(&self, mesh: &Mesh) -> Option<Vec<Entry>> {
         let members = &mesh.get_manifest().zones.get(self.cell.to_index())?.members;
-        let (fields, mut bytes) = (&mesh.get_manifest().workflow.inputs, &self.bytes[..]);
-        let decode_entry = |_| {
-            let state: u8 = take_value(&mut bytes)?;
-            let input = if state & 1 == 1 {
-                Some(fields.iter().map(|_| decode_real(&mut bytes)).collect::<Option<_>>()?)
-            } else {
-                None
-            };
-            Some((*STANDINGS.get(usize::from(state >> 1))?, input))
+        let mut bytes = &self.bytes[..];
+        let decode_state = |state: u64| {
+            Some((*STANDINGS.get(usize::try_from(state >> 1).ok()?)?, (state & 1 == 1).then(Vec::new)))
         };
-        members.iter().map(decode_entry).collect()
+        let mut entries: Vec<Entry> = decode_integers(members.len(), &mut bytes)?
+            .into_iter()
+            .map(decode_state)
+            .collect::<Option<_>>()?;
+        let mut inputs: Vec<&mut Vec<f64>> =
+            entries.iter_mut().filter_map(|(_, input)| input.as_mut()).collect();
+        let field_count = if inputs.is_empty() { 0 } else { mesh.get_manifest().workflow.inputs.len() };
+        for _ in 0..field_count {
+            let column = decode_reals(inputs.len(), &mut bytes)?;
+            inputs.iter_mut().zip(column).for_each(|(input, real)| input.push(real));
+        }
+        Some(entries)
     }
 
     /// Returns the hash of the entries. It is zero if all are missing, as for a cell that never reports.
@@ -115,33 +82,5 @@ impl Roster {
         } else {
             Digest::compute("roster", self)
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn encode_and_decode(real: f64) -> (usize, f64) {
-        let mut bytes = Vec::new();
-        encode_real(real, &mut bytes);
-        (bytes.len(), decode_real(&mut &bytes[..]).unwrap())
-    }
-
-    #[test]
-    fn preserves_every_bit() {
-        let special =
-            [0.0, -0.0, 0.1 + 0.2, f64::MAX, f64::MIN_POSITIVE, 5e-324, -1e15, 1e15 - 1.0, f64::from(0.1f32)];
-        let decimals = (-3000..3000).map(|index| f64::from(index) * 0.00137);
-        for real in special.into_iter().chain(decimals) {
-            assert_eq!(encode_and_decode(real).1.to_bits(), real.to_bits(), "{real}");
-        }
-    }
-
-    #[test]
-    fn shortens_decimals_and_single_precision() {
-        let lengths =
-            [2.0, 0.31, -3.512, 0.27134, f64::from(0.1f32), 1.0 / 3.0].map(|real| encode_and_decode(real).0);
-        assert_eq!(lengths, [1, 2, 3, 3, 5, 9]);
     }
 }
