@@ -55,11 +55,11 @@ impl DuplicateFilter {
             envelope;
         let identity =
             Digest::compute("duplicate", &(item.get_identity(), *attempt, *destination)).to_short();
-        // A detour may pass a relay twice, the second time with one more failed link.
-        let relay_state = 1 + 2 * failed_links.len() as u64 + u64::from(*is_flooded);
+        // A detour may pass a relay twice, the second time with other failed links.
+        let relay_state = Digest::compute("relay state", &(failed_links, is_flooded)).to_short();
         let mut keys = Vec::new();
         targets.retain(|target| {
-            let key = identity ^ u64::from(target.0) ^ if *target == node { 0 } else { relay_state << 32 };
+            let key = identity ^ u64::from(target.0) ^ if *target == node { 0 } else { relay_state };
             // A much larger budget passes, so a corrupt relay cannot suppress an item with an exhausted copy.
             let is_covered = keys.contains(&key)
                 || self
@@ -95,7 +95,19 @@ pub(crate) fn forward_envelope(
     if envelope.targets.is_empty() || envelope.hop_budget == 0 {
         return Vec::new();
     }
-    if envelope.is_flooded { flood_envelope(view, sender, envelope) } else { split_envelope(view, envelope) }
+    if envelope.is_flooded {
+        return flood_envelope(view, sender, envelope);
+    }
+    let failed_count = envelope.failed_links.len();
+    let mut copies = split_envelope(view, envelope);
+    // A copy goes back for no new reason only if the sender avoids other devices than this one does, as while a
+    // census spreads. The sender would drop it as a duplicate, unless it names this link as failed.
+    for (neighbor, copy) in copies.iter_mut().filter(|(neighbor, _)| Some(*neighbor) == sender) {
+        if copy.failed_links.len() == failed_count && failed_count < Envelope::MAX_FAILED_LINK_COUNT {
+            copy.failed_links.push([*neighbor, view.node]);
+        }
+    }
+    copies
 }
 
 fn flood_envelope(
