@@ -41,8 +41,14 @@ fn get_priority(mesh: &Mesh, link: [NodeId; 2], message: &Message) -> Priority {
             Item::Detail(_) if destination.is_some() || targets.len() >= TRUNK_TARGET_COUNT => {
                 Priority::Critical
             }
-            Item::Aggregate(_) => Priority::Critical,
-            Item::Vote(vote) if !mesh.get_zone(vote.header.zone).children.is_empty() => Priority::Critical,
+            // A site needs only some of its witnesses, so the branches to single ones back each other up.
+            Item::Aggregate(_) if targets.len() > 1 => Priority::Critical,
+            Item::Vote(vote)
+                if vote.signer == link[0] && !mesh.get_zone(vote.header.zone).children.is_empty() =>
+            {
+                Priority::Critical
+            }
+            Item::Acknowledgment(_) => Priority::Normal,
 
             _ => Priority::Urgent,
         },
