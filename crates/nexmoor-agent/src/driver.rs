@@ -2,7 +2,9 @@
 //!
 //! It never blocks, and it sleeps until a datagram, a request, a write result or a timer arrives.
 
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use nexmoor_core::agent::{Receipt, Ticket};
@@ -13,6 +15,7 @@ use tracing::{error, info, warn};
 
 use crate::fleet::Fleet;
 use crate::handle::Command;
+use crate::poller::Poller;
 use crate::storage::{WriteResult, Writer};
 use crate::tag_watchers::TagWatchers;
 use crate::types::StorageReport;
@@ -115,60 +118,72 @@ impl Driver {
         receiver
     }
 
-    /// Runs until `commands` has no sender left.
-    pub async fn run_loop(&mut self, mut commands: mpsc::Receiver<Command>) -> Result<(), ServerError> {
+    /// Runs until the sender of `stop` is dropped. Another thread must drive the entered tokio runtime.
+    pub fn run_loop(
+        &mut self,
+        mut commands: mpsc::Receiver<Command>,
+        mut stop: oneshot::Receiver<()>,
+    ) -> Result<(), ServerError> {
         // Zeroed pages cost no resident memory until a datagram fills them.
         let mut buffer = vec![0; usize::from(u16::MAX)];
-        let mut timer = std::pin::pin!(tokio::time::sleep(MAX_SLEEP));
-        let (mut timer_deadline, mut due_pass_count) = (None, 0_u32);
+        let mut poller = Poller::new()?;
+        let waker = poller.create_waker();
+        let (context, mut due_pass_count) = (&mut Context::from_waker(&waker), 0_u32);
         self.update_neighbors();
         loop {
             self.counters.loop_passes += 1;
-            let mut timeout = self.drain_outputs();
-            let is_activation_due = self.agent.is_activation_due(self.get_now());
+            let timeout = self.drain_outputs();
+            let now = self.get_now();
+            let is_activation_due = self.agent.is_activation_due(now);
             if is_activation_due && self.agent.is_quiescent() {
-                self.activate_manifest().await?;
+                self.activate_manifest()?;
                 self.changes.send_replace(());
                 continue;
+            }
+            if Pin::new(&mut stop).poll(context).is_ready() {
+                return Ok(());
             }
             // Under a steady load, the agent becomes quiescent only if new submissions wait.
             let is_draining =
                 is_activation_due && self.submissions.iter().any(|(_, sender)| !sender.is_closed());
-            let now = self.get_now();
+            // A channel wakes this thread only if it was empty when last polled, so a message allows no sleep.
+            let has_message = self.handle_storage_results(context)?
+                | (!is_draining && self.run_commands(&mut commands, context));
             due_pass_count = if timeout <= now { due_pass_count.saturating_add(1) } else { 0 };
-            if due_pass_count > MAX_DUE_PASS_COUNT {
-                timeout = now + THROTTLED_SLEEP;
-            }
-            let is_due = timeout <= now;
-            let deadline = timeout.min(now + MAX_SLEEP);
-            if !is_due && (timer_deadline != Some(deadline) || timer.is_elapsed()) {
-                timer_deadline = Some(deadline);
-                timer.as_mut().reset(tokio::time::Instant::now() + (deadline - now));
-            }
-            tokio::select! {
-                datagram = self.links.receive_frame(&mut buffer) => match datagram {
+            let sleep = match due_pass_count > MAX_DUE_PASS_COUNT {
+                _ if has_message => Duration::ZERO,
+                true => THROTTLED_SLEEP,
+                false => (timeout - now).min(MAX_SLEEP),
+            };
+            if poller.wait_for_data(self.links.get_socket()?, sleep)? {
+                match self.links.receive_frame(&mut buffer) {
                     Some((neighbor, byte_count)) => self.handle_datagram(neighbor, &buffer[..byte_count]),
                     None => self.counters.ignored_datagrams += 1,
-                },
-                command = commands.recv(), if !is_draining => {
-                    let Some(command) = command else { return Ok(()) };
-                    // After a suspension the timer is late, and an overdue answer must not be read as settled.
-                    self.handle_due_timeout(self.get_now());
-                    command(self);
-                    // Submissions that are already queued share one write.
-                    while let Ok(command) = commands.try_recv() {
-                        command(self);
-                    }
                 }
-                result = self.writer.wait_for_result() => {
-                    self.handle_write_result(result.ok_or(ServerError::StorageThread)?);
-                }
-                outcome = self.fleet.wait_for_outcome() => self.handle_store_outcome(outcome),
-                // The timer rounds up to a millisecond, which a deadline that is already due should not wait.
-                () = tokio::task::yield_now(), if is_due => {}
-                () = &mut timer, if !is_due => {}
             }
         }
+    }
+
+    /// Handles the finished writes of the state and of a manifest, and returns whether there was one.
+    fn handle_storage_results(&mut self, context: &mut Context<'_>) -> Result<bool, ServerError> {
+        if let Poll::Ready(result) = self.writer.poll_result(context) {
+            self.handle_write_result(result.ok_or(ServerError::StorageThread)?);
+            return Ok(true);
+        }
+        Ok(self.fleet.poll_outcome(context).map(|outcome| self.handle_store_outcome(outcome)).is_some())
+    }
+
+    /// Runs the commands that are queued, so that their submissions share one write. Returns whether there were any.
+    fn run_commands(&mut self, commands: &mut mpsc::Receiver<Command>, context: &mut Context<'_>) -> bool {
+        let mut batch = Vec::new();
+        let _ = commands.poll_recv_many(context, &mut batch, commands.max_capacity());
+        if batch.is_empty() {
+            return false;
+        }
+        // After a suspension the timer is late, and an overdue answer must not be read as settled.
+        self.handle_due_timeout(self.get_now());
+        batch.into_iter().for_each(|command| command(self));
+        true
     }
 
     /// Waits for an outstanding write, and releases the data directory.

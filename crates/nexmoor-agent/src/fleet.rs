@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use nexmoor_core::crypto::{PublicKey, SoftwareVerifier};
@@ -173,10 +174,10 @@ impl Fleet {
         });
     }
 
-    pub async fn wait_for_outcome(&mut self) -> StoreOutcome {
-        match self.writes.join_next().await {
-            Some(Ok(outcome)) => outcome,
-            _ => std::future::pending().await,
+    pub fn poll_outcome(&mut self, context: &mut Context<'_>) -> Option<StoreOutcome> {
+        match self.writes.poll_join_next(context) {
+            Poll::Ready(Some(Ok(outcome))) => Some(outcome),
+            _ => None,
         }
     }
 }
@@ -230,7 +231,7 @@ impl Driver {
     }
 
     /// Replaces the agent with one that runs the stored manifest. It is an error if that retires this device.
-    pub async fn activate_manifest(&mut self) -> Result<(), ServerError> {
+    pub fn activate_manifest(&mut self) -> Result<(), ServerError> {
         let manifest = self.fleet.stored.take().ok_or(ServerError::StorageThread)?;
         let config = self.fleet.build_config(manifest)?;
         let (mesh, node) = (config.mesh.clone(), config.node);
@@ -240,7 +241,7 @@ impl Driver {
         {
             // The new address may overlap the old one, so the old socket is closed first.
             self.links.close_socket();
-            self.links = bind_links(None, &*self.hooks, &mesh, node).await?;
+            self.links = bind_links(None, &*self.hooks, &mesh, node)?;
         }
         self.agent.activate_manifest(config, self.get_now(), self.hooks.get_unix_time())?;
         self.hooks.configure_agent(&mut self.agent, &mesh, node);

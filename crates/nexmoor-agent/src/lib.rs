@@ -1,6 +1,6 @@
 //! The Nexmoor device process: UDP, disk and the local HTTP API around the core state machine.
 //!
-//! [`run_agent`] runs a device on one event loop thread and one storage thread. [`Hooks`] lets a test harness
+//! [`run_agent`] runs a device on three threads: the event loop, the HTTP API and storage. [`Hooks`] lets a test harness
 //! wrap it. [`Client`] calls the HTTP API, whose documents are in [`types`].
 
 mod api;
@@ -11,6 +11,7 @@ pub mod explanation;
 mod fleet;
 mod handle;
 mod hooks;
+mod poller;
 mod server;
 mod storage;
 mod tag_watchers;
@@ -24,6 +25,6 @@ pub use self::device_directory::{
     DeviceDirectory, DeviceIdentity, FileError, generate_secret, read_operator_key, write_operator_key,
 };
 pub use self::hooks::{Direction, Frame, Hooks, NoHooks};
-pub use self::server::{AgentOptions, AgentServer, ServerError, StartReport, run_agent};
+pub use self::server::{AgentOptions, ServerError, StartReport, run_agent};
 pub use self::types::DeviceName;
 pub use self::verifier::CachingVerifier;

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::thread;
 use std::time::Duration;
 
 use nexmoor_core::agent::StartError;
@@ -11,9 +12,9 @@ use nexmoor_core::stage::{Registry, SettingError};
 use nexmoor_core::{Agent, AgentConfig, Instant, Mesh, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{mpsc, watch};
-use tokio::task::JoinSet;
+use tokio::sync::{mpsc, oneshot, watch};
 use tracing::info;
 
 use crate::api::{self, AccessPolicy};
@@ -100,7 +101,7 @@ pub struct StartReport {
 }
 
 /// An agent that holds its data directory and its sockets.
-pub struct AgentServer {
+struct AgentServer {
     driver: Driver,
     listener: TcpListener,
     access_policy: AccessPolicy,
@@ -111,7 +112,7 @@ pub struct AgentServer {
 
 impl AgentServer {
     /// Reads both directories and binds both sockets.
-    pub async fn bind(
+    fn bind(
         options: AgentOptions,
         registry: &Registry,
         mut hooks: impl Hooks + 'static,
@@ -127,7 +128,7 @@ impl AgentServer {
         let (newest, manifest_damage) = fleet.read_newest_manifest(&options.device_directory)?;
         let config = AgentConfig { stored_state: recovery.state, ..fleet.build_config(newest)? };
         let (mesh, node) = (config.mesh.clone(), config.node);
-        let links = bind_links(options.udp_address, &hooks, &mesh, node).await?;
+        let links = bind_links(options.udp_address, &hooks, &mesh, node)?;
         let listener = api::bind_listener(options.api_address).map_err(|cause| ServerError::Bind {
             socket: "HTTP API",
             address: options.api_address.to_string(),
@@ -148,13 +149,12 @@ impl AgentServer {
         Ok(Self { driver, listener, access_policy, api_routes, hook_routes, report })
     }
 
-    /// Returns the device's name and the bound addresses.
-    pub fn get_start_report(&self) -> &StartReport {
-        &self.report
-    }
-
     /// Runs the agent until `shutdown` completes, and then answers the submissions in progress.
-    pub async fn run_until(self, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
+    fn run_until(
+        self,
+        runtime: &Runtime,
+        shutdown: impl Future<Output = ()> + Send,
+    ) -> Result<(), ServerError> {
         let Self { mut driver, listener, access_policy, api_routes, hook_routes, report } = self;
         info!(device = report.device.0, api = %report.api_address, udp = %report.udp_address, "agent started");
         let (commands, command_receiver) = mpsc::channel(api::MAX_CONNECTION_COUNT);
@@ -167,21 +167,27 @@ impl AgentServer {
             stop_sender.send_replace(true);
             tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
         };
-        // In a task of its own, the listener is not polled for every frame. Dropping the set aborts it.
-        let mut api_task = JoinSet::new();
-        api_task.spawn(api::serve_connections(listener, router, handle));
-        let result = tokio::select! {
-            result = driver.run_loop(command_receiver) => result,
-            _ = api_task.join_next() => Ok(()),
-            () = stop_agent => Ok(()),
+        // Each thread drops its sender when it ends, even by a panic, which ends the other.
+        let ((api_sender, api_end), (loop_sender, loop_end)) = (oneshot::channel(), oneshot::channel::<()>());
+        let serve_api = async move {
+            let _sender = api_sender;
+            tokio::select! {
+                () = api::serve_connections(listener, router, handle) => {}
+                () = stop_agent => {}
+                _ = loop_end => {}
+            }
         };
-        api_task.shutdown().await;
-        let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, driver.stop_storage()).await;
+        let result = thread::scope(|scope| {
+            let _sender = loop_sender;
+            thread::Builder::new().name("api".into()).spawn_scoped(scope, || runtime.block_on(serve_api))?;
+            driver.run_loop(command_receiver, api_end)
+        });
+        let _ = runtime.block_on(tokio::time::timeout(SHUTDOWN_TIMEOUT, driver.stop_storage()));
         result
     }
 }
 
-pub(crate) async fn bind_links(
+pub(crate) fn bind_links(
     udp_address: Option<SocketAddr>,
     hooks: &dyn Hooks,
     mesh: &Mesh,
@@ -189,7 +195,7 @@ pub(crate) async fn bind_links(
 ) -> Result<UdpLinks, ServerError> {
     let address = udp_address.map(|address| address.to_string()).or_else(|| hooks.get_address(mesh, node));
     let address = address.ok_or_else(|| ServerError::MissingAddress(DeviceName::from_node(mesh, node).0))?;
-    let links = async { UdpLinks::bind(get_bind_address(&address).await?).await }.await;
+    let links = get_bind_address(&address).and_then(UdpLinks::bind);
     links.map_err(|cause| ServerError::Bind { socket: "UDP socket", address, cause })
 }
 
@@ -201,21 +207,23 @@ pub fn run_agent(
     report_start: impl FnOnce(&StartReport),
 ) -> Result<(), ServerError> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(async {
+    let run_server = || {
+        let _context = runtime.enter();
         let mut terminations = signal(SignalKind::terminate())?;
         let mut interrupts = signal(SignalKind::interrupt())?;
         // A write past RLIMIT_FSIZE must fail like any other, and the signal's default action ends the process.
         let _file_size_signals = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
-        let server = AgentServer::bind(options, registry, hooks).await?;
-        report_start(server.get_start_report());
+        let server = AgentServer::bind(options, registry, hooks)?;
+        report_start(&server.report);
         let shutdown = async {
             tokio::select! {
                 _ = terminations.recv() => {}
                 _ = interrupts.recv() => {}
             }
         };
-        server.run_until(shutdown).await
-    });
+        server.run_until(&runtime, shutdown)
+    };
+    let result = run_server();
     // A host name lookup that hangs must not delay the exit.
     runtime.shutdown_background();
     result

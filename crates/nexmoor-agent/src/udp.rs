@@ -4,11 +4,11 @@
 //! send or receive error is a lost frame.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
-use tokio::net::{UdpSocket, lookup_host};
+use tokio::net::lookup_host;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -25,12 +25,12 @@ pub(crate) struct UdpLinks {
 }
 
 /// Returns the address to bind for a device whose manifest address is `address`.
-pub(crate) async fn get_bind_address(address: &str) -> io::Result<SocketAddr> {
+pub(crate) fn get_bind_address(address: &str) -> io::Result<SocketAddr> {
     if let Ok(literal) = address.parse() {
         return Ok(literal);
     }
     // A host often resolves its own name to loopback, so only the IP version and the port are kept.
-    let resolved = lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
+    let resolved = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
     let ip: IpAddr =
         if resolved.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     Ok(SocketAddr::new(ip, resolved.port()))
@@ -60,10 +60,9 @@ async fn resolve_periodically(local: SocketAddr, address: String, sender: watch:
 }
 
 impl UdpLinks {
-    pub async fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address).await?;
-        // `try_send_to` fails until the runtime has seen the socket writable.
-        socket.writable().await?;
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = UdpSocket::bind(address)?;
+        socket.set_nonblocking(true)?;
         Ok(Self {
             local_address: socket.local_addr()?,
             socket: Some(socket),
@@ -75,6 +74,10 @@ impl UdpLinks {
     /// Releases the address. Every later frame is lost.
     pub fn close_socket(&mut self) {
         self.socket = None;
+    }
+
+    pub fn get_socket(&self) -> io::Result<&UdpSocket> {
+        Ok(self.socket.as_ref().ok_or(io::ErrorKind::NotConnected)?)
     }
 
     pub fn get_local_address(&self) -> SocketAddr {
@@ -103,12 +106,12 @@ impl UdpLinks {
     /// Returns whether the kernel accepted the frame.
     pub fn send_frame(&self, neighbor: NodeId, frame: &[u8]) -> bool {
         let route = self.socket.as_ref().zip(self.get_address(neighbor));
-        route.is_some_and(|(socket, address)| socket.try_send_to(frame, address).is_ok())
+        route.is_some_and(|(socket, address)| socket.send_to(frame, address).is_ok())
     }
 
-    /// Waits for a datagram. Returns its sender and length, or `None` if it is not from a neighbor.
-    pub async fn receive_frame(&self, buffer: &mut [u8]) -> Option<(NodeId, usize)> {
-        let (byte_count, source) = self.socket.as_ref()?.recv_from(buffer).await.ok()?;
+    /// Returns the sender and length of the next datagram, or `None` unless there is one from a neighbor.
+    pub fn receive_frame(&self, buffer: &mut [u8]) -> Option<(NodeId, usize)> {
+        let (byte_count, source) = self.socket.as_ref()?.recv_from(buffer).ok()?;
         let is_source = |address: SocketAddr| address.ip() == source.ip() && address.port() == source.port();
         let (node, _) = self.neighbors.iter().find(|(_, address)| address.borrow().is_some_and(is_source))?;
         Some((*node, byte_count))
@@ -118,21 +121,27 @@ impl UdpLinks {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::poller::Poller;
+
+    fn wait_for_frame(links: &UdpLinks) -> Option<(NodeId, usize)> {
+        let socket = links.get_socket().unwrap();
+        assert!(Poller::new().unwrap().wait_for_data(socket, Duration::from_secs(60)).unwrap());
+        links.receive_frame(&mut [0; 16])
+    }
 
     async fn exchange_frame(bind_address: &str, host: &str) {
-        let mut first = UdpLinks::bind(bind_address.parse().unwrap()).await.unwrap();
-        let mut second = UdpLinks::bind(bind_address.parse().unwrap()).await.unwrap();
+        let mut first = UdpLinks::bind(bind_address.parse().unwrap()).unwrap();
+        let mut second = UdpLinks::bind(bind_address.parse().unwrap()).unwrap();
         let format_address = |links: &UdpLinks| format!("{host}:{}", links.get_local_address().port());
         first.set_neighbors([(NodeId(2), format_address(&second))].into_iter());
-        let mut buffer = [0; 16];
         first.neighbors[0].1.wait_for(Option::is_some).await.unwrap();
         assert!(first.send_frame(NodeId(2), b"unknown"));
-        assert_eq!(second.receive_frame(&mut buffer).await, None);
+        assert_eq!(wait_for_frame(&second), None);
 
         second.set_neighbors([(NodeId(1), format_address(&first))].into_iter());
         second.neighbors[0].1.wait_for(Option::is_some).await.unwrap();
         assert!(first.send_frame(NodeId(2), b"frame"));
-        assert_eq!(second.receive_frame(&mut buffer).await, Some((NodeId(1), 5)));
+        assert_eq!(wait_for_frame(&second), Some((NodeId(1), 5)));
         assert!(!first.send_frame(NodeId(3), b"no address"));
     }
 

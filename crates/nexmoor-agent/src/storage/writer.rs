@@ -1,6 +1,7 @@
 //! Runs a [`Store`] on its own thread, so a slow disk delays no frame.
 
 use std::io;
+use std::task::{Context, Poll};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -40,8 +41,8 @@ impl Writer {
     }
 
     /// Returns `None` only if the thread has panicked.
-    pub async fn wait_for_result(&mut self) -> Option<WriteResult> {
-        self.results.recv().await
+    pub fn poll_result(&mut self, context: &mut Context<'_>) -> Poll<Option<WriteResult>> {
+        self.results.poll_recv(context)
     }
 
     /// Waits for an outstanding write, and releases the data directory.
