@@ -111,7 +111,7 @@ impl Protocol {
 
     /// Replies to a fetch of a record or a detail that this device holds. Returns whether it did.
     fn answer_fetch(&mut self, fetch: &Fetch, attempt: u8) -> bool {
-        if self.answer_record_fetch(fetch) {
+        if self.answer_record_fetch(fetch, attempt) {
             return true;
         }
         let mut states = [Some(&self.current), self.previous.as_ref()].into_iter().flatten();

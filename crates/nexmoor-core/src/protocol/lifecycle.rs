@@ -11,15 +11,21 @@ use super::Protocol;
 use super::neighbors::{Neighbor, select_neighbors};
 use super::round::{RoundState, Seal};
 use crate::ids::collect_unique_nodes;
-use crate::manifest::Policy;
-use crate::time::Duration;
-use crate::wire::{Message, Record, RoundProof, Signed, StartRequest, find_independent_pair};
-use crate::{NodeId, Round};
+use crate::timing::get_next_attempt;
+use crate::wire::{Message, Record, RoundProof, Signed, StartRequest};
+use crate::{Instant, NodeId, Round};
 
 /// Hop times after which a neighbor that has not followed into a round is sent a signed request.
 const FOLLOW_HOPS: u32 = 10;
-/// Hop times for which a finished round stays current, so that weak devices get their neighbors' confirmations.
-const LINGER_HOPS: u32 = 12;
+
+/// This device's request for the next round.
+#[derive(Default)]
+pub(super) struct OwnRequest {
+    round: Round,
+    attempt: u8,
+    /// When to repeat it, since a neighbor may have lost it in a restart.
+    pub due: Instant,
+}
 
 /// Why a device enters a round without a certificate of it.
 pub(super) enum Cause {
@@ -61,7 +67,10 @@ impl Protocol {
         let is_successor = left.round.get_next() == round;
         self.carry_over_absences(&left);
         let is_finished = left.is_finished() || left.round == mesh.get_base_round();
-        self.unfinished_count = if is_finished { 0 } else { self.unfinished_count.saturating_add(1) };
+        // A round that a catch-up only passed through says nothing about the timeouts.
+        let has_taken_part = left.get_record().is_some();
+        self.unfinished_count =
+            if is_finished { 0 } else { self.unfinished_count.saturating_add(has_taken_part.into()) };
         self.previous_census = basis.filter(|_| is_successor).map(|basis| basis.root.clone());
         (self.current.entered, self.current.progressed) = (now, now);
         self.current.deliveries.unfinished_count = self.unfinished_count;
@@ -74,7 +83,7 @@ impl Protocol {
         // A device that always joins late would otherwise never be counted. Its record says that it is rejoining.
         let was_missed =
             is_successor && basis.is_some_and(|basis| basis.census.missing.contains(self.environment.node));
-        let is_running = cause.is_none() && self.requested_round != Some(round) && !was_missed;
+        let is_running = cause.is_none() && self.own_request.round != round && !was_missed;
         self.current.seal = if self.may_seal(is_running) { Seal::Requested } else { Seal::Forbidden };
         self.freshness.count_round();
         self.previous = Some(left);
@@ -130,106 +139,6 @@ impl Protocol {
         !self.recovery.is_complete() || self.current.round <= self.recovery.restored_round
     }
 
-    /// Returns whether the round has gone without progress for its timeout, which doubles with each unfinished round.
-    fn is_stalled(&mut self) -> bool {
-        let timing = &self.environment.timing;
-        let plans = self.current.pipeline.get_sweeps().filter_map(|sweep| sweep.query.iteration.as_ref());
-        let iteration_time =
-            plans.map(|plan| timing.get_timeout(plan.timeout_hops)).max().unwrap_or(Duration::ZERO);
-        let timeout = timing.get_stall_timeout() * (1 << self.unfinished_count.min(2));
-        !self.current.is_finished()
-            && self.environment.is_due(self.current.progressed + iteration_time + timeout)
-    }
-
-    fn may_leave_round(&mut self) -> bool {
-        let (mesh, entered) = (self.environment.mesh.clone(), self.current.entered);
-        let Policy { min_round_interval, period, .. } = *mesh.get_policy();
-        if self.current.round == mesh.get_base_round() {
-            return true;
-        }
-        if !self.has_proof_before(self.current.round.get_next())
-            || !self.environment.is_due(entered + min_round_interval)
-        {
-            return false;
-        }
-        let timing = &self.environment.timing;
-        let is_incomplete =
-            self.current.pipeline.basis.as_ref().is_some_and(|basis| !basis.census.is_accepted);
-        // A round that this boot has signed no record for is older than this device can tell.
-        let has_joined_late = !self.has_record_of_this_boot();
-        // An incomplete round is not worth holding back a neighbor's, which would then miss this device.
-        let is_superseded =
-            self.neighbors.iter().any(|neighbor| neighbor.has_entered(self.current.round.get_next()));
-        // A device without a record may be the one that the census waits for, and can sign only in the next round.
-        let is_blocking =
-            matches!(self.current.seal, Seal::Forbidden) && self.current.pipeline.basis.is_none();
-        let longest_age =
-            if is_incomplete && (has_joined_late || is_superseded) || is_blocking && is_superseded {
-                Duration::ZERO
-            } else if is_incomplete {
-                timing.get_sweep_time() * (2 + self.unfinished_count.min(2)) / 2
-            } else {
-                // A stage that outlasts the cycle must not hold back the next one.
-                period.saturating_sub(Duration::from_secs(1)).max(timing.get_stall_timeout() * 4)
-            };
-        let linger_end = self.current.progressed + timing.get_hop_time(LINGER_HOPS);
-        (self.current.is_finished() && self.environment.is_due(linger_end))
-            || self.environment.is_due(entered + longest_age)
-            || self.is_stalled()
-    }
-
-    /// Returns whether an honest device has entered the next round, which may need this device for a certificate.
-    /// Two devices with a common neighbor cannot both be corrupt.
-    fn is_left_behind(&self) -> bool {
-        let next = self.current.round.get_next();
-        let neighbors = select_neighbors(&self.neighbors, |neighbor| neighbor.has_entered(next));
-        let signers = self.next.iter().flat_map(|state| state.witness.evidence.list_signers());
-        let entered = collect_unique_nodes(neighbors.into_iter().chain(signers));
-        // A device that this round went on without loses nothing by following any neighbor.
-        let is_absent = self
-            .current
-            .pipeline
-            .get_accepted_basis()
-            .is_some_and(|basis| basis.census.missing.contains(self.environment.node));
-        find_independent_pair(&self.environment.mesh, &entered).is_some()
-            || (is_absent && !entered.is_empty())
-    }
-
-    fn needs_early_round(&mut self) -> bool {
-        let (round, node) = (self.current.round, self.environment.node);
-        let is_fresh_round_pending = self.is_fresh_round_pending();
-        if matches!(self.current.seal, Seal::Requested | Seal::Writing)
-            || !self.environment.is_due(self.handover.first_request_time)
-        {
-            return false;
-        }
-        let has_round = round > self.environment.mesh.get_base_round();
-        let basis = self.current.pipeline.basis.as_ref();
-        // A new round does not help a census that waits for other devices.
-        let is_waiting =
-            basis.is_some_and(|basis| !basis.census.is_accepted && !basis.census.missing.contains(node));
-        let is_uncounted = basis
-            .is_some_and(|basis| basis.census.is_accepted && !basis.census.excluded.contains(node))
-            && self.current.get_counted_record(node).is_none();
-        let is_replaced = basis.is_some_and(|basis| basis.census.replaced.contains(node));
-        // A restored round may have settled with the devices that are now missing, so a new one waits for them.
-        let is_rerun = self.is_round_restored()
-            && basis.is_some_and(|basis| {
-                !basis.census.is_accepted
-                    && basis.has_quorum()
-                    && basis.root.get_signed().witnesses.get_signers().contains(&node)
-            });
-        let is_unsealable = has_round && matches!(self.current.seal, Seal::Forbidden);
-        let retry_time =
-            self.current.progressed.max(self.current.entered) + self.environment.timing.get_stall_timeout();
-        let is_needed = if is_unsealable { self.search_own_record() } else { self.has_unsealed_submission() }
-            || is_replaced
-            || is_rerun
-            || (has_round && !is_waiting && self.is_stalled())
-            || (is_uncounted && self.environment.is_due(retry_time));
-        is_fresh_round_pending || (is_needed && !self.schedule.is_in_input_window(&self.environment))
-    }
-
     fn find_cause(&mut self, next: Round) -> Option<Cause> {
         let shows_schedule =
             |record: &Signed<Record>| record.content.round == next && record.content.is_scheduled;
@@ -267,26 +176,38 @@ impl Protocol {
 
     /// Starts or requests the next round when that is called for. Returns whether this device entered one.
     pub(super) fn advance_lifecycle(&mut self) -> bool {
-        let (next, node) = (self.current.round.get_next(), self.environment.node);
+        let next = self.current.round.get_next();
         self.send_request_to_lagging_neighbors();
         self.reroute_late_census();
-        let mut cause = self.find_cause(next);
-        if cause.is_none()
-            && self.requested_round != Some(next)
-            && self.needs_early_round()
-            && self.may_leave_round()
-        {
-            // The requester enters only when a neighbor returns the request, so a refused one changes nothing.
-            let request = self.environment.sign(StartRequest { round: next, node });
-            self.environment.broadcast_message(&Message::Start(request.clone()), None);
-            self.requested_round = Some(next);
-            cause = self.neighbors.is_empty().then_some(Cause::Request(request));
-        }
+        let cause = self.find_cause(next).or_else(|| self.request_round(next));
         let is_entering = cause.is_some() && (self.may_leave_round() || self.is_left_behind());
         if is_entering {
             self.enter_round(next, cause);
         }
         is_entering
+    }
+
+    /// Asks the neighbors for the round `next` if this device needs it. The requester enters only when a neighbor
+    /// returns the request, so a refused one changes nothing. Returns a cause if there is no neighbor to ask.
+    fn request_round(&mut self, next: Round) -> Option<Cause> {
+        if !self.needs_early_round() || !self.may_leave_round() {
+            return None;
+        }
+        if self.own_request.round != next {
+            self.own_request = OwnRequest { round: next, ..OwnRequest::default() };
+        }
+        let (environment, OwnRequest { attempt, due, .. }) = (&mut self.environment, &mut self.own_request);
+        if !environment.is_due(*due) {
+            return None;
+        }
+        (*due, *attempt) = (
+            environment.now + environment.timing.get_retry_interval(0, *attempt),
+            get_next_attempt(*attempt),
+        );
+        environment.is_due(*due);
+        let request = environment.sign(StartRequest { round: next, node: environment.node });
+        environment.broadcast_message(&Message::Start(request.clone()), None);
+        self.neighbors.is_empty().then_some(Cause::Request(request))
     }
 
     /// Sends a signed request to neighbors that did not follow into a round that began without one.

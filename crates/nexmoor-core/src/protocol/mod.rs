@@ -20,6 +20,7 @@ mod obsolescence;
 mod parameters;
 mod pipeline;
 mod pubsub;
+mod record_search;
 mod recovery;
 mod relay_audit;
 mod relay_budget;
@@ -30,6 +31,7 @@ mod sites;
 mod store;
 mod stored_state;
 mod submissions;
+mod transitions;
 mod witness;
 
 use alloc::collections::VecDeque;
@@ -41,10 +43,12 @@ use self::freshness::Freshness;
 use self::handover::Handover;
 use self::hosting::WarmStarts;
 use self::labels::{LabelView, Labels};
+use self::lifecycle::OwnRequest;
 use self::neighbors::{Neighbor, build_neighbors};
 use self::obsolescence::is_obsolete;
 use self::parameters::Parameters;
 use self::pubsub::Pubsub;
+use self::record_search::RecordSearch;
 use self::recovery::Recovery;
 use self::root_flood::RootFlood;
 use self::round::RoundState;
@@ -69,6 +73,7 @@ pub(crate) struct Protocol {
     submissions: Submissions,
     parameters: Parameters,
     recovery: Recovery,
+    record_search: RecordSearch,
     schedule: Schedule,
     absence: Absence,
     freshness: Freshness,
@@ -81,8 +86,7 @@ pub(crate) struct Protocol {
     previous_census: Option<Certified>,
     /// The number of rounds in a row that this device left unfinished.
     unfinished_count: u32,
-    /// The round that this device has asked its neighbors to start.
-    requested_round: Option<Round>,
+    own_request: OwnRequest,
     duplicates: DuplicateFilter,
     /// When a neighbor last sent a repeated item.
     last_repetition: Option<Instant>,
@@ -132,6 +136,7 @@ impl Protocol {
             submissions: Submissions::new(Digest::compute("boot nonce", &config.seed)),
             parameters: Parameters::default(),
             recovery: Recovery::new(now),
+            record_search: RecordSearch::default(),
             schedule,
             absence: Absence::default(),
             freshness: Freshness::default(),
@@ -139,7 +144,7 @@ impl Protocol {
             previous: None,
             previous_census: None,
             unfinished_count: 0,
-            requested_round: None,
+            own_request: OwnRequest::default(),
             duplicates: DuplicateFilter::default(),
             last_repetition: None,
             root_flood: RootFlood::default(),
@@ -164,6 +169,7 @@ impl Protocol {
             self.advance_audits();
             let mut has_changed = false;
             if self.recovery.is_complete() {
+                self.advance_record_search();
                 if self.current.round > self.environment.mesh.get_base_round() {
                     let boot_nonce = self.submissions.get_boot_nonce();
                     let Self { environment, absence, store, warm_starts, .. } = self;

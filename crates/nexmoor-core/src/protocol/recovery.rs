@@ -5,18 +5,15 @@
 //! already running when it started.
 
 use alloc::boxed::Box;
-use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::Protocol;
 use super::environment::Environment;
 use super::inbound::{Garbage, require};
 use super::pipeline::Basis;
-use super::round::Seal;
-use super::sites::{get_active_site, get_targets};
 use crate::crypto::PublicKey;
 use crate::time::Duration;
-use crate::wire::{Fetch, Hello, InputCopy, Item, Message, Record, Signed};
+use crate::wire::{Hello, InputCopy, Message};
 use crate::{Instant, Round};
 
 /// Hop times to wait for the remaining neighbors once two, of which at most one is corrupt, have answered.
@@ -37,10 +34,8 @@ pub(super) struct Recovery {
     pub restored_round: Round,
     /// Whether the record of the current round says so.
     pub is_rejoin_listed: bool,
-    /// Whether this boot has published a record.
+    /// Whether this boot has signed a record.
     pub has_sealed: bool,
-    /// The round for which this device has asked its witnesses for its record, and until when it waits.
-    record_search: Option<(Round, Instant)>,
 }
 
 impl Recovery {
@@ -54,7 +49,6 @@ impl Recovery {
             restored_round: Round::default(),
             is_rejoin_listed: false,
             has_sealed: false,
-            record_search: None,
         }
     }
 
@@ -116,7 +110,7 @@ impl Protocol {
         for message in messages {
             self.environment.send_message(self.neighbors[index].node, message);
         }
-        self.requested_round = None;
+        self.own_request.due = self.environment.now;
         self.current.hosting.request_repetition();
     }
 
@@ -157,27 +151,6 @@ impl Protocol {
         }
     }
 
-    /// Handles a record with this device's own signature.
-    fn recover_record(&mut self, record: &Arc<Signed<Record>>) {
-        let Record { round, input, .. } = &record.content;
-        if !record.content.is_valid(&self.environment.mesh, &*self.environment.verifier) {
-            return;
-        }
-        if let Some(input) = input {
-            self.submissions.is_copy_due |= self.store.recover_input(input);
-        }
-        if !self.recovery.is_complete && *round > self.current.round && self.has_proof_before(*round) {
-            self.enter_round(*round, None);
-        }
-        if *round == self.current.round && matches!(self.current.seal, Seal::Forbidden | Seal::Requested) {
-            self.store.state.record = Some(record.clone());
-            self.store.request_write();
-            if self.recovery.is_complete {
-                self.publish_record(record.clone());
-            }
-        }
-    }
-
     pub(super) fn handle_input_copy(&mut self, index: usize, copy: InputCopy) -> Result<(), Garbage> {
         require(copy.verify(
             &self.environment.mesh,
@@ -188,62 +161,6 @@ impl Protocol {
             self.send_hello(index);
         }
         Ok(())
-    }
-
-    /// Returns whether a witness may use a routed record. One whose input is older than the previous round's
-    /// comes from a device with an old disk, which is sent that newer record instead.
-    pub(super) fn admit_record(&mut self, record: &Arc<Signed<Record>>) -> bool {
-        let Record { node, round, .. } = record.content;
-        if node == self.environment.node
-            && (round < self.current.round || matches!(self.current.seal, Seal::Forbidden))
-        {
-            self.recover_record(record);
-        }
-        // A second record replaces nothing newer, and refusing it would set this witness against restarted ones.
-        let is_second =
-            round == self.current.round && self.current.witness.evidence.get_best_record(node).is_some();
-        let earlier = self.previous.as_ref().filter(|previous| previous.round < round && !is_second);
-        let newer =
-            earlier.and_then(|previous| previous.witness.evidence.get_best_record(node)).filter(|held| {
-                held.signed.content.get_input_version().filter(|version| version.has_headroom())
-                    > record.content.get_input_version()
-                    && record.content.is_valid(&self.environment.mesh, &*self.environment.verifier)
-            });
-        if let Some(newer) = newer {
-            self.environment.route_item(&[node], None, &Item::Record(newer.signed.clone()), 1);
-        }
-        newer.is_none()
-    }
-
-    /// Replies to a restarted device with its record, if this device holds one, and returns whether it did.
-    pub(super) fn answer_record_fetch(&mut self, fetch: &Fetch) -> bool {
-        let is_match = fetch.detail == Fetch::OWN_RECORD && fetch.round == self.current.round;
-        let held = self.current.witness.evidence.get_best_record(fetch.requester).filter(|_| is_match);
-        if let Some(held) = held {
-            self.environment.route_item(&[fetch.requester], None, &Item::Record(held.signed.clone()), 1);
-        }
-        held.is_some()
-    }
-
-    /// Asks this device's witnesses for the record that its neighbors could not show, and returns whether they
-    /// have had the time to reply. Only a new round helps after that.
-    pub(super) fn search_own_record(&mut self) -> bool {
-        let (round, node) = (self.current.round, self.environment.node);
-        if self.recovery.record_search.is_none_or(|(searched, _)| searched != round) {
-            let site = get_active_site(&self.environment, self.environment.mesh.get_cell(node)).site;
-            let mut targets = get_targets(&self.environment, site, 0);
-            targets.retain(|target| *target != node);
-            let fetch = Item::Fetch(
-                self.environment
-                    .sign(Fetch { round, detail: Fetch::OWN_RECORD, cell_result: None, requester: node })
-                    .into(),
-            );
-            self.environment.route_item(&targets, None, &fetch, 0);
-            let timeout =
-                self.environment.timing.get_retry_interval(self.environment.count_hops(&targets), 0);
-            self.recovery.record_search = Some((round, self.environment.now + timeout));
-        }
-        self.recovery.record_search.is_some_and(|(_, deadline)| self.environment.is_due(deadline))
     }
 
     /// Returns whether the record for a round that this device enters now must say that it is rejoining. A whole

@@ -49,7 +49,7 @@ pub(crate) struct Store {
     parameter_revision: u64,
     durable_parameter_revision: u64,
     /// Whether `state.input` was submitted in this boot, which makes it newer than any recovered input.
-    has_boot_input: bool,
+    pub has_boot_input: bool,
 }
 
 /// Orders the values of one parameter. The value breaks ties, so all devices agree even on a reused version.

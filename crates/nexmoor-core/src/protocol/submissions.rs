@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use super::Protocol;
 use super::absence::get_max_absent_count;
 use super::neighbors::select_neighbors;
-use super::round::Seal;
+use super::round::{RoundState, Seal};
 use super::stored_state::StoredState;
 use crate::crypto::Digest;
 use crate::input::{InputError, SignedParameter, validate_input};
@@ -86,7 +86,8 @@ impl Protocol {
     }
 
     pub fn poll_write(&mut self) -> Option<Vec<u8>> {
-        let seal = matches!(self.current.seal, Seal::Requested).then(|| self.prepare_seal());
+        let seal = (matches!(self.current.seal, Seal::Requested) && !self.is_seal_deferred())
+            .then(|| self.prepare_seal());
         self.store.start_write(|state| {
             let record = seal?(&self.environment, state);
             self.current.seal = Seal::Writing;
@@ -128,7 +129,7 @@ impl Protocol {
     pub(super) fn publish_record(&mut self, record: Arc<Signed<Record>>) {
         let (round, input) =
             (record.content.round, record.content.input.as_ref().map(|input| input.values.clone()));
-        self.recovery.has_sealed = true;
+        self.recovery.has_sealed |= record.content.boot_nonce == self.submissions.get_boot_nonce();
         self.environment.events.push_back(Event::Sealed { round, input });
         self.environment.broadcast_message(&Message::RecordCopy(record.clone()), None);
         self.send_self_test();
@@ -196,11 +197,14 @@ impl Protocol {
             return false;
         }
         let is_late = now - self.current.entered > timing.get_stall_timeout().min(absence_timeout / 2);
+        let is_unfinished = |state: &RoundState| state.round > mesh.get_base_round() && !state.is_finished();
         let root = match &self.current.pipeline.basis {
             Some(basis) => Some(&basis.root),
             None if is_late && self.current.round > mesh.get_base_round() => return false,
             // Entering another round does not restore contact that the previous one lacked.
-            None if self.previous_census.is_none() && self.unfinished_count > 0 => return false,
+            None if self.previous_census.is_none() && self.previous.as_ref().is_some_and(is_unfinished) => {
+                return false;
+            }
             None => self.previous_census.as_ref(),
         };
         root.and_then(|root| root.get_census()).is_none_or(|census| {

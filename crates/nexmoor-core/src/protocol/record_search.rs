@@ -1,0 +1,136 @@
+//! Finds the record that an earlier boot signed, when no neighbor could show it.
+//!
+//! A device that is found to hold an older input than its witnesses must sign again in a further round. So a device
+//! that its neighbors cannot vouch for signs nothing while it waits for the witnesses' reply.
+
+use alloc::sync::Arc;
+
+use super::Protocol;
+use super::round::Seal;
+use super::sites::{get_active_site, get_targets};
+use crate::wire::{Fetch, Item, Record, Signed};
+use crate::{Instant, Round};
+
+/// How many fetches a device sends if a neighbor that is down or has restarted may have held its record.
+const REJOIN_FETCH_COUNT: u8 = 2;
+
+#[derive(Default)]
+pub(super) struct RecordSearch {
+    /// The latest round for which a search began.
+    round: Round,
+    fetch_count: u8,
+    /// When the latest fetch times out, unless the search has ended.
+    deadline: Option<Instant>,
+}
+
+impl RecordSearch {
+    pub fn is_running(&self) -> bool {
+        self.deadline.is_some()
+    }
+}
+
+impl Protocol {
+    /// Starts a search in a round that this device may not sign for, and repeats or ends one that has timed out.
+    pub(super) fn advance_record_search(&mut self) {
+        let round = self.current.round;
+        let is_needed =
+            matches!(self.current.seal, Seal::Forbidden) && round > self.environment.mesh.get_base_round();
+        if is_needed && self.record_search.round != round {
+            self.record_search = RecordSearch { round, ..RecordSearch::default() };
+            self.send_record_fetch();
+        } else if self.record_search.deadline.is_some_and(|deadline| self.environment.is_due(deadline)) {
+            if self.recovery.is_rejoining && self.record_search.fetch_count < REJOIN_FETCH_COUNT {
+                self.send_record_fetch();
+            } else {
+                self.end_record_search();
+            }
+        }
+    }
+
+    fn send_record_fetch(&mut self) {
+        let (environment, search) = (&mut self.environment, &mut self.record_search);
+        let (round, node) = (self.current.round, environment.node);
+        let site = get_active_site(environment, environment.mesh.get_cell(node)).site;
+        let mut targets = get_targets(environment, site, 0);
+        targets.retain(|target| *target != node);
+        let fetch =
+            environment.sign(Fetch { round, detail: Fetch::OWN_RECORD, cell_result: None, requester: node });
+        environment.route_item(&targets, None, &Item::Fetch(fetch.into()), search.fetch_count);
+        let deadline =
+            environment.now + environment.timing.get_retry_interval(environment.count_hops(&targets), 0);
+        environment.is_due(deadline);
+        (search.deadline, search.fetch_count) = (Some(deadline), search.fetch_count + 1);
+    }
+
+    fn end_record_search(&mut self) {
+        if self.record_search.deadline.take().is_some() && matches!(self.current.seal, Seal::Requested) {
+            self.store.request_write();
+        }
+    }
+
+    /// Returns whether the record of the current round must wait, since the search may bring a newer input.
+    pub(super) fn is_seal_deferred(&self) -> bool {
+        self.recovery.is_rejoining && self.record_search.is_running() && !self.store.has_boot_input
+    }
+
+    /// Replies to a restarted device with its latest record, if this device holds one. Returns whether that is the
+    /// record of the requester's round.
+    pub(super) fn answer_record_fetch(&mut self, fetch: &Fetch, attempt: u8) -> bool {
+        let states = [Some(&self.current), self.previous.as_ref()].into_iter().flatten();
+        let held = states
+            .filter(|state| fetch.detail == Fetch::OWN_RECORD && state.round <= fetch.round)
+            .find_map(|state| state.witness.evidence.get_best_record(fetch.requester));
+        let Some(held) = held else { return false };
+        self.environment.route_item(&[fetch.requester], None, &Item::Record(held.signed.clone()), attempt);
+        held.signed.content.round == fetch.round
+    }
+
+    /// Handles a record with this device's own signature.
+    pub(super) fn recover_record(&mut self, record: &Arc<Signed<Record>>) {
+        let Record { round, input, .. } = &record.content;
+        if !record.content.is_valid(&self.environment.mesh, &*self.environment.verifier) {
+            return;
+        }
+        if let Some(input) = input {
+            self.submissions.is_copy_due |= self.store.recover_input(input);
+        }
+        if !self.recovery.is_complete() && *round > self.current.round && self.has_proof_before(*round) {
+            self.enter_round(*round, None);
+        }
+        if *round >= self.record_search.round {
+            self.end_record_search();
+        }
+        if *round == self.current.round && matches!(self.current.seal, Seal::Forbidden | Seal::Requested) {
+            self.store.state.record = Some(record.clone());
+            self.store.request_write();
+            if self.recovery.is_complete() {
+                self.publish_record(record.clone());
+            }
+        }
+    }
+
+    /// Returns whether a witness may use a routed record. One whose input is older than the previous round's
+    /// comes from a device with an old disk, which is sent that newer record instead.
+    pub(super) fn admit_record(&mut self, record: &Arc<Signed<Record>>) -> bool {
+        let Record { node, round, .. } = record.content;
+        if node == self.environment.node
+            && (round < self.current.round || matches!(self.current.seal, Seal::Forbidden | Seal::Requested))
+        {
+            self.recover_record(record);
+        }
+        // A second record replaces nothing newer, and refusing it would set this witness against restarted ones.
+        let is_second =
+            round == self.current.round && self.current.witness.evidence.get_best_record(node).is_some();
+        let earlier = self.previous.as_ref().filter(|previous| previous.round < round && !is_second);
+        let newer =
+            earlier.and_then(|previous| previous.witness.evidence.get_best_record(node)).filter(|held| {
+                held.signed.content.get_input_version().filter(|version| version.has_headroom())
+                    > record.content.get_input_version()
+                    && record.content.is_valid(&self.environment.mesh, &*self.environment.verifier)
+            });
+        if let Some(newer) = newer {
+            self.environment.route_item(&[node], None, &Item::Record(newer.signed.clone()), 1);
+        }
+        newer.is_none()
+    }
+}
