@@ -8,7 +8,7 @@ use alloc::sync::Arc;
 use super::Protocol;
 use super::round::{RoundState, send_evidence};
 use crate::Round;
-use crate::wire::{DecodeError, Item, Message, Record, SelfTest, Signed};
+use crate::wire::{DecodeError, Item, Message, Record, Signed};
 
 /// A message that no honest device sends.
 pub(super) struct Garbage;
@@ -38,7 +38,11 @@ impl Protocol {
             Message::InputCopy(copy) => self.handle_input_copy(index, copy)?,
             Message::Boot(proof) => self.handle_boot_proof(index, proof)?,
             Message::RecordCopy(record) => self.handle_record_copy(index, record)?,
-            Message::SelfTest(test) => require(test == SelfTest::compute(test.seed))?,
+            Message::SelfTest(test) if test.is_correct() => {}
+            Message::SelfTest(test) => {
+                self.neighbors[index].failed_test = test.to_signed_statement(sender);
+                return Err(Garbage);
+            }
             Message::Start(request) if request.content.round <= self.current.round => {}
             Message::Start(request) => {
                 require(request.verify(&mesh, &*verifier))?;
@@ -76,6 +80,9 @@ impl Protocol {
         let is_superseded =
             |held: &Record| held.round > record.content.round && held.round <= self.current.round.get_next();
         if !neighbor.record.as_ref().is_some_and(|held| is_superseded(&held.content)) {
+            if !neighbor.has_entered(record.content.round) {
+                neighbor.joined = self.environment.now;
+            }
             neighbor.record = Some(record);
         }
         Ok(())

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 
 use super::relay_audit::RelayAudit;
 use super::relay_budget::RelayBudget;
-use crate::wire::{Record, Signed, StartRequest};
+use crate::wire::{Record, Signed, StartRequest, TestStatement};
 use crate::{Instant, Mesh, NodeId, Round};
 
 const MAX_CONFIRMATION_COUNT: usize = 32;
@@ -22,8 +22,12 @@ pub(crate) struct Neighbor {
     pub is_catching_up: bool,
     /// The round in which it last sent garbage.
     pub caught_round: Option<Round>,
+    /// The latest wrong result of the known-answer test that it has signed, not yet verified.
+    pub failed_test: Option<Signed<TestStatement>>,
     /// Its latest record, kept for its recovery.
     pub record: Option<Arc<Signed<Record>>>,
+    /// When it first showed a record for the round of `record`.
+    pub joined: Instant,
     /// The latest request for a round that it relayed.
     pub start_request: Option<Signed<StartRequest>>,
     pub relay_budget: RelayBudget,
@@ -40,8 +44,13 @@ impl Neighbor {
         self.caught_round.is_some_and(|caught_round| caught_round.get_next() >= round)
     }
 
+    /// Returns the round of its latest record.
+    pub fn get_round(&self) -> Option<Round> {
+        self.record.as_ref().map(|record| record.content.round)
+    }
+
     pub fn has_entered(&self, round: Round) -> bool {
-        self.record.as_ref().is_some_and(|record| record.content.round >= round)
+        self.get_round() >= Some(round)
     }
 
     pub fn has_confirmed(&self, root: [u8; 8]) -> bool {

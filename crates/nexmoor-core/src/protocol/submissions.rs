@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use super::Protocol;
 use super::absence::get_max_absent_count;
-use super::neighbors::select_neighbors;
+use super::environment::Environment;
 use super::round::{RoundState, Seal};
 use super::stored_state::StoredState;
 use crate::crypto::Digest;
@@ -60,9 +60,12 @@ impl Protocol {
     }
 
     /// Returns a function that signs this device's record for the current round on a given state.
-    fn prepare_seal(&self) -> impl FnOnce(&super::Environment, &StoredState) -> Arc<Signed<Record>> + use<> {
+    fn prepare_seal(&self) -> impl FnOnce(&Environment, &StoredState) -> Arc<Signed<Record>> + use<> {
         let (node, round) = (self.environment.node, self.current.round);
         let is_carrier = self.is_carrier();
+        let Environment { mesh, verifier, .. } = &self.environment;
+        let accused = self.neighbors.iter().filter(|neighbor| neighbor.is_caught(round));
+        let tests = accused.clone().filter_map(|neighbor| neighbor.failed_test.clone());
         let record = Record {
             round,
             node,
@@ -76,7 +79,8 @@ impl Protocol {
             input: None,
             parameters: Vec::new(),
             omitted: None,
-            accused: select_neighbors(&self.neighbors, |neighbor| neighbor.is_caught(round)),
+            accused: accused.map(|neighbor| neighbor.node).collect(),
+            failed_tests: tests.filter(|test| test.proves_fault(mesh, &**verifier, round)).collect(),
         };
         move |environment, state| {
             let carried = state.parameters.iter().filter(|parameter| parameter.is_local || is_carrier);
@@ -137,8 +141,12 @@ impl Protocol {
     }
 
     fn send_self_test(&mut self) {
-        let seed = self.store.allocate_version().sequence as u8;
-        self.environment.broadcast_message(&Message::SelfTest(SelfTest::compute(seed)), None);
+        let mut test = SelfTest::compute(self.store.allocate_version().sequence as u8);
+        if self.neighbors.len() == 1 {
+            let Environment { mesh, signing_key, node, .. } = &self.environment;
+            test.sign_result(mesh, signing_key, *node, self.current.round);
+        }
+        self.environment.broadcast_message(&Message::SelfTest(test), None);
     }
 
     pub(super) fn build_input_copy(&self) -> Option<Message> {
@@ -187,7 +195,7 @@ impl Protocol {
 
     /// Returns whether this device can promise that later rounds count its input.
     pub(super) fn is_in_contact(&self, now: Instant) -> bool {
-        let super::Environment { mesh, node, timing, .. } = &self.environment;
+        let Environment { mesh, node, timing, .. } = &self.environment;
         let Some(absence_timeout) = mesh.get_policy().absence_timeout else { return true };
         // A device without links cannot learn that a round has missed it, but the mesh waits for the whole timeout.
         let is_isolated = !self.neighbors.is_empty()

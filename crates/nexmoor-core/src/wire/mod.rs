@@ -12,6 +12,7 @@ mod node_set;
 mod pubsub;
 mod record;
 mod roster;
+mod self_test;
 mod signed;
 
 use alloc::boxed::Box;
@@ -33,9 +34,10 @@ pub use self::pubsub::{
     Boot, BootProof, LeaseDecision, LeaseReply, LeaseRequest, Publication, PublicationReply, PubsubBody,
     PubsubMessage, Stamp,
 };
-pub use self::record::{InputCopy, ParameterOffer, Record, SelfTest, StartRequest, StoredInput};
+pub use self::record::{InputCopy, ParameterOffer, Record, StartRequest, StoredInput};
 pub use self::roster::Roster;
 pub(crate) use self::roster::{Entry, Standing};
+pub use self::self_test::{SelfTest, TestStatement};
 pub use self::signed::{Signable, Signed};
 use crate::crypto::{Digest, decode_value, encode_value};
 use crate::input::SignedParameter;

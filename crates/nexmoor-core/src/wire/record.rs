@@ -4,8 +4,8 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::Signable;
 use super::signed::verify_device;
+use super::{Signable, Signed, TestStatement};
 use crate::crypto::{Digest, Signature, SigningKey, Verifier, sign_digest};
 use crate::input::{SignedParameter, validate_input};
 use crate::{Mesh, NodeId, Round, Version};
@@ -91,6 +91,8 @@ pub struct Record {
     pub parameters: Vec<SignedParameter>,
     /// The neighbors that sent garbage in this round or the previous one, ascending.
     pub accused: Vec<NodeId>,
+    /// Wrong results of the known-answer test that accused neighbors have signed.
+    pub failed_tests: Vec<Signed<TestStatement>>,
     /// Set in the short form of a record whose checksum fails: the digests of the input's values and of the
     /// parameters, which are left out. See [`Record::shorten_to_proof`].
     pub omitted: Option<[Digest; 2]>,
@@ -116,13 +118,15 @@ impl Signable for Record {
             input,
             parameters,
             accused,
+            failed_tests,
             omitted,
         } = self;
         let is_short = input.as_ref().is_some_and(|input| input.values.is_empty()) && parameters.is_empty();
         let parts = self.get_part_digests();
         let is_forged = omitted.is_some() && !(is_short && self.has_wrong_checksum(&parts));
         let input = input.as_ref().map(|input| (input.version, input.checksum));
-        let header = (round, node, boot_nonce, is_scheduled, is_rejoining, previous_census, accused);
+        let header =
+            (round, node, boot_nonce, is_scheduled, is_rejoining, previous_census, accused, failed_tests);
         Digest::compute(Self::DOMAIN, &(mesh.get_digest(), header, input, parts, is_forged))
     }
 }
@@ -157,6 +161,7 @@ impl Record {
             && self.input.as_ref().is_none_or(|input| input.is_valid(mesh, self.node))
             && self.accused.is_sorted_by(|a, b| a < b)
             && self.accused.iter().all(|accused| mesh.are_neighbors(self.node, *accused))
+            && self.failed_tests.len() <= self.accused.len()
             && are_parameters_valid(mesh, verifier, &self.parameters)
     }
 
@@ -220,23 +225,5 @@ impl Signable for StartRequest {
 
     fn get_signer(&self) -> NodeId {
         self.node
-    }
-}
-
-/// A known-answer test, which exposes faulty arithmetic before the device hosts rows or relays. It serves
-/// speed only: a device that passes it is trusted no more than any other. See `journal/corrupt-devices.md`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SelfTest {
-    /// The operand.
-    pub seed: u8,
-    /// The sender's result.
-    pub result: f64,
-}
-
-impl SelfTest {
-    /// Runs the test with each of the four basic operations, which IEEE 754 makes bit-exact.
-    pub fn compute(seed: u8) -> Self {
-        let operand = f64::from(seed);
-        Self { seed, result: (operand + 0.1) * 1.7 / (operand - 300.3) }
     }
 }

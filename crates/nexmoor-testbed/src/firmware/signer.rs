@@ -29,6 +29,11 @@ impl Signer {
         match message {
             Message::InputCopy(copy) => *copy = InputCopy::sign(&self.mesh, &self.key, copy.input.clone()),
             Message::RecordCopy(record) => self.renew_signature(record),
+            Message::SelfTest(test) => {
+                if let Some((round, _)) = test.attestation {
+                    test.sign_result(&self.mesh, &self.key, self.node, round);
+                }
+            }
             Message::Start(request) if request.content.node == self.node => {
                 *request = self.sign_value(request.content.clone())
             }

@@ -20,6 +20,8 @@ pub(crate) struct HeldRecord {
     pub signed: Arc<Signed<Record>>,
     pub digest: Digest,
     is_valid: bool,
+    /// The accused devices whose faults the record proves.
+    proven: Vec<NodeId>,
 }
 
 /// What the evidence says about one device.
@@ -88,7 +90,11 @@ impl Evidence {
         if held.len() >= CONFLICTING_RECORD_COUNT || held.iter().any(|record| record.digest == digest) {
             return false;
         }
+        let Record { round, node, failed_tests, .. } = &signed.content;
+        let tests = failed_tests.iter().take(mesh.get_neighbors(*node).len());
+        let proofs = tests.filter(|test| test.proves_fault(mesh, &**verifier, *round));
         held.push(HeldRecord {
+            proven: proofs.map(|test| test.content.node).collect(),
             signed: signed.clone(),
             digest,
             is_valid: signed.content.is_valid(mesh, &**verifier),
@@ -111,7 +117,7 @@ impl Evidence {
         valid.max_by_key(|record| (record.signed.content.get_input_version(), record.digest))
     }
 
-    /// Returns one accusing record for each neighbor that accuses `node`.
+    /// Returns one accusing record for each neighbor that accuses `node`, with a proof if it has one.
     pub fn get_accusations<'a>(
         &'a self,
         mesh: &'a Mesh,
@@ -120,7 +126,8 @@ impl Evidence {
         mesh.get_neighbors(node).iter().filter_map(move |neighbor| {
             self.get_records(neighbor.node)
                 .iter()
-                .find(|record| record.signed.content.accused.contains(&node))
+                .filter(|record| record.signed.content.accused.contains(&node))
+                .max_by_key(|record| record.proven.contains(&node))
         })
     }
 
@@ -138,7 +145,9 @@ impl Evidence {
             _ => false,
         };
         let has_equivocated = records.len() >= CONFLICTING_RECORD_COUNT || is_same_boot;
-        let is_proven = has_equivocated || records.iter().any(|record| !record.is_valid);
+        let is_proven = has_equivocated
+            || records.iter().any(|record| !record.is_valid)
+            || self.get_accusations(mesh, node).any(|record| record.proven.contains(&node));
         if is_proven || self.get_accusations(mesh, node).count() >= 2 {
             return Verdict::Excluded;
         }

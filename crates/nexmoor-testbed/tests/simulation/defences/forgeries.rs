@@ -149,6 +149,7 @@ fn a_shortened_honest_record_is_no_evidence() {
         input: Some(input.clone()),
         parameters: Vec::new(),
         accused: Vec::new(),
+        failed_tests: Vec::new(),
         omitted: None,
     };
     let mut signed = Signed::sign(mesh, &simulation.get_plan().device_keys[0].to_signing_key(), record);

@@ -4,6 +4,7 @@ mod certificates;
 mod forgeries;
 mod labels;
 mod restarts;
+mod self_tests;
 
 use std::sync::Arc;
 use std::time::Duration;
