@@ -56,7 +56,9 @@ impl Protocol {
 
     pub(super) fn enter_round(&mut self, round: Round, cause: Option<Cause>) {
         let (mesh, now) = (self.environment.mesh.clone(), self.environment.now);
-        self.recovery.is_rejoin_listed = self.must_list_rejoin(cause.is_none());
+        let has_listened = self.has_listened();
+        // A whole fleet that boots together would bloat the census, so the mark is omitted where that is safe.
+        self.recovery.is_rejoin_listed = self.recovery.is_rejoining && !(has_listened && cause.is_some());
         let state = self
             .next
             .take()
@@ -83,7 +85,8 @@ impl Protocol {
         // A device that always joins late would otherwise never be counted. Its record says that it is rejoining.
         let was_missed =
             is_successor && basis.is_some_and(|basis| basis.census.missing.contains(self.environment.node));
-        let is_running = cause.is_none() && self.own_request.round != round && !was_missed;
+        let is_new = cause.is_some() || self.own_request.round == round || (has_listened && is_successor);
+        let is_running = !is_new && !was_missed;
         self.current.seal = if self.may_seal(is_running) { Seal::Requested } else { Seal::Forbidden };
         self.freshness.count_round();
         self.previous = Some(left);

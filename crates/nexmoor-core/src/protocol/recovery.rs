@@ -163,16 +163,14 @@ impl Protocol {
         Ok(())
     }
 
-    /// Returns whether the record for a round that this device enters now must say that it is rejoining. A whole
-    /// fleet that boots together would bloat the census, so a device that has listened for long enough in a mesh
-    /// without a round, or with one that has a quorum, omits that for a round that it sees begin.
-    pub(super) fn must_list_rejoin(&self, is_running: bool) -> bool {
+    /// Returns whether news of any later round would have reached this device by now: it has listened to all its
+    /// neighbors for long enough, in a mesh without a round or in a round that has a quorum.
+    pub(super) fn has_listened(&self) -> bool {
         let Environment { mesh, now, .. } = &self.environment;
-        let has_listened = *now - self.recovery.last_connection > self.get_listening_time()
+        *now - self.recovery.last_connection > self.get_listening_time()
             && self.neighbors.iter().all(|neighbor| neighbor.has_sent_hello && neighbor.is_responsive)
             && (self.current.round == mesh.get_base_round()
-                || self.current.pipeline.basis.as_ref().is_some_and(Basis::has_quorum));
-        self.recovery.is_rejoining && (is_running || !has_listened)
+                || self.current.pipeline.basis.as_ref().is_some_and(Basis::has_quorum))
     }
 
     /// Returns whether the current round is a restored one that only restarted neighbors have confirmed, while news

@@ -6,6 +6,7 @@
 use super::Protocol;
 use super::neighbors::select_neighbors;
 use super::round::Seal;
+use crate::Instant;
 use crate::ids::collect_unique_nodes;
 use crate::time::Duration;
 use crate::wire::find_independent_pair;
@@ -23,17 +24,22 @@ impl Protocol {
         self.neighbors.iter().any(|neighbor| neighbor.has_entered(self.current.round.get_next()))
     }
 
-    /// Returns whether the round has gone without a new root for its timeout.
+    /// Returns whether the round has gone without a new root or a neighbor joining it for its timeout.
     pub(super) fn is_stalled(&mut self) -> bool {
         let timing = &self.environment.timing;
         let plans = self.current.pipeline.get_sweeps().filter_map(|sweep| sweep.query.iteration.as_ref());
         let iteration_time =
             plans.map(|plan| timing.get_timeout(plan.timeout_hops)).max().unwrap_or(Duration::ZERO);
-        let doubling_count =
-            if self.is_superseded() { 0 } else { self.unfinished_count.min(MAX_DOUBLING_COUNT) };
-        let timeout = timing.get_stall_timeout() * (1 << doubling_count);
-        !self.current.is_finished()
-            && self.environment.is_due(self.current.progressed + iteration_time + timeout)
+        let factor = if self.is_superseded() {
+            // It grows all the same, so that a corrupt neighbor cannot starve slow rounds.
+            1 << self.unfinished_count.saturating_sub(1).min(MAX_DOUBLING_COUNT + 1)
+        } else {
+            2 << self.unfinished_count.min(MAX_DOUBLING_COUNT)
+        };
+        let joins = self.neighbors.iter().filter(|neighbor| neighbor.get_round() == Some(self.current.round));
+        let start = joins.map(|neighbor| neighbor.joined).fold(self.current.progressed, Instant::max);
+        let deadline = start + iteration_time + timing.get_stall_timeout() * factor / 2;
+        !self.current.is_finished() && self.environment.is_due(deadline)
     }
 
     /// Returns the age at which the current round may be left although it makes progress.
@@ -41,16 +47,18 @@ impl Protocol {
         let (timing, period) = (&self.environment.timing, self.environment.mesh.get_policy().period);
         let is_incomplete =
             self.current.pipeline.basis.as_ref().is_some_and(|basis| !basis.census.is_accepted);
-        // A round that this boot has signed no record for is older than this device can tell.
+        // A round that this boot has signed no record for is older than this device can tell, and may be waiting for it.
         let has_joined_late = !self.has_record_of_this_boot();
-        // The census may be waiting for this device, which can sign only in the next round.
-        let is_blocking = matches!(self.current.seal, Seal::Forbidden);
         // An incomplete round is not worth holding back a neighbor's, which would then miss this device.
-        let holds_back_neighbor = (is_incomplete || has_joined_late) && self.is_superseded();
-        if holds_back_neighbor || is_blocking || (is_incomplete && has_joined_late) {
+        let holds_back_neighbor = is_incomplete && self.is_superseded();
+        if has_joined_late || holds_back_neighbor {
             Duration::ZERO
         } else if is_incomplete {
-            timing.get_sweep_time() * (2 + self.unfinished_count.min(MAX_DOUBLING_COUNT)) / 2
+            let doubling_count = self.unfinished_count.min(MAX_DOUBLING_COUNT);
+            // Senders act on a census, so rounds that each ended at their first one would never reach a quorum.
+            let reaction_time = timing.get_retry_interval(0, 0) * 2 * doubling_count;
+            (timing.get_sweep_time() * (2 + doubling_count) / 2)
+                .max(self.current.progressed - self.current.entered + reaction_time)
         } else {
             // A stage that outlasts the cycle must not hold back the next one.
             period.saturating_sub(Duration::from_secs(1)).max(timing.get_stall_timeout() * 4)
@@ -136,7 +144,7 @@ impl Protocol {
         let is_waiting_for_others =
             basis.is_some_and(|basis| !basis.census.is_accepted && !basis.census.missing.contains(node));
         // Behind a corrupt relay no root arrives, but requests get out, and each costs the whole mesh a round.
-        let is_cut_off = basis.is_none() && self.previous_census.is_none() && self.unfinished_count > 1;
+        let is_cut_off = basis.is_none() && self.previous_census.is_none() && self.unfinished_count > 0;
         self.current.round > self.environment.mesh.get_base_round()
             && !is_waiting_for_others
             && !is_cut_off
