@@ -83,7 +83,7 @@ impl Ballot {
             route(environment, &targets, Some(*destination), &Item::Vote(self.vote.clone()), self.attempt);
             targets.retain(|target| votes.find_matching_vote(*target, &self.vote).is_none());
             for input in inputs {
-                environment.route_item(&targets, None, input, self.attempt);
+                route(environment, &targets, None, input, self.attempt);
             }
         }
         self.due = environment.now + environment.timing.get_retry_interval(SITE_DIAMETER_HOPS, self.attempt);
