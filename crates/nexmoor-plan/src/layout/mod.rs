@@ -3,6 +3,7 @@
 mod bisect;
 mod partition;
 mod placement;
+mod risk;
 mod rows;
 mod site;
 

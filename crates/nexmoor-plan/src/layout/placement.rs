@@ -1,6 +1,6 @@
 //! Chooses the hub of each zone's site, by coordinate descent on a model of one sweep.
 //!
-//! The cost is the sweep's duration plus small terms for airtime and for devices that serve several sites. Loss
+//! The cost is the sweep's duration plus terms for airtime and for witnesses that are busy already. Loss
 //! and stalls make any nearly critical path the slowest one now and then, so the duration is a soft maximum over
 //! all members' paths. A zone with slack therefore minimizes its airtime, and a critical zone its detour.
 //! `journal/sites.md` has the measurements behind the weights.
@@ -8,6 +8,7 @@
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Zone;
 
+use super::risk::compute_detour_risks;
 use super::site::{Site, build_site};
 use crate::graph::{Graph, Search};
 
@@ -15,13 +16,23 @@ use crate::graph::{Graph, Search};
 pub(crate) const TEMPERATURE_HOP_COUNT: f64 = 5.0;
 /// The hops of sweep duration that are worth one more transmission per device.
 const AIRTIME_WEIGHT: f64 = 2.0;
-/// A witness that already serves another site costs as much as this many transmissions.
-const SHARED_WITNESS_TRANSMISSIONS: f64 = 2.0;
-/// A witness that already serves another site adds this many hops of delay, since they share one transmitter.
-const SHARED_WITNESS_HOP_COUNT: f64 = 0.2;
+/// The load of a site's hub and of a relay between two sites, in units of about 2 kB a round. A hub forwards every
+/// input and vote to the other witnesses, which get `WITNESS_LOAD_SHARE` of its load.
+const CELL_HUB_LOAD: f64 = 2.0;
+const SUBREGION_HUB_LOAD: f64 = 4.0;
+const UPPER_HUB_LOAD: f64 = 12.0;
+const CELL_RELAY_LOAD: f64 = 0.5;
+const ZONE_RELAY_LOAD: f64 = 1.5;
+const WITNESS_LOAD_SHARE: f64 = 0.25;
+/// The transmissions that a site is charged for each product of its own load and one that its witnesses have already.
+const LOAD_TRANSMISSIONS: f64 = 2.5;
+/// The hops of delay that each unit of that other load adds, since both share one transmitter.
+const LOAD_HOP_COUNT: f64 = 0.2;
 /// The sweeps after the census run between the regions' sites and the root's, so those sites are pulled to within
 /// this share of the radius. Closer in, the rosters and details congest the center. See `journal/regions.md`.
-const REGION_RADIUS_SHARE: f64 = 0.3;
+const REGION_RADIUS_SHARE: f64 = 0.36;
+/// The share of a site's detour risk that counts toward that distance, as those sweeps would travel each detour too.
+const DETOUR_RISK_WEIGHT: f64 = 0.2;
 const PASS_COUNT: usize = 3;
 /// How many peripheral devices locate the center, and how many central devices are then compared exactly.
 const CENTER_SAMPLE_COUNT: usize = 12;
@@ -36,9 +47,12 @@ struct Placement<'a> {
     hop_us: f64,
     temperature_us: f64,
     sites_by_hub: Vec<Option<Site>>,
-    /// The number of sites that each device serves.
-    site_counts: Vec<u32>,
+    /// The load of each device as a witness.
+    site_loads: Vec<f64>,
+    /// Its load as a relay, on the routes of the previous pass.
+    relay_loads: Vec<f64>,
     root_distances: Vec<u64>,
+    detour_risks: Vec<f64>,
     states: Vec<ZoneState>,
 }
 
@@ -67,20 +81,50 @@ impl Placement<'_> {
             .get_or_insert_with(|| build_site(self.graph, &mut self.search, hub, self.site_size, self.hop_us))
     }
 
-    /// Returns the delay of a site at `hub`, and how often its witnesses serve other sites.
+    /// Returns whether `zone` is a region or lies above one, so that its site takes part in every sweep.
+    fn is_upper_zone(&self, zone: usize) -> bool {
+        self.states[self.states[zone].parent].node_count > self.region_limit
+            && !self.zones[zone].children.is_empty()
+    }
+
+    fn get_hub_load(&self, zone: usize) -> f64 {
+        match self.zones[zone].children.is_empty() {
+            true => CELL_HUB_LOAD,
+            false if self.is_upper_zone(zone) => UPPER_HUB_LOAD,
+            false => SUBREGION_HUB_LOAD,
+        }
+    }
+
+    /// Returns the witnesses of a site at `hub`, each with its share of the hub's load.
+    fn list_load_shares(&mut self, hub: usize) -> Vec<(usize, f64)> {
+        let get_share = |witness: &usize| (*witness, if *witness == hub { 1.0 } else { WITNESS_LOAD_SHARE });
+        self.get_site(hub).witnesses.iter().map(get_share).collect()
+    }
+
+    /// Returns the delay of a site at `hub`, and the load that its witnesses have without it.
     fn rate_hub(&mut self, hub: usize) -> (f64, f64) {
-        let delay_us = self.get_site(hub).delay_us;
-        let witnesses = self.sites_by_hub[hub].iter().flat_map(|site| &site.witnesses);
-        let shared_count = f64::from(witnesses.map(|witness| self.site_counts[*witness]).sum::<u32>());
-        (delay_us + shared_count * SHARED_WITNESS_HOP_COUNT * self.hop_us, shared_count)
+        let shares = self.list_load_shares(hub).into_iter();
+        let load: f64 =
+            shares.map(|(node, share)| share * (self.site_loads[node] + self.relay_loads[node])).sum();
+        (self.get_site(hub).delay_us + load * LOAD_HOP_COUNT * self.hop_us, load)
     }
 
     fn set_hub(&mut self, zone: usize, hub: Option<usize>) {
-        let previous = std::mem::replace(&mut self.states[zone].hub, hub);
-        for (hub, change) in [(previous, -1), (hub, 1)] {
-            for witness in hub.map(|hub| self.get_site(hub).witnesses.clone()).unwrap_or_default() {
-                self.site_counts[witness] = self.site_counts[witness].wrapping_add_signed(change);
+        let (previous, load) = (std::mem::replace(&mut self.states[zone].hub, hub), self.get_hub_load(zone));
+        for (hub, change) in [(previous, -load), (hub, load)] {
+            for (witness, share) in hub.map(|hub| self.list_load_shares(hub)).unwrap_or_default() {
+                self.site_loads[witness] += change * share;
             }
+        }
+    }
+
+    fn update_relay_loads(&mut self) {
+        self.relay_loads.fill(0.0);
+        for (zone, state) in self.zones.iter().zip(&self.states).skip(1) {
+            let Some((hub, parent_hub)) = state.hub.zip(self.states[state.parent].hub) else { continue };
+            let load = if zone.children.is_empty() { CELL_RELAY_LOAD } else { ZONE_RELAY_LOAD };
+            self.search.measure_distances(parent_hub, None, &[hub], usize::MAX);
+            self.search.trace_path(hub).skip(1).for_each(|relay| self.relay_loads[relay] += load);
         }
     }
 
@@ -108,6 +152,7 @@ impl Placement<'_> {
         }
         let hub = candidates.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)).map_or(0, |best| best.1);
         self.root_distances = self.graph.compute_distances(hub);
+        self.detour_risks = compute_detour_risks(self.graph, hub, self.hop_us);
         self.set_hub(0, Some(hub));
     }
 
@@ -155,17 +200,16 @@ impl Placement<'_> {
         self.set_hub(zone, None);
         let remaining_us = self.get_remaining_us(zone);
         let airtime_weight = AIRTIME_WEIGHT / self.graph.get_node_count() as f64;
-        let is_gathering =
-            self.states[parent].node_count > self.region_limit && !self.zones[zone].children.is_empty();
+
         let radius_us = self.root_distances.iter().max().map_or(0.0, |distance| *distance as f64);
-        let max_distance_us = if is_gathering && self.region_limit > 0 {
+        let max_distance_us = if self.is_upper_zone(zone) && self.region_limit > 0 {
             REGION_RADIUS_SHARE * radius_us
         } else {
             f64::INFINITY
         };
         let mut best = (f64::INFINITY, self.states[zone].clone());
         for (index, hub) in candidates.into_iter().enumerate() {
-            let (delay_us, shared_count) = self.rate_hub(hub);
+            let (delay_us, load) = self.rate_hub(hub);
             let arrivals =
                 sources.iter().zip(&inbound).map(|(source, distances)| source.1 + distances[index] as f64);
             let ready_us = compute_soft_maximum(arrivals, self.temperature_us) + delay_us;
@@ -177,8 +221,9 @@ impl Placement<'_> {
             let airtime_us = inbound.iter().map(|distances| distances[index] as f64).sum::<f64>()
                 + route_us
                 + sources.len() as f64 * delay_us
-                + shared_count * SHARED_WITNESS_TRANSMISSIONS * self.hop_us;
-            let excess_us = (self.root_distances[hub] as f64 - max_distance_us).max(0.0);
+                + load * self.get_hub_load(zone) * LOAD_TRANSMISSIONS * self.hop_us;
+            let distance_us = self.root_distances[hub] as f64 + DETOUR_RISK_WEIGHT * self.detour_risks[hub];
+            let excess_us = (distance_us - max_distance_us).max(0.0);
             let cost = duration_us + excess_us + airtime_weight * airtime_us;
             if cost < best.0 {
                 best = (cost, ZoneState { hub: Some(hub), ready_us, delay_us, route_us, ..best.1 });
@@ -210,7 +255,9 @@ pub(super) fn place_sites(graph: &Graph, zones: &mut [Zone], site_size: usize, r
         hop_us,
         temperature_us: TEMPERATURE_HOP_COUNT * hop_us,
         sites_by_hub: vec![None; graph.get_node_count()],
-        site_counts: vec![0; graph.get_node_count()],
+        site_loads: vec![0.0; graph.get_node_count()],
+        relay_loads: vec![0.0; graph.get_node_count()],
+        detour_risks: Vec::new(),
         root_distances: Vec::new(),
         states,
     };
@@ -226,6 +273,7 @@ pub(super) fn place_sites(graph: &Graph, zones: &mut [Zone], site_size: usize, r
     let mut sweep_us = compute_soft_maximum(estimate_paths, placement.temperature_us);
     for _ in 0..PASS_COUNT {
         (1..zones.len()).rev().for_each(|zone| placement.place_zone(zone, sweep_us));
+        placement.update_relay_loads();
         let children = zones[0].children.iter().map(|child| &placement.states[child.to_index()]);
         sweep_us = compute_soft_maximum(
             children.map(|child| child.ready_us + child.route_us),
