@@ -39,15 +39,18 @@ fn spread_weights<I: IntoIterator<Item = (i64, f64)>>(
     axis: usize,
     spread: impl Fn(i64) -> I,
 ) -> Weights {
-    let mut result = Weights::new();
+    let mut terms = Vec::with_capacity(3 * weights.len());
     for (node, weight) in weights {
         for (index, factor) in spread(node[axis]).into_iter().filter(|(_, factor)| *factor != 0.0) {
             let mut target = *node;
             target[axis] = index;
-            *result.entry(target).or_default() += weight * factor;
+            terms.push((target, weight * factor));
         }
     }
-    result
+    // The terms are almost in order, so sorting them is several times faster than inserting each into the map.
+    terms.sort_by_key(|(target, _)| *target);
+    let groups = terms.chunk_by(|first, second| first.0 == second.0);
+    groups.map(|group| (group[0].0, group.iter().fold(0.0, |sum, (_, term)| sum + term))).collect()
 }
 
 impl Grid {
@@ -120,13 +123,15 @@ impl Grid {
     }
 
     /// Writes runs of adjacent nodes, each weight as the cube root of its fraction of the largest, in one byte.
-    fn encode_nodes(&self) -> Payload {
+    /// Returns `None` if that takes more than `MAX_GRID_BYTES`.
+    fn encode_nodes(&self) -> Option<Payload> {
         let largest = self.weights.values().copied().fold(0.0, f64::max);
         let mut runs: Vec<([i64; 2], Vec<u8>)> = Vec::new();
-        for (node, weight) in &self.weights {
-            let code = libm::round(255.0 * libm::cbrt(weight / largest)) as u8;
+        let get_code = |weight: f64| libm::round(255.0 * libm::cbrt(weight / largest)) as u8;
+        let codes = self.weights.iter().map(|(node, weight)| (node, get_code(*weight)));
+        for (index, (node, code)) in codes.filter(|(_, code)| *code >= MIN_CODE).enumerate() {
             match runs.last_mut() {
-                _ if code < MIN_CODE => {}
+                _ if index == MAX_GRID_BYTES => return None,
                 Some((start, codes))
                     if [start[0], start[1] + codes.len() as i64] == *node && codes.len() < MAX_RUN_LENGTH =>
                 {
@@ -136,7 +141,7 @@ impl Grid {
             }
         }
         let mut payload = runs.len().to_payload();
-        let Some(&([first_row, _], _)) = runs.first() else { return payload };
+        let Some(&([first_row, _], _)) = runs.first() else { return Some(payload) };
         (self.coarseness, largest as f32, first_row).write_to(&mut payload);
         let mut previous = [first_row, 0];
         for (start, codes) in runs {
@@ -145,7 +150,7 @@ impl Grid {
             payload.bytes.extend(codes);
             previous = start;
         }
-        payload
+        Some(payload).filter(|payload| payload.bytes.len() <= MAX_GRID_BYTES)
     }
 }
 
@@ -153,9 +158,8 @@ impl PayloadValue for Grid {
     fn write_to(&self, payload: &mut Payload) {
         let mut grid = self.clone();
         loop {
-            let bytes = grid.encode_nodes().bytes;
-            if bytes.len() <= MAX_GRID_BYTES {
-                return payload.bytes.extend(bytes);
+            if let Some(encoded) = grid.encode_nodes() {
+                return payload.bytes.extend(encoded.bytes);
             }
             grid.halve_resolution();
         }
