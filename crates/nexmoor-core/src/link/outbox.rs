@@ -25,6 +25,9 @@ const THROTTLED_SENDS_PER_ROUND_TRIP: u32 = 4;
 const MIN_THROTTLE_INTERVAL: Duration = Duration::from_millis(1);
 /// Background messages leave the lanes from this index on to the other priorities.
 const BACKGROUND_LANE_END: usize = 12;
+/// An urgent message of more bytes ends its frame. Messages that share a frame wait for each other's airtime at
+/// every hop, which then costs more than a frame's overhead. See `journal/way-down.md`.
+const MAX_PACKED_BYTES: usize = 280;
 
 #[derive(Clone, Copy)]
 pub(super) struct FragmentId {
@@ -299,6 +302,7 @@ impl Outbox {
             if !writer.push_data(chunk) {
                 break;
             }
+            let is_frame_complete = class <= Class::Urgent && chunk.bytes.len() > MAX_PACKED_BYTES;
             let copy_count = if class == Class::Critical {
                 compute_copy_count(transfer.unacknowledged_count, chunk.bytes.len())
             } else {
@@ -309,6 +313,9 @@ impl Outbox {
             slot.send_time = now;
             slot.move_to_queue(key, None, &mut self.queues);
             slot.update_queue(key, &mut self.queues);
+            if is_frame_complete {
+                break;
+            }
         }
         fragments
     }

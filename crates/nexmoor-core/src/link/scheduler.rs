@@ -12,7 +12,7 @@ pub(super) const CLASS_COUNT: usize = 5;
 const STARVATION_FRAME_COUNT: usize = 4;
 
 /// A priority, or the redundant copies of critical fragments, which yield to their originals.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd)]
 pub(super) enum Class {
     Critical,
     Copy,

@@ -20,7 +20,7 @@ fn take_value<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
 }
 
 /// Appends `integers` to `bytes`. A column of zeros has only zero bytes.
-pub(super) fn encode_integers(integers: &[u64], bytes: &mut Vec<u8>) {
+pub fn encode_integers(integers: &[u64], bytes: &mut Vec<u8>) {
     let minimum = integers.iter().copied().min().unwrap_or(0);
     let width =
         u64::BITS - integers.iter().fold(0, |bits, integer| bits | (integer - minimum)).leading_zeros();
@@ -33,7 +33,7 @@ pub(super) fn encode_integers(integers: &[u64], bytes: &mut Vec<u8>) {
 }
 
 /// Removes a column of `count` integers from the front of `bytes`.
-pub(super) fn decode_integers(count: usize, bytes: &mut &[u8]) -> Option<Vec<u64>> {
+pub fn decode_integers(count: usize, bytes: &mut &[u8]) -> Option<Vec<u64>> {
     let (minimum, width) = take_value::<(u64, usize)>(bytes).filter(|(_, width)| *width <= 64)?;
     let packed = bytes.split_off(..(count * width).div_ceil(8))?;
     let get_bit = |position: usize| u64::from(packed[position / 8] >> (position % 8) & 1);

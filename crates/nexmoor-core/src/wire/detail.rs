@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::aggregate::combine_content;
-use super::{Certified, Header, Witnesses};
+use super::{Aggregate, Body, Certified, Header, Witnesses};
 use crate::crypto::{Digest, Verifier};
 use crate::stage::Payload;
 use crate::{Mesh, ZoneId};
@@ -76,13 +76,25 @@ impl DetailReference {
     }
 }
 
+impl Aggregate {
+    /// Returns an aggregate that states nothing but the digest of a hash tree of cell results.
+    pub(crate) fn from_cell_results(header: Header, tree: Digest) -> Self {
+        let (body, detail) = (Body::Upward(Ok(Payload::default())), DetailReference::Digest(tree));
+        Self { header, rank: 0, records: Digest::default(), body, detail }
+    }
+}
+
+fn get_empty_summary(header: Header) -> Digest {
+    Aggregate::from_cell_results(header, Digest::default()).get_summary_digest()
+}
+
 /// Details with one aggregate's certificate, so that relays can verify them before the root exists.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SignedDetail {
     /// The aggregate's slot.
     pub header: Header,
-    /// [`Aggregate::get_summary_digest`](super::Aggregate::get_summary_digest).
-    pub summary: Digest,
+    /// [`Aggregate::get_summary_digest`], or `None` for that of [`Aggregate::from_cell_results`].
+    pub summary: Option<Digest>,
     /// The detail of the aggregate's zone, then any of its descendants', ascending by zone. A child that is
     /// among them has `None` in place of its digest.
     pub details: Vec<(ZoneId, Detail)>,
@@ -95,7 +107,8 @@ impl SignedDetail {
     pub fn new(mesh: &Mesh, certified: &Certified, details: Vec<(ZoneId, Detail)>) -> Self {
         Self {
             header: certified.header,
-            summary: certified.get_summary_digest(),
+            summary: Some(certified.get_summary_digest())
+                .filter(|summary| *summary != get_empty_summary(certified.header)),
             details: omit_digests(mesh, details),
             witnesses: certified.get_signed().witnesses.clone(),
         }
@@ -116,7 +129,8 @@ impl SignedDetail {
 
     /// Returns the digest that the witnesses must have voted for.
     pub fn get_content_digest(&self, mesh: &Mesh) -> Option<Digest> {
-        Some(combine_content(self.summary, Some(self.expand_details(mesh)?[0].1.get_digest())))
+        let summary = self.summary.unwrap_or_else(|| get_empty_summary(self.header));
+        Some(combine_content(summary, Some(self.expand_details(mesh)?[0].1.get_digest())))
     }
 
     /// Returns whether the certificate covers every detail.

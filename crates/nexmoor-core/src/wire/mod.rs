@@ -25,6 +25,7 @@ pub(crate) use self::aggregate::find_independent_pair;
 pub use self::aggregate::{
     Aggregate, Body, Census, Certified, Header, RoundProof, SignedAggregate, Vote, Witnesses, can_certify,
 };
+pub use self::column::{decode_integers, encode_integers};
 pub use self::detail::{Detail, DetailReference, SignedDetail};
 pub use self::envelope::{
     Acknowledgment, AuditMark, Commit, Destination, Envelope, Fetch, Item, Value, ValueAddress,

@@ -1,9 +1,7 @@
 //! Turns a bound on the absolute error of the whole solution into the relative error of single values.
 
-use super::encoding::{get_max_magnitude, select_value_bytes};
+use super::encoding::get_max_magnitude;
 
-/// The share of the unused tolerance that the short encoding of an answer may take.
-const ENCODING_SHARE: f64 = 0.25;
 /// A value's error is relative to the larger of itself and this fraction of the solution's largest element.
 pub(super) const RELATIVE_FLOOR: f64 = 1e-3;
 
@@ -44,10 +42,9 @@ impl Accuracy {
         }
     }
 
-    /// Returns the fewest bytes per value that keep all of `values` within `tolerance`, or the most if none do.
-    pub fn select_answer_bytes(self, values: &[f64], tolerance: f64) -> u8 {
+    /// Returns the further error that all of `values` can take within `tolerance`. It is negative if one misses it.
+    pub fn compute_slack(self, values: &[f64], tolerance: f64) -> f64 {
         let smallest = values.iter().fold(f64::INFINITY, |smallest, value| smallest.min(value.abs()));
-        let slack = tolerance * self.include_values(values).get_denominator(smallest) - self.absolute_error;
-        select_value_bytes(ENCODING_SHARE * slack.max(0.0) / get_max_magnitude(values.iter().copied()))
+        tolerance * self.include_values(values).get_denominator(smallest) - self.absolute_error
     }
 }

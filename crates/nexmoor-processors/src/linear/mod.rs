@@ -4,6 +4,7 @@
 //! first followed by the second. This module reads the settings and dispatches each sweep to its method.
 
 mod accuracy;
+mod answers;
 mod dense;
 mod direct;
 mod encoding;
@@ -30,8 +31,9 @@ use nexmoor_core::{Mesh, NodeId, ZoneId};
 use serde::{Deserialize, Serialize};
 
 use self::accuracy::Accuracy;
+use self::answers::{decode_answers, encode_answers};
 use self::direct::Direct;
-use self::encoding::{Block, MAX_VALUE_BYTES, Magnitude, decode_block};
+use self::encoding::MAX_VALUE_BYTES;
 use self::jacobi::{Attempt, Jacobi, Verdict};
 use self::plan::{MAX_OVERLAP, Plan, build_plan};
 use self::real::{DoubleDouble, Real};
@@ -40,6 +42,8 @@ use self::system::{System, get_level_count};
 /// The setting in which the planner stores the encoded [`Plan`], one byte per element.
 const PLAN_KEY: &str = "planner_data";
 const PLAN_FORMAT_VERSION: u8 = 1;
+/// The share of the unused tolerance that the short encoding of an answer may take.
+const ENCODING_SHARE: f64 = 0.5;
 
 pub(crate) fn register(registry: &mut Registry) {
     registry.register("linear_solve", LinearSolveFactory);
@@ -283,17 +287,12 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         details: &[&Payload],
     ) -> Result<Payload, StageError> {
         let (mesh, (is_jacobi, accuracy)) = (context.mesh, decode_result(result)?);
-        let mut values = match is_jacobi {
+        let values = match is_jacobi {
             true => self.get_jacobi()?.solve_cell(mesh, cell, details)?,
             false => self.direct.solve_cell(mesh, cell, details)?,
         };
-        let value_bytes = match self.has_downstream {
-            true => MAX_VALUE_BYTES,
-            false => accuracy.select_answer_bytes(&values, mesh.get_policy().tolerance),
-        };
-        let block = Block::quantize(&mut values, value_bytes);
-        let error = Magnitude::round_up(block.error);
-        Ok(block.into_payload(&error))
+        let slack = accuracy.compute_slack(&values, mesh.get_policy().tolerance);
+        Ok(encode_answers(values, if self.has_downstream { 0.0 } else { ENCODING_SHARE * slack }))
     }
 
     fn evaluate(
@@ -305,10 +304,9 @@ impl<T: Real> Algorithm for LinearSolve<T> {
     ) -> Result<Estimate, StageError> {
         let (mesh, cell) = (context.mesh, context.mesh.get_cell(member.node));
         let (is_jacobi, accuracy) = decode_result(result)?;
-        let (mut values, error): (_, Magnitude) =
-            decode_block(cell_result, self.system.get_zone_rows(mesh, cell).count())
-                .ok_or("the cell's result does not match its rows")?;
-        let accuracy = accuracy.add_error(error.to_value()).include_values(&values);
+        let (mut values, error) = decode_answers(cell_result, self.system.get_zone_rows(mesh, cell).count())
+            .ok_or("the cell's result does not match its rows")?;
+        let accuracy = accuracy.add_error(error).include_values(&values);
         let (method, absolute_error) = (if is_jacobi { "jacobi" } else { "direct" }, accuracy.absolute_error);
         if !self.options.is_cell_answer {
             let own_rows = self.system.get_device_rows(member.node);

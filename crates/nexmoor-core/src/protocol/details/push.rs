@@ -88,20 +88,14 @@ fn push_to_regions(environment: &mut Environment, signed: &Arc<SignedDetail>, zo
 fn push_to_devices(environment: &mut Environment, signed: &SignedDetail, zone: ZoneId) {
     let mesh = environment.mesh.clone();
     let get_item = |zone| Item::Detail(Arc::new(signed.select_details(&mesh, zone)));
-    let is_small = |zone| {
-        mesh.get_zone(zone).children.is_empty() || mesh.get_zone_nodes(zone).len() <= MAX_DIRECT_NODE_COUNT
-    };
-    if is_small(zone) {
-        let mut nodes = mesh.get_zone_nodes(zone).to_vec();
-        nodes.retain(|node| !environment.is_avoided(*node));
+    let (children, nodes) = (&mesh.get_zone(zone).children, mesh.get_zone_nodes(zone));
+    if children.is_empty() || nodes.len() <= MAX_DIRECT_NODE_COUNT {
+        let nodes: Vec<NodeId> =
+            nodes.iter().copied().filter(|node| !environment.is_avoided(*node)).collect();
         return environment.route_item(&nodes, None, &get_item(zone), 0);
     }
-    for child in mesh.get_zone(zone).children.iter().copied() {
-        if is_small(child) {
-            push_to_devices(environment, signed, child);
-        } else {
-            let distributors = get_distributors(environment, child);
-            environment.route_item(&distributors, Some(Destination::from_zone(child)), &get_item(child), 0);
-        }
+    for child in children.iter().copied() {
+        let distributors = get_distributors(environment, child);
+        environment.route_item(&distributors, Some(Destination::from_zone(child)), &get_item(child), 0);
     }
 }

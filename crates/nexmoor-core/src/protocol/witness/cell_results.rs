@@ -14,7 +14,7 @@ use crate::protocol::environment::Environment;
 use crate::protocol::pipeline::{Obstacle, Pipeline, StageState};
 use crate::protocol::sites::get_active_site;
 use crate::stage::Payload;
-use crate::wire::{Aggregate, Body, Detail, DetailReference, Header};
+use crate::wire::{Aggregate, Detail, Header};
 use crate::{Mesh, ZoneId};
 
 /// The ballot for each result query and region, or `None` once it is certified.
@@ -60,9 +60,7 @@ fn build_ballot(environment: &Environment, header: Header, mut results: BTreeMap
     let mut tree = Vec::new();
     let digest = build_tree(&environment.mesh, header.zone, &mut results, &mut tree);
     tree.sort_by_key(|(zone, _)| *zone);
-    let (body, detail) =
-        (Body::Upward(Ok(Payload::default())), digest.map_or(DetailReference::None, DetailReference::Digest));
-    Ballot::new(environment, Aggregate { header, rank: 0, records: Digest::default(), body, detail }, tree)
+    Ballot::new(environment, Aggregate::from_cell_results(header, digest.unwrap_or_default()), tree)
 }
 
 impl Witness {

@@ -63,7 +63,7 @@ fn a_detail_must_be_in_the_hash_tree_of_its_certificate() {
     };
     let signed = SignedDetail {
         header: HEADER,
-        summary: aggregate.get_summary_digest(),
+        summary: Some(aggregate.get_summary_digest()),
         details: vec![
             (ZoneId::ROOT, Detail { children: vec![None], ..top }),
             (plan.mesh.get_zone(ZoneId::ROOT).children[0], leaf),
