@@ -100,7 +100,7 @@ impl OutboundFilter for EditFilter {
 }
 
 /// Applies `edit` to every message that the running agents of `nodes` send.
-fn edit_messages(
+pub fn edit_messages(
     simulation: &mut Simulation,
     nodes: impl IntoIterator<Item = u32>,
     edit: impl Fn(&mut Message) + Send + Sync + 'static,

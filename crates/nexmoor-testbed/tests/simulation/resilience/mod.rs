@@ -3,6 +3,7 @@
 mod missing_devices;
 mod parameters;
 mod restarts;
+mod rounds;
 mod search;
 
 use nexmoor_core::{Answer, NodeId};
