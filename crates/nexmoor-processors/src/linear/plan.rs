@@ -45,7 +45,7 @@ const MAX_WHOLE_SYSTEM_ROW_COUNT: usize = 64;
 /// the slowest, then need fewer exchanges than near ones.
 const OVERLAP_HEADROOM: f64 = 1e-4;
 /// The first attempt's timeout over its predicted length, with two spare exchanges.
-const TIMEOUT_FACTOR: f64 = 1.5;
+const TIMEOUT_FACTOR: f64 = 1.1;
 /// Fewer bytes per value miss the tolerance at a value near 0, even in a well-conditioned system.
 const MIN_VALUE_BYTES: u8 = 5;
 /// The typical error bound per unit of relative quantization error and of the condition number. A wrong guess

@@ -28,6 +28,8 @@ pub struct Driver {
     pub queries: Vec<Query>,
     /// Each unit's move count and iteration.
     hosts: BTreeMap<ZoneId, (u8, Box<dyn Iteration>)>,
+    /// The latest publication for each receiver and publisher, which the runtime sends again in each sweep.
+    published: BTreeMap<ZoneId, BTreeMap<u32, Payload>>,
     random: Random,
 }
 
@@ -45,6 +47,7 @@ impl Driver {
             publication_count: 0,
             queries: Vec::new(),
             hosts: BTreeMap::new(),
+            published: BTreeMap::new(),
             random: Random(11),
             problem,
             mesh,
@@ -81,6 +84,7 @@ impl Driver {
                 let start =
                     IterationStart { query, unit: unit.0, members, previous_commit: self.commits.get(&unit) };
                 let iteration = self.algorithm.start_iteration(&self.get_context(), &start).unwrap();
+                self.published.values_mut().for_each(|values| drop(values.remove(&unit.0)));
                 self.hosts.insert(unit, (move_count, iteration));
             }
         }
@@ -90,7 +94,7 @@ impl Driver {
         self.start_hosts(query);
         let mut commits = BTreeMap::<ZoneId, Option<Payload>>::new();
         // The newest undelivered publication for each receiver and publisher.
-        let mut pending = BTreeMap::<ZoneId, BTreeMap<u32, Payload>>::new();
+        let mut pending = self.published.clone();
         for step in 0..=step_count {
             for (unit, (move_count, iteration)) in &mut self.hosts {
                 let alter = |is_commit, value| {
@@ -119,7 +123,9 @@ impl Driver {
                     if let Some(value) = alter(false, publication.value) {
                         for peer in publication.peer.map_or_else(|| iteration.get_peers(), |peer| vec![peer])
                         {
-                            pending.entry(ZoneId(peer)).or_default().insert(unit.0, value.clone());
+                            for values in [&mut pending, &mut self.published] {
+                                values.entry(ZoneId(peer)).or_default().insert(unit.0, value.clone());
+                            }
                         }
                     }
                 }
@@ -173,7 +179,7 @@ impl Driver {
 
     /// Returns the estimate of each contributor, or `None` if the stage has not ended after `max_sweep_count`.
     pub fn run_round(&mut self, tamper: Tamper<'_>) -> Option<BTreeMap<NodeId, Estimate>> {
-        (self.hosts, self.queries, self.publication_count) = Default::default();
+        (self.hosts, self.published, self.queries, self.publication_count) = Default::default();
         let (mut step, mut details) =
             (self.algorithm.begin(&self.get_context(), None).unwrap(), BTreeMap::new());
         let result = loop {

@@ -123,7 +123,7 @@ impl Unit {
             self.hop_count =
                 environment.count_hops(&self.peers.iter().map(|peer| peer.host).collect::<Vec<_>>());
         }
-        self.attempt = self.attempt.min(FIRST_FLOOD_ATTEMPT);
+        self.attempt = self.attempt.min(FIRST_FLOOD_ATTEMPT - 1);
         self.deadline = Some(environment.now + environment.timing.get_timeout(plan.timeout_hops));
         (self.query, self.is_update_pending, self.next_update) = (sweep.id, true, environment.now);
     }

@@ -24,13 +24,13 @@ use crate::linear::encoding::{Block, Magnitude, decode_block, get_max_magnitude}
 const MIN_TARGET: f64 = 1e-15;
 /// If one exchange gains more than this, a solve without any peer's terms is a better start than an earlier commit.
 const MIN_WARM_START_GAIN: f64 = 0.01;
-/// From this attempt on, a host also publishes every change, which converges whatever peers claim.
-const UNPACED_ATTEMPT: u8 = 2;
+/// After this many restarts, a host also publishes every change, which converges whatever peers claim.
+const UNPACED_RESTART_COUNT: u8 = 2;
 
 /// What a publication carries besides its terms.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Progress {
-    attempt_index: u8,
+    restart_count: u8,
     contraction: f32,
     target: Magnitude,
     /// The publisher meets its target if the recipient's contraction is within this many targets.
@@ -43,7 +43,7 @@ struct Peer {
     export: Export,
     /// The [`Progress::slack`] for this peer.
     slack: Magnitude,
-    /// The peer's best publication in this attempt, and the latest one for it.
+    /// The peer's best publication since the latest restart, and the latest one for it.
     received: Option<Progress>,
     published: Option<Progress>,
 }
@@ -57,16 +57,16 @@ pub(super) struct UnitIteration {
     varying_part: Vec<f64>,
     /// The argument of [`Subdomain::solve_own_rows`].
     terms: Vec<f64>,
-    /// The values at the own rows: now, when the attempt began, and when they were last published to all peers.
+    /// The values at the own rows: now, at the latest restart, and when they were last published to all peers.
     values: Vec<f64>,
     initial_values: Vec<f64>,
     published_values: Vec<f64>,
     /// The improvement of a contraction that is worth a publication.
     required_gain: f64,
-    attempt: Option<Attempt>,
-    /// The strictest target of any peer in this attempt.
+    restart_count: Option<u8>,
+    /// The strictest target of any peer since the latest restart.
     peer_target: f64,
-    /// Whether the attempt began with a solve without any terms of peers, whose ghosts have little influence.
+    /// Whether the iteration began with a solve without any terms of peers, whose ghosts have little influence.
     is_cold_start: bool,
     is_converged: bool,
 }
@@ -125,7 +125,7 @@ impl UnitIteration {
                 .unwrap_or_else(|| subdomain.solve_own_rows(&terms)),
             initial_values: Vec::new(),
             published_values: Vec::new(),
-            attempt: None,
+            restart_count: None,
             peer_target: 1.0,
             is_converged: false,
             baseline: rows[..*own_count].iter().map(get_baseline).collect(),
@@ -139,7 +139,7 @@ impl UnitIteration {
     }
 
     /// Keeps the plausible values and forgets all progress, since a failed check voids it.
-    fn restart_attempt(&mut self, attempt: Attempt) {
+    fn restart_iteration(&mut self, attempt: &Attempt) {
         for (value, baseline) in self.values.iter_mut().zip(&self.baseline) {
             if get_max_magnitude([*value]) > attempt.plausible_limit {
                 *value = *baseline;
@@ -147,8 +147,8 @@ impl UnitIteration {
         }
         self.peers.iter_mut().for_each(|peer| (peer.received, peer.published) = (None, None));
         (self.initial_values, self.published_values) = (self.values.clone(), self.values.clone());
-        self.is_cold_start &= attempt.index == 0;
-        (self.attempt, self.peer_target) = (Some(attempt), 1.0);
+        self.is_cold_start &= attempt.restart_count == 0;
+        (self.restart_count, self.peer_target) = (Some(attempt.restart_count), 1.0);
     }
 
     fn accept_sample(&mut self, attempt: &Attempt, sample: &Sample<'_>) -> Option<()> {
@@ -157,7 +157,7 @@ impl UnitIteration {
         let (terms, progress): (_, Progress) = decode_block(sample.value, peer.base_terms.len())?;
         // A host that restarted publishes its initial values again; the better ones already held stay.
         let held_contraction = peer.received.map_or(1.0, |received| received.contraction);
-        if progress.attempt_index != attempt.index
+        if progress.restart_count != attempt.restart_count
             || !(0.0..=held_contraction).contains(&progress.contraction)
         {
             return None;
@@ -196,8 +196,8 @@ impl UnitIteration {
         // A larger initial error may lie beyond the units heard of, so it is never negligible.
         let initial_error = get_max_difference(&self.values, &self.initial_values).max(0.01 * floor);
         let ratio = if floor > 0.0 { floor / initial_error } else { RELATIVE_FLOOR };
-        // A failed check may mean that these estimates were wrong, so each further attempt iterates longer.
-        let caution = libm::pow(0.25, f64::from(attempt.index));
+        // A failed check may mean that these estimates were wrong, so each restart iterates longer.
+        let caution = libm::pow(0.25, f64::from(attempt.restart_count));
         let target = (self.plan.error_budget * ratio * caution).min(self.peer_target).max(MIN_TARGET);
         Magnitude::round_down(target).to_value()
     }
@@ -223,15 +223,15 @@ impl Iteration for UnitIteration {
 
     fn update(&mut self, query: &Query, samples: &[Sample<'_>]) -> Result<Update, StageError> {
         let SweepKind::Jacobi(attempt) = SweepKind::from_query(query)? else { return Ok(Update::default()) };
-        let is_new_attempt = self.attempt.is_none_or(|current| current.index != attempt.index);
-        if is_new_attempt {
-            self.restart_attempt(attempt);
+        let is_restart = self.restart_count != Some(attempt.restart_count);
+        if is_restart {
+            self.restart_iteration(&attempt);
         }
-        for sample in samples.iter().filter(|sample| sample.is_new || is_new_attempt) {
+        for sample in samples.iter().filter(|sample| sample.is_new || is_restart) {
             self.accept_sample(&attempt, sample);
         }
         let (contractions, target) = (self.update_values(&attempt), self.compute_target(&attempt));
-        let has_changed = attempt.index >= UNPACED_ATTEMPT
+        let has_changed = attempt.restart_count >= UNPACED_RESTART_COUNT
             && get_max_difference(&self.values, &self.published_values)
                 > 0.1 * self.plan.error_budget * self.estimate_floor(&attempt);
         if has_changed {
@@ -245,7 +245,7 @@ impl Iteration for UnitIteration {
             let contraction = peer.export.get_ghost_error(&contractions) as f32;
             if has_changed || self.is_publication_due(peer, contraction, target) {
                 let (target, slack) = (Magnitude::round_down(target), peer.slack);
-                let progress = Progress { attempt_index: attempt.index, contraction, target, slack };
+                let progress = Progress { restart_count: attempt.restart_count, contraction, target, slack };
                 let mut terms = peer.export.condense_terms(&self.varying_part, &deviations);
                 let block = Block::quantize(&mut terms, self.plan.get_value_bytes());
                 publications.push(Publication { peer: Some(unit.0), value: block.into_payload(&progress) });

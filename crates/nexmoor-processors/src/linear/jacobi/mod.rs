@@ -64,6 +64,8 @@ impl JacobiPlan {
 pub(super) struct Attempt {
     /// The number of failed checks in this round.
     pub index: u8,
+    /// The number of those that voided the hosts' progress. One that failed for a timeout does not.
+    restart_count: u8,
     /// A guess at the smallest magnitude in the solution, or 0 if the solution may change sign. It sets how far
     /// the hosts iterate, and has no part in the verdict.
     expected_floor: f64,
@@ -120,8 +122,12 @@ impl Jacobi {
     }
 
     pub fn build_first_query(&self) -> Query {
-        let attempt =
-            Attempt { index: 0, expected_floor: self.plan.expected_floor, plausible_limit: MAX_MAGNITUDE };
+        let attempt = Attempt {
+            index: 0,
+            restart_count: 0,
+            expected_floor: self.plan.expected_floor,
+            plausible_limit: MAX_MAGNITUDE,
+        };
         self.build_query(attempt, Vec::new())
     }
 
@@ -174,6 +180,7 @@ impl Jacobi {
         let limit = 2.0 * self.plan.residual_gain * summary.largest_input.to_value();
         let next_attempt = Attempt {
             index: attempt.index.saturating_add(1),
+            restart_count: attempt.restart_count.saturating_add(u8::from(!is_slow)),
             // If no unit missed its limit, the limit was too loose.
             expected_floor: if summary.failed_units.is_empty() { 0.0 } else { attempt.expected_floor },
             plausible_limit: limit.min(MAX_MAGNITUDE),
