@@ -11,14 +11,14 @@ use nexmoor_core::stage::{
     Algorithm, Context, Estimate, Iteration, IterationStart, Member, Payload, Query, Reduction, Sample,
     StageError, Step, Survey, Update,
 };
-use nexmoor_core::{Mesh, NodeId, Version, ZoneId};
+use nexmoor_core::{Mesh, NodeId, Round, Version, ZoneId};
 
 /// A stage's index, the subscribing unit, the publishing unit and its host.
 type Subscription = (usize, u32, u32, NodeId);
 
 #[derive(Default)]
 struct Observations {
-    versions: HashMap<Subscription, (Version, u64)>,
+    versions: HashMap<Subscription, ((Round, Version), u64)>,
     iteration_count: u64,
     sample_count: u64,
     /// Each with the publisher, if the two versions went to different iterations.
@@ -62,7 +62,7 @@ impl VersionMonitor {
             observations.sample_count += u64::from(*is_new);
             let used =
                 observations.versions.insert((stage_index, unit, *peer, *publisher), (*version, serial));
-            let is_violation = |(used, used_serial): &(Version, u64)| {
+            let is_violation = |(used, used_serial): &((Round, Version), u64)| {
                 version < used || (version == used && *is_new && *used_serial == serial)
             };
             if let Some((used, used_serial)) = used.filter(is_violation) {
@@ -194,7 +194,7 @@ mod tests {
     fn reports_an_older_version_unless_a_corrupt_publisher_sent_it_to_a_new_iteration() {
         let (monitor, value, age) = (VersionMonitor::default(), Payload::default(), Default::default());
         let count_violations = |(serial, publisher, incarnation, sequence)| {
-            let (publisher, version) = (NodeId(publisher), Version { incarnation, sequence });
+            let (publisher, version) = (NodeId(publisher), (Round(1), Version { incarnation, sequence }));
             monitor.check_samples(
                 0,
                 0,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Member, Payload, Query, StageError};
 use crate::time::Duration;
-use crate::{Mesh, NodeId, Version, ZoneId};
+use crate::{Mesh, NodeId, Round, Version, ZoneId};
 
 /// The unit of an iteration, and where it runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,8 +69,9 @@ pub struct Sample<'a> {
     pub peer: u32,
     /// The device that hosts the peer.
     pub publisher: NodeId,
-    /// Strictly increases for one publisher. A new incarnation means that the peer lost its state.
-    pub version: Version,
+    /// Strictly increases for one publisher. The round comes first, since a publisher that has lost both its disk and
+    /// its clock may restart with a lower incarnation. A new incarnation means that the peer lost its state.
+    pub version: (Round, Version),
     /// The time since the value arrived.
     pub age: Duration,
     /// Whether the value arrived since the previous update.

@@ -8,7 +8,7 @@ use nexmoor_core::stage::{
     Algorithm, Context, Estimate, Iteration, IterationStart, Member, Payload, Query, Sample, SettingError,
     Step,
 };
-use nexmoor_core::{Mesh, NodeId, Version, ZoneId};
+use nexmoor_core::{Mesh, NodeId, ZoneId};
 
 use crate::problem::{Problem, Random, build_mesh};
 
@@ -107,7 +107,7 @@ impl Driver {
                 if step > 0 && step < step_count && arrivals.is_empty() {
                     continue;
                 }
-                let (publisher, version, age) = (NodeId(0), Version::default(), Duration::ZERO);
+                let (publisher, version, age) = (NodeId(0), Default::default(), Duration::ZERO);
                 let samples = arrivals.iter().map(|(peer, value)| Sample {
                     peer: *peer,
                     publisher,

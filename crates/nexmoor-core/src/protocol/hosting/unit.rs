@@ -164,7 +164,7 @@ impl Unit {
             .map(|Received { value, arrival, serial }| Sample {
                 peer: value.unit,
                 publisher: value.publisher,
-                version: value.version,
+                version: (value.round, value.version),
                 age: environment.now - *arrival,
                 is_new: *serial > self.seen_serial,
                 value: &value.payload,

@@ -144,7 +144,7 @@ impl<P: Processor> Iteration for Runner<P> {
         let attempt_index = attempt.schedule.index;
         let (mut messages, mut snapshots) = (Vec::new(), Vec::new());
         for sample in samples.iter().filter(|sample| self.neighbors.contains(&sample.publisher)) {
-            let Sample { publisher, version, age, is_new, .. } = *sample;
+            let Sample { publisher, version: (_, version), age, is_new, .. } = *sample;
             let (message, snapshot) = self.split_sample(sample, attempt_index);
             messages.extend(message.map(|values| Message { publisher, version, age, is_new, values }));
             snapshots.extend(snapshot.map(|values| (publisher, values.to_vec())));

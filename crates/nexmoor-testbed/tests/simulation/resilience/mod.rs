@@ -1,5 +1,6 @@
 //! Missing devices, restarts and the fault search. Every input starts at 1, so the total names who is counted.
 
+mod hosts;
 mod missing_devices;
 mod parameters;
 mod restarts;
