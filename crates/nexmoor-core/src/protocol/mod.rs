@@ -61,7 +61,7 @@ use crate::interface::{AgentConfig, NeighborStatus, StartError, Status};
 use crate::routing::DuplicateFilter;
 use crate::time::Duration;
 use crate::timing::Timing;
-use crate::wire::{Certified, Message};
+use crate::wire::{Certified, Envelope, Item, Message};
 use crate::{Answer, Event, Instant, Reason, Round};
 
 pub(crate) struct Protocol {
@@ -217,6 +217,10 @@ impl Protocol {
     /// Returns whether an unsent message is no longer worth its airtime.
     pub fn is_obsolete(&self, message: &Message) -> bool {
         match message {
+            // Relays keep a fetch for one more round, but its requester has no use for the reply.
+            Message::Routed(Envelope { item: Item::Fetch(fetch), .. }) if fetch.content.requester == self.environment.node => {
+                fetch.content.round < self.current.round
+            }
             Message::Routed(envelope) => {
                 let mesh = &self.environment.mesh;
                 is_obsolete(mesh, self.current.round, &self.current.pipeline, envelope)
