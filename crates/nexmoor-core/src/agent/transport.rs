@@ -52,7 +52,8 @@ fn get_priority(mesh: &Mesh, link: [NodeId; 2], message: &Message) -> Priority {
 
             _ => Priority::Urgent,
         },
-        Message::Confirmation(_) | Message::Start(_) | Message::Hello(_) => Priority::Urgent,
+        Message::Start(_) => Priority::Critical,
+        Message::Confirmation(_) | Message::Hello(_) => Priority::Urgent,
         Message::RecordCopy(_) | Message::SelfTest(_) | Message::Value(_) => Priority::Urgent,
         _ => Priority::Normal,
     }
