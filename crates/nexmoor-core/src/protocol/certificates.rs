@@ -7,6 +7,7 @@ use alloc::sync::Arc;
 use super::absence::has_quorum;
 use super::inbound::Garbage;
 use super::labels::ROBUST_DEGREE;
+use super::pipeline::Basis;
 use super::sites::find_displaced_zones;
 use super::{LinkCommand, Protocol};
 use crate::ids::collect_unique_nodes;
@@ -88,6 +89,9 @@ impl Protocol {
     fn apply_census(&mut self) {
         let Some(root) = self.current.pipeline.basis.as_ref().map(|basis| basis.root.clone()) else { return };
         let Some(census) = root.get_census() else { return };
+        if self.current.pipeline.basis.as_ref().is_some_and(Basis::has_quorum) {
+            self.recovery.first_quorum.get_or_insert(self.environment.now);
+        }
         if census.is_accepted || !self.is_round_restored() {
             self.absence.observe_census(&self.environment, census, self.current.entered);
         }

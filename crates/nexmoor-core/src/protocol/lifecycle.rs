@@ -57,6 +57,7 @@ impl Protocol {
     pub(super) fn enter_round(&mut self, round: Round, cause: Option<Cause>) {
         let (mesh, now) = (self.environment.mesh.clone(), self.environment.now);
         let has_listened = self.has_listened();
+        let is_up_to_date = has_listened && now >= self.get_listening_end();
         // A whole fleet that boots together would bloat the census, so the mark is omitted where that is safe.
         self.recovery.is_rejoin_listed = self.recovery.is_rejoining && !(has_listened && cause.is_some());
         let state = self
@@ -65,6 +66,7 @@ impl Protocol {
             .filter(|next| next.round == round)
             .unwrap_or_else(|| RoundState::new(&self.environment, round));
         let left = core::mem::replace(&mut self.current, state);
+        self.current.witness.evidence.remove_outdated_records(&left.witness.evidence);
         let basis = left.pipeline.basis.as_ref();
         let is_successor = left.round.get_next() == round;
         self.carry_over_absences(&left);
@@ -85,7 +87,7 @@ impl Protocol {
         // A device that always joins late would otherwise never be counted. Its record says that it is rejoining.
         let was_missed =
             is_successor && basis.is_some_and(|basis| basis.census.missing.contains(self.environment.node));
-        let is_new = cause.is_some() || self.own_request.round == round || (has_listened && is_successor);
+        let is_new = cause.is_some() || self.own_request.round == round || (is_up_to_date && is_successor);
         let is_running = !is_new && !was_missed;
         self.current.seal = if self.may_seal(is_running) { Seal::Requested } else { Seal::Forbidden };
         self.freshness.count_round();

@@ -218,7 +218,9 @@ impl Protocol {
     pub fn is_obsolete(&self, message: &Message) -> bool {
         match message {
             // Relays keep a fetch for one more round, but its requester has no use for the reply.
-            Message::Routed(Envelope { item: Item::Fetch(fetch), .. }) if fetch.content.requester == self.environment.node => {
+            Message::Routed(Envelope { item: Item::Fetch(fetch), .. })
+                if fetch.content.requester == self.environment.node =>
+            {
                 fetch.content.round < self.current.round
             }
             Message::Routed(envelope) => {

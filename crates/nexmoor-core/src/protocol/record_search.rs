@@ -121,13 +121,11 @@ impl Protocol {
         // A second record replaces nothing newer, and refusing it would set this witness against restarted ones.
         let is_second =
             round == self.current.round && self.current.witness.evidence.get_best_record(node).is_some();
-        let earlier = self.previous.as_ref().filter(|previous| previous.round < round && !is_second);
-        let newer =
-            earlier.and_then(|previous| previous.witness.evidence.get_best_record(node)).filter(|held| {
-                held.signed.content.get_input_version().filter(|version| version.has_headroom())
-                    > record.content.get_input_version()
-                    && record.content.is_valid(&self.environment.mesh, &*self.environment.verifier)
-            });
+        let mut states = [Some(&self.current), self.previous.as_ref()].into_iter().flatten();
+        let newer = states
+            .find(|state| state.round < round && !is_second)
+            .and_then(|earlier| earlier.witness.evidence.find_newer_record(&record.content))
+            .filter(|_| record.content.is_valid(&self.environment.mesh, &*self.environment.verifier));
         if let Some(newer) = newer {
             self.environment.route_item(&[node], None, &Item::Record(newer.signed.clone()), 1);
         }

@@ -13,6 +13,7 @@ use super::inbound::{Garbage, require};
 use super::pipeline::Basis;
 use crate::crypto::PublicKey;
 use crate::time::Duration;
+use crate::timing::get_next_attempt;
 use crate::wire::{Hello, InputCopy, Message};
 use crate::{Instant, Round};
 
@@ -27,6 +28,11 @@ pub(super) struct Recovery {
     pub started: Instant,
     first_hello: Option<Instant>,
     last_connection: Instant,
+    /// When this boot first got a census with a quorum.
+    pub first_quorum: Option<Instant>,
+    /// How many times this device has asked for a hello that did not come, and when it last did.
+    hello_attempt: u8,
+    last_hello_request: Instant,
     is_complete: bool,
     /// Set while this device cannot rule out that an earlier boot signed a record for a round still to come.
     pub is_rejoining: bool,
@@ -44,6 +50,9 @@ impl Recovery {
             started: now,
             first_hello: None,
             last_connection: now,
+            first_quorum: None,
+            hello_attempt: 0,
+            last_hello_request: now,
             is_complete: false,
             is_rejoining: false,
             restored_round: Round::default(),
@@ -68,6 +77,7 @@ impl Protocol {
 
     pub(super) fn send_hello(&mut self, index: usize) {
         let hello = Hello {
+            requests_reply: self.recovery.hello_attempt > 0 && !self.neighbors[index].has_sent_hello,
             round: self.current.round,
             is_catching_up: !self.recovery.is_complete || self.recovery.is_rejoining,
             proof: self.store.state.proof.clone(),
@@ -87,10 +97,14 @@ impl Protocol {
         }
     }
 
-    /// Sends a neighbor, which may have restarted, everything that it should hold from this device.
     pub fn handle_connection(&mut self, index: usize) {
         self.set_responsive(index, true);
         self.recovery.last_connection = self.environment.now;
+        self.send_state(index);
+    }
+
+    /// Sends a neighbor, which may have restarted, everything that it should hold from this device.
+    fn send_state(&mut self, index: usize) {
         self.send_hello(index);
         self.reconnect_pubsub(self.neighbors[index].node);
         let roots = self.previous_census.iter().chain(&self.current.pipeline.chain);
@@ -121,6 +135,9 @@ impl Protocol {
         (self.neighbors[index].has_sent_hello, self.neighbors[index].is_catching_up) =
             (true, hello.is_catching_up);
         self.recovery.first_hello.get_or_insert(self.environment.now);
+        if hello.requests_reply {
+            self.send_state(index);
+        }
 
         if let Some(proof) = hello.proof.as_ref().filter(|proof| proof.verify(&mesh, &*verifier)) {
             let is_new = !self.has_proof_before(proof.header.round.get_next());
@@ -163,8 +180,7 @@ impl Protocol {
         Ok(())
     }
 
-    /// Returns whether news of any later round would have reached this device by now: it has listened to all its
-    /// neighbors for long enough, in a mesh without a round or in a round that has a quorum.
+    /// Returns whether this device has been connected to all its neighbors for the listening time, in a mesh without a round or in a round that has a quorum.
     pub(super) fn has_listened(&self) -> bool {
         let Environment { mesh, now, .. } = &self.environment;
         *now - self.recovery.last_connection > self.get_listening_time()
@@ -176,12 +192,19 @@ impl Protocol {
     /// Returns whether the current round is a restored one that only restarted neighbors have confirmed, while news
     /// of a later round may still be crossing them.
     pub(super) fn may_be_behind(&mut self) -> bool {
-        let listening_end = self.recovery.last_connection + self.get_listening_time();
+        let listening_end = self.get_listening_end();
         self.recovery.is_rejoining
             && self.current.round <= self.recovery.restored_round
             && self.neighbors.iter().all(|neighbor| !neighbor.has_sent_hello || neighbor.is_catching_up)
             && self.current.pipeline.get_accepted_basis().is_some()
             && !self.environment.is_due(listening_end)
+    }
+
+    /// Returns when news of a later round should have arrived. A group that restarted together gets the roots of its
+    /// restored round and that news over the same connection, which may be far from this device.
+    pub(super) fn get_listening_end(&self) -> Instant {
+        let Recovery { last_connection, first_quorum, .. } = self.recovery;
+        last_connection.max(first_quorum.unwrap_or(last_connection)) + self.get_listening_time()
     }
 
     fn get_listening_time(&self) -> Duration {
@@ -194,10 +217,29 @@ impl Protocol {
         self.recovery.is_complete && !(is_running && self.recovery.is_rejoining && !self.recovery.has_sealed)
     }
 
+    /// Asks again if the links work and no neighbor has sent a hello, since their firmware may have dropped it.
+    fn request_hellos(&mut self) {
+        let Recovery { last_connection, last_hello_request, hello_attempt, .. } = self.recovery;
+        let due = last_connection.max(last_hello_request)
+            + self.environment.timing.get_retry_interval(0, hello_attempt);
+        let indexes: Vec<usize> =
+            (0..self.neighbors.len()).filter(|index| self.neighbors[*index].is_responsive).collect();
+        if self.recovery.first_hello.is_none() && !indexes.is_empty() && self.environment.is_due(due) {
+            self.recovery.hello_attempt = get_next_attempt(hello_attempt);
+            self.recovery.last_hello_request = self.environment.now;
+            indexes.into_iter().for_each(|index| self.send_hello(index));
+            self.environment.is_due(
+                self.environment.now
+                    + self.environment.timing.get_retry_interval(0, self.recovery.hello_attempt),
+            );
+        }
+    }
+
     pub(super) fn advance_recovery(&mut self) {
         if self.recovery.is_complete {
             return;
         }
+        self.request_hellos();
         let hello_count = self.neighbors.iter().filter(|neighbor| neighbor.has_sent_hello).count();
         let has_heard_all = hello_count == self.neighbors.len();
         let timeout = self.environment.timing.get_timeout(HELLO_HOPS)

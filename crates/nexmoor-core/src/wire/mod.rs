@@ -51,6 +51,8 @@ pub struct Hello {
     pub round: Round,
     /// Whether the sender has restarted too, and may not know the round or the receiver's record.
     pub is_catching_up: bool,
+    /// Whether the sender has waited in vain for the receiver's hello.
+    pub requests_reply: bool,
     /// The latest round in which the sender has seen a certificate.
     pub proof: Option<RoundProof>,
     /// The receiver's latest input that the sender holds.

@@ -117,6 +117,22 @@ impl Evidence {
         valid.max_by_key(|record| (record.signed.content.get_input_version(), record.digest))
     }
 
+    /// Returns the record of the same device if its input is newer than that of `record`.
+    pub fn find_newer_record(&self, record: &Record) -> Option<&HeldRecord> {
+        self.get_best_record(record.node).filter(|held| {
+            held.signed.content.get_input_version().filter(|version| version.has_headroom())
+                > record.get_input_version()
+        })
+    }
+
+    /// Removes the valid records that arrived ahead of their round and hold an older input than `earlier` does.
+    pub fn remove_outdated_records(&mut self, earlier: &Self) {
+        for records in self.records.values_mut() {
+            records
+                .retain(|held| !held.is_valid || earlier.find_newer_record(&held.signed.content).is_none());
+        }
+    }
+
     /// Returns one accusing record for each neighbor that accuses `node`, with a proof if it has one.
     pub fn get_accusations<'a>(
         &'a self,

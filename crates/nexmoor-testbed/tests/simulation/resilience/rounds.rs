@@ -23,6 +23,16 @@ fn a_request_that_the_firmware_dropped_is_repeated() {
 }
 
 #[test]
+fn a_hello_that_the_firmware_dropped_is_repeated() {
+    let mut simulation = start_settled_mesh(&create_scenario(2, [(0, 1)]));
+    inject_fault(&mut simulation, FaultKind::CorruptFirmware(FirmwareMode::Silent), &[1], 20.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &[0], 1.0);
+    simulation.run_for(20.0);
+    assert_eq!(get_answer(&simulation, 0, MEAN).reason, Some(Reason::CatchingUp));
+    assert_total(&mut simulation, 0..2, 2.0, SETTLE_S);
+}
+
+#[test]
 fn restarted_root_witnesses_let_a_late_device_complete_their_round() {
     let mut simulation = start_ring(12);
     let site: Vec<_> = simulation.get_mesh().get_zone(ZoneId::ROOT).site.iter().map(|node| node.0).collect();
