@@ -51,7 +51,10 @@ pub fn run_device(directory: &Path, registry: &Registry) -> Result<(), ClusterEr
         ..AgentOptions::new(directory, disk::get_data_directory(directory))
     };
     let hooks = DeviceHooks {
-        history: HistoryWriter::open(&setup.history_path).map_err(describe_path(&setup.history_path))?,
+        history: match setup.syncs_history {
+            true => HistoryWriter::open(&setup.history_path).map_err(describe_path(&setup.history_path))?,
+            false => HistoryWriter::from_standard_output()?,
+        },
         traffic: TrafficFile::open(directory).map_err(describe_path(directory))?,
         directory: directory.into(),
         origin: None,

@@ -1,14 +1,17 @@
-//! The history file, to which the launcher and every agent append directly.
+//! The history file. Agents append to it directly only if the run can resume, and otherwise through the launcher,
+//! since thousands of writers form a lock convoy on one file.
 //!
 //! Each event is one `write` in append mode, so it survives a SIGKILL of either process and lines never
 //! interleave. A kill or a power loss inside a write leaves a fragment, on which nothing has acted yet.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufRead, BufReader, Write};
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 
 use serde::de::IgnoredAny;
+use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::history::{HistoryEvent, HistoryFormat};
 
@@ -23,6 +26,25 @@ pub(super) struct HistoryWriter {
 impl HistoryWriter {
     pub fn open(path: &Path) -> io::Result<Self> {
         Ok(Self { file: Arc::new(OpenOptions::new().append(true).open(path)?) })
+    }
+
+    /// Returns a writer to the pipe that the launcher passes to [`Self::relay_events`].
+    pub fn from_standard_output() -> io::Result<Self> {
+        Ok(Self { file: Arc::new(io::stdout().as_fd().try_clone_to_owned()?.into()) })
+    }
+
+    /// Appends the complete lines of `pipe` until it closes.
+    pub async fn relay_events(self, mut pipe: impl AsyncRead + Unpin) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        loop {
+            buffer.reserve(2048);
+            if pipe.read_buf(&mut buffer).await? == 0 {
+                return Ok(());
+            }
+            if let Some(last_index) = buffer.iter().rposition(|byte| *byte == b'\n') {
+                (&*self.file).write_all(buffer.drain(..=last_index).as_slice())?;
+            }
+        }
     }
 
     pub fn append_event(&self, format: &HistoryFormat, event: &HistoryEvent) -> io::Result<()> {
@@ -81,6 +103,14 @@ impl HistoryReader {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_relay_joins_split_lines_and_drops_a_final_fragment() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let pipe = AsyncReadExt::chain(&b"first\nsec"[..], &b"ond\nthi"[..]);
+        HistoryWriter::open(file.path()).unwrap().relay_events(pipe).await.unwrap();
+        assert_eq!(fs::read_to_string(file.path()).unwrap(), "first\nsecond\n");
+    }
 
     #[test]
     fn fragments_are_removed_and_the_events_after_them_are_kept() {

@@ -58,7 +58,7 @@ impl Deref for Cluster {
 /// Empties the history for a new run, or repairs it for a resumed one. Returns its real path.
 fn prepare_history(path: &Path, is_resumed: bool) -> io::Result<PathBuf> {
     if fs::metadata(path).is_ok_and(|metadata| !metadata.is_file()) {
-        return Err(io::Error::other("the history must be a regular file, since every agent appends to it"));
+        return Err(io::Error::other("the history must be a regular file, since agents may append to it"));
     }
     if !is_resumed {
         File::create(path)?;

@@ -9,7 +9,9 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, se
 use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
+use tokio::task::JoinSet;
 
+use super::history_file::HistoryWriter;
 use super::protocol::{Control, Setup};
 use super::{ClusterError, describe_path};
 
@@ -27,8 +29,11 @@ pub(super) struct Process {
     child: Child,
     /// The agent exits when this closes.
     input: ChildStdin,
-    /// Open until the agent is ready.
+    /// Moves to `relay` when the agent is ready.
     output: Option<ChildStdout>,
+    history: HistoryWriter,
+    /// Holds at most one task, which copies the agent's events to the history.
+    relay: JoinSet<io::Result<()>>,
     control: Option<Control>,
     is_paused: bool,
 }
@@ -66,6 +71,7 @@ impl Process {
         executable: &Path,
         device_directory: &Path,
         setup: &Setup,
+        history: &HistoryWriter,
     ) -> Result<Self, ClusterError> {
         let log_path = get_log_path(device_directory);
         let log =
@@ -76,7 +82,15 @@ impl Process {
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).process_group(0).kill_on_drop(true);
         let mut child = command.spawn().map_err(describe_path(executable))?;
         let input = child.stdin.take().ok_or_else(|| io::Error::other("the agent has no standard input"))?;
-        let mut process = Self { output: child.stdout.take(), child, input, control: None, is_paused: false };
+        let mut process = Self {
+            output: child.stdout.take(),
+            child,
+            input,
+            history: history.clone(),
+            relay: JoinSet::new(),
+            control: None,
+            is_paused: false,
+        };
         process.send_message(setup).await?;
         Ok(process)
     }
@@ -119,14 +133,23 @@ impl Process {
         if let Some(output) = &mut self.output
             && output.read_u8().await.is_ok()
         {
-            self.output = None;
+            if let Some(output) = self.output.take() {
+                self.relay.spawn(self.history.clone().relay_events(output));
+            }
             return Ok(ProcessEvent::Ready);
         }
-        self.child.wait().await.map(ProcessEvent::Exited)
+        let status = self.child.wait().await?;
+        self.finish_relay().await.map(|()| ProcessEvent::Exited(status))
+    }
+
+    /// Waits until the history holds every event that the exited agent wrote.
+    async fn finish_relay(&mut self) -> io::Result<()> {
+        self.relay.join_next().await.transpose()?.unwrap_or(Ok(()))
     }
 
     /// Sends SIGKILL, and waits until the ports and the data directory are released.
     pub async fn kill_agent(mut self) -> io::Result<()> {
-        self.child.kill().await
+        self.child.kill().await?;
+        self.finish_relay().await
     }
 }

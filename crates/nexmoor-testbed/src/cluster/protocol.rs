@@ -1,5 +1,6 @@
 //! What the launcher tells a device's process: one [`Setup`] and then any number of [`Control`] messages, each a
-//! line of JSON on standard input. The process writes one line to standard output once its sockets are bound.
+//! line of JSON on standard input. The process writes one line to standard output once its sockets are bound,
+//! and then its history events, unless [`Setup::syncs_history`] is set.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

@@ -134,7 +134,8 @@ impl Supervisor<'_> {
                 .map_or(now_s.max(-options.warm_up_s), |start_s| super::get_unix_time_s() - start_s);
             let setup =
                 Setup { api_address: self.device.api_address, boot_time_s, ..self.shared.setup.clone() };
-            self.process = Some(Process::spawn(&options.executable, directory, &setup).await?);
+            self.process =
+                Some(Process::spawn(&options.executable, directory, &setup, &self.shared.history).await?);
             self.publish_state(ProcessState::Starting);
         }
         if let Some(process) = self.process.as_mut().filter(|process| process.is_ready()) {
