@@ -7,9 +7,10 @@ thousand of them run on one test machine, so an idle one must cost nothing. The 
 
 ## Structure
 
-One tokio thread owns the core, and one more thread writes. HTTP handlers send closures to the loop, so there is no lock and a new route
-needs no new message type. The loop runs all queued closures before it asks the core for a write, and submissions that arrive during a
-write share the next. Waits and streams hold a `watch` receiver and read the current answer when woken, so no client has a queue.
+One thread owns the core, one runs tokio for the API ([footprint.md](footprint.md) says why), and a third writes. HTTP handlers send
+closures to the loop, so there is no lock and a new route needs no new message type. The loop runs all queued closures before it asks the
+core for a write, and submissions that arrive during a write share the next. Waits and streams hold a `watch` receiver and read the current
+answer when woken, so no client has a queue.
 
 `Hooks` is one trait in the core's style (`filter_frame`, `poll_frame`, `poll_timeout`), since the radio model is a state machine too.
 
@@ -43,8 +44,9 @@ libc. The kernel maps the neighbors of each touched page, so resident code follo
 | everything together | 3.7 MB | 7.7 MB |
 
 The last row became `nexmoor-device` under `--profile device`, with curve25519 kept at full optimization. With pubsub and the dashboard
-added, it is 8.5 MB and the full command 13.6 MB. The 5 MB goal is missed. Mapped code is clean and shared, so 1,000 agents on one
-machine pay for it once. Dropping those pages with `madvise` after the start was not tried: it lowers the figure and frees nothing.
+added, it is 8.5 MB and the full command 13.6 MB. [footprint.md](footprint.md) has the later steps. The 5 MB goal is missed. Mapped code is
+clean and shared, so 1,000 agents on one machine pay for it once. Dropping those pages with `madvise` after the start was not tried: it
+lowers the figure and frees nothing.
 
 The size-optimized build was expected to cost CPU time, and none was measurable. In a mesh of 200 processes on `calm`, with no radio
 model, one cycle's input and round took a median of 19 ms (release) and 16 ms (device), and 120 ms at the busiest device in both. In the

@@ -9,9 +9,9 @@ that counted a device without a record. An option without a number was rejected 
 | option | why not |
 | --- | --- |
 | The launcher streams events from the HTTP API | Whatever is in flight at a SIGKILL is lost. |
-| Agents write to a pipe that the launcher drains | It survives an agent's SIGKILL, but not the launcher's. |
+| Agents write to a pipe that the launcher drains (chosen unless the run can resume) | It survives an agent's SIGKILL, but not the launcher's. |
 | One file per agent, merged later | A run that never resumes leaves no history, and a live view must poll 1,000 files. |
-| Every process appends to one file (chosen) | |
+| Every process appends to one file (chosen if the run can resume) | Thousands of agents form a [lock convoy](footprint.md#a-lock-convoy-in-the-testbed). |
 
 An agent writes each event in one `write` with `O_APPEND`, before the frames that follow from it are sent. That write is not
 atomic under SIGKILL: of 2,000 kills of a process that appended 300-byte lines in a loop on Linux, 55 left a partial line.

@@ -17,7 +17,7 @@ signatures, and still finish three cycles of 4,000 devices in 30 s. A failure ha
 - **Stalls come from their own random stream**, independent of the traffic. The flood measurement therefore meets the
   same stalls as the round that it is compared with.
 - **One verification cache for all devices**, keyed by a hash of key, digest and signature. Real devices verify for
-  themselves, so simulated CPU time says nothing about theirs. The gain of the cache was not measured alone.
+  themselves, so simulated CPU time says nothing about theirs. [footprint.md](footprint.md) profiles both.
 
 ## Measurements
 
