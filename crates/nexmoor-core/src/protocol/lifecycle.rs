@@ -17,6 +17,9 @@ use crate::{Instant, NodeId, Round};
 
 /// Hop times after which a neighbor that has not followed into a round is sent a signed request.
 const FOLLOW_HOPS: u32 = 10;
+/// The marks of a larger fleet that boots together would bloat the census, so a device omits its mark where only a
+/// quorum that lost its disks, or a group that did so in the first round, can have signed before.
+const MAX_MARKED_NODE_COUNT: usize = 128;
 
 /// This device's request for the next round.
 #[derive(Default)]
@@ -58,8 +61,8 @@ impl Protocol {
         let (mesh, now) = (self.environment.mesh.clone(), self.environment.now);
         let has_listened = self.has_listened();
         let is_up_to_date = has_listened && now >= self.get_listening_end();
-        // A whole fleet that boots together would bloat the census, so the mark is omitted where that is safe.
-        self.recovery.is_rejoin_listed = self.recovery.is_rejoining && !(has_listened && cause.is_some());
+        let may_omit_mark = has_listened && cause.is_some() && mesh.get_node_count() > MAX_MARKED_NODE_COUNT;
+        self.recovery.is_rejoin_listed = self.recovery.is_rejoining && !may_omit_mark;
         let state = self
             .next
             .take()

@@ -18,7 +18,9 @@ pub(crate) struct Neighbor {
 
     /// Whether the neighbor has sent a hello to this boot.
     pub has_sent_hello: bool,
-    /// Whether it was catching up itself when it last did.
+    /// The round that it claimed in its latest hello.
+    pub hello_round: Round,
+    /// Whether it was catching up itself then.
     pub is_catching_up: bool,
     /// The round in which it last sent garbage.
     pub caught_round: Option<Round>,

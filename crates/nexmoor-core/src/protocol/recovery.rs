@@ -132,8 +132,9 @@ impl Protocol {
     pub(super) fn handle_hello(&mut self, index: usize, hello: &Hello) {
         let (mesh, verifier, node) =
             (self.environment.mesh.clone(), self.environment.verifier.clone(), self.environment.node);
-        (self.neighbors[index].has_sent_hello, self.neighbors[index].is_catching_up) =
-            (true, hello.is_catching_up);
+        let neighbor = &mut self.neighbors[index];
+        (neighbor.has_sent_hello, neighbor.hello_round, neighbor.is_catching_up) =
+            (true, hello.round, hello.is_catching_up);
         self.recovery.first_hello.get_or_insert(self.environment.now);
         if hello.requests_reply {
             self.send_state(index);

@@ -21,7 +21,9 @@ const RERUN_DIVISOR: u32 = 10;
 impl Protocol {
     /// Returns whether a neighbor has entered the next round.
     fn is_superseded(&self) -> bool {
-        self.neighbors.iter().any(|neighbor| neighbor.has_entered(self.current.round.get_next()))
+        let next = self.current.round.get_next();
+        // A restarted neighbor that may not sign has no record to show.
+        self.neighbors.iter().any(|neighbor| neighbor.has_entered(next) || neighbor.hello_round == next)
     }
 
     /// Returns whether the round has gone without a new root or a neighbor joining it for its timeout.
@@ -30,11 +32,19 @@ impl Protocol {
         let plans = self.current.pipeline.get_sweeps().filter_map(|sweep| sweep.query.iteration.as_ref());
         let iteration_time =
             plans.map(|plan| timing.get_timeout(plan.timeout_hops)).max().unwrap_or(Duration::ZERO);
+        // Rounds that failed in their census are no reason to give the stages more time.
+        let is_past_failure = self.current.pipeline.get_accepted_basis().is_some()
+            && !self
+                .previous_census
+                .as_ref()
+                .and_then(|root| root.get_census())
+                .is_some_and(|census| census.is_accepted);
+        let failure_count = if is_past_failure { 0 } else { self.unfinished_count };
         let factor = if self.is_superseded() {
             // It grows all the same, so that a corrupt neighbor cannot starve slow rounds.
-            1 << self.unfinished_count.saturating_sub(1).min(MAX_DOUBLING_COUNT + 1)
+            1 << failure_count.saturating_sub(1).min(MAX_DOUBLING_COUNT + 1)
         } else {
-            2 << self.unfinished_count.min(MAX_DOUBLING_COUNT)
+            2 << failure_count.min(MAX_DOUBLING_COUNT)
         };
         let joins = self.neighbors.iter().filter(|neighbor| neighbor.get_round() == Some(self.current.round));
         let start = joins.map(|neighbor| neighbor.joined).fold(self.current.progressed, Instant::max);

@@ -106,3 +106,27 @@ fn a_device_whose_only_neighbor_lost_its_disk_too_never_settles_on_an_uncounted_
         assert!(simulation.is_mesh_settled());
     }
 }
+
+/// The three count rounds from 1 again, and meet the settled round 2 when device 3 returns.
+#[test]
+fn a_quorum_that_lost_its_disks_never_settles_on_the_census_of_its_earlier_records() {
+    let mut scenario = create_scenario(4, [(0, 1), (0, 2), (0, 3), (1, 2)]);
+    scenario.deployment.workflow.policy.quorum = 0.75;
+    let mut simulation = start_settled_mesh(&scenario);
+    assert!(submit_input(&mut simulation, 2, 5.0, 10.0));
+    let sides = vec![[0, 1, 2].map(NodeId).into(), vec![NodeId(3)]];
+    inject_fault(&mut simulation, FaultKind::Partition { sides, one_way: false }, &[], 25.0);
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &[0, 1, 2], 1.0);
+    simulation.run_for(15.0);
+    simulation.submit_input(NodeId(0), &[1.0]).unwrap();
+    simulation.take_history();
+    simulation.run_for(10.0 + SETTLE_S);
+    for event in simulation.get_history() {
+        if let HistoryEvent::Answer(answer) = event
+            && (answer.node, answer.round.0, answer.stage_index, answer.reason) == (NodeId(2), 2, SHARE, None)
+        {
+            assert_eq!(answer.value.as_deref(), Some(&[5.0][..]));
+        }
+    }
+    assert!(simulation.is_mesh_settled());
+}
