@@ -19,7 +19,7 @@ use super::direct::{Direct, DirectGains};
 use super::encoding::{MAX_VALUE_BYTES, get_max_magnitude, select_value_bytes};
 use super::gains::compute_gains;
 use super::jacobi::JacobiPlan;
-use super::jacobi::subdomain::{Decomposition, Extent};
+use super::jacobi::subdomain::{Decomposition, Extent, Subdomain, build_subdomains};
 use super::prediction::{Cost, MAX_EXCHANGE_COUNT, Model};
 use super::real::DoubleDouble;
 use super::system::{System, get_level_count};
@@ -41,9 +41,6 @@ const MAX_SUBDOMAIN_SHARE: f64 = 0.75;
 const MAX_PEER_COUNT: usize = 16;
 /// A subdomain of this many rows is allowed whatever its share, as a smaller one would need dozens of exchanges.
 const MAX_WHOLE_SYSTEM_ROW_COUNT: usize = 64;
-/// The default overlap aims at this fraction of the contraction that the check needs. Distant peers, whose values are
-/// the slowest, then need fewer exchanges than near ones.
-const OVERLAP_HEADROOM: f64 = 1e-4;
 /// The first attempt's timeout over its predicted length, with two spare exchanges.
 const TIMEOUT_FACTOR: f64 = 1.1;
 /// Fewer bytes per value miss the tolerance at a value near 0, even in a well-conditioned system.
@@ -80,14 +77,14 @@ fn select_units(mesh: &Mesh, system: &System) -> Decomposition {
     decomposition
 }
 
-/// Returns the least overlap that needs as few exchanges to reach `target` as any within the limits.
+/// Returns the deepest overlap within the limits with which one exchange does not already reach `target`, and its
+/// subdomains. Distant peers, whose values are the slowest, then have so little influence that they publish once.
 fn select_overlap(
     mesh: &Mesh,
-    model: &Model<'_>,
     system: &System,
     units: Decomposition,
     target: f64,
-) -> Option<Decomposition> {
+) -> Option<(Decomposition, Vec<Subdomain>)> {
     let share_row_count = (MAX_SUBDOMAIN_SHARE * system.get_row_count() as f64) as usize;
     let max_row_count = share_row_count.clamp(MAX_WHOLE_SYSTEM_ROW_COUNT, MAX_SUBDOMAIN_ROW_COUNT);
     let is_within_limits = |decomposition: &Decomposition| {
@@ -96,21 +93,20 @@ fn select_overlap(
     };
     let candidates: Vec<_> = (0..=MAX_OVERLAP).map(|overlap| Decomposition { overlap, ..units }).collect();
     let candidates = &candidates[..candidates.partition_point(is_within_limits).max(1)];
-    let count_exchanges = |decomposition: &Decomposition| {
-        Some(model.predict_iteration(system, *decomposition, OVERLAP_HEADROOM * target)?.exchange_count)
+    let compute_gain = |decomposition: &Decomposition| {
+        let subdomains = build_subdomains(mesh, system, *decomposition)?;
+        Some(get_max_magnitude(subdomains.iter().map(Subdomain::get_exchange_gain)))
     };
-    // With one exchange, the overlap would grow to its limits for the sake of a few units.
-    let exchange_count = candidates.iter().rev().find_map(count_exchanges)?.max(2);
-    let is_slower = |decomposition: &Decomposition| {
-        count_exchanges(decomposition).is_some_and(|count| count > exchange_count)
-    };
-    // A system that is too stiff for the model gains the most from the deepest overlap.
-    let index = if exchange_count < MAX_EXCHANGE_COUNT {
-        candidates.partition_point(is_slower)
-    } else {
-        candidates.len() - 1
-    };
-    candidates.get(index).copied()
+    let count =
+        candidates.partition_point(|candidate| compute_gain(candidate).is_some_and(|gain| gain > target));
+    let mut index = count.saturating_sub(1);
+    // In a small, stiff system the gain can jump from almost 1 to 0 with the overlap that covers it.
+    if candidates.get(count).and_then(compute_gain).is_some()
+        && compute_gain(&candidates[index]).is_some_and(|gain| gain > libm::cbrt(target))
+    {
+        index = count;
+    }
+    Some((candidates[index], build_subdomains(mesh, system, candidates[index])?))
 }
 
 /// Returns half the smallest magnitude in the solution for the constant part, or 0 if that is below the floor of
@@ -148,13 +144,12 @@ fn plan_jacobi(
     let max_term_count = (max_cell_count.max().unwrap_or(1) * get_level_count(mesh)) as f64;
     let (units, error_budget) = (select_units(mesh, system), mesh.get_policy().tolerance / residual_gain);
     let target = error_budget * target_ratio;
-    let given = options.overlap.map(|overlap| Decomposition { overlap, ..units });
-    let (decomposition, iteration) = given
-        .or_else(|| select_overlap(mesh, model, system, units, target))
-        .and_then(|decomposition| {
-            Some((decomposition, model.predict_iteration(system, decomposition, target)?))
-        })
-        .ok_or("the equations of a zone are too dense to factor")?;
+    let selection = match options.overlap.map(|overlap| Decomposition { overlap, ..units }) {
+        Some(given) => build_subdomains(mesh, system, given).map(|subdomains| (given, subdomains)),
+        None => select_overlap(mesh, system, units, target),
+    };
+    let (decomposition, subdomains) = selection.ok_or("the equations of a zone are too dense to factor")?;
+    let iteration = model.predict_iteration(system, &subdomains, target);
     let timeout_hops =
         (TIMEOUT_FACTOR * f64::from(iteration.exchange_count + 2) * iteration.exchange_hops.max(1.0)) as u32;
     let plan = JacobiPlan {

@@ -14,7 +14,7 @@ use nexmoor_core::{Mesh, NodeId, ZoneId};
 use super::direct::factors::Front;
 use super::encoding::get_max_magnitude;
 use super::jacobi::check::find_open_rows;
-use super::jacobi::subdomain::{Decomposition, Extent, Subdomain};
+use super::jacobi::subdomain::{Decomposition, Subdomain};
 use super::system::{System, get_zones};
 
 /// The measured time of the slowest path over the sum of its links' expected costs.
@@ -198,24 +198,15 @@ impl<'a> Model<'a> {
     }
 
     /// Predicts the iteration by running the hosts' contraction bound in synchronous exchanges until it reaches
-    /// `target`. Returns `None` if a subdomain cannot be factored.
-    pub fn predict_iteration(
-        &self,
-        system: &System,
-        decomposition: Decomposition,
-        target: f64,
-    ) -> Option<IterationCost> {
-        let mesh = self.mesh;
-        let subdomains = decomposition.get_units(mesh).map(|unit| {
-            Some((unit, Subdomain::new(system, Extent::new(mesh, system, decomposition, unit))?))
-        });
-        let subdomains: Vec<(ZoneId, Subdomain)> = subdomains.collect::<Option<_>>()?;
-        let exchange_count = count_exchanges(system, &subdomains, target);
-        let (mut exchange, mut exchange_hops) = (Cost::default(), 0.0_f64);
-        for (unit, Subdomain { extent, .. }) in &subdomains {
+    /// `target`.
+    pub fn predict_iteration(&self, system: &System, subdomains: &[Subdomain], target: f64) -> IterationCost {
+        let (mesh, exchange_count) = (self.mesh, count_exchanges(system, subdomains, target));
+        // A host waits one hop time after it has published, even if its peers are on the same device.
+        let (mut exchange, mut exchange_hops) = (Cost { seconds: self.hop_seconds, bytes: 0.0 }, 0.0_f64);
+        for Subdomain { extent, .. } in subdomains {
             let hosts: Vec<NodeId> = extent.peers.iter().map(|peer| mesh.get_zone(*peer).site[0]).collect();
             for (peer, route) in
-                extent.peers.iter().zip(find_routes(mesh, mesh.get_zone(*unit).site[0], &hosts))
+                extent.peers.iter().zip(find_routes(mesh, mesh.get_zone(extent.unit).site[0], &hosts))
             {
                 let byte_count = PUBLICATION_OVERHEAD_BYTES + 5 * extent.find_positions(*peer, true).len();
                 exchange.seconds = exchange.seconds.max(self.get_route_seconds(route, byte_count));
@@ -225,21 +216,21 @@ impl<'a> Model<'a> {
         }
         let exchanges = f64::from(exchange_count);
         let bytes = exchanges * PUBLICATIONS_PER_EXCHANGE * exchange.bytes / mesh.get_node_count() as f64;
-        Some(IterationCost {
+        IterationCost {
             cost: Cost { seconds: exchanges * exchange.seconds, bytes },
             exchange_count,
             exchange_hops,
-        })
+        }
     }
 }
 
 /// Returns the synchronous exchanges after which the contraction of every row is within `target`.
-fn count_exchanges(system: &System, subdomains: &[(ZoneId, Subdomain)], target: f64) -> u32 {
+fn count_exchanges(system: &System, subdomains: &[Subdomain], target: f64) -> u32 {
     let (mut contractions, mut exchange_count) = (vec![1.0; system.get_row_count()], 0);
     while exchange_count < MAX_EXCHANGE_COUNT && contractions.iter().any(|contraction| *contraction > target)
     {
         let previous = contractions.clone();
-        for (_, subdomain) in subdomains {
+        for subdomain in subdomains {
             let extent = &subdomain.extent;
             let get_peer_error = |peer: &ZoneId| {
                 get_max_magnitude(

@@ -3,10 +3,9 @@
 //! Every principal submatrix of an H-matrix can be factored in any order without pivoting, so rows are eliminated by
 //! minimum degree. Only hosts use the factors, so nothing here needs to be bit-identical.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeSet;
 use alloc::vec;
 use alloc::vec::Vec;
-use core::ops::Range;
 
 use crate::linear::direct::factors::index_labels;
 use crate::linear::system::System;
@@ -14,28 +13,51 @@ use crate::linear::system::System;
 /// The most multiplications of one factorization, which takes about 0.1 s on a fast processor.
 const MAX_OPERATION_COUNT: usize = 4_000_000;
 
-/// The row position, column position and scaled value of an entry of the matrix.
-pub(super) type Entry = (usize, usize, f64);
-
-/// Returns the entries of `rows` in `columns`, each divided by its row's diagonal entry.
-pub(super) fn collect_entries(system: &System, rows: &[u32], columns: &[u32]) -> Vec<Entry> {
-    let (positions, mut entries) = (index_labels(columns), Vec::new());
+/// Calls `visit` with the row position, column position and value of each entry of `rows` in `columns`. Each value is
+/// divided by its row's diagonal entry.
+pub(super) fn visit_entries(
+    system: &System,
+    rows: &[u32],
+    columns: &[u32],
+    mut visit: impl FnMut(usize, usize, f64),
+) {
+    let positions = index_labels(columns);
     for (position, row) in rows.iter().enumerate() {
         let diagonal = system.get_entry(*row, *row);
-        let nonzeros = system.get_entries(*row).filter(|entry| entry.1 != 0.0);
-        entries.extend(
-            nonzeros
-                .filter_map(|(column, value)| Some((position, *positions.get(&column)?, value / diagonal))),
-        );
+        for (column, value) in system.get_entries(*row).filter(|entry| entry.1 != 0.0) {
+            if let Some(column_position) = positions.get(&column) {
+                visit(position, *column_position, value / diagonal);
+            }
+        }
     }
-    entries
+}
+
+/// The entries of one row, ascending by column position.
+#[derive(Clone, Default)]
+struct SparseRow(Vec<(usize, f64)>);
+
+impl SparseRow {
+    fn find_column(&self, column: usize) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&column, |entry| entry.0)
+    }
+
+    fn add_entry(&mut self, column: usize, value: f64) {
+        match self.find_column(column) {
+            Ok(index) => self.0[index].1 += value,
+            Err(index) => self.0.insert(index, (column, value)),
+        }
+    }
+
+    fn remove_entry(&mut self, column: usize) -> Option<f64> {
+        Some(self.0.remove(self.find_column(column).ok()?).1)
+    }
 }
 
 struct Pivot {
-    position: usize,
+    position: u32,
     value: f64,
-    /// Its part of `Equations::couplings`.
-    couplings: Range<usize>,
+    /// The length of its part of `Equations::couplings`.
+    coupling_count: u32,
 }
 
 pub(super) struct Equations {
@@ -43,46 +65,46 @@ pub(super) struct Equations {
     pivots: Vec<Pivot>,
     /// For each pivot and each row that was coupled to it: the row's position, and the lower and upper factor.
     couplings: Vec<(usize, f64, f64)>,
-    /// The entries in columns whose values are given.
-    given_entries: Vec<Entry>,
+    /// The row position, column position and value of each entry in a column whose value is given.
+    given_entries: Vec<(usize, usize, f64)>,
 }
 
 impl Equations {
     /// Factors the first `solved_count` of `rows`. The values at the others are given, and all further values are 0.
     /// Returns `None` if the equations are singular or too dense.
     pub fn new(system: &System, rows: &[u32], solved_count: usize) -> Option<Self> {
-        let (mut matrix, mut given_entries) = (vec![BTreeMap::<usize, f64>::new(); solved_count], Vec::new());
-        for (row, column, value) in collect_entries(system, &rows[..solved_count], rows) {
+        let (mut matrix, mut given_entries) = (vec![SparseRow::default(); solved_count], Vec::new());
+        visit_entries(system, &rows[..solved_count], rows, |row, column, value| {
             if column < solved_count {
-                matrix[row].insert(column, value);
-                matrix[column].entry(row).or_default();
+                matrix[row].add_entry(column, value);
+                // The pattern is kept symmetric, so a pivot's row also names the rows that it updates.
+                matrix[column].add_entry(row, 0.0);
             } else {
                 given_entries.push((row, column, value));
             }
-        }
-        let mut queue: BTreeSet<(usize, usize)> = matrix.iter().map(BTreeMap::len).zip(0..).collect();
-        let (mut pivots, mut couplings, mut operation_count) = (Vec::new(), Vec::new(), 0);
+        });
+        let mut queue: BTreeSet<(usize, usize)> = matrix.iter().map(|row| row.0.len()).zip(0..).collect();
+        let (mut pivots, mut couplings, mut operation_count) =
+            (Vec::with_capacity(solved_count), Vec::new(), 0);
         while let Some((degree, position)) = queue.pop_first() {
             operation_count += degree * degree;
             let mut pivot_row = core::mem::take(&mut matrix[position]);
-            let value = pivot_row.remove(&position).filter(|value| value.is_normal())?;
+            let value = pivot_row.remove_entry(position).filter(|value| value.is_normal())?;
             if operation_count > MAX_OPERATION_COUNT {
                 return None;
             }
-            let start = couplings.len();
-            for (other, upper) in &pivot_row {
+            for (other, upper) in &pivot_row.0 {
                 let row = &mut matrix[*other];
-                queue.remove(&(row.len(), *other));
-                let lower = row.remove(&position)? / value;
-                pivot_row
-                    .iter()
-                    .for_each(|(column, entry)| *row.entry(*column).or_default() -= lower * entry);
-                queue.insert((row.len(), *other));
+                queue.remove(&(row.0.len(), *other));
+                let lower = row.remove_entry(position)? / value;
+                pivot_row.0.iter().for_each(|(column, entry)| row.add_entry(*column, -lower * entry));
+                queue.insert((row.0.len(), *other));
                 couplings.push((*other, lower, *upper));
             }
-            pivots.push(Pivot { position, value, couplings: start..couplings.len() });
+            pivots.push(Pivot { position: position as u32, value, coupling_count: pivot_row.0.len() as u32 });
         }
         couplings.shrink_to_fit();
+        given_entries.shrink_to_fit();
         Some(Self { pivots, couplings, given_entries })
     }
 
@@ -106,15 +128,17 @@ impl Equations {
         for (row, column, entry) in &self.given_entries {
             values[*row] -= convert_entry(*entry) * values[*column];
         }
-        for Pivot { position, couplings, .. } in &self.pivots {
-            for (other, lower, _) in &self.couplings[couplings.clone()] {
-                values[*other] -= convert_entry(*lower) * values[*position];
+        let mut couplings = self.couplings.iter();
+        for Pivot { position, coupling_count, .. } in &self.pivots {
+            for (other, lower, _) in couplings.by_ref().take(*coupling_count as usize) {
+                values[*other] -= convert_entry(*lower) * values[*position as usize];
             }
         }
-        for Pivot { position, value, couplings } in self.pivots.iter().rev() {
-            let terms = self.couplings[couplings.clone()].iter();
+        let mut couplings = self.couplings.iter().rev();
+        for Pivot { position, value, coupling_count } in self.pivots.iter().rev() {
+            let terms = couplings.by_ref().take(*coupling_count as usize);
             let sum: f64 = terms.map(|(other, _, upper)| convert_entry(*upper) * values[*other]).sum();
-            values[*position] = (values[*position] - sum) / convert_pivot(*value);
+            values[*position as usize] = (values[*position as usize] - sum) / convert_pivot(*value);
         }
     }
 }

@@ -9,66 +9,81 @@ use alloc::vec::Vec;
 
 use nexmoor_core::ZoneId;
 
-use super::equations::{Entry, Equations, collect_entries};
+use super::equations::{Equations, visit_entries};
 use super::subdomain::Extent;
 use crate::linear::system::System;
 
-/// A row of the publishing unit in the peer's extent.
-#[derive(Clone, Copy)]
-struct Source {
-    own_position: usize,
-    is_ghost: bool,
+/// Rows of the publishing unit in the peer's extent, as positions among the unit's rows: overlap rows, then ghosts.
+struct Sources {
+    positions: Vec<u32>,
+    overlap_count: usize,
+}
+
+impl Sources {
+    fn list_rows(&self, own_rows: &[u32]) -> Vec<u32> {
+        self.positions.iter().map(|position| own_rows[*position as usize]).collect()
+    }
+
+    fn list_terms(&self, varying_part: &[f64], values: &[f64]) -> Vec<f64> {
+        let get_term = |(index, position): (usize, &u32)| {
+            (if index < self.overlap_count { varying_part } else { values })[*position as usize]
+        };
+        self.positions.iter().enumerate().map(get_term).collect()
+    }
 }
 
 pub(super) struct Export {
-    /// The eliminated overlap rows, then the ghosts that are not shared.
-    interior: Vec<Source>,
-    equations: Equations,
-    shared: Vec<Source>,
-    /// The entries of the shared overlap rows in the columns of `interior`.
-    shared_entries: Vec<Entry>,
+    interior: Sources,
+    shared: Sources,
 }
 
 impl Export {
-    /// `own_positions` gives the position of each row of `unit`. Returns `None` if the equations are too dense.
-    pub fn new(
-        system: &System,
-        unit: ZoneId,
-        own_positions: &BTreeMap<u32, usize>,
-        peer_extent: &Extent,
-    ) -> Option<Self> {
-        let [(interior_rows, interior), (shared_rows, shared)] = [false, true].map(|is_shared| {
-            let describe_row = |position: usize| {
-                let (row, is_ghost) = (peer_extent.rows[position], position >= peer_extent.solved_count);
-                (row, Source { own_position: own_positions[&row], is_ghost })
-            };
+    /// `own_positions` gives the position of each row of `unit`.
+    pub fn new(unit: ZoneId, own_positions: &BTreeMap<u32, usize>, peer_extent: &Extent) -> Self {
+        let [interior, shared] = [false, true].map(|is_shared| {
             let positions = peer_extent.find_positions(unit, is_shared);
-            positions.into_iter().map(describe_row).unzip::<_, _, Vec<u32>, Vec<Source>>()
+            Sources {
+                overlap_count: positions.partition_point(|position| *position < peer_extent.solved_count),
+                positions: positions
+                    .iter()
+                    .map(|position| own_positions[&peer_extent.rows[*position]] as u32)
+                    .collect(),
+            }
         });
-        let count_solved = |sources: &[Source]| sources.partition_point(|source| !source.is_ghost);
-        Some(Self {
-            equations: Equations::new(system, &interior_rows, count_solved(&interior))?,
-            shared_entries: collect_entries(system, &shared_rows[..count_solved(&shared)], &interior_rows),
-            interior,
-            shared,
-        })
+        Self { interior, shared }
     }
 
-    /// Returns the condensed varying part at each shared overlap row, and then the value at each shared ghost. Both
-    /// arguments are in the order of the unit's rows, and `varying_part` is divided by the diagonal.
-    pub fn condense_terms(&self, varying_part: &[f64], values: &[f64]) -> Vec<f64> {
-        let get_term =
-            |source: &Source| if source.is_ghost { values } else { varying_part }[source.own_position];
-        let mut interior: Vec<f64> = self.interior.iter().map(get_term).collect();
-        self.equations.solve_rows(&mut interior);
-        let mut terms: Vec<f64> = self.shared.iter().map(get_term).collect();
-        self.shared_entries.iter().for_each(|(row, column, entry)| terms[*row] -= entry * interior[*column]);
-        terms
+    /// Returns the condensed varying part at each shared overlap row, and then the value at each shared ghost. The
+    /// slices are in the order of the unit's rows, and `varying_part` is divided by the diagonal.
+    ///
+    /// The factors are computed anew, since those for all peers together would double a host's memory.
+    pub fn condense_terms(
+        &self,
+        system: &System,
+        own_rows: &[u32],
+        varying_part: &[f64],
+        values: &[f64],
+    ) -> Option<Vec<f64>> {
+        let (interior_rows, shared_rows) =
+            (self.interior.list_rows(own_rows), self.shared.list_rows(own_rows));
+        let mut interior = self.interior.list_terms(varying_part, values);
+        Equations::new(system, &interior_rows, self.interior.overlap_count)?.solve_rows(&mut interior);
+        let mut terms = self.shared.list_terms(varying_part, values);
+        visit_entries(
+            system,
+            &shared_rows[..self.shared.overlap_count],
+            &interior_rows,
+            |row, column, entry| {
+                terms[row] -= entry * interior[column];
+            },
+        );
+        Some(terms)
     }
 
     /// Returns the largest of the unit's `errors` at a ghost of the peer.
     pub fn get_ghost_error(&self, errors: &[f64]) -> f64 {
-        let ghosts = self.interior.iter().chain(&self.shared).filter(|source| source.is_ghost);
-        ghosts.map(|source| errors[source.own_position]).fold(0.0, f64::max)
+        let ghosts =
+            [&self.interior, &self.shared].map(|sources| &sources.positions[sources.overlap_count..]);
+        ghosts.into_iter().flatten().map(|position| errors[*position as usize]).fold(0.0, f64::max)
     }
 }

@@ -5,6 +5,7 @@
 //! subdomain's influences. A host publishes to a peer when that bound has improved enough and the peer still needs
 //! it, and commits when it meets the strictest `target` that any peer has reported. See journal/jacobi.md.
 
+use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
 
@@ -14,11 +15,12 @@ use serde::{Deserialize, Serialize};
 
 use super::export::Export;
 use super::subdomain::{Extent, Subdomain};
-use super::{Attempt, Jacobi, JacobiPlan, MAX_MAGNITUDE};
+use super::{Attempt, Jacobi, JacobiPlan, MAX_MAGNITUDE, UNSOLVABLE};
 use crate::linear::SweepKind;
 use crate::linear::accuracy::RELATIVE_FLOOR;
 use crate::linear::direct::factors::index_labels;
 use crate::linear::encoding::{Block, Magnitude, decode_block, get_max_magnitude};
+use crate::linear::system::System;
 
 /// No target is below this, so a corrupt peer cannot demand publications without end.
 const MIN_TARGET: f64 = 1e-15;
@@ -49,6 +51,7 @@ struct Peer {
 }
 
 pub(super) struct UnitIteration {
+    system: Arc<System>,
     plan: JacobiPlan,
     subdomain: Subdomain,
     peers: Vec<Peer>,
@@ -88,7 +91,7 @@ impl UnitIteration {
         let subdomain = Subdomain::new(system, Extent::new(mesh, system, plan.decomposition, unit))?;
         let Extent { rows, own_count, solved_count, peers, .. } = &subdomain.extent;
         // If all hosts waited for the full gain of one exchange, none could reach it before another publishes.
-        let exchange_gain = get_max_magnitude(subdomain.propagate_errors(peers.iter().map(|_| Some(1.0))));
+        let exchange_gain = subdomain.get_exchange_gain();
         let required_gain = libm::sqrt(exchange_gain).min(0.9999);
         let own_positions = index_labels(&rows[..*own_count]);
         let scale_term = |(row, term): (&u32, f64)| term / system.get_entry(*row, *row);
@@ -106,18 +109,18 @@ impl UnitIteration {
         let build_peer = |(peer, gain): (&ZoneId, f64)| {
             let peer_extent = Extent::new(mesh, system, plan.decomposition, *peer);
             let positions = subdomain.extent.find_positions(*peer, true);
-            Some(Peer {
+            Peer {
                 base_terms: positions.into_iter().map(|position| (position, terms[position])).collect(),
-                export: Export::new(system, unit, &own_positions, &peer_extent)?,
+                export: Export::new(unit, &own_positions, &peer_extent),
                 // With any more, hosts could all stop just short of the target.
                 slack: Magnitude::round_down(
                     (1.0 + (1.0 - required_gain) / (peers.len() as f64 * gain)).min(1.0 / MIN_TARGET),
                 ),
                 received: None,
                 published: None,
-            })
+            }
         };
-        let peers = peers.iter().zip(subdomain.get_peer_gains()).map(build_peer).collect::<Option<_>>()?;
+        let peers = peers.iter().zip(subdomain.get_peer_gains()).map(build_peer).collect();
         Some(Self {
             is_cold_start: exchange_gain <= MIN_WARM_START_GAIN,
             values: previous_values
@@ -129,6 +132,7 @@ impl UnitIteration {
             peer_target: 1.0,
             is_converged: false,
             baseline: rows[..*own_count].iter().map(get_baseline).collect(),
+            system: jacobi.system.clone(),
             plan,
             subdomain,
             peers,
@@ -193,8 +197,10 @@ impl UnitIteration {
     /// Returns the contraction at which this unit, and every unit that it has heard of, expects to pass the check.
     fn compute_target(&self, attempt: &Attempt) -> f64 {
         let floor = self.estimate_floor(attempt);
+        // A cold start lacks the peers' varying parts, whose effect is like that of this unit's own.
+        let start = if self.is_cold_start { &self.baseline } else { &self.initial_values };
         // A larger initial error may lie beyond the units heard of, so it is never negligible.
-        let initial_error = get_max_difference(&self.values, &self.initial_values).max(0.01 * floor);
+        let initial_error = get_max_difference(&self.values, start).max(0.01 * floor);
         let ratio = if floor > 0.0 { floor / initial_error } else { RELATIVE_FLOOR };
         // A failed check may mean that these estimates were wrong, so each restart iterates longer.
         let caution = libm::pow(0.25, f64::from(attempt.restart_count));
@@ -246,7 +252,10 @@ impl Iteration for UnitIteration {
             if has_changed || self.is_publication_due(peer, contraction, target) {
                 let (target, slack) = (Magnitude::round_down(target), peer.slack);
                 let progress = Progress { restart_count: attempt.restart_count, contraction, target, slack };
-                let mut terms = peer.export.condense_terms(&self.varying_part, &deviations);
+                let own_rows = &self.subdomain.extent.rows;
+                let terms =
+                    peer.export.condense_terms(&self.system, own_rows, &self.varying_part, &deviations);
+                let mut terms = terms.ok_or(UNSOLVABLE)?;
                 let block = Block::quantize(&mut terms, self.plan.get_value_bytes());
                 publications.push(Publication { peer: Some(unit.0), value: block.into_payload(&progress) });
                 self.peers[index].published = Some(progress);

@@ -28,6 +28,7 @@ use super::accuracy::{Accuracy, RELATIVE_FLOOR};
 use super::encoding::{Magnitude, decode_block, select_value_bytes};
 use super::system::System;
 
+const UNSOLVABLE: &str = "the unit's equations are singular or too dense";
 /// The largest magnitude of a committed value. Sums and products of such values stay finite.
 const MAX_MAGNITUDE: f64 = 1e150;
 /// The Gauss-Seidel sweeps that approximate the solution for the constant part.
@@ -143,7 +144,7 @@ impl Jacobi {
             start.previous_commit.and_then(|commit| Some(decode_commit(commit, right_hand_side.len())?.0));
         let right_hand_side = right_hand_side.iter().map(|element| element.value);
         let iteration = UnitIteration::new(self, mesh, unit, right_hand_side, previous_values);
-        Ok(Box::new(iteration.ok_or("the unit's equations are singular or too dense")?))
+        Ok(Box::new(iteration.ok_or(UNSOLVABLE)?))
     }
 
     pub fn finish_attempt(

@@ -44,10 +44,11 @@ impl Decomposition {
 
 /// The rows that one unit reads.
 pub(in crate::linear) struct Extent {
+    pub unit: ZoneId,
     /// The unit's rows in the order of [`System::get_zone_rows`], then the overlap, then the ghosts.
     pub rows: Vec<u32>,
     /// The unit that owns each of `rows`.
-    pub owners: Vec<ZoneId>,
+    owners: Vec<ZoneId>,
     pub own_count: usize,
     /// The number of own and overlap rows.
     pub solved_count: usize,
@@ -82,9 +83,10 @@ impl Extent {
             };
             shared_rows.extend(system.get_coupled_rows(*row).iter().filter(is_foreign));
         }
+        rows.shrink_to_fit();
         let peers: BTreeSet<ZoneId> = owners[own_count..].iter().copied().collect();
         let is_shared = rows.iter().map(|row| shared_rows.contains(row)).collect();
-        Self { rows, owners, own_count, solved_count, peers: peers.into_iter().collect(), is_shared }
+        Self { unit, rows, owners, own_count, solved_count, peers: peers.into_iter().collect(), is_shared }
     }
 
     /// Returns the positions of the rows of `peer` that are shared, or of those that are not, ascending. A
@@ -106,9 +108,19 @@ pub(in crate::linear) struct Subdomain {
     pub extent: Extent,
     equations: Equations,
     /// For each peer and own row: the row's largest error per unit of error in that peer's values.
-    influences: Vec<Vec<f64>>,
+    influences: Vec<Vec<f32>>,
     /// The same with as large an error in each of the peer's terms, which applies until it has published.
-    initial_influences: Vec<Vec<f64>>,
+    initial_influences: Vec<Vec<f32>>,
+}
+
+/// Returns the subdomain of every unit, or `None` if one cannot be factored.
+pub(in crate::linear) fn build_subdomains(
+    mesh: &Mesh,
+    system: &System,
+    decomposition: Decomposition,
+) -> Option<Vec<Subdomain>> {
+    let extents = decomposition.get_units(mesh).map(|unit| Extent::new(mesh, system, decomposition, unit));
+    extents.map(|extent| Subdomain::new(system, extent)).collect()
 }
 
 impl Subdomain {
@@ -122,7 +134,7 @@ impl Subdomain {
                 .chain(shared_positions.iter().copied())
                 .for_each(|position| bounds[position] = 1.0);
             equations.bound_rows(&mut bounds);
-            bounds[..extent.own_count].to_vec()
+            bounds[..extent.own_count].iter().map(|bound| *bound as f32).collect()
         };
         let peers = || extent.peers.iter().copied();
         Some(Self {
@@ -150,14 +162,19 @@ impl Subdomain {
         for (index, peer_error) in peer_errors.enumerate() {
             let influences = if peer_error.is_some() { &self.influences } else { &self.initial_influences };
             for (error, gain) in errors.iter_mut().zip(&influences[index]) {
-                *error += gain * peer_error.unwrap_or(1.0);
+                *error += f64::from(*gain) * peer_error.unwrap_or(1.0);
             }
         }
         errors
     }
 
+    /// Returns the largest error of an own row per unit of error in the values of all peers.
+    pub fn get_exchange_gain(&self) -> f64 {
+        self.propagate_errors(self.extent.peers.iter().map(|_| Some(1.0))).into_iter().fold(0.0, f64::max)
+    }
+
     /// Returns the largest error of an own row per unit of error in the values of each peer.
     pub fn get_peer_gains(&self) -> impl Iterator<Item = f64> {
-        self.influences.iter().map(|influence| influence.iter().copied().fold(0.0, f64::max))
+        self.influences.iter().map(|influence| influence.iter().copied().fold(0.0, f32::max).into())
     }
 }
