@@ -96,6 +96,15 @@ fn a_short_encoding_that_misses_the_tolerance_is_repeated_at_full_precision() {
 }
 
 #[test]
+fn only_vectors_that_leave_a_region_are_quantized() {
+    for (region_size, expected_sweep_count) in [(40, 2), (144, 1)] {
+        let problem = Problem { region_size, ..Problem::build_aquifer(12, "direct") };
+        let driver = assert_settles(problem.with_setting("value_bytes", Setting::Number(3.0)), "direct");
+        assert_eq!(driver.queries.len(), expected_sweep_count, "region_size {region_size}");
+    }
+}
+
+#[test]
 fn devices_own_any_number_of_rows() {
     for (side, method) in [(1, "direct"), (7, "direct"), (1, "jacobi"), (7, "jacobi")] {
         let mut problem = Problem { side, ..Problem::build_aquifer(14, method) };

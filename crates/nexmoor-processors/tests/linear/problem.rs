@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nexmoor_core::manifest::{
-    Device, InputField, Link, Radio, Setting, SparseMatrix, StageSpec, Workflow, Zone,
+    Device, InputField, Link, Policy, Radio, Setting, SparseMatrix, StageSpec, Workflow, Zone,
 };
 use nexmoor_core::{Manifest, Mesh, NodeId, ZoneId};
 
@@ -48,7 +48,8 @@ fn add_zone(zones: &mut Vec<Zone>, side: usize, rows: Range<usize>, columns: Ran
 }
 
 /// Returns a square grid of devices with the input field `source`, in a quadtree of zones.
-pub fn build_mesh(side: usize) -> Mesh {
+pub fn build_mesh(side: usize, region_size: u32) -> Mesh {
+    let policy = Policy { region_size, ..Policy::default() };
     let mut zones = Vec::new();
     add_zone(&mut zones, side, 0..side, 0..side);
     let build_device = |index: usize| Device {
@@ -69,7 +70,7 @@ pub fn build_mesh(side: usize) -> Mesh {
         devices: (0..side * side).map(build_device).collect(),
         links: list_grid_edges(side).map(build_link).collect(),
         zones,
-        workflow: Workflow { inputs: vec![source], ..Workflow::default() },
+        workflow: Workflow { inputs: vec![source], policy, ..Workflow::default() },
     })
     .unwrap()
 }
@@ -168,6 +169,7 @@ impl Matrix {
 #[derive(Clone)]
 pub struct Problem {
     pub side: usize,
+    pub region_size: u32,
     pub matrix: Matrix,
     pub constant: Vec<f64>,
     pub sources: Vec<Option<f64>>,
@@ -181,6 +183,8 @@ impl Problem {
         let (size, mut random) = (matrix.0.len(), Random(7));
         Self {
             side: size.isqrt(),
+            // The direct method quantizes only outside regions.
+            region_size: if method == "direct" { 0 } else { Policy::default().region_size },
             constant: random.draw_vector(size, -1.0..1.0),
             sources: random.draw_vector(size, -1.0..1.0).into_iter().map(Some).collect(),
             row_devices: (0..size).collect(),

@@ -125,8 +125,9 @@ impl<T: Real> Direct<T> {
             ..Summary::default()
         };
         Ok(self.eliminate_front(
+            mesh,
+            cell,
             front,
-            get_depth(mesh, cell),
             value_bytes,
             values.into_iter().map(T::from).collect(),
             summary,
@@ -164,7 +165,7 @@ impl<T: Real> Direct<T> {
                 lower_bound: summary.lower_bound.max(child.lower_bound),
             };
         }
-        Ok(self.eliminate_front(front, get_depth(mesh, zone), value_bytes, values, summary))
+        Ok(self.eliminate_front(mesh, zone, front, value_bytes, values, summary))
     }
 
     /// Returns the accuracy of a full-precision sweep on the constant part alone.
@@ -189,15 +190,18 @@ impl<T: Real> Direct<T> {
 
     fn eliminate_front(
         &self,
+        mesh: &Mesh,
+        zone: ZoneId,
         front: &Front<T>,
-        depth: usize,
         value_bytes: u8,
         mut values: Vec<T>,
         mut summary: Summary,
     ) -> Reduction {
-        let pivot_count = front.factors.pivot_count;
+        let (pivot_count, depth) = (front.factors.pivot_count, get_depth(mesh, zone));
         let (pivot_rows, boundary_rows) = front.factors.rows.split_at(pivot_count);
-        let mut quantize = |values: &mut [T], rows: &[u32]| {
+        let mut quantize = |values: &mut [T], rows: &[u32], reader: ZoneId| {
+            // Within a region, vectors travel only after a fault, so shortening them would only use up the tolerance.
+            let value_bytes = if mesh.get_region(reader).is_some() { MAX_VALUE_BYTES } else { value_bytes };
             let mut quantized: Vec<f64> = values.iter().map(|value| value.to_f64()).collect();
             let block = Block::quantize(&mut quantized, value_bytes);
             for ((value, quantized), row) in values.iter_mut().zip(quantized).zip(rows) {
@@ -212,9 +216,10 @@ impl<T: Real> Direct<T> {
             }
             block
         };
-        let detail = quantize(&mut values[..pivot_count], pivot_rows);
+        let detail = quantize(&mut values[..pivot_count], pivot_rows, zone);
         front.factors.eliminate_forward(&mut values);
-        let upward = quantize(&mut values[pivot_count..], boundary_rows);
+        let upward =
+            quantize(&mut values[pivot_count..], boundary_rows, mesh.get_parent(zone).unwrap_or(zone));
         values.truncate(pivot_count);
         front.factors.substitute_backward(&mut values);
         let largest = get_max_magnitude(values.into_iter().map(T::to_f64));
