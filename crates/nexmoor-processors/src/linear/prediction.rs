@@ -27,6 +27,8 @@ const PUBLICATION_OVERHEAD_BYTES: usize = 170;
 const PUBLICATIONS_PER_EXCHANGE: f64 = 1.5;
 /// The bytes of one device's input in a census.
 const ROSTER_BYTES_PER_DEVICE: usize = 10;
+/// The bytes of the cell results in one message, without its certificate.
+const CELL_RESULTS_BYTES: usize = 250;
 /// The zones at which a sweep without an iteration starts.
 const REGIONS: Placement = Placement::Zone { max_device_count: u32::MAX };
 /// The model stops here and reports this many exchanges.
@@ -185,7 +187,22 @@ impl<'a> Model<'a> {
             let (factors, value_bytes) = (&fronts[zone.to_index()].factors, usize::from(value_bytes));
             ((factors.get_size() - factors.pivot_count) * value_bytes, factors.pivot_count * value_bytes)
         };
-        self.predict_later_sweep(REGIONS, get_byte_counts).1
+        let mesh = self.mesh;
+        if get_zones(mesh).all(|zone| mesh.get_region(zone).is_none()) {
+            return self.predict_later_sweep(REGIONS, get_byte_counts).1;
+        }
+        // The root's detail goes to the regions' sites, which certify the cells' results and send those on.
+        let (root_seconds, cost) = self.predict_later_sweep(REGIONS, |zone| (get_byte_counts(zone).0, 0));
+        let get_descent_seconds = |region: ZoneId| {
+            self.get_route_seconds(self.root_routes[region.to_index()], get_byte_counts(ZoneId::ROOT).1)
+                + CERTIFICATION_HOPS * self.hop_seconds
+                + self.get_route_seconds(self.flood_routes[region.to_index()], CELL_RESULTS_BYTES)
+        };
+        let regions = get_zones(mesh).filter(|zone| REGIONS.get_unit(mesh, *zone) == Some(*zone));
+        Cost {
+            seconds: root_seconds + regions.map(get_descent_seconds).fold(0.0, f64::max),
+            bytes: cost.bytes + CELL_RESULTS_BYTES as f64 * self.repetition,
+        }
     }
 
     /// Returns the time from the query to the root of Jacobi's check, without the iteration, and the whole cost.
