@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use super::absence::Absence;
 use super::delivery::{Deliveries, acknowledge_item};
-use super::details::{Audience, Details, push_details};
+use super::details::{Audience, Details, publish_details, relay_details};
 use super::environment::Environment;
 use super::hosting::{HostView, Hosting, WarmStarts};
 use super::pipeline::{Obstacle, Pipeline, StageState};
@@ -116,7 +116,7 @@ impl RoundState {
             self.witness.insert_certified(&environment.mesh, root);
         } else {
             // The witness that assembled the root may be corrupt, and keep its details to itself.
-            let details = self.witness.close_sweep(root);
+            let details = self.witness.close_sweep(root, &mut self.details);
             self.publish_details(environment, root, details, Audience::from_root(root));
         }
         self.witness.invalidate_zones(|zone| zone == ZoneId::ROOT);
@@ -145,7 +145,7 @@ impl RoundState {
             Item::Detail(signed) => {
                 let zone = destination.map(|destination| destination.site);
                 if let Some(zone) = zone.filter(|site| environment.mesh.has_zone(*site)) {
-                    push_details(environment, signed, zone, Audience::Devices);
+                    relay_details(environment, signed, zone);
                 }
                 return self.insert_details(environment, signed);
             }
@@ -178,7 +178,7 @@ impl RoundState {
     ) {
         if details.len() > usize::from(matches!(certified.detail, DetailReference::Inline(_))) {
             let signed = Arc::new(SignedDetail::new(&environment.mesh, certified, details));
-            push_details(environment, &signed, certified.header.zone, audience);
+            publish_details(environment, &signed, audience);
             self.insert_details(environment, &signed);
         }
     }

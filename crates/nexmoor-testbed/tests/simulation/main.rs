@@ -1,5 +1,6 @@
 //! Tests of the radio model, the scenario formats, the simulator and corrupt firmware.
 
+mod cell_results;
 mod corrupt_firmware;
 mod defences;
 mod fleet;

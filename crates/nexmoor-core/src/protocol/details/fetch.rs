@@ -59,15 +59,18 @@ struct Request {
 #[derive(Default)]
 pub(super) struct Requests {
     pending: BTreeMap<Digest, Request>,
-    /// Whether the latest detail came after a fetch. The push has then failed and is not worth waiting for.
-    has_fetched: bool,
+    /// The attempt at which a new request starts at once, if the latest detail came after a fetch. The push has
+    /// then failed and is not worth waiting for.
+    first_attempt: Option<u8>,
 }
 
 impl Requests {
     pub fn add_request(&mut self, environment: &Environment, missing: MissingDetail) {
-        let timeout = environment.timing.get_detail_timeout();
-        let due = if self.has_fetched { environment.now } else { environment.now + timeout };
-        let request = self.pending.entry(missing.digest).or_insert(Request { missing, attempt: 0, due });
+        let (attempt, due) = match self.first_attempt {
+            Some(attempt) => (attempt, environment.now),
+            None => (0, environment.now + environment.timing.get_detail_timeout()),
+        };
+        let request = self.pending.entry(missing.digest).or_insert(Request { missing, attempt, due });
         // One cell's result does not serve a device that needs the detail for other cells too.
         request.missing.cell_result.take_if(|key| missing.cell_result != Some(*key));
     }
@@ -78,7 +81,7 @@ impl Requests {
             *digest == key || request.missing.cell_result == Some(key)
         };
         for (_, request) in self.pending.extract_if(.., is_answered) {
-            self.has_fetched = request.attempt > 0;
+            self.first_attempt = request.attempt.checked_sub(1).map(|attempt| attempt.min(1));
         }
     }
 }
@@ -103,15 +106,37 @@ impl Details {
         }
     }
 
-    /// Replies with the requested cell result or else the detail, and returns true, if this device holds either.
+    /// Replies with the requested cell result, or else with the detail and those beneath it on the requester's
+    /// path. Returns false if this device holds neither.
     pub fn answer_fetch(&self, environment: &mut Environment, fetch: &Fetch, attempt: u8) -> bool {
         let mut keys = fetch.cell_result.iter().chain([&fetch.detail]);
-        let Some(held) = keys.find_map(|key| self.held.get(key)) else { return false };
-        let mesh = &environment.mesh;
-        let is_member = mesh.is_in_zone(fetch.requester, held.zone);
-        let scope = if is_member { mesh.get_cell(fetch.requester) } else { held.zone };
-        let reply = Item::Detail(Arc::new(held.signed.select_details(mesh, scope)));
-        environment.route_or_flood_item(&[fetch.requester], None, &reply, attempt);
+        let Some(first) = keys.find_map(|key| self.held.get(key)) else { return false };
+        let (mesh, mut targets) = (environment.mesh.clone(), Vec::from([fetch.requester]));
+        let is_member = mesh.is_in_zone(fetch.requester, first.zone);
+        let scope = if is_member { mesh.get_cell(fetch.requester) } else { first.zone };
+        // If the neighbors could not help, the whole cell asks. Its replies are then equal, and only one is sent.
+        if is_member && (1..FIRST_FLOOD_ATTEMPT).contains(&attempt) {
+            let members = mesh.get_zone_nodes(scope).iter().copied();
+            targets =
+                members.filter(|node| *node == fetch.requester || !environment.is_avoided(*node)).collect();
+        }
+        let mut path = Vec::from([first]);
+        for zone in mesh
+            .get_path_to_root(scope)
+            .take_while(|zone| *zone != first.zone)
+            .collect::<Vec<_>>()
+            .iter()
+            .rev()
+        {
+            let digest = path[path.len() - 1].detail.get_child_digest(&mesh, *zone);
+            let Some(held) = digest.and_then(|digest| self.held.get(&digest)) else { break };
+            path.push(held);
+        }
+        path.dedup_by_key(|held| held.signed.header);
+        for held in path {
+            let reply = Item::Detail(Arc::new(held.signed.select_details(&mesh, scope)));
+            environment.route_or_flood_item(&targets, None, &reply, attempt);
+        }
         true
     }
 }

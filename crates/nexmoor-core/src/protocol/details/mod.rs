@@ -12,7 +12,7 @@ use alloc::vec::Vec;
 
 pub(crate) use self::fetch::MissingDetail;
 use self::fetch::Requests;
-pub(crate) use self::push::{Audience, push_details};
+pub(crate) use self::push::{Audience, publish_details, relay_details};
 use super::environment::Environment;
 use super::pipeline::Obstacle;
 use crate::crypto::Digest;
@@ -46,6 +46,8 @@ struct HeldDetail {
 pub(crate) struct Details {
     /// By digest, and a cell's also by [`get_cell_key`].
     held: BTreeMap<Digest, Arc<HeldDetail>>,
+    /// What this witness computed but did not see certified, by digest. It cannot be sent to others.
+    uncertified: BTreeMap<Digest, Detail>,
     requests: Requests,
 }
 
@@ -65,6 +67,11 @@ impl Details {
         self.held.len() > held_count
     }
 
+    /// Stores details that this witness computed, for its own use if a root names them.
+    pub fn insert_uncertified(&mut self, details: Vec<(ZoneId, Detail)>) {
+        self.uncertified.extend(details.into_iter().map(|(_, detail)| (detail.get_digest(), detail)));
+    }
+
     /// Returns the certified result of `cell` under `root`, if it has arrived.
     pub fn get_cell_result(&self, root: &Certified, cell: ZoneId) -> Option<&Payload> {
         Some(&self.held.get(&get_cell_key(get_result_query(root), cell))?.detail.payload)
@@ -81,7 +88,8 @@ impl Details {
             let cell_result = (Audience::from_root(root) == Audience::Regions)
                 .then(|| get_cell_key(get_result_query(root), cell));
             let missing = MissingDetail { zone, digest, cell, cell_result };
-            self.held.get(&digest).map(|held| &held.detail).ok_or(Obstacle::MissingDetail(missing))
+            let detail = self.held.get(&digest).map(|held| &held.detail).or(self.uncertified.get(&digest));
+            detail.ok_or(Obstacle::MissingDetail(missing))
         };
         let mut detail = match &root.detail {
             DetailReference::None => return Ok(Vec::new()),

@@ -53,19 +53,26 @@ fn get_distributors(environment: &Environment, zone: ZoneId) -> Vec<NodeId> {
     witnesses
 }
 
-/// Passes on the part of `signed` that concerns `zone`, if this device is one of that zone's distributors.
-pub(crate) fn push_details(
-    environment: &mut Environment,
-    signed: &Arc<SignedDetail>,
-    zone: ZoneId,
-    audience: Audience,
-) {
-    let is_beneath = environment.mesh.get_path_to_root(zone).any(|ancestor| ancestor == signed.header.zone);
-    if is_beneath && get_distributors(environment, zone).contains(&environment.node) {
+/// Sends details that this witness has computed and seen certified, if it is a distributor. Any witness does if
+/// the first distributor has not signed, as that one may have failed.
+pub(crate) fn publish_details(environment: &mut Environment, signed: &Arc<SignedDetail>, audience: Audience) {
+    let zone = signed.header.zone;
+    let distributors = get_distributors(environment, zone);
+    let has_first_signed =
+        distributors.first().is_some_and(|first| signed.witnesses.get_signers().contains(first));
+    if distributors.contains(&environment.node) || !has_first_signed {
         match audience {
             Audience::Devices => push_to_devices(environment, signed, zone),
             Audience::Regions => push_to_regions(environment, signed, zone),
         }
+    }
+}
+
+/// Passes on details that are on their way down to `zone`, if this device is one of that zone's distributors.
+pub(crate) fn relay_details(environment: &mut Environment, signed: &SignedDetail, zone: ZoneId) {
+    let is_beneath = environment.mesh.get_path_to_root(zone).any(|ancestor| ancestor == signed.header.zone);
+    if is_beneath && get_distributors(environment, zone).contains(&environment.node) {
+        push_to_devices(environment, signed, zone);
     }
 }
 

@@ -168,10 +168,14 @@ impl Witness {
     }
 
     /// Forgets the sweep of `root`, and returns the details that this witness had computed for that very root.
-    pub fn close_sweep(&mut self, root: &Certified) -> Vec<(ZoneId, Detail)> {
+    /// Those of its other uncertified ballots go to `details`, as the root may name them.
+    pub fn close_sweep(&mut self, root: &Certified, details: &mut Details) -> Vec<(ZoneId, Detail)> {
         let query = root.header.query;
         let ballot = self.slots.remove(&(query, ZoneId::ROOT)).and_then(|slot| slot.ballot);
-        self.slots.retain(|(slot_query, _), _| *slot_query != query);
+        let slots = self.slots.extract_if(.., |(slot_query, _), _| *slot_query == query);
+        slots
+            .filter_map(|(_, slot)| slot.ballot)
+            .for_each(|ballot| details.insert_uncertified(ballot.details));
         self.votes.remove_votes(|vote| vote.header.query == query);
         self.evidence.remove_commits(query);
         ballot
