@@ -40,7 +40,42 @@ now covers the digest of the values, not the values. A neighbor forwards only th
 holds no real number, so it passes firmware that garbles numbers. Behind a relay that drops it, the mesh must still wait out the absence
 timeout, as it would for an honest device.
 
-In `outage`, honest devices behind a corrupt relay never got a root, so they kept requesting rounds, and their requests hold no number
-either. That tripled the traffic of later cycles. Ignoring such requests made it worse: on `outage` at 4,000 devices the third cycle took up to 61 s and 174 kB, presumably because the
-cut-off devices then ran ahead alone and flooded. The requests are honored again, within their budget, and floods from a caught neighbor are not
-relayed. On seeds 1 and 4 the later cycles take 18 to 25 s and 41 to 49 kB, against 13 kB without cut-off devices.
+### With a valid record
+
+On `valley` at 1,000 devices, seed 42, and at 250, seed 21, the device behind the corrupt relay was `covert`. Its record is valid, the relay garbles
+it, and the first cycle never settled. By a rough count, the generator places such a pair in one of 50 meshes of 4,000 devices.
+
+| option | verdict |
+| --- | --- |
+| Carry the record in a form without real numbers | It would pass this injector and nothing else: firmware can damage any encoding. Not built. |
+| Rebuild the record from its garbled copy | The same, and `nan` leaves nothing to rebuild. Not built. |
+| Let the only neighbor's accusation suffice | One corrupt device could then get an honest one excluded. |
+| Let a device behind a caught relay waive the wait | It may already have acknowledged an input, and the waiver needs the same relay. |
+| **The device signs its known-answer test** | Chosen. Both seeds settle in every cycle, in 9 to 14 s. |
+
+A device with one neighbor cannot have two accusers, so it signs its test, and its neighbor's record carries a wrong result as a proof for that round
+and the next. Like the short record, the proof holds a digest. Nobody can forge it against an honest device. Other devices sign nothing,
+so the cost is one byte in each record and 64 B for each test at the leaves.
+
+This is no general solution, and there is none. If the device passes the test, or the relay drops the proof, the mesh sees exactly what it sees of
+an honest device with an acknowledged input behind that relay. Promise 1 then has it wait.
+
+### Requests from behind a corrupt relay
+
+Honest devices behind a corrupt relay never get a root, so their rounds stall, and their requests for another hold no number and get out. That tripled
+the traffic of later cycles of `outage`. Ignoring such requests made it worse: at 4,000 devices the third cycle took up to 61 s and 174 kB, presumably because the
+cut-off devices then ran ahead alone and flooded. Honoring them, without relaying floods from a caught neighbor, left 41 to 49 kB a cycle.
+
+The requester now decides: a device that has seen no census in two rounds in a row asks for no third because of a stall, and waits for the schedule.
+On `outage` at 1,000 devices, seeds 1 and 2, cycles 1 and 2:
+
+| | rounds in a cycle | slowest device | median sent |
+| --- | --- | --- | --- |
+| before | 1 to 3 | 14 to 27 s | 13 to 37 kB |
+| after, with the other changes in [rounds.md](rounds.md#extra-rounds-after-restarts) | 1 | 11 to 12 s | 13 to 16 kB |
+
+## One corrupt device can make fresh waits time out
+
+A round is provably fresh only if every record names a census that holds a record signed after the call. A corrupt device can name none. It cannot be
+ignored: an honest device in a part that ran ahead on its own certificates also names none, and its record may really predate the call. Nor can it be
+accused, since a neighbor cannot show that it had the census before it sealed. So the wait times out, which is never a wrong answer. Not changed.

@@ -31,6 +31,54 @@ flooded census of the first cycle (an estimated 0.8 s). It now ends once every n
 Equivocation is judged by a random nonce for each boot, not by the incarnation: a wiped device whose clock restarts at 1970 can
 reuse an incarnation, and would have proved itself corrupt.
 
+## Extra rounds after restarts
+
+`storm` at 4,000 devices took up to 42.5 s after its last fault. A trace of every request for a round, on seeds 41 to 43, showed three causes.
+
+| cause | change | effect |
+| --- | --- | --- |
+| A restarted root witness asked for a new round at the first census with a quorum, to start the absence timeout, while late devices were still being counted. | It waits until the census has not improved for two sweep times, or a tenth of `absence_timeout`. | seed 41, cycle 1: 28.2 to 19.4 s |
+| A wiped device behind a wiped neighbor got no reply to its one fetch, and signed the next round without its input. The witnesses refused that record, which cost a third round. | It fetches twice, witnesses also answer from the previous round, and it signs nothing while it waits. | seed 41, cycle 2: 42.1 to 17.7 s |
+| A request took 6.6 and 7.6 s to cross the mesh. | It is sent redundantly, as roots are. | 4.3 and 5.0 s |
+
+One extra round remains in most seeds. A device at the edge of a one-way partition signs a record that reaches nobody, and then loses its disk. No
+copy of that record exists, and a second one might hold another input, so it needs a new round. Options that I did not build:
+
+- Signing only after a neighbor has acknowledged the input adds a link's round trip to every round, and does not help if that neighbor is wiped too.
+- Requesting without asking the witnesses saves 2 s, but every device that restarts in those 2 s finds the new round running and needs yet another.
+
+## Leaving a round together
+
+Each device decides by its own timers when to leave a round, and a device that has left no longer relays or witnesses it. In a dense mesh, two records of
+the next round pull everyone along. On a chain a device has one neighbor ahead, and the fault search found halves that took turns waiting for each
+other, for up to four stall timeouts.
+
+| change | reason |
+| --- | --- |
+| Once a neighbor has left, the timeout starts at half its length. | It still doubles to the same cap, so a corrupt neighbor cannot starve a slow round. |
+| A neighbor that joins the round counts as progress, once. | The devices ahead otherwise gave up just as the rest arrived. |
+| Rounds that a catch-up passes through do not double the timeout, nor do failed censuses once one is accepted. | A restarted device had the longest timeout of all. |
+| A device without a record of this boot leaves at once, unless the round is accepted and has a neighbor that did not restart. | Without the exception, two restarted neighbors ran ahead and the rest missed them for two minutes. |
+| After an unfinished round, a census gets two retry intervals before its round may be left. | With the root's site dead, each round ended at its first census, before the senders could turn to its signers. |
+| A request for a round is repeated. | Firmware had dropped it. |
+
+I considered a start certificate that grows along the flood until it has two independent signers. It would make leaving exact, but the changes
+above removed the failures without a new message.
+
+## Acknowledging a parameter
+
+A device acknowledged a quota just after its only neighbor died. It became absent, and rounds settled on the previous quota.
+
+| option | verdict |
+| --- | --- |
+| Wait for one neighbor | Two devices are cut off almost as easily as one, and the neighbor may be corrupt. |
+| Wait for a census that holds the parameter | Exact, but a parameter submitted at the start of the input window would wait 30 s for its reply. |
+| Wait for the root's witnesses | Two crossings of half the mesh, and they can be cut off with the device. |
+| **Wait for signed confirmations from nearby devices** | Chosen: one more than a quorum can do without, which is exact, capped at 12. |
+
+The offer goes to twice as many devices as must confirm, so it waits for no slow one. Inputs and parameters have separate tickets, so an
+input's reply does not wait behind a parameter's.
+
 ## Absence is decided at the root
 
 If each cell decided who is absent, a cell that is cut off whole would have nobody to decide. If each device decided for itself, a
@@ -59,3 +107,6 @@ failed a test: an idle device notices the silence only when it sends.) A device 
 For a while a device dropped the flag only after an accepted census. A fleet that boots with some devices dead has none for five minutes, so
 in `outage` at 4,000 devices the second round listed everybody, with a nonce each. Its census took 53 s to flood, and the cycle 61 to 115 s. A
 census with a quorum shows just as well that the device is not in an island, and now suffices.
+
+It does not if the quorum itself lost its disks: the fault search then found two devices that settled on wrong shares (seed 145878). A mesh of up to 128
+devices therefore never omits the flag, which costs at most 256 B in its first census.

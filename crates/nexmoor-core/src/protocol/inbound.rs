@@ -80,8 +80,10 @@ impl Protocol {
         let is_superseded =
             |held: &Record| held.round > record.content.round && held.round <= self.current.round.get_next();
         if !neighbor.record.as_ref().is_some_and(|held| is_superseded(&held.content)) {
-            if !neighbor.has_entered(record.content.round) {
-                neighbor.joined = self.environment.now;
+            if record.content.round > neighbor.joined.0
+                && record.content.round <= self.current.round.get_next()
+            {
+                neighbor.joined = (record.content.round, self.environment.now);
             }
             neighbor.record = Some(record);
         }

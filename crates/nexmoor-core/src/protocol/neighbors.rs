@@ -28,8 +28,8 @@ pub(crate) struct Neighbor {
     pub failed_test: Option<Signed<TestStatement>>,
     /// Its latest record, kept for its recovery.
     pub record: Option<Arc<Signed<Record>>>,
-    /// When it first showed a record for the round of `record`.
-    pub joined: Instant,
+    /// The highest round for which it has shown a record while that round was live, and when it first did.
+    pub joined: (Round, Instant),
     /// The latest request for a round that it relayed.
     pub start_request: Option<Signed<StartRequest>>,
     pub relay_budget: RelayBudget,
@@ -46,13 +46,8 @@ impl Neighbor {
         self.caught_round.is_some_and(|caught_round| caught_round.get_next() >= round)
     }
 
-    /// Returns the round of its latest record.
-    pub fn get_round(&self) -> Option<Round> {
-        self.record.as_ref().map(|record| record.content.round)
-    }
-
     pub fn has_entered(&self, round: Round) -> bool {
-        self.get_round() >= Some(round)
+        self.record.as_ref().is_some_and(|record| record.content.round >= round)
     }
 
     pub fn has_confirmed(&self, root: [u8; 8]) -> bool {

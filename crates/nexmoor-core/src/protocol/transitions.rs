@@ -26,29 +26,33 @@ impl Protocol {
         self.neighbors.iter().any(|neighbor| neighbor.has_entered(next) || neighbor.hello_round == next)
     }
 
+    /// Returns the stall timeout, which doubles with each unfinished round.
+    fn get_stall_timeout(&self) -> Duration {
+        let previous_census = self.previous_census.as_ref().and_then(|root| root.get_census());
+        // Rounds that failed in their census are no reason to give the stages more time.
+        let is_past_failure = self.current.pipeline.get_accepted_basis().is_some()
+            && !previous_census.is_some_and(|census| census.is_accepted);
+        let failure_count = if is_past_failure { 0 } else { self.unfinished_count };
+        let timeout = self.environment.timing.get_stall_timeout();
+        if self.is_superseded() {
+            // It starts lower and later but has the same cap, so that a corrupt neighbor cannot starve slow rounds.
+            timeout / 2 * (1 << failure_count.saturating_sub(1).min(MAX_DOUBLING_COUNT + 1))
+        } else {
+            timeout * (1 << failure_count.min(MAX_DOUBLING_COUNT))
+        }
+    }
+
     /// Returns whether the round has gone without a new root or a neighbor joining it for its timeout.
-    pub(super) fn is_stalled(&mut self) -> bool {
+    fn is_stalled(&mut self) -> bool {
         let timing = &self.environment.timing;
         let plans = self.current.pipeline.get_sweeps().filter_map(|sweep| sweep.query.iteration.as_ref());
         let iteration_time =
             plans.map(|plan| timing.get_timeout(plan.timeout_hops)).max().unwrap_or(Duration::ZERO);
-        // Rounds that failed in their census are no reason to give the stages more time.
-        let is_past_failure = self.current.pipeline.get_accepted_basis().is_some()
-            && !self
-                .previous_census
-                .as_ref()
-                .and_then(|root| root.get_census())
-                .is_some_and(|census| census.is_accepted);
-        let failure_count = if is_past_failure { 0 } else { self.unfinished_count };
-        let factor = if self.is_superseded() {
-            // It grows all the same, so that a corrupt neighbor cannot starve slow rounds.
-            1 << failure_count.saturating_sub(1).min(MAX_DOUBLING_COUNT + 1)
-        } else {
-            2 << failure_count.min(MAX_DOUBLING_COUNT)
-        };
-        let joins = self.neighbors.iter().filter(|neighbor| neighbor.get_round() == Some(self.current.round));
-        let start = joins.map(|neighbor| neighbor.joined).fold(self.current.progressed, Instant::max);
-        let deadline = start + iteration_time + timing.get_stall_timeout() * factor / 2;
+        let joins = self.neighbors.iter().map(|neighbor| neighbor.joined);
+        let join_times = joins.filter(|(round, _)| *round == self.current.round).map(|(_, time)| time);
+        let deadline = join_times.fold(self.current.progressed, Instant::max)
+            + iteration_time
+            + self.get_stall_timeout();
         !self.current.is_finished() && self.environment.is_due(deadline)
     }
 
@@ -59,9 +63,12 @@ impl Protocol {
             self.current.pipeline.basis.as_ref().is_some_and(|basis| !basis.census.is_accepted);
         // A round that this boot has signed no record for is older than this device can tell, and may be waiting for it.
         let has_joined_late = !self.has_record_of_this_boot();
-        // An incomplete round is not worth holding back a neighbor's, which would then miss this device.
-        let holds_back_neighbor = is_incomplete && self.is_superseded();
-        if has_joined_late || holds_back_neighbor {
+        // Restarted devices that ran ahead of an accepted round would be missed as its relays and witnesses.
+        let is_needed_by_neighbor = self.current.pipeline.get_accepted_basis().is_some()
+            && self.neighbors.iter().any(|neighbor| !neighbor.is_catching_up);
+        // Such a round is not worth holding back a neighbor's, which would then miss this device.
+        let holds_back_neighbor = (is_incomplete || has_joined_late) && self.is_superseded();
+        if holds_back_neighbor || (has_joined_late && !is_needed_by_neighbor) {
             Duration::ZERO
         } else if is_incomplete {
             let doubling_count = self.unfinished_count.min(MAX_DOUBLING_COUNT);
