@@ -43,7 +43,11 @@ impl Protocol {
                 self.neighbors[index].failed_test = test.to_signed_statement(sender);
                 return Err(Garbage);
             }
-            Message::Start(request) if request.content.round <= self.current.round => {}
+            Message::Start(request) if request.content.round <= self.current.round => {
+                if request.content.node == sender && !self.neighbors[index].has_entered(self.current.round) {
+                    self.show_round(index);
+                }
+            }
             Message::Start(request) => {
                 require(request.verify(&mesh, &*verifier))?;
                 self.neighbors[index].start_request = Some(request);

@@ -97,6 +97,19 @@ impl Protocol {
         }
     }
 
+    /// Repeats what lets a neighbor follow into the current round, which it still asks for.
+    pub(super) fn show_round(&mut self, index: usize) {
+        self.resend_hello(index);
+        for message in self.list_entry_messages() {
+            self.environment.send_message(self.neighbors[index].node, message);
+        }
+    }
+
+    fn list_entry_messages(&self) -> impl Iterator<Item = Message> + use<> {
+        let request = self.current.start_request.clone().map(Message::Start);
+        request.into_iter().chain(self.current.get_record().cloned().map(Message::RecordCopy))
+    }
+
     pub fn handle_connection(&mut self, index: usize) {
         self.set_responsive(index, true);
         self.recovery.last_connection = self.environment.now;
@@ -117,8 +130,7 @@ impl Protocol {
                     .iter()
                     .map(|parameter| Message::Parameter(parameter.signed.clone())),
             )
-            .chain(self.current.start_request.clone().map(Message::Start))
-            .chain(self.current.get_record().cloned().map(Message::RecordCopy))
+            .chain(self.list_entry_messages())
             .chain(self.build_input_copy().filter(|_| self.recovery.is_complete))
             .collect();
         for message in messages {

@@ -23,6 +23,14 @@ fn a_request_that_the_firmware_dropped_is_repeated() {
 }
 
 #[test]
+fn a_returned_request_that_the_firmware_dropped_is_repeated() {
+    let mut simulation = start_settled_mesh(&create_scenario(2, [(0, 1)]));
+    inject_fault(&mut simulation, FaultKind::CorruptFirmware(FirmwareMode::Silent), &[1], 5.0);
+    assert!(submit_input(&mut simulation, 0, 5.0, 5.0));
+    assert_total(&mut simulation, 0..2, 6.0, SETTLE_S);
+}
+
+#[test]
 fn a_hello_that_the_firmware_dropped_is_repeated() {
     let mut simulation = start_settled_mesh(&create_scenario(2, [(0, 1)]));
     inject_fault(&mut simulation, FaultKind::CorruptFirmware(FirmwareMode::Silent), &[1], 20.0);
