@@ -80,9 +80,13 @@ fn get_senders(mesh: &Mesh, item: &Item) -> Vec<NodeId> {
 /// Tells the senders of `item` that this witness of `site` holds it. Every witness acknowledges a repetition, and
 /// one the first attempt of an aggregate.
 pub(crate) fn acknowledge_item(environment: &mut Environment, item: &Item, site: ZoneId, attempt: u8) {
-    if attempt == 0
-        && !(matches!(item, Item::Aggregate(_)) && get_targets(environment, site, 0)[0] == environment.node)
-    {
+    let is_due = match item {
+        Item::Vote(_) => false,
+        _ if attempt > 0 => true,
+        Item::Aggregate(_) => get_targets(environment, site, 0)[0] == environment.node,
+        _ => false,
+    };
+    if !is_due {
         return;
     }
     let (Some(round), signer) = (item.get_round(), environment.node) else { return };

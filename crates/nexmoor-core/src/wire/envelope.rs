@@ -166,6 +166,7 @@ impl Item {
             Self::Record(record) => Some(mesh.get_cell(record.content.node)),
             Self::Commit(commit) => Some(commit.content.zone),
             Self::Aggregate(signed) => mesh.get_parent(signed.aggregate.header.zone),
+            Self::Vote(vote) => Some(vote.header.zone),
             _ => None,
         }
     }

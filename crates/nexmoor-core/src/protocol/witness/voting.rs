@@ -6,16 +6,17 @@ use alloc::vec::Vec;
 
 use crate::crypto::Digest;
 use crate::protocol::environment::Environment;
-use crate::protocol::sites::get_targets;
+use crate::protocol::sites::{get_active_site, get_targets};
 use crate::timing::get_next_attempt;
 use crate::wire::{Aggregate, Certified, Destination, Detail, Item, Vote};
 use crate::{Instant, Mesh, NodeId, ZoneId};
 
 const MAX_VOTES_PER_SIGNER: usize = 64;
-/// Hops between two witnesses of one site, with a detour.
-const SITE_DIAMETER_HOPS: u32 = 4;
 /// A site that a flood of this attempt cannot join is left to the senders, who turn to another site.
 const LAST_FLOOD_ATTEMPT: u8 = 4;
+
+/// From this attempt on, the parent's site is asked to reduce the zone too, as this one may be split.
+const FIRST_HANDOFF_ATTEMPT: u8 = 2;
 
 /// Verified votes of other witnesses, newest first. A vote may arrive before its sweep is known.
 #[derive(Default)]
@@ -72,10 +73,15 @@ impl Ballot {
         inputs: &[Item],
         votes: &Votes,
     ) {
-        for destination in destinations {
+        let parent = environment.mesh.get_parent(self.aggregate.header.zone);
+        let handoff = parent
+            .filter(|_| self.attempt >= FIRST_HANDOFF_ATTEMPT)
+            .map(|parent| get_active_site(environment, parent))
+            .filter(|site| !destinations.contains(site));
+        for destination in destinations.iter().chain(&handoff) {
             let mut targets = get_targets(environment, destination.site, self.attempt);
             targets.retain(|target| *target != environment.node);
-            let route = if self.attempt <= LAST_FLOOD_ATTEMPT {
+            let route = if self.attempt <= LAST_FLOOD_ATTEMPT && handoff != Some(*destination) {
                 Environment::route_or_flood_item
             } else {
                 Environment::route_item
@@ -86,7 +92,7 @@ impl Ballot {
                 route(environment, &targets, None, input, self.attempt);
             }
         }
-        self.due = environment.now + environment.timing.get_retry_interval(SITE_DIAMETER_HOPS, self.attempt);
+        self.due = environment.now + environment.timing.get_retry_interval(0, self.attempt);
         self.attempt = get_next_attempt(self.attempt);
         environment.is_due(self.due);
     }
