@@ -91,6 +91,12 @@ impl Timing {
         self.get_timeout(8 + self.extent.radius_hops / 2)
     }
 
+    /// Returns how long after the start of a round senders wait for an outage to end, before they escalate without
+    /// a census that has a quorum.
+    pub fn get_outage_timeout(&self, mesh: &Mesh) -> Duration {
+        self.get_root_timeout(mesh) * 2
+    }
+
     /// Returns how long a round may go without a new root before it counts as stalled.
     pub fn get_stall_timeout(&self) -> Duration {
         self.get_sweep_time() * 5 / 2

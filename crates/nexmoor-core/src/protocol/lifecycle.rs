@@ -8,6 +8,7 @@
 use alloc::vec::Vec;
 
 use super::Protocol;
+use super::delivery::Deliveries;
 use super::neighbors::{Neighbor, select_neighbors};
 use super::round::{RoundState, Seal};
 use crate::ids::collect_unique_nodes;
@@ -80,8 +81,7 @@ impl Protocol {
             if is_finished { 0 } else { self.unfinished_count.saturating_add(has_taken_part.into()) };
         self.previous_census = basis.filter(|_| is_successor).map(|basis| basis.root.clone());
         (self.current.entered, self.current.progressed) = (now, now);
-        self.current.deliveries.unfinished_count = self.unfinished_count;
-        self.current.deliveries.had_flooded = left.deliveries.has_flooded && is_finished;
+        self.current.deliveries = Deliveries::new(&self.environment, self.unfinished_count);
         // What neighbors relayed during an outage must not slow the round that follows it.
         if !is_finished {
             self.neighbors.iter_mut().for_each(Neighbor::reset_budgets);

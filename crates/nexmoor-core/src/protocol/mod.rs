@@ -9,6 +9,7 @@ mod delivery;
 mod details;
 mod envelopes;
 mod environment;
+mod escalation;
 mod freshness;
 mod handover;
 mod hosting;

@@ -62,7 +62,7 @@ impl RoundState {
             pipeline: Pipeline::new(round),
             details: Details::default(),
             witness: Witness::new(&environment.mesh, environment.node),
-            deliveries: Deliveries::default(),
+            deliveries: Deliveries::new(environment, 0),
             hosting: Hosting::default(),
             estimates: Vec::new(),
             revision: 0,
@@ -111,8 +111,8 @@ impl RoundState {
         if !self.pipeline.insert_root(environment, root) {
             return false;
         }
-        if let Some(census) = root.get_census() {
-            self.deliveries.expedite_uncovered(environment, root, census);
+        if let Some(basis) = self.pipeline.basis.as_ref().filter(|_| root.get_census().is_some()) {
+            self.deliveries.handle_census(environment, basis);
             self.witness.insert_certified(&environment.mesh, root);
         } else {
             // The witness that assembled the root may be corrupt, and keep its details to itself.

@@ -103,7 +103,7 @@ impl Witness {
                     Ok(results) => {
                         let header = Header { round: view.round, query, zone };
                         let mut ballot = build_ballot(environment, header, results);
-                        ballot.send_vote(environment, &[site], &[], &self.votes);
+                        ballot.send_vote(environment, &[site], &[], &self.votes, false);
                         self.result_ballots.insert((query, zone), Some(ballot));
                     }
                     Err(missing) => missing

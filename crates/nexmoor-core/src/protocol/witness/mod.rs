@@ -323,7 +323,8 @@ impl Witness {
                 } else {
                     Vec::new()
                 };
-                ballot.send_vote(environment, &self.assignments[&header.zone], &inputs, &self.votes);
+                let destinations = &self.assignments[&header.zone];
+                ballot.send_vote(environment, destinations, &inputs, &self.votes, slot.certified.is_some());
             }
         }
         let certified = ballot.assemble_certificate(&mesh, &self.votes)?;

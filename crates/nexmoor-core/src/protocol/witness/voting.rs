@@ -15,7 +15,7 @@ const MAX_VOTES_PER_SIGNER: usize = 64;
 /// A site that a flood of this attempt cannot join is left to the senders, who turn to another site.
 const LAST_FLOOD_ATTEMPT: u8 = 4;
 
-/// From this attempt on, the parent's site is asked to reduce the zone too, as this one may be split.
+/// From this attempt on, a site that has certified nothing may be split, so the parent's is asked to reduce the zone too.
 const FIRST_HANDOFF_ATTEMPT: u8 = 2;
 
 /// Verified votes of other witnesses, newest first. A vote may arrive before its sweep is known.
@@ -72,10 +72,11 @@ impl Ballot {
         destinations: &[Destination],
         inputs: &[Item],
         votes: &Votes,
+        has_site_certified: bool,
     ) {
         let parent = environment.mesh.get_parent(self.aggregate.header.zone);
         let handoff = parent
-            .filter(|_| self.attempt >= FIRST_HANDOFF_ATTEMPT)
+            .filter(|_| self.attempt >= FIRST_HANDOFF_ATTEMPT && !has_site_certified)
             .map(|parent| get_active_site(environment, parent))
             .filter(|site| !destinations.contains(site));
         for destination in destinations.iter().chain(&handoff) {
