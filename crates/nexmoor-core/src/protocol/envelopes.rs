@@ -66,7 +66,7 @@ impl Protocol {
                 && envelope.attempt > 0
                 && !self.neighbors[*index].has_entered(self.current.round)
         }) {
-            self.resend_hello(index);
+            self.show_round(index);
         }
         let sender = sender_index.map(|index| self.neighbors[index].node);
         let is_audited =

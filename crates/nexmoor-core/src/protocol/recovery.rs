@@ -88,20 +88,16 @@ impl Protocol {
         self.environment.send_message(self.neighbors[index].node, Message::Hello(Box::new(hello)));
     }
 
-    /// Repeats the hello, with its proof of the round, at most once in a stall timeout.
-    pub(super) fn resend_hello(&mut self, index: usize) {
+    /// Repeats what lets a lagging neighbor follow into the current round, at most once in a stall timeout. Two
+    /// devices without a record would otherwise answer each other's requests without end.
+    pub(super) fn show_round(&mut self, index: usize) {
         let now = self.environment.now;
         if now >= self.neighbors[index].next_hello {
             self.neighbors[index].next_hello = now + self.environment.timing.get_stall_timeout();
             self.send_hello(index);
-        }
-    }
-
-    /// Repeats what lets a neighbor follow into the current round, which it still asks for.
-    pub(super) fn show_round(&mut self, index: usize) {
-        self.resend_hello(index);
-        for message in self.list_entry_messages() {
-            self.environment.send_message(self.neighbors[index].node, message);
+            for message in self.list_entry_messages() {
+                self.environment.send_message(self.neighbors[index].node, message);
+            }
         }
     }
 
