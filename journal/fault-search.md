@@ -98,5 +98,5 @@ Seeds 100,000 to 119,999 on `c6fb418`: 41 fail, and none settles on a value that
 | --- | --- |
 | 36 | Late or unsettled after the faults stopped. Not diagnosed; in many only the last stage is late. |
 | 2 | Seeds 101808 and 115612: a round uses the previous quota. In 115612 the device acknowledged the new one 0.25 s after a neighbor died for good, as in 22938. |
-| 2 | Seeds 101825 and 104529: a Jacobi host is given a peer's value with an older version than one it had used. In 104529 the versions show a clock reset. |
+| 2 | Seeds 101825 and 104529: a Jacobi host is given a peer's value with an older version than one it had used. Fixed; see [jacobi.md](jacobi.md#versions-across-restarts). |
 | 1 | Seed 112387: a reachable device is listed as absent. Not diagnosed. |

@@ -54,3 +54,18 @@ Bytes are the median device's, for the whole cycle.
 | `valley`, 4,000 | `jacobi` | 29.9, 44.2 (one cycle), 28.3 | 23 to 26 |
 | `steady`, 1,000 | `direct` (the choice of `auto`) | 12.1 | 14 |
 | `steady`, 4,000 | `direct` (the choice of `auto`) | 20.5, 30.9, 21.4 | 17 to 22 |
+
+## After Jacobi moved to the regions
+
+Everything above describes one host per cell. The model now starts each later sweep at the regions' sites, counts the rosters in the census, and
+takes an exchange from the slowest pair of hosts. Its one factor on path times, 1.55, was fitted to `valley` at 4,000 devices, seeds 1 to 5.
+
+The iteration no longer has the longest tail; the census does, with up to 1.6 times its prediction. So the margin of 1.5 applies to the whole
+round: the earlier sweeps, an attempt whose check fails, and a direct sweep. A second attempt is allowed if it fits too.
+
+| `valley`, seed 1; predicted / measured s | earlier sweeps | Jacobi | choice |
+| --- | --- | --- | --- |
+| 4,000 devices | 8.8 / 10.4 | 11.8 / about 11 | direct |
+
+Jacobi alone meets 30 s at 4,000 devices, by 3 s or more. But one corrupt host made that round take 29.3 s on a fast seed, and a dead one 33 s,
+while `direct` depends on no single device. So `auto` stays with `direct` there. It uses Jacobi at 1,000 devices, which costs about 2 s.
