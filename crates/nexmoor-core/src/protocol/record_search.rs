@@ -39,7 +39,9 @@ impl Protocol {
             self.record_search = RecordSearch { round, ..RecordSearch::default() };
             self.send_record_fetch();
         } else if self.record_search.deadline.is_some_and(|deadline| self.environment.is_due(deadline)) {
-            if self.recovery.is_rejoining && self.record_search.fetch_count < REJOIN_FETCH_COUNT {
+            // The absence timeout of a missed device is running, and its witnesses evidently lack the record.
+            let is_worth_repeating = self.recovery.is_rejoining && !self.is_missed(self.environment.node);
+            if is_worth_repeating && self.record_search.fetch_count < REJOIN_FETCH_COUNT {
                 self.send_record_fetch();
             } else {
                 self.end_record_search();

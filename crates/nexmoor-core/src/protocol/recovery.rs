@@ -15,11 +15,11 @@ use crate::crypto::PublicKey;
 use crate::time::Duration;
 use crate::timing::get_next_attempt;
 use crate::wire::{Hello, InputCopy, Message};
-use crate::{Instant, Round};
+use crate::{Instant, NodeId, Round};
 
 /// Hop times to wait for the remaining neighbors once two, of which at most one is corrupt, have answered.
 const HELLO_HOPS: u32 = 20;
-/// How many times longer to wait when only one has.
+/// How many times longer to wait when only one has, unless the mesh misses the others too.
 const SINGLE_HELLO_FACTOR: u32 = 3;
 /// Hop times in which the proof of a round crosses a group of devices that restarted together.
 pub(super) const LISTENING_HOPS: u32 = 100;
@@ -244,6 +244,12 @@ impl Protocol {
         }
     }
 
+    /// Returns whether a census of the current round has a quorum without `node`.
+    pub(super) fn is_missed(&self, node: NodeId) -> bool {
+        let basis = self.current.pipeline.basis.as_ref();
+        basis.is_some_and(|basis| basis.has_quorum() && basis.census.missing.contains(node))
+    }
+
     pub(super) fn advance_recovery(&mut self) {
         if self.recovery.is_complete {
             return;
@@ -251,8 +257,13 @@ impl Protocol {
         self.request_hellos();
         let hello_count = self.neighbors.iter().filter(|neighbor| neighbor.has_sent_hello).count();
         let has_heard_all = hello_count == self.neighbors.len();
+        let expects_second = hello_count < 2
+            && self
+                .neighbors
+                .iter()
+                .any(|neighbor| !neighbor.has_sent_hello && !self.is_missed(neighbor.node));
         let timeout = self.environment.timing.get_timeout(HELLO_HOPS)
-            * if hello_count >= 2 { 1 } else { SINGLE_HELLO_FACTOR };
+            * if expects_second { SINGLE_HELLO_FACTOR } else { 1 };
         if !has_heard_all
             && !self.recovery.first_hello.is_some_and(|hello| self.environment.is_due(hello + timeout))
         {
