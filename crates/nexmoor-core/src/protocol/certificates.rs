@@ -108,6 +108,7 @@ impl Protocol {
         self.recovery.is_rejoining &=
             self.current.get_counted_record(node).is_none_or(|record| record.boot_nonce != own_nonce);
         self.update_freshness(census);
+        self.repeat_unused_parameters();
     }
 
     /// Takes in a root of the round before the current one, which a device that restarted or lagged has missed.

@@ -158,6 +158,15 @@ impl Protocol {
         environment.is_due(pending.due);
     }
 
+    /// Floods the parameters again if the accepted census lacks one, since firmware may have dropped the first flood.
+    pub(super) fn repeat_unused_parameters(&mut self) {
+        if self.has_newer_parameter() {
+            for held in &self.store.state.parameters {
+                self.environment.broadcast_message(&Message::Parameter(held.signed.clone()), None);
+            }
+        }
+    }
+
     /// Returns whether this device carries every parameter that it holds into each round.
     pub(super) fn is_carrier(&self) -> bool {
         let node = self.environment.node;
