@@ -4,10 +4,12 @@
 //! that its neighbors cannot vouch for signs nothing while it waits for the witnesses' reply.
 
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use super::Protocol;
 use super::round::Seal;
 use super::sites::{get_active_site, get_targets};
+use crate::ids::collect_unique_nodes;
 use crate::wire::{Fetch, Item, Record, Signed};
 use crate::{Instant, Round};
 
@@ -123,14 +125,26 @@ impl Protocol {
         // A second record replaces nothing newer, and refusing it would set this witness against restarted ones.
         let is_second =
             round == self.current.round && self.current.witness.evidence.get_best_record(node).is_some();
-        let mut states = [Some(&self.current), self.previous.as_ref()].into_iter().flatten();
-        let newer = states
+        let newer = [Some(&self.current), self.previous.as_ref()]
+            .into_iter()
+            .flatten()
             .find(|state| state.round < round && !is_second)
             .and_then(|earlier| earlier.witness.evidence.find_newer_record(&record.content))
             .filter(|_| record.content.is_valid(&self.environment.mesh, &*self.environment.verifier));
-        if let Some(newer) = newer {
-            self.environment.route_item(&[node], None, &Item::Record(newer.signed.clone()), 1);
+        let Some(newer) = newer.map(|held| held.signed.clone()) else {
+            if let Some(previous) = self.previous.as_mut().filter(|previous| previous.round == round) {
+                previous.witness.evidence.insert_record(&self.environment, record);
+            }
+            return true;
+        };
+        let mut targets = Vec::from([node]);
+        let (mesh, cell) = (&self.environment.mesh, self.environment.mesh.get_cell(node));
+        let site = mesh.get_witnesses(get_active_site(&self.environment, cell).site);
+        // The refused record turns to the sites above next, which need the newer one to refuse it too.
+        if site.contains(&self.environment.node) && self.current.refused.insert(node) {
+            targets.extend(mesh.get_path_to_root(cell).skip(1).flat_map(|zone| mesh.get_witnesses(zone)));
         }
-        newer.is_none()
+        self.environment.route_item(&collect_unique_nodes(targets), None, &Item::Record(newer), 1);
+        false
     }
 }

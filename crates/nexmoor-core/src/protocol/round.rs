@@ -1,5 +1,6 @@
 //! Everything that a device holds for one round, and the handling of the items addressed to it.
 
+use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -41,6 +42,8 @@ pub(crate) struct RoundState {
     pub pipeline: Pipeline,
     pub details: Details,
     pub witness: Witness,
+    /// The devices whose records this witness has refused for an outdated input.
+    pub refused: BTreeSet<NodeId>,
     pub deliveries: Deliveries,
     pub hosting: Hosting,
     /// This device's value of each finished stage. `None` while a detail is missing.
@@ -62,6 +65,7 @@ impl RoundState {
             pipeline: Pipeline::new(round),
             details: Details::default(),
             witness: Witness::new(&environment.mesh, environment.node),
+            refused: BTreeSet::new(),
             deliveries: Deliveries::new(environment, 0),
             hosting: Hosting::default(),
             estimates: Vec::new(),
