@@ -110,8 +110,13 @@ impl Deliveries {
     }
 
     /// Ends a delivery once enough witnesses of a primary site hold the item. One witness may lie, so its
-    /// acknowledgment only postpones a repetition.
-    pub fn handle_acknowledgment(&mut self, environment: &Environment, acknowledgment: &Acknowledgment) {
+    /// acknowledgment only postpones a repetition, until the root of the sweep can show whether the item arrived.
+    pub fn handle_acknowledgment(
+        &mut self,
+        environment: &Environment,
+        pipeline: &Pipeline,
+        acknowledgment: &Acknowledgment,
+    ) {
         let (mesh, signer) = (&environment.mesh, acknowledgment.signer);
         for delivery in self.pending.iter_mut().filter(|delivery| delivery.identity == acknowledgment.item) {
             let sites = get_primary_sites(environment, delivery.zone);
@@ -126,7 +131,10 @@ impl Deliveries {
             };
             if sites.clone().any(is_held) {
                 delivery.due = SUSPENDED;
-            } else if delivery.acknowledgers.len() == 1 && delivery.attempt == 1 {
+            } else if delivery.acknowledgers.len() == 1
+                && delivery.attempt == 1
+                && pipeline.get_root(delivery.query).is_none()
+            {
                 delivery.due = delivery.due.max(environment.now + environment.timing.get_root_timeout(mesh));
             }
         }

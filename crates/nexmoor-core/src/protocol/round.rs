@@ -8,6 +8,7 @@ use super::absence::Absence;
 use super::delivery::{Deliveries, acknowledge_item};
 use super::details::{Audience, Details, publish_details, relay_details};
 use super::environment::Environment;
+use super::escalation::Attempt;
 use super::hosting::{HostView, Hosting, WarmStarts};
 use super::pipeline::{Obstacle, Pipeline, StageState};
 use super::sites::{get_active_site, get_targets};
@@ -144,7 +145,7 @@ impl RoundState {
             Item::Value(value) => return self.hosting.insert_value(environment.now, &value.content, true),
             Item::Fetch(_) | Item::ParameterOffer(_) | Item::Pubsub(_) => return,
             Item::Acknowledgment(signed) => {
-                return self.deliveries.handle_acknowledgment(environment, &signed.content);
+                return self.deliveries.handle_acknowledgment(environment, &self.pipeline, &signed.content);
             }
             Item::Detail(signed) => {
                 let zone = destination.map(|destination| destination.site);
@@ -166,9 +167,14 @@ impl RoundState {
         let Some((zone, destination)) = item.get_reducing_zone(&environment.mesh).zip(destination) else {
             return;
         };
-        let is_witness = self.witness.accept_assignment(environment, zone, destination);
-        if is_witness && [zone, get_active_site(environment, zone).site].contains(&destination.site) {
+        if !self.witness.accept_assignment(environment, zone, destination) {
+            return;
+        }
+        if [zone, get_active_site(environment, zone).site].contains(&destination.site) {
             acknowledge_item(environment, item, destination.site, attempt);
+        } else if !matches!(item, Item::Vote(_)) && self.witness.get_certified(query, zone).is_some() {
+            // The zone's own site works and holds the other inputs, but the sender's route to it does not.
+            Attempt { item, zone, number: 1, basis: None }.send_to_primary_sites(environment);
         }
     }
 
