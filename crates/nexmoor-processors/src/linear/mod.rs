@@ -149,8 +149,8 @@ struct LinearSolve<T> {
     jacobi: Option<Jacobi>,
     value_bytes: u8,
     max_failure_count: Option<u8>,
-    /// A downstream stage may amplify errors, so answers are then not shortened.
-    has_downstream: bool,
+    /// False if a downstream stage or a reader of the whole solution computes further, which may amplify errors.
+    shortens_answers: bool,
 }
 
 fn build_direct_step(value_bytes: u8) -> Step {
@@ -182,7 +182,7 @@ fn has_downstream(mesh: &Mesh, spec: &StageSpec) -> bool {
 impl<T: Real> LinearSolve<T> {
     fn new(mesh: &Mesh, spec: &StageSpec, system: Arc<System>, options: Options, plan: Plan) -> Self {
         Self {
-            has_downstream: has_downstream(mesh, spec),
+            shortens_answers: !options.is_cell_answer && !has_downstream(mesh, spec),
             direct: Direct::new(mesh, system.clone(), plan.gains),
             jacobi: plan.jacobi.map(|plan| Jacobi::new(system.clone(), plan)),
             value_bytes: plan.value_bytes,
@@ -292,7 +292,7 @@ impl<T: Real> Algorithm for LinearSolve<T> {
             false => self.direct.solve_cell(mesh, cell, details)?,
         };
         let slack = accuracy.compute_slack(&values, mesh.get_policy().tolerance);
-        Ok(encode_answers(values, if self.has_downstream { 0.0 } else { ENCODING_SHARE * slack }))
+        Ok(encode_answers(values, if self.shortens_answers { ENCODING_SHARE * slack } else { 0.0 }))
     }
 
     fn evaluate(
