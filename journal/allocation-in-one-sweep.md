@@ -69,6 +69,8 @@ needs 4.1 to 4.6 s to flood that mesh.
 - **Adding the three margins on the price** sent 515 bytes in one run on 2,000 devices with a coarse grid. The window now takes the larger of the error model and the minimum.
 - **Dropping more small nodes** to buy resolution (below 5e-4 of the largest weight in place of 1e-4) raised the 95th percentile error on `Outliers` from about 11% to 60%: beside
   a 10,000 m³ device, all ordinary devices are small nodes.
+- **An allocation of 6 to 7 s on one mesh looked like a second sweep.** It was one sweep in all 30 traced cycles at 4,000 devices.
+  On that mesh the routes from two regions' sites to their parent's took about 40 hops.
 
 The optimum is flat: 128 and 160 bytes differ by less than the noise of these runs. 160 was kept because at 128 the `Valley` grid is one step coarser,
 which the sweep pays for.

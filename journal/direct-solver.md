@@ -40,6 +40,20 @@ Five bytes instead of 8 shorten the predicted sweep on `steady` at 4,000 from 10
 simulated. If the width proves too short, the root repeats the sweep with 8 bytes, so the planner's guess never
 decides a label.
 
+**Nothing is quantized within a region.** The region's witnesses compute those vectors themselves, so they travel only
+after a fault. On `steady` their quantization nearly used up the tolerance. Every row is quantized in its cell, so that
+level has a large gain, and the bound counts the worst level once for each level. As shares
+of the error that a value of 0 may have:
+
+| `steady` | quantization, 5 bytes everywhere | 8 bytes within regions | rounding |
+| --- | --- | --- | --- |
+| 1,000 devices | 0.12 to 0.81 (15 cycles) | 0.04 to 0.09 (9 cycles) | 0.14 to 0.16 |
+| 4,000 devices | 0.22 to 0.59 (30 cycles) | 0.08 to 0.11 (8 cycles) | 0.26 to 0.30 |
+
+The second sweep starts when the shares exceed 1. None of these cycles took it, but the worst came to 0.96; the worst is now 0.39.
+
+**Regions back-substitute for their devices**, so only witnesses keep factors; see [way-down.md](way-down.md).
+
 ## What failed
 
 The test systems have 200 to 500 rows and a right-hand side of both signs.
@@ -64,5 +78,5 @@ The test systems have 200 to 500 rows and a right-hand side of both signs.
 
 ## Result
 
-The bounds are 4 to 5,000 times the measured errors; docs/solvers.md has the comparison with SciPy and the times. The
+The bounds are 4 to 80,000 times the measured errors; docs/solvers.md has the comparison with SciPy. The
 reference there is refined in long double, so that its own error is not measured.

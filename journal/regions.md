@@ -53,6 +53,6 @@ the details lose on their longer way out. The planner uses 0.3.
 
 ## What is left
 
-The census takes about 7 s to reach the root, and the last root and its details 4 to 6 s to reach the edge. Both are bound by
+The census takes about 7 s to reach the root, and the last root and the cell results ([way-down.md](way-down.md)) about 6 s to reach the edge. Both are bound by
 store-and-forward airtime: 100 B more in a flooded root cost about 0.5 s. A certificate is 200 B of a 273 B root, so aggregate
 signatures are the next step. Half-aggregation of Ed25519 would save 64 B, but no well-kept library offers it.
