@@ -103,7 +103,9 @@ already. Cell results took Jacobi 20.7 s against 20.2 s on `valley` (whole round
 
 In runs without crashes I found no honest device whose push was lost. The outliers that looked like that were `covert`
 devices: suspects get no push, and fetch after the timeout. Most fetches are merely early, and go only to the neighbors.
-A timeout half as long again removed 96% of them and 0.2 kB, but it would delay every real repair, so it stays at about 3 s.
+A timeout half as long again removed 96% of them and 0.2 kB, but it also delays every real repair. At 40,000
+devices the results queue on the bridges: down is 19 s against a flood of 11.5 s, and early fetches cost 0.9 kB and no time.
+The timeout therefore grows with that queue's airtime, which adds 0.9 s at 4,000 devices.
 
 Crashing witnesses of a region just after the allocation found two defects (200 devices, ideal links, 3 s without the crash):
 

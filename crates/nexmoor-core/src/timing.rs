@@ -16,6 +16,8 @@ pub(crate) const FIRST_FLOOD_ATTEMPT: u8 = 3;
 const SITE_HOPS: u32 = 4;
 /// Hop times that the wait between two repetitions grows to.
 const MAX_RETRY_HOPS: u32 = 300;
+/// A link near the root may carry the cell results of a quarter of the mesh, at 8 B a device and with second copies.
+const BRIDGE_BYTES_PER_DEVICE: u32 = 4;
 
 /// The timeouts of one device.
 pub(crate) struct Timing {
@@ -87,8 +89,10 @@ impl Timing {
     }
 
     /// Returns how long after a root its details or cell results may still be on their way.
-    pub fn get_detail_timeout(&self) -> Duration {
+    pub fn get_detail_timeout(&self, mesh: &Mesh) -> Duration {
+        let queued_bytes = mesh.get_node_count() as u32 * BRIDGE_BYTES_PER_DEVICE;
         self.get_timeout(8 + self.extent.radius_hops / 2)
+            + mesh.get_manifest().radio.get_airtime(queued_bytes)
     }
 
     /// Returns how long after the start of a round senders wait for an outage to end, before they escalate without

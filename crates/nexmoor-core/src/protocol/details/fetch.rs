@@ -68,7 +68,7 @@ impl Requests {
     pub fn add_request(&mut self, environment: &Environment, missing: MissingDetail) {
         let (attempt, due) = match self.first_attempt {
             Some(attempt) => (attempt, environment.now),
-            None => (0, environment.now + environment.timing.get_detail_timeout()),
+            None => (0, environment.now + environment.timing.get_detail_timeout(&environment.mesh)),
         };
         let request = self.pending.entry(missing.digest).or_insert(Request { missing, attempt, due });
         // One cell's result does not serve a device that needs the detail for other cells too.
