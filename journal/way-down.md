@@ -120,3 +120,15 @@ still costs about 30 s, nearly all of it before the root. Also pushing the cells
 Fetch attempts 0 to 2 had one attempt number on the radio, so relays dropped a repetition as a duplicate; they now differ.
 A reply goes to the requester's whole cell and holds the whole path, so twelve equal replies become one. With every vote for
 cell results dropped, the last of 200 devices settled after 9 s in place of 14 s.
+
+## Result
+
+Seeds 41 to 45, three cycles each. The whole round also gained from changes to the census, routing and placement.
+
+| | down, mean (worst), before | after | round, worst, before | after |
+| --- | --- | --- | --- | --- |
+| `valley` | 6.0 s (7.6 s) | 6.1 s (8.0 s) | 27.9 s | 26.6 s |
+| `steady` | 9.1 s (13.1 s) | 6.8 s (8.3 s) | 31.2 s | 24.9 s |
+
+So on `valley` the way down is no faster. It gains there only through the sweep that details no longer congest, and in bytes:
+roots and details fell from 36 to 13 kB at the device that relays most, and on `steady` from 46 to 15 kB.
