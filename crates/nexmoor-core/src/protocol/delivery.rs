@@ -109,6 +109,14 @@ impl Deliveries {
         });
     }
 
+    /// Stops repeating a commit to `zone`, whose aggregate in `query` this device has computed and seen certified.
+    pub fn end_commit_delivery(&mut self, query: Digest, zone: ZoneId) {
+        self.pending.retain(|delivery| {
+            let is_sent_commit = matches!(delivery.item, Item::Commit(_)) && delivery.attempt > 0;
+            !is_sent_commit || (delivery.query, delivery.zone) != (query, zone)
+        });
+    }
+
     /// Ends a delivery once enough witnesses of a primary site hold the item. One witness may lie, so its
     /// acknowledgment only postpones a repetition, until the root of the sweep can show whether the item arrived.
     pub fn handle_acknowledgment(

@@ -247,6 +247,7 @@ impl RoundState {
         );
         for (certified, details) in &results {
             let header = certified.header;
+            self.deliveries.end_commit_delivery(header.query, header.zone);
             if let Some(parent) = environment.mesh.get_parent(header.zone) {
                 self.deliveries.start_delivery(
                     header.query,
