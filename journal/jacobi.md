@@ -101,12 +101,16 @@ Three cycles each, checked by the independent checker, with no violation:
 | `valley`, 4,000 | slowest device | median device | busiest device |
 | --- | --- | --- | --- |
 | cells, seeds 41 to 45 | up to 49.5 s | 29 kB | 481 kB |
-| regions, seeds 41 to 45 | 18.1 to 26.9 s | 13 to 15 kB | 116 to 179 kB |
-| regions, seeds 61 to 65 (not tuned to) | 19.0 to 23.2 s | 13 to 14 kB | 109 to 185 kB |
-| `direct`, seeds 61 to 65 | 15.7 to 19.6 s | 12 kB | 85 to 125 kB |
+| regions, seeds 41 to 45 | 18.0 to 28.0 s | 13 to 15 kB | 108 to 208 kB |
+| regions, seeds 61 to 65 (not tuned to) | 18.9 to 22.8 s | 13 to 14 kB | 113 to 192 kB |
+| `direct`, seeds 61 to 65, a slightly earlier build | 15.7 to 19.6 s | 12 kB | 85 to 125 kB |
 
-The first row predates other changes to the protocol, which also sped up `direct`. The 16 x 16 grid of processes (five units, 23 exchanges) settles
-in 0.6 to 0.7 s where cells took 2.5 to 3.7 s, both on a loaded machine. `steady` at 1,000 devices settles in 84 s. With `region_size = 0`, `valley` at
+The first row predates other changes to the protocol, which also sped up `direct`. The bytes leave out one cycle of seed 64 that has two rounds
+with either method (27 and 240 kB). The busiest device sends 20 to 65 kB more than with `direct`: it is a bridge that the values or the details of
+many regions cross. Without their second copies, the values cost it up to 25 kB less and the round about 1 s more.
+
+The 16 x 16 grid of processes (five units, 23 exchanges) settles
+in 0.6 to 0.7 s where cells took 2.5 to 3.7 s, both on a loaded machine. `steady` at 1,000 devices settles in 81 to 84 s. With `region_size = 0`, `valley` at
 1,000 devices takes 20 to 21 s. At 100 devices the stage still takes 5 to 8 s, against 1 s for `direct`: its eight cells need five exchanges.
 
 ## The first design: one host per cell

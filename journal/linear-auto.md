@@ -67,5 +67,5 @@ round: the earlier sweeps, an attempt whose check fails, and a direct sweep. A s
 | --- | --- | --- | --- |
 | 4,000 devices | 8.8 / 10.4 | 11.8 / about 11 | direct |
 
-Jacobi alone meets 30 s at 4,000 devices, by 3 s or more. But one corrupt host made that round take 29.3 s on a fast seed, and a dead one 33 s,
+Jacobi alone meets 30 s at 4,000 devices, by 2 s or more. But one corrupt host made that round take 29.3 s on a fast seed, and a dead one 33 s,
 while `direct` depends on no single device. So `auto` stays with `direct` there. It uses Jacobi at 1,000 devices, which costs about 2 s.
