@@ -5,6 +5,9 @@ mod prediction;
 mod suggestions;
 mod text;
 
+use std::collections::BTreeSet;
+
+use nexmoor_core::ZoneId;
 use nexmoor_core::robustness::find_robust_nodes;
 use serde::Serialize;
 
@@ -29,6 +32,10 @@ pub struct Report<Name = String> {
     pub cell_count: usize,
     /// The number of zones on the longest path from a cell to the root.
     pub level_count: usize,
+    /// The witnesses of the root zone.
+    pub root_witnesses: Vec<Name>,
+    /// The witnesses of each region.
+    pub region_witnesses: Vec<Vec<Name>>,
     /// The devices that lie in no provably 3-robust region.
     pub weak_devices: Vec<Name>,
     /// The weak devices with fewer than 3 neighbors.
@@ -110,6 +117,10 @@ impl<Name> Report<Name> {
             StageReport { name: spec.name.clone(), processor: spec.processor.clone(), notes: notes.clone() }
         });
         let count_levels = |node| mesh.get_path_to_root(mesh.get_cell(node)).count();
+        let regions: BTreeSet<_> =
+            mesh.get_nodes().filter_map(|node| mesh.get_region(mesh.get_cell(node))).collect();
+        let list_witnesses =
+            |zone| mesh.get_zone(zone).site.iter().map(|node| get_name(node.to_index())).collect();
         Self {
             manifest_version: manifest.version,
             manifest_bytes: plan.signed_manifest.get_bytes().len(),
@@ -117,6 +128,8 @@ impl<Name> Report<Name> {
             link_count: manifest.links.len(),
             cell_count: manifest.zones.iter().filter(|zone| zone.children.is_empty()).count(),
             level_count: mesh.get_nodes().map(count_levels).max().unwrap_or(0),
+            root_witnesses: list_witnesses(ZoneId::ROOT),
+            region_witnesses: regions.into_iter().map(list_witnesses).collect(),
             weak_devices: nodes.clone().filter(|node| !is_robust[*node]).map(get_name).collect(),
             low_degree_devices: nodes.filter(|node| graph.get_edges(*node).len() < 3).map(get_name).collect(),
             cut_vertices: (cut_nodes.into_iter())

@@ -35,3 +35,16 @@ fn the_suggested_link_closes_an_open_ring() {
     );
     assert!(report.to_string().contains("0 to 39 (121 m): gives 38 devices a second path"), "{report}");
 }
+
+#[test]
+fn witnesses_are_listed_once_for_each_region() {
+    let build_report = |region_size| {
+        let mut deployment = Deployment::from_edges(200, build_chain(200), Workflow::default());
+        deployment.workflow.policy.region_size = region_size;
+        Report::build(&plan_deployment(&deployment), String::from)
+    };
+    let (without_regions, single_region) = (build_report(0), build_report(200));
+    assert_eq!((without_regions.root_witnesses.len(), without_regions.region_witnesses.len()), (5, 0));
+    assert_eq!(single_region.region_witnesses, [single_region.root_witnesses]);
+    assert!(build_report(100).region_witnesses.len() >= 2);
+}
