@@ -58,13 +58,11 @@ impl Protocol {
         let timing = &self.environment.timing;
         self.handover.first_request_time =
             self.environment.now + timing.get_sweep_time() / 2 + timing.get_timeout(hop_count);
+        self.store.has_boot_input = predecessor.store.has_boot_input && self.store.state.input.is_some();
         if predecessor.is_fresh_round_pending() {
             self.request_fresh_round();
         }
-        for (tag, value) in predecessor.list_values() {
-            // The predecessor accepted the value under the same limits.
-            let _ = self.publish_value(tag, value.clone());
-        }
+        self.inherit_values(predecessor);
         let (old_mesh, mesh) = (&predecessor.environment.mesh, &self.environment.mesh);
         let (Some(old_timeout), Some(timeout)) =
             (old_mesh.get_policy().absence_timeout, mesh.get_policy().absence_timeout)

@@ -165,8 +165,9 @@ impl Protocol {
             self.enter_round(hello.round, None);
         }
         hello.boot.iter().for_each(|proof| self.handle_returned_proof(index, proof));
-        if let Some(copy) = hello.input.as_ref().filter(|copy| copy.verify(&mesh, &*verifier, node)) {
-            self.submissions.is_copy_due |= self.store.recover_input(&copy.input);
+        if let Some(input) = hello.input.as_ref().and_then(|copy| copy.restore_input(&mesh, &*verifier, node))
+        {
+            self.submissions.is_copy_due |= self.store.recover_input(&input);
         }
         if let Some(record) = hello
             .record

@@ -71,12 +71,12 @@ impl StoredState {
             return Err(StartError::ForeignState(device.name.as_str().into()));
         }
         let fields: Vec<String> = manifest.workflow.inputs.iter().map(|field| field.name.clone()).collect();
-        self.input = self.input.take().and_then(|input| {
-            let get_value =
-                |name| input.values.get(self.input_fields.iter().position(|field| field == name)?);
-            let values = fields.iter().map(|name| get_value(name).copied()).collect::<Option<_>>()?;
-            Some(StoredInput::new(input.version, values)).filter(|input| input.is_valid(mesh, *node))
-        });
+        self.input = self.input.and_then(|input| input.convert_fields(&self.input_fields, mesh, *node));
+        if self.input_fields != fields {
+            for (_, copy) in &mut self.neighbor_inputs {
+                copy.former_fields.get_or_insert_with(|| self.input_fields.clone());
+            }
+        }
         if self.manifest != mesh.get_digest() {
             (self.round, self.proof, self.record) = (mesh.get_base_round(), None, None);
             self.parameters.retain(|parameter| parameter.signed.validate(mesh, &**verifier).is_ok());

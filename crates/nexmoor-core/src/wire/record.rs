@@ -1,5 +1,6 @@
 //! What a device says about itself: its input, its record for a round, and its requests.
 
+use alloc::string::String;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
@@ -40,32 +41,73 @@ impl StoredInput {
         self.checksum == Self::compute_checksum(self.version, &self.values)
             && validate_input(mesh, node, &self.values).is_ok()
     }
+
+    /// Matches the values, whose names are `fields`, with the workflow's fields. Returns `None` if the workflow
+    /// refuses the result.
+    pub(crate) fn convert_fields(&self, fields: &[String], mesh: &Mesh, node: NodeId) -> Option<Self> {
+        let get_value = |name| self.values.get(fields.iter().position(|field| field == name)?).copied();
+        let inputs = &mesh.get_manifest().workflow.inputs;
+        let values = inputs.iter().map(|field| get_value(&field.name)).collect::<Option<_>>()?;
+        Some(Self::new(self.version, values)).filter(|input| input.is_valid(mesh, node))
+    }
 }
 
-/// A signed backup of an input. It stays valid under every manifest with the same input fields.
+/// A signed backup of an input. The signature covers the field names, so the owner can use it under any manifest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct InputCopy {
     /// The input.
     pub input: StoredInput,
     /// The owner's signature.
     pub signature: Signature,
+    /// The names of the values, which the holder adds when a manifest changes the input fields.
+    pub former_fields: Option<Vec<String>>,
 }
 
 impl InputCopy {
-    fn get_digest(mesh: &Mesh, input: &StoredInput) -> Digest {
-        let names: Vec<_> = mesh.get_manifest().workflow.inputs.iter().map(|field| &field.name).collect();
-        Digest::compute("input copy", &(names, input))
+    fn get_digest(fields: &[impl Serialize], input: &StoredInput) -> Digest {
+        Digest::compute("input copy", &(fields, input))
+    }
+
+    fn get_current_digest(mesh: &Mesh, input: &StoredInput) -> Digest {
+        let fields: Vec<_> = mesh.get_manifest().workflow.inputs.iter().map(|field| &field.name).collect();
+        Self::get_digest(&fields, input)
     }
 
     /// Signs `input`.
     pub fn sign(mesh: &Mesh, key: &SigningKey, input: StoredInput) -> Self {
-        Self { signature: sign_digest(key, Self::get_digest(mesh, &input)), input }
+        Self {
+            signature: sign_digest(key, Self::get_current_digest(mesh, &input)),
+            input,
+            former_fields: None,
+        }
     }
 
-    /// Returns whether this is a valid input that `owner` signed.
+    /// Returns whether this is a valid input that `owner` signed for the workflow's fields.
     pub fn verify(&self, mesh: &Mesh, verifier: &dyn Verifier, owner: NodeId) -> bool {
-        self.input.is_valid(mesh, owner)
-            && verify_device(mesh, verifier, owner, Self::get_digest(mesh, &self.input), &self.signature)
+        self.former_fields.is_none()
+            && self.input.is_valid(mesh, owner)
+            && verify_device(
+                mesh,
+                verifier,
+                owner,
+                Self::get_current_digest(mesh, &self.input),
+                &self.signature,
+            )
+    }
+
+    /// Returns the input in the workflow's fields, if `owner` signed it and the workflow accepts it.
+    pub(crate) fn restore_input(
+        &self,
+        mesh: &Mesh,
+        verifier: &dyn Verifier,
+        owner: NodeId,
+    ) -> Option<StoredInput> {
+        let Some(fields) = &self.former_fields else {
+            return self.verify(mesh, verifier, owner).then(|| self.input.clone());
+        };
+        let digest = Self::get_digest(fields, &self.input);
+        let input = self.input.convert_fields(fields, mesh, owner);
+        input.filter(|_| verify_device(mesh, verifier, owner, digest, &self.signature))
     }
 }
 

@@ -103,8 +103,14 @@ impl Protocol {
         status.ok_or(PubsubError::TooManySubscriptions)
     }
 
-    pub fn list_values(&self) -> impl Iterator<Item = (&alloc::string::String, &TagValue)> {
-        self.pubsub.publisher.list_values()
+    /// Publishes the values of the previous manifest's agent again. They keep their age.
+    pub fn inherit_values(&mut self, predecessor: &Self) {
+        for (tag, value, published) in predecessor.pubsub.publisher.list_values() {
+            // The predecessor accepted the value under the same limits.
+            let _ = self.pubsub.publisher.insert_value(published, tag, value.clone());
+            self.prepare_publisher();
+            self.schedule_pubsub();
+        }
     }
 
     pub fn list_tags(&self) -> Vec<TagStatus> {

@@ -70,7 +70,12 @@ impl Publisher {
         self.due = self.due.min(self.release);
     }
 
-    pub fn insert_value(&mut self, now: Instant, tag: &str, value: TagValue) -> Result<(), PubsubError> {
+    pub fn insert_value(
+        &mut self,
+        published: Instant,
+        tag: &str,
+        value: TagValue,
+    ) -> Result<(), PubsubError> {
         let held = self.slots.get(tag);
         if value.bytes.len() > MAX_VALUE_BYTES {
             return Err(PubsubError::ValueTooLarge);
@@ -80,7 +85,7 @@ impl Publisher {
         }
         let last_sent = held.map_or(Instant(0), |slot| slot.last_sent);
         self.sequence += 1;
-        self.slots.insert(tag.into(), Slot { value, sequence: self.sequence, published: now, last_sent });
+        self.slots.insert(tag.into(), Slot { value, sequence: self.sequence, published, last_sent });
         if self.due > self.release && self.leases.entries.iter().any(|lease| lease.tag == tag) {
             self.schedule_send();
         }
@@ -97,8 +102,9 @@ impl Publisher {
         Some(Sample { version, published_us: slot.published.0.into(), value: slot.value.clone() })
     }
 
-    pub fn list_values(&self) -> impl Iterator<Item = (&String, &TagValue)> {
-        self.slots.iter().map(|(tag, slot)| (tag, &slot.value))
+    /// Returns each tag with its value and the time of its publication.
+    pub fn list_values(&self) -> impl Iterator<Item = (&String, &TagValue, Instant)> {
+        self.slots.iter().map(|(tag, slot)| (tag, &slot.value, slot.published))
     }
 
     pub fn list_tags(&self, boot: Option<Boot>) -> Vec<TagStatus> {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use nexmoor_core::Agent;
 use nexmoor_core::distribution::UpdateError;
 use nexmoor_core::manifest::{InputField, Setting};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
@@ -126,6 +127,23 @@ fn changes_the_workflow_and_keeps_inputs_and_parameters_by_name() {
     check_settled_values(&simulation, 2, 42.0);
     let status = simulation.get_status(NodeId(11)).unwrap();
     assert_eq!((status.input, status.parameters[0].value), (Some(vec![42.0, 11.0]), 5.0));
+}
+
+#[test]
+fn a_published_value_keeps_its_age() {
+    let scenario = create_scenario();
+    let mut simulation = start_simulation(&scenario, 13);
+    let (value, published_s) = (crate::pubsub::create_value(b"open"), simulation.get_time_s());
+    let publish_value = |agent: &mut Agent, now| agent.publish_value(now, "valve", value.clone());
+    simulation.update_agent(NodeId(3), publish_value).unwrap().unwrap();
+    submit_update(&mut simulation, &scenario.deployment, 0);
+    wait_for_value(&mut simulation, 2, 9.5, 60.0);
+    let subscribe_to_tag = |agent: &mut Agent, now| agent.subscribe_to_tag(now, NodeId(3), "valve");
+    simulation.update_agent(NodeId(9), subscribe_to_tag).unwrap().unwrap();
+    simulation.run_for(10.0);
+    let delivery = simulation.update_agent(NodeId(9), subscribe_to_tag).unwrap().unwrap().newest.unwrap();
+    assert_eq!(delivery.value, value);
+    assert!(delivery.age.as_secs_f64() + 1e-3 >= simulation.get_time_s() - published_s, "{:?}", delivery.age);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use nexmoor_core::Instant;
 use nexmoor_core::agent::OutboundFilter;
 use nexmoor_core::distribution::TransferMessage;
+use nexmoor_core::manifest::InputField;
 use nexmoor_core::wire::Message;
 
 use super::*;
@@ -43,6 +44,36 @@ fn a_wiped_device_fetches_the_manifest_and_its_input_again() {
     assert_eq!(simulation.get_manifest_version(NodeId(19)), 1);
     wait_for_value(&mut simulation, 2, 9.5, 60.0);
     check_settled_values(&simulation, 2, 9.5);
+}
+
+#[test]
+fn a_device_that_is_wiped_while_the_input_fields_change_recovers_its_input() {
+    let mut scenario = create_ring(DEVICE_COUNT).add_readings(0, |index| vec![index.into(), 42.0, 43.0]);
+    let inputs = &mut scenario.deployment.workflow.inputs;
+    inputs.extend(["depth", "flow"].map(|name| InputField { name: name.into(), ..inputs[0].clone() }));
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 3), scenario.deployment);
+    add_fault(&mut simulation, FaultKind::WipeDisk, 19, 130.0);
+    deployment.workflow.inputs.reverse();
+    submit_update(&mut simulation, &deployment, 0);
+    simulation.run_for(60.0);
+    deployment.workflow.inputs.remove(0);
+    submit_update(&mut simulation, &deployment, 0);
+    simulation.run_until(150.1);
+    wait_for_value(&mut simulation, 3, 9.5, 30.0);
+    check_settled_values(&simulation, 3, 9.5);
+    assert_eq!(simulation.get_status(NodeId(19)).unwrap().input, Some(vec![42.0, 19.0]));
+}
+
+#[test]
+fn an_input_that_a_wiped_device_stores_before_its_switch_beats_the_recovered_one() {
+    let mut simulation = start_transfer(&create_scenario(), 4);
+    wait_for_value(&mut simulation, 2, 9.5, 90.0);
+    add_fault(&mut simulation, FaultKind::ClockReset, 19, 1000.0);
+    add_fault(&mut simulation, FaultKind::WipeDisk, 19, 1.0);
+    simulation.run_for(1.1);
+    assert_eq!(simulation.get_manifest_version(NodeId(19)), 1);
+    simulation.submit_input(NodeId(19), &[39.0]).unwrap();
+    wait_for_value(&mut simulation, 2, 10.5, 60.0);
 }
 
 #[test]

@@ -49,7 +49,7 @@ fn create_mesh(node_count: u32, loss: f32) -> Scenario {
     scenario
 }
 
-fn create_value(bytes: &[u8]) -> TagValue {
+pub fn create_value(bytes: &[u8]) -> TagValue {
     TagValue { is_json: false, bytes: bytes.into() }
 }
 
