@@ -1,55 +1,73 @@
 """Runs meshes under load and faults, and checks what their clients saw. Exits with 1 on any violation."""
 
 import argparse
+import gc
 import random
 import shutil
 import sys
 import tempfile
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 from .analysis import Analysis
 from .checks import CHECKS
 from .clients import Clients
 from .deployment import generate_deployment
-from .episodes import FIRMWARE_MODES, PLAIN_FAULTS, Schedule
+from .episodes import FIRMWARE_MODES, PLAIN_FAULTS, WITNESS_FAULTS
+from .fleet import FLEET_CHANGES, SPARE_DEVICE_COUNT, FleetSchedule
 from .meshes import FirmwareMesh, PlainMesh
 from .mutations import list_undetected_mutations
 from .record import Record
 
-#: `plain` has a short absence_timeout, `strict` has "never", and `firmware` has corrupt devices.
-PHASES = ("plain", "strict", "firmware")
+#: For each phase: its default device count, its faults, and how many of them one run draws.
+PHASES: dict[str, tuple[int, list[str], int]] = {
+    "plain": (24, [*PLAIN_FAULTS], len(PLAIN_FAULTS)),
+    "strict": (24, [*PLAIN_FAULTS], 5),
+    "firmware": (24, [*FIRMWARE_MODES], 5),
+    "fleet": (36, [*FLEET_CHANGES], len(FLEET_CHANGES)),
+    "regions_jacobi": (48, [*WITNESS_FAULTS], len(WITNESS_FAULTS)),
+    "regions_direct": (48, [*WITNESS_FAULTS], len(WITNESS_FAULTS)),
+}
 MAX_PRINTED_VIOLATIONS = 5
 
 
 def choose_faults(arguments: argparse.Namespace, phase: str, generator: random.Random) -> list[str]:
-    available = list(FIRMWARE_MODES if phase == "firmware" else PLAIN_FAULTS)
+    _, available, fault_count = PHASES[phase]
     if arguments.fault:
         return [fault for fault in arguments.fault if fault in available]
     if arguments.short:
-        return ["empty_disk", "partition"]
-    return generator.sample(available, len(available) if phase == "plain" else 5)
+        return ["empty_disk", "partition"] if "partition" in available else available[:2]
+    return generator.sample(available, fault_count)
 
 
 def run_phase(arguments: argparse.Namespace, phase: str, directory: Path) -> Analysis:
     generator = random.Random(f"{arguments.seed} {phase}")
-    deployment = generate_deployment(generator, arguments.devices, waits_indefinitely=phase == "strict")
-    print(f"seed {arguments.seed}, {phase}: {arguments.devices} devices, method {deployment.solver_method}")
+    device_count = arguments.devices or PHASES[phase][0]
+    deployment = generate_deployment(generator, device_count, waits_indefinitely=phase == "strict")
+    plan = deployment.plans[0]
+    if phase == "fleet":
+        plan = replace(plan, members=plan.members[:-SPARE_DEVICE_COUNT])
+    elif phase.startswith("regions_"):
+        plan = replace(plan, solver_method=phase.removeprefix("regions_"), region_limit=device_count // 2)
+    deployment.plans[0], record = plan, Record()
+    print(f"seed {arguments.seed}, {phase}: {device_count} devices, method {plan.solver_method}")
     mesh_type = FirmwareMesh if phase == "firmware" else PlainMesh
-    mesh, record = mesh_type(arguments.binary, directory, deployment, arguments.seed), Record()
+    mesh = mesh_type(arguments.binary, directory, deployment, record, arguments.seed)
     clients = Clients(arguments.binary, mesh, deployment, record, arguments.seed)
-    schedule = Schedule(clients, generator)
+    schedule = FleetSchedule(clients, generator)
     try:
         schedule.run_start(mesh)
         for fault in choose_faults(arguments, phase, generator):
-            if isinstance(mesh, PlainMesh):
-                schedule.run_plain_episode(mesh, fault)
-            else:
+            if isinstance(mesh, FirmwareMesh):
                 schedule.run_firmware_episode(mesh, fault)
+            elif fault in FLEET_CHANGES:
+                schedule.run_fleet_episode(mesh, fault)
+            else:
+                schedule.run_plain_episode(mesh, fault)
         clients.stop_clients()
     finally:
         mesh.stop_agents()
-    record.unexpected_exits = mesh.list_unexpected_exits()
     return Analysis(deployment, record)
 
 
@@ -78,21 +96,22 @@ def run_audit() -> int:
     default_binary = Path(__file__).resolve().parents[2] / "target" / "release" / "nexmoor"
     parser.add_argument("--binary", type=Path, default=default_binary, help="the nexmoor executable")
     parser.add_argument("--seed", type=int, default=1, help="decides the mesh, the load and the faults")
-    parser.add_argument("--devices", type=int, default=24, choices=range(10, 61), metavar="10..60")
+    parser.add_argument("--devices", type=int, choices=range(10, 61), metavar="10..60")
     parser.add_argument("--short", action="store_true", help="two faults of the plain phase")
     parser.add_argument("--phase", action="append", choices=PHASES, help="run only this phase; repeatable")
-    parser.add_argument(
-        "--fault", action="append", choices=[*PLAIN_FAULTS, *FIRMWARE_MODES], help="repeatable"
-    )
+    faults = [*PLAIN_FAULTS, *FIRMWARE_MODES, *FLEET_CHANGES, *WITNESS_FAULTS]
+    parser.add_argument("--fault", action="append", choices=faults, help="repeatable")
     arguments = parser.parse_args()
     if not arguments.binary.is_file():
         parser.error(f"{arguments.binary} does not exist; run `cargo build --release` or pass --binary")
+    # A record has millions of objects and no cycles, and a full collection would stall the clients.
+    gc.disable()
     exit_code = 0
-    for phase in arguments.phase or (PHASES[:1] if arguments.short else PHASES):
+    for phase in arguments.phase or (["plain"] if arguments.short else PHASES):
         directory = Path(tempfile.mkdtemp(prefix=f"nexmoor-audit-{arguments.seed}-{phase}-"))
         analysis = run_phase(arguments, phase, directory)
-        analysis.record.write_lines(directory / "record.jsonl")
         if violation_count := report_violations(analysis):
+            analysis.record.write_lines(directory / "record.jsonl")
             print(f"  {violation_count} violations; the record and the logs are in {directory}")
             exit_code = 1
         else:

@@ -6,11 +6,12 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from .analysis import RECOVERY_TIMEOUT_S, Analysis, Observation
-from .deployment import ABSENCE_TIMEOUT_S, PERIOD_S, QUORUM
-from .record import Episode, Exchange
+from .deployment import ABSENCE_TIMEOUT_S, PERIOD_S, QUORUM, ROUNDS_PER_VERSION, Deployment
+from .record import Exchange
 from .solver import compute_relative_error, solve_workflow
 
 TOLERANCE = 1e-6
+MAX_PENDING_BYTES = 1 << 20
 #: The rounding error of the audit's own solver.
 SOLVER_ERROR = 1e-9
 UPSTREAM_STAGES = {"allocation": "mean_moisture", "groundwater": "allocation"}
@@ -31,9 +32,10 @@ def check_values(analysis: Analysis) -> Iterator[str]:
         writes = [analysis.inputs[device].get(serial) for device, serial in serials if serial]
         inputs = {write.device: write.request["body"] for write in writes if write and is_usable(write)}
         quota = item.answer["parameters"]["quota_m3"]
-        if len(inputs) < len(writes) or (quota is not None and quota not in analysis.quotas):
+        if len(inputs) < len(writes) or (quota is not None and not is_usable(analysis.quotas.get(quota))):
             yield f"{item.format_context()}: uses an input or quota that was refused or never submitted"
-        solutions[item.answer_id] = (len(writes), solve_workflow(analysis.deployment, inputs, quota))
+        plan = analysis.deployment.get_plan(item.answer["round"])
+        solutions[item.answer_id] = (len(writes), solve_workflow(analysis.deployment, plan, inputs, quota))
     for item in (item for item in analysis.settled if item.answer_id in solutions):
         answer, (contributor_count, solution) = item.answer, solutions[item.answer_id]
         if answer["contributor_count"] != contributor_count:
@@ -49,8 +51,12 @@ def check_values(analysis: Analysis) -> Iterator[str]:
                 yield f"{item.format_context()}: error is {error:.2e}; error_bound is {answer['error_bound']}"
 
 
-def is_usable(write: Exchange) -> bool:
-    return bool(write.request["is_valid"]) and write.status in (200, 202, 503, None)
+def is_usable(write: Exchange | None) -> bool:
+    return (
+        write is not None
+        and bool(write.request.get("is_valid", True))
+        and write.status in (200, 202, 503, None)
+    )
 
 
 def check_acknowledged_writes(analysis: Analysis) -> Iterator[str]:
@@ -62,6 +68,7 @@ def check_acknowledged_writes(analysis: Analysis) -> Iterator[str]:
     ]
     for item, time_s in cases:
         omitted = {*item.answer["absent"], *item.answer["excluded"]}
+        omitted |= analysis.deployment.list_nonmembers(analysis.deployment.get_plan(item.answer["round"]))
         for device, serial in enumerate(analysis.serials.get(item.answer_id, [])):
             if device not in omitted and (lost := analysis.find_lost_input(device, serial, time_s, {200})):
                 yield (
@@ -70,6 +77,30 @@ def check_acknowledged_writes(analysis: Analysis) -> Iterator[str]:
                 )
         if lost := analysis.find_lost_quota(item.answer, time_s):
             yield f"{item.format_context()}: lacks the quota that device {lost.device} took at {lost.end_s:.2f} s"
+
+
+def check_restarted_devices(analysis: Analysis) -> Iterator[str]:
+    """A device that has acknowledged an input since its restart is not absent from a later round."""
+    starts, record = analysis.compute_round_starts(), analysis.record
+    for item in list_distinct_answers(analysis):
+        start_s = starts[item.answer["round"]]
+        # An earlier restart does not count, since the device may have been cut off since.
+        episode_start_s = max(
+            episode.start_s for episode in record.episodes if episode.start_s <= item.exchange.end_s
+        )
+        for device in item.answer["absent"]:
+            outages = [
+                outage
+                for outage in record.outages
+                if outage.device == device and outage.start_s < item.exchange.end_s
+            ]
+            restart_s = outages[-1].end_s if outages else 0
+            for write in analysis.inputs[device].values():
+                if (
+                    write.status == 200
+                    and episode_start_s < restart_s < write.start_s < write.end_s < start_s
+                ):
+                    yield f"{item.format_context()}: device {device} acknowledged at {write.end_s:.2f} s, but is absent"
 
 
 def check_own_input(analysis: Analysis) -> Iterator[str]:
@@ -108,22 +139,23 @@ def check_omitted_devices(analysis: Analysis) -> Iterator[str]:
                 yield f"{item.format_context()}: excludes the honest device {device}"
     for item in list_distinct_answers(analysis):
         absent, time_s = item.answer["absent"], item.exchange.end_s
-        if absent and (deployment.waits_indefinitely or len(absent) > (1 - QUORUM) * len(deployment.devices)):
+        plan = deployment.get_plan(item.answer["round"])
+        if absent and (deployment.waits_indefinitely or len(absent) > (1 - QUORUM) * len(plan.members)):
             yield f"{item.format_context()}: is settled without {absent}"
         for device in absent:
             if not any(
                 episode.start_s + ABSENCE_TIMEOUT_S <= time_s <= episode.fault_end_s + RECOVERY_TIMEOUT_S
-                and device in list_disconnected(analysis, episode)
+                and device
+                in list_disconnected(deployment, {*episode.devices, *deployment.list_nonmembers(plan)})
                 for episode in episodes
             ):
                 yield f"{item.format_context()}: device {device} is absent, with no fault of absence_timeout"
 
 
-def list_disconnected(analysis: Analysis, episode: Episode) -> set[int]:
-    """Returns the devices outside the largest component that the fault of `episode` leaves."""
-    deployment = analysis.deployment
-    remaining = set(deployment.devices) - set(episode.devices)
-    components = (deployment.list_reachable(device, episode.devices) for device in remaining)
+def list_disconnected(deployment: Deployment, removed: set[int]) -> set[int]:
+    """Returns the devices outside the largest component of the mesh without `removed`."""
+    remaining = set(deployment.devices) - removed
+    components = (deployment.list_reachable(device, removed) for device in remaining)
     largest: list[int] = max(components, key=len, default=[])
     return set(deployment.devices) - set(largest)
 
@@ -146,9 +178,9 @@ def check_partitions(analysis: Analysis) -> Iterator[str]:
 
 
 def check_receipts(analysis: Analysis) -> Iterator[str]:
-    """Invalid inputs get a 4xx, valid ones a 200, and a 202 once the device has been cut off for a cycle."""
+    """Invalid writes get a 4xx, valid ones a 200, and a 202 once the device has been cut off for a cycle."""
     waits_indefinitely = analysis.deployment.waits_indefinitely
-    for write in analysis.record.list_exchanges("input"):
+    for write in analysis.record.list_exchanges("input", "quota"):
         expected = {200} if waits_indefinitely else {200, 202}
         for episode in analysis.record.episodes:
             is_cut_off = episode.kind in TWO_WAY_PARTITIONS and write.device in episode.devices
@@ -160,9 +192,15 @@ def check_receipts(analysis: Analysis) -> Iterator[str]:
                 and not waits_indefinitely
             ):
                 expected = {202}
-        expected = expected if write.request["is_valid"] else {422}
+        if analysis.record.overlaps_outage(write, "full_disk"):
+            expected.add(507)
+        # A quota with a higher version can overtake this one.
+        expected |= {409} if write.kind == "quota" else set()
+        expected = expected if write.request.get("is_valid", True) else {422}
+        if analysis.record.overlaps_outage(write, "stopped"):
+            expected.add(503)
         if write.status is not None and write.status not in expected:
-            yield f"input at device {write.device}, {write.end_s:.2f} s: status {write.status}, not {expected}"
+            yield f"{write.kind} at device {write.device}, {write.end_s:.2f} s: status {write.status}, not {expected}"
 
 
 def check_recovery(analysis: Analysis) -> Iterator[str]:
@@ -170,12 +208,67 @@ def check_recovery(analysis: Analysis) -> Iterator[str]:
     for episode in analysis.record.episodes:
         if devices := analysis.list_unrecovered(episode):
             yield f"{episode.kind} {episode.detail} until {episode.end_s:.2f} s: {devices} did not settle in time"
-    for device in analysis.record.unexpected_exits:
-        yield f"the agent of device {device} exited by itself"
+    yield from analysis.record.process_errors
+
+
+def check_subscriptions(analysis: Analysis) -> Iterator[str]:
+    """Loss is repaired, and subscriptions outlast a restart of the publisher and a fleet change."""
+    for episode in analysis.record.episodes:
+        if pairs := analysis.list_stale_subscriptions(episode):
+            yield f"{episode.kind} {episode.detail} until {episode.end_s:.2f} s: {pairs} got no new value in time"
+
+
+def check_availability(analysis: Analysis) -> Iterator[str]:
+    """A running agent answers every request and keeps every stream open, even across a fleet change."""
+    for exchange in analysis.record.exchanges:
+        is_failed = exchange.status in (None, 500, 503)
+        if is_failed and not analysis.record.overlaps_outage(exchange, "stopped", "paused"):
+            yield f"{exchange.kind} at device {exchange.device}, {exchange.start_s:.2f} s: status {exchange.status}"
+
+
+def check_memory(analysis: Analysis) -> Iterator[str]:
+    """Promise 3: newer values replace unsent ones, so little waits on the links during any outage."""
+    for poll in analysis.record.list_exchanges("status"):
+        if (byte_count := poll.reply.get("pending_bytes", 0)) > MAX_PENDING_BYTES:
+            yield f"device {poll.device}, {poll.end_s:.2f} s: pending_bytes is {byte_count}"
+
+
+def check_manifests(analysis: Analysis) -> Iterator[str]:
+    """A round counts only the hardware of its manifest, and an agent goes back only if it loses its disk."""
+    for item in list_distinct_answers(analysis):
+        plan = analysis.deployment.get_plan(item.answer["round"])
+        for device, serial in enumerate(analysis.serials[item.answer_id]):
+            if serial and (device not in plan.members or serial < plan.first_serials.get(device, 0)):
+                yield f"{item.format_context()}: counts serial {serial} of the retired device {device}"
+    versions: dict[int, int] = defaultdict(int)
+    for poll in (poll for poll in analysis.record.list_exchanges("status") if poll.status == 200):
+        version, context = poll.reply["manifest_version"], f"device {poll.device}, {poll.end_s:.2f} s"
+        if any(answer["round"] // ROUNDS_PER_VERSION + 1 != version for answer in poll.reply["answers"]):
+            yield f"{context}: an answer's round does not belong to manifest version {version}"
+        has_lost_disk = any(
+            episode.start_s < poll.end_s < episode.recovery_end_s and poll.device in episode.wiped_devices
+            for episode in analysis.record.episodes
+        )
+        if version < versions[poll.device] and not has_lost_disk:
+            yield f"{context}: manifest version {version} follows {versions[poll.device]}"
+        versions[poll.device] = version
 
 
 def get_version(reply: dict[str, Any]) -> tuple[int, int]:
     return reply["version"]["incarnation"], reply["version"]["sequence"]
+
+
+def is_republished(analysis: Analysis, source: Exchange, read: Exchange) -> bool:
+    """Returns whether `read` has the first version of a later incarnation, after a switch of the publisher."""
+    polls = [
+        poll
+        for poll in analysis.record.list_exchanges("status")
+        if poll.device == source.device and poll.status == 200
+    ]
+    before = [poll.reply["manifest_version"] for poll in polls if poll.end_s < source.start_s]
+    after = [poll.reply["manifest_version"] for poll in polls if poll.start_s > read.end_s]
+    incarnation, sequence = get_version(read.reply)
+    return before[-1:] < after[:1] and sequence == 1 and incarnation > get_version(source.reply)[0]
 
 
 def check_versions(analysis: Analysis) -> Iterator[str]:
@@ -197,7 +290,11 @@ def check_versions(analysis: Analysis) -> Iterator[str]:
         latest[key] = version
         if exchange.kind == "subscribe" and not analysis.was_ever_corrupt(reply["publisher"]):
             source = publications.get(reply["value"])
-            if not source or (source.status == 200 and get_version(source.reply) != version):
+            if not source or (
+                source.status == 200
+                and get_version(source.reply) != version
+                and not is_republished(analysis, source, exchange)
+            ):
                 yield f"{context}: value {reply['value']} was not published under version {version}"
             elif source.end_s < math.inf and reply["age_s"] < exchange.start_s - source.end_s - 0.01:
                 yield f"{context}: age_s is {reply['age_s']}, below {exchange.start_s - source.end_s:.3f}"
@@ -207,6 +304,7 @@ Check = Callable[[Analysis], Iterator[str]]
 CHECKS: list[Check] = [
     check_values,
     check_acknowledged_writes,
+    check_restarted_devices,
     check_own_input,
     check_labels,
     check_omitted_devices,
@@ -214,4 +312,8 @@ CHECKS: list[Check] = [
     check_receipts,
     check_recovery,
     check_versions,
+    check_subscriptions,
+    check_availability,
+    check_memory,
+    check_manifests,
 ]

@@ -1,5 +1,6 @@
 """The load: HTTP clients that submit, read, wait, publish and subscribe, and record every exchange."""
 
+import contextlib
 import http.client
 import itertools
 import json
@@ -11,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from .deployment import STAGES, Deployment
+from .deployment import PERIOD_S, STAGES, Deployment
 from .meshes import FirmwareMesh, PlainMesh
 from .record import Exchange, Record
 
@@ -30,8 +31,9 @@ class Clients:
         self.is_loading = False
         #: Devices that get no submission, so that a later input cannot hide the loss of an earlier one.
         self.idle_devices: set[int] = set()
-        self.busy_devices = self.generator.sample(deployment.devices, 2)
-        self.publishers = self.generator.sample(deployment.devices, 2)
+        self.busy_devices = self.generator.sample(deployment.members, 2)
+        self.publishers = self.generator.sample(deployment.members, 2)
+        self.subscribers = self.generator.sample(deployment.members, 5)
         self.serials = [itertools.count(1) for _ in deployment.devices]
         self.counter = itertools.count(1)
         self.stop_event = threading.Event()
@@ -97,7 +99,7 @@ class Clients:
         return generator.expovariate(1)
 
     def change_quota(self, _: int, generator: random.Random) -> float:
-        device = generator.choice(self.deployment.devices)
+        device = generator.choice(self.deployment.members)
         if self.is_writable(device):
             self.submit_quota(device, generator)
         return generator.expovariate(1 / 5)
@@ -109,7 +111,7 @@ class Clients:
                 f"POST /v1/answers/{generator.choice(STAGES)}/wait?timeout_s=12&fresh={json.dumps(is_fresh)}"
             )
             self.send_request(
-                "wait", generator.choice(self.deployment.devices), route, {"is_fresh": is_fresh}
+                "wait", generator.choice(self.deployment.members), route, {"is_fresh": is_fresh}
             )
         return generator.expovariate(2)
 
@@ -124,6 +126,32 @@ class Clients:
         self.send_request("subscribe", device, route, {"publisher": publisher})
         return generator.uniform(0.05, 0.3)
 
+    def read_stream(self, device: int, _: random.Random) -> float:
+        """Records each event as a request that began with the stream, and a stream that ends as a failed one."""
+        connection = http.client.HTTPConnection(self.mesh.api_addresses[device], timeout=REQUEST_TIMEOUT_S)
+        start_s = time.monotonic()
+        with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+            connection.request("GET", "/v1/stream")
+            for line in connection.getresponse():
+                if self.stop_event.is_set():
+                    return 0
+                if line.startswith(b"data:") and line.endswith(b"\n"):
+                    event = Exchange(
+                        "stream", device, {}, start_s, time.monotonic(), 200, json.loads(line[5:])
+                    )
+                    self.record.exchanges.append(event)
+        self.record.exchanges.append(Exchange("stream", device, {}, start_s, time.monotonic()))
+        return 0.3
+
+    def wait_for_stage(self, device: int, stage: str) -> None:
+        """Returns once `stage` is running at `device`, or after two periods."""
+        deadline_s = time.monotonic() + 2 * PERIOD_S
+        while time.monotonic() < deadline_s:
+            answers = self.send_request("answers", device, "GET /v1/answers", {}).reply.get("answers", [])
+            if any(answer["stage"] == stage and answer["reason"] == "in_progress" for answer in answers):
+                return
+            time.sleep(0.02)
+
     def start_clients(self) -> None:
         devices = self.deployment.devices
         plan: list[tuple[Step, list[int]]] = [
@@ -133,7 +161,8 @@ class Clients:
             (self.change_quota, [0]),
             (self.wait_for_answer, [0] * 16),
             (self.publish_value, self.publishers),
-            (self.read_subscription, self.generator.sample(devices, 5)),
+            (self.read_subscription, self.subscribers),
+            (self.read_stream, self.subscribers[:3]),
         ]
         for step, step_devices in plan:
             for device in step_devices:

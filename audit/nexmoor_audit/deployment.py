@@ -7,7 +7,7 @@ device's own bits of a summed field, so a settled sum names the exact input that
 import math
 import random
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 SERIAL_BITS = 16
@@ -16,17 +16,46 @@ STAGES = ("serials", "mean_moisture", "allocation", "groundwater")
 PERIOD_S = 8.0
 QUORUM = 0.7
 ABSENCE_TIMEOUT_S = 3.0
+ROUNDS_PER_VERSION = 10**9
 PHYSICAL_LIMITS = {"moisture": (0, 1), "priority": (0.001, 1000), "min_m3": (0, 10000), "max_m3": (0, 10000)}
+
+
+@dataclass(frozen=True)
+class Plan:
+    """What can differ between two versions of the manifest."""
+
+    #: The devices of this version, in the order of nodes.csv.
+    members: list[int]
+    recharge: list[float]
+    solver_method: str
+    #: The most devices in a region.
+    region_limit: int
+    ramp_width: float = 0.2
+    #: By how many positions the order of the input fields is rotated.
+    field_rotation: int = 0
+    #: For each device that was ever replaced, the first serial of its current hardware.
+    first_serials: dict[int, int] = field(default_factory=dict)
 
 
 @dataclass
 class Deployment:
+    """`neighbors` and `matrix` cover every device of any version. `plans[v - 1]` is version v."""
+
     neighbors: list[list[int]]
     matrix: list[list[float]]
-    recharge: list[float]
-    solver_method: str
-    region_size: int
+    plans: list[Plan]
     waits_indefinitely: bool
+
+    @property
+    def members(self) -> list[int]:
+        """The devices of the newest version."""
+        return self.plans[-1].members
+
+    def get_plan(self, round_number: int) -> Plan:
+        return self.plans[round_number // ROUNDS_PER_VERSION]
+
+    def list_nonmembers(self, plan: Plan) -> set[int]:
+        return set(self.devices) - set(plan.members)
 
     @property
     def devices(self) -> range:
@@ -55,40 +84,44 @@ class Deployment:
         return order
 
     def is_connected_without(self, removed: Collection[int]) -> bool:
+        """Returns whether the newest version is connected without `removed`."""
+        removed = {*removed, *self.list_nonmembers(self.plans[-1])}
         remaining = [device for device in self.devices if device not in removed]
         return len(self.list_reachable(remaining[0], removed)) == len(remaining)
 
     def write_files(self, directory: Path, ports: Sequence[int] = ()) -> None:
-        """Writes the planner's input files. With `ports`, nodes.csv has an address column."""
-        addresses = [f"{device},127.0.0.1:{port}" for device, port in enumerate(ports)]
-        links = [f"{a},{b},0.1,10" for a in self.devices for b in self.neighbors[a] if a < b]
+        """Writes the planner's input files for the newest version. With `ports`, nodes.csv has addresses."""
+        members, recharge = self.members, self.plans[-1].recharge
+        addresses = [f"{device},127.0.0.1:{ports[device]}" for device in members if ports]
+        links = [f"{a},{b},0.1,10" for a in members for b in self.neighbors[a] if a < b and b in members]
         entries = [
             f"{row + 1} {column + 1} {value!r}"
-            for row, values in enumerate(self.matrix)
-            for column, value in enumerate(values)
-            if value
+            for row, a in enumerate(members)
+            for column, b in enumerate(members)
+            if (value := self.matrix[a][b])
         ]
-        size = f"{len(self.devices)} {len(self.devices)} {len(entries)}"
+        size = f"{len(members)} {len(members)} {len(entries)}"
         files = {
-            "nodes.csv": ["node_id,address", *addresses] if ports else ["node_id", *map(str, self.devices)],
+            "nodes.csv": ["node_id,address", *addresses] if ports else ["node_id", *map(str, members)],
             "links.csv": ["node_a,node_b,loss,delay_ms", *links],
             "aquifer.mtx": ["%%MatrixMarket matrix coordinate real general", size, *entries],
             "recharge.csv": [
                 "node_id,recharge",
-                *(f"{k},{value!r}" for k, value in enumerate(self.recharge)),
+                *(f"{device},{recharge[device]!r}" for device in members),
             ],
             "workflow.toml": [self.format_workflow()],
         }
-        directory.mkdir(parents=True)
+        directory.mkdir(parents=True, exist_ok=True)
         for name, lines in files.items():
             (directory / name).write_text("\n".join(lines) + "\n")
 
     def format_workflow(self) -> str:
         serial_limits = dict.fromkeys(self.list_serial_fields(), (0, 1 << SERIAL_BITS * DEVICES_PER_FIELD))
+        plan, limits = self.plans[-1], list((PHYSICAL_LIMITS | serial_limits).items())
         inputs = "".join(
             f'[[input]]\nname = "{name}"\nminimum = {minimum}\nmaximum = {maximum}\n'
             + ('at_most = "max_m3"\n' if name == "min_m3" else "")
-            for name, (minimum, maximum) in (PHYSICAL_LIMITS | serial_limits).items()
+            for name, (minimum, maximum) in limits[plan.field_rotation :] + limits[: plan.field_rotation]
         )
         return f"""
 period = "{PERIOD_S:.0f}s"
@@ -98,7 +131,7 @@ rounds_per_device = 20
 absence_timeout = "{"never" if self.waits_indefinitely else f"{ABSENCE_TIMEOUT_S:.0f}s"}"
 quorum = {QUORUM}
 cell_size = 5
-region_size = {self.region_size}
+region_size = {math.ceil(plan.region_limit * len(limits) / 4)}
 {inputs}
 [[parameter]]
 name = "quota_m3"
@@ -120,7 +153,7 @@ weight = "priority"
 minimum = "min_m3"
 maximum = "max_m3"
 level = "moisture"
-ramp_width = 0.2
+ramp_width = {plan.ramp_width}
 [[stage]]
 name = "groundwater"
 processor = "linear_solve"
@@ -128,7 +161,7 @@ upstream = ["allocation"]
 matrix = {{ matrix_file = "aquifer.mtx" }}
 constant = {{ vector_file = "recharge.csv", column = "recharge" }}
 upstream_scale = -1
-method = "{self.solver_method}"
+method = "{plan.solver_method}"
 """
 
 
@@ -149,11 +182,10 @@ def generate_deployment(generator: random.Random, device_count: int, waits_indef
         for other in sorted({*neighbors[device], *distant} - {device}):
             row[other] = -generator.uniform(0.2, 2)
         row[device] = -sum(row) * generator.uniform(1.2, 1.5)
-    return Deployment(
-        neighbors=neighbors,
-        matrix=matrix,
+    plan = Plan(
+        members=list(range(device_count)),
         recharge=[generator.uniform(0, 8) for _ in range(device_count)],
         solver_method=generator.choice(["auto", "jacobi", "direct"]),
-        region_size=generator.choice([0, 36, 340, 340]),
-        waits_indefinitely=waits_indefinitely,
+        region_limit=generator.choice([0, device_count // 2, device_count, device_count]),
     )
+    return Deployment(neighbors, matrix, [plan], waits_indefinitely)

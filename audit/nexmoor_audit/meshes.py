@@ -1,8 +1,10 @@
 """The two ways to run a mesh: plain agents behind the audit's relay, and `cluster up` for corrupt firmware."""
 
+import contextlib
 import json
 import random
 import re
+import resource
 import shutil
 import signal
 import subprocess
@@ -10,45 +12,83 @@ from pathlib import Path
 from typing import Any
 
 from .deployment import Deployment
+from .record import Record
 from .relay import Relay
+
+#: An agent may wait 5 s for its requests and 5 s for its last write.
+EXIT_TIMEOUT_S = 12
 
 
 class PlainMesh:
     """One `nexmoor agent` process for each device, with no fault injection inside the product."""
 
-    def __init__(self, binary: Path, directory: Path, deployment: Deployment, seed: int) -> None:
-        self.binary, self.directory = binary, directory
+    def __init__(
+        self, binary: Path, directory: Path, deployment: Deployment, record: Record, seed: int
+    ) -> None:
+        self.binary, self.directory, self.deployment, self.record = binary, directory, deployment, record
         # An address of its own keeps an agent's ports from being reused while it is stopped.
         hosts = [f"127.0.1.{device + 1}" for device in deployment.devices]
         self.relay = Relay(hosts, seed)
-        deployment.write_files(directory / "input", self.relay.ports)
-        command = [str(binary), "plan", str(directory / "input"), "--out", str(directory / "plan")]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        self.plan_report = self.run_planner()
+        for device in deployment.devices:
+            record.begin_outage("stopped", device)
+        for device in deployment.members:
+            self.install_device(device)
         self.operator_key = directory / "plan" / "operator.key"
         self.api_addresses = [f"{host}:0" for host in hosts]
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        self.unexpected_exits: list[int] = []
+
+    def run_planner(self, *options: str) -> dict[str, Any]:
+        """Plans the newest version of the deployment, and returns the planner's report."""
+        self.deployment.write_files(self.directory / "input", self.relay.ports)
+        command = [str(self.binary), "plan", str(self.directory / "input"), "--json", *options]
+        command += ["--out", str(self.directory / "plan")]
+        return dict(json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout))
+
+    def install_device(self, device: int) -> None:
+        """Gives `device` its directory of the newest plan, and an empty data directory."""
+        source = self.directory / "plan" / "devices" / str(device)
+        shutil.copytree(source, self.directory / "field" / str(device), dirs_exist_ok=True)
+        shutil.rmtree(self.get_data_directory(device), ignore_errors=True)
 
     def get_data_directory(self, device: int) -> Path:
         return self.directory / "data" / str(device)
 
     def start_agent(self, device: int) -> None:
         host, port = self.relay.agent_addresses[device]
-        command = [str(self.binary), "agent", str(self.directory / "plan" / "devices" / str(device))]
+        command = [str(self.binary), "agent", str(self.directory / "field" / str(device))]
         command += ["--data-directory", str(self.get_data_directory(device)), "--json", "--exit-on-eof"]
         command += ["--udp-address", f"{host}:{port}", "--api-address", self.api_addresses[device]]
         with (self.directory / f"agent-{device}.log").open("ab") as log:
             process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log)
         self.processes[device] = process
         self.api_addresses[device] = read_document(process)["api_address"]
+        self.record.end_outage("stopped", device)
 
-    def kill_agent(self, device: int) -> None:
+    def kill_agent(self, device: int, signal_number: int = signal.SIGKILL) -> None:
+        self.record.begin_outage("stopped", device)
+        self.processes[device].send_signal(signal_number)
+        self.wait_for_exit(device, 0 if signal_number == signal.SIGTERM else -signal_number)
+
+    def wait_for_exit(self, device: int, expected_code: int) -> None:
         with self.processes.pop(device) as process:
-            if process.poll() is not None:
-                self.unexpected_exits.append(device)
-            process.kill()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(EXIT_TIMEOUT_S)
+            if process.returncode != expected_code:
+                message = f"device {device}: exit code is {process.returncode}; expected {expected_code}"
+                self.record.process_errors.append(message)
+                process.kill()
+
+    def set_disk_full(self, device: int, is_full: bool) -> None:
+        if is_full:
+            self.record.begin_outage("full_disk", device)
+        limits = (0 if is_full else resource.RLIM_INFINITY, resource.RLIM_INFINITY)
+        resource.prlimit(self.processes[device].pid, resource.RLIMIT_FSIZE, limits)
+        if not is_full:
+            self.record.end_outage("full_disk", device)
 
     def set_paused(self, device: int, is_paused: bool) -> None:
+        (self.record.begin_outage if is_paused else self.record.end_outage)("paused", device)
         self.processes[device].send_signal(signal.SIGSTOP if is_paused else signal.SIGCONT)
 
     def save_snapshots(self) -> None:
@@ -75,15 +115,14 @@ class PlainMesh:
             self.kill_agent(device)
         self.relay.control.close()
 
-    def list_unexpected_exits(self) -> list[int]:
-        return self.unexpected_exits
-
 
 class FirmwareMesh:
     """A mesh under `nexmoor cluster up`, whose agents can be given corrupt firmware."""
 
-    def __init__(self, binary: Path, directory: Path, deployment: Deployment, seed: int) -> None:
-        self.binary, self.log_path = binary, directory / "launcher.log"
+    def __init__(
+        self, binary: Path, directory: Path, deployment: Deployment, record: Record, seed: int
+    ) -> None:
+        self.binary, self.log_path, self.record = binary, directory / "launcher.log", record
         deployment.write_files(directory / "input")
         command = [str(binary), "cluster", "up", str(directory / "input"), "--json", "--seed", str(seed)]
         with self.log_path.open("wb") as log:
@@ -101,9 +140,7 @@ class FirmwareMesh:
     def stop_agents(self) -> None:
         with self.launcher:
             self.launcher.terminate()
-
-    def list_unexpected_exits(self) -> list[int]:
-        return [int(name) for name in re.findall(r"device (\d+) exited", self.log_path.read_text())]
+        self.record.process_errors += re.findall(r"device \d+ exited.*", self.log_path.read_text())
 
 
 def read_document(process: subprocess.Popen[bytes]) -> dict[str, Any]:

@@ -6,14 +6,20 @@ from typing import Any
 
 from . import checks
 from .analysis import Analysis
-from .record import Episode, Exchange, Record
+from .record import Episode, Exchange, Outage, Record
 
 
-def edit_answers(analysis: Analysis, stage: str, edit: Callable[[dict[str, Any]], dict[str, Any]]) -> Record:
-    """Returns the record with the fields that `edit` returns replaced in each settled answer of `stage`."""
+def edit_answers(
+    analysis: Analysis, stage: str | None, edit: Callable[[dict[str, Any]], dict[str, Any]]
+) -> Record:
+    """Returns the record with the fields that `edit` returns replaced in the settled answers of `stage`, or all."""
 
     def edit_answer(answer: dict[str, Any]) -> dict[str, Any]:
-        return answer | edit(answer) if answer["stage"] == stage and answer["label"] == "settled" else answer
+        return (
+            answer | edit(answer)
+            if stage in (None, answer["stage"]) and answer["label"] == "settled"
+            else answer
+        )
 
     return edit_exchanges(
         analysis,
@@ -57,7 +63,17 @@ def list_mutations(analysis: Analysis) -> Iterator[tuple[str, checks.Check, Reco
     yield "a stage never settles", checks.check_recovery, partial
     excluded = edit_answers(analysis, "serials", lambda _: {"excluded": [*analysis.deployment.devices]})
     yield "honest devices are excluded", checks.check_omitted_devices, excluded
-    partition = Episode("partition", [0], 0, disconnection_end_s=record.episodes[-1].recovery_end_s)
+    absent = edit_answers(analysis, None, lambda _: {"absent": [*analysis.deployment.devices]})
+    absent.exchanges, absent.episodes = absent.list_exchanges("status", "input"), record.episodes[:1]
+    restart_s = record.episodes[0].start_s + 1e-6
+    absent.outages = [Outage("stopped", device, 0, restart_s) for device in analysis.deployment.devices]
+    yield "a device acknowledges and is absent", checks.check_restarted_devices, absent
+    partition = Episode(
+        "partition",
+        analysis.deployment.plans[0].members[:1],
+        0,
+        disconnection_end_s=record.episodes[-1].recovery_end_s,
+    )
     yield "both sides settle", checks.check_partitions, replace(record, episodes=[partition])
     accepted = edit_exchanges(
         analysis, "input", lambda item: replace(item, request=item.request | {"is_valid": False})
@@ -65,6 +81,18 @@ def list_mutations(analysis: Analysis) -> Iterator[tuple[str, checks.Check, Reco
     yield "an invalid input is accepted", checks.check_receipts, accepted
     yield "a refused input counts", checks.check_values, accepted
     yield "versions decrease", checks.check_versions, replace(record, exchanges=record.exchanges[::-1])
+    stuck = edit_exchanges(analysis, "subscribe", lambda item: replace(item, reply=item.reply | {"value": 0}))
+    yield "a subscription is stuck", checks.check_subscriptions, stuck
+    unanswered = edit_exchanges(analysis, "publish", lambda item: replace(item, status=None))
+    yield "an agent does not reply", checks.check_availability, unanswered
+    queued = edit_exchanges(
+        analysis, "status", lambda item: replace(item, reply=item.reply | {"pending_bytes": 1 << 21})
+    )
+    yield "values are queued", checks.check_memory, queued
+    mixed = edit_exchanges(
+        analysis, "status", lambda item: replace(item, reply=item.reply | {"manifest_version": 99})
+    )
+    yield "an answer belongs to another manifest", checks.check_manifests, mixed
 
 
 def list_undetected_mutations(analysis: Analysis) -> Iterator[str]:

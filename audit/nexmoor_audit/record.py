@@ -2,6 +2,7 @@
 
 import json
 import math
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -30,6 +31,10 @@ class Episode:
     end_s: float = math.inf
     recovery_end_s: float = math.inf
     detail: str = ""
+    #: The devices whose disks were lost or damaged.
+    wiped_devices: list[int] = field(default_factory=list)
+    #: The version of the manifest that the devices must run to count as recovered.
+    manifest_version: int = 1
     #: For a partition, when the links came back. The load goes on until `end_s`.
     disconnection_end_s: float = 0.0
 
@@ -40,16 +45,43 @@ class Episode:
 
 
 @dataclass
+class Outage:
+    """A time in which the agent of `device` was `stopped`, `paused` or had a `full_disk`."""
+
+    kind: str
+    device: int
+    start_s: float
+    end_s: float = math.inf
+
+
+@dataclass
 class Record:
     exchanges: list[Exchange] = field(default_factory=list)
     episodes: list[Episode] = field(default_factory=list)
-    unexpected_exits: list[int] = field(default_factory=list)
+    outages: list[Outage] = field(default_factory=list)
+    #: A message for each process that ended otherwise than documented.
+    process_errors: list[str] = field(default_factory=list)
+
+    def begin_outage(self, kind: str, device: int) -> None:
+        self.outages.append(Outage(kind, device, time.monotonic()))
+
+    def end_outage(self, kind: str, device: int) -> None:
+        for outage in self.outages:
+            if (outage.kind, outage.device) == (kind, device):
+                outage.end_s = min(outage.end_s, time.monotonic())
+
+    def overlaps_outage(self, exchange: Exchange, *kinds: str) -> bool:
+        return any(
+            outage.start_s <= exchange.end_s and exchange.start_s <= outage.end_s
+            for outage in self.outages
+            if outage.device == exchange.device and outage.kind in kinds
+        )
 
     def list_exchanges(self, *kinds: str) -> list[Exchange]:
         return [exchange for exchange in self.exchanges if exchange.kind in kinds]
 
     def write_lines(self, path: Path) -> None:
-        events: list[Episode | Exchange] = [*self.episodes, *self.exchanges]
+        events: list[Episode | Outage | Exchange] = [*self.episodes, *self.outages, *self.exchanges]
         with path.open("w") as file:
             for event in sorted(events, key=lambda event: event.start_s):
                 print(json.dumps(vars(event)), file=file)

@@ -4,11 +4,11 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from .deployment import Deployment
+from .deployment import Deployment, Plan
 
 
 def solve_workflow(
-    deployment: Deployment, inputs: Mapping[int, Mapping[str, float]], quota: float | None
+    deployment: Deployment, plan: Plan, inputs: Mapping[int, Mapping[str, float]], quota: float | None
 ) -> dict[str, list[float]]:
     """Returns each device's exact value by stage. A stage that has no solution is left out."""
     if not inputs:
@@ -20,13 +20,15 @@ def solve_workflow(
     solution = {"mean_moisture": [float(moisture.mean())] * len(deployment.devices)}
     if quota is None or lower.sum() > quota:
         return solution
-    demand = lower + (upper - lower) * np.clip(0.5 + (moisture.mean() - moisture) / 0.2, 0, 1)
+    demand = lower + (upper - lower) * np.clip(0.5 + (moisture.mean() - moisture) / plan.ramp_width, 0, 1)
     # The total is piecewise linear in the price, with a breakpoint where a device reaches its minimum.
     prices = np.sort(np.append(priority * (demand - lower), 0))[::-1]
     totals = np.maximum(demand - prices[:, None] / priority, lower).sum(axis=1)
     allocation = np.zeros(len(deployment.devices))
     allocation[list(inputs)] = np.maximum(demand - np.interp(quota, totals, prices) / priority, lower)
-    heads = np.linalg.solve(np.array(deployment.matrix), np.array(deployment.recharge) - allocation)
+    heads, members = np.zeros(len(deployment.devices)), plan.members
+    matrix = np.array(deployment.matrix)[np.ix_(members, members)]
+    heads[members] = np.linalg.solve(matrix, (np.array(plan.recharge) - allocation)[members])
     return solution | {"allocation": allocation.tolist(), "groundwater": heads.tolist()}
 
 
