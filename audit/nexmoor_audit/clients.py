@@ -143,14 +143,15 @@ class Clients:
         self.record.exchanges.append(Exchange("stream", device, {}, start_s, time.monotonic()))
         return 0.3
 
-    def wait_for_stage(self, device: int, stage: str) -> None:
-        """Returns once `stage` is running at `device`, or after two periods."""
+    def wait_for_stage(self, device: int, stage: str) -> bool:
+        """Returns true once `stage` is running at `device`, or false after two periods."""
         deadline_s = time.monotonic() + 2 * PERIOD_S
         while time.monotonic() < deadline_s:
             answers = self.send_request("answers", device, "GET /v1/answers", {}).reply.get("answers", [])
             if any(answer["stage"] == stage and answer["reason"] == "in_progress" for answer in answers):
-                return
+                return True
             time.sleep(0.02)
+        return False
 
     def start_clients(self) -> None:
         devices = self.deployment.devices

@@ -173,9 +173,9 @@ class Schedule:
             self.apply_load(2, 2.5)
         elif kind == "long_crash":
             self.clients.submit_quota(faulty_devices[0], self.generator)
-        if stage:
-            self.clients.wait_for_stage(faulty_devices[0], stage)
-        episode = self.begin_episode(kind, faulty_devices, f"of witnesses in {stage}" if stage else "")
+        is_running = stage and self.clients.wait_for_stage(faulty_devices[0], stage)
+        detail = f"of witnesses {'in' if is_running else 'outside'} {stage}" if stage else ""
+        episode = self.begin_episode(kind, faulty_devices, detail)
         episode.wiped_devices = faulty_devices if kind in DISK_FAULTS else []
         if kind in ("pause", "full_disk"):
             for is_faulty in (True, False):
