@@ -48,7 +48,7 @@ fn get_priority(mesh: &Mesh, link: [NodeId; 2], message: &Message) -> Priority {
             {
                 Priority::Critical
             }
-            Item::Acknowledgment(_) => Priority::Normal,
+            Item::Acknowledgment(_) | Item::Probe(_) => Priority::Normal,
             // A zone has one host, whose values and commit take one route.
             Item::Value(_) => Priority::Critical,
             Item::Commit(commit) if !mesh.get_zone(commit.content.zone).children.is_empty() => {

@@ -240,7 +240,8 @@ impl Delivery {
 
         let (mesh, timing) = (&environment.mesh, &environment.timing);
         let awaits_root = self.attempt == 0 && get_header(&self.item).is_none() && basis.is_none();
-        let hop_count = environment.count_hops(&mesh.get_zone(self.zone).site[..1]);
+        let failed_links = environment.route_probes.get_failed_links(&self.item);
+        let hop_count = environment.count_detour_hops(&mesh.get_zone(self.zone).site[..1], &failed_links);
         self.due = environment.now
             + if awaits_root {
                 timing.get_root_timeout(mesh)

@@ -97,6 +97,9 @@ impl Protocol {
         let is_own_detail = matches!(&envelope.item, Item::Detail(signed)
             if self.environment.mesh.is_in_zone(node, signed.header.zone));
         let is_target = envelope.targets.contains(&node);
+        if is_target && let Item::Probe(probe) = &envelope.item {
+            self.handle_probe(&probe.content, &envelope);
+        }
         let destination = envelope.destination.filter(|_| is_target);
         let local =
             (is_target || is_own_detail).then(|| (envelope.item.clone(), destination, envelope.attempt));

@@ -4,6 +4,7 @@ use alloc::collections::VecDeque;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::route_probes::RouteProbes;
 use crate::crypto::{SigningKey, Verifier};
 use crate::manifest::{Obstacles, find_routes};
 use crate::stage::Algorithm;
@@ -35,6 +36,7 @@ pub(crate) struct Environment {
     pub timing: Timing,
     /// The excluded, suspect and missing devices of the latest usable census, ascending.
     pub avoided: Vec<NodeId>,
+    pub route_probes: RouteProbes,
     /// The earliest future time that [`Self::is_due`] was asked about in the current pass.
     pub next_timeout: Instant,
     pub link_commands: VecDeque<LinkCommand>,
@@ -75,8 +77,17 @@ impl Environment {
 
     /// Returns the hops to the farthest of `targets`.
     pub fn count_hops(&self, targets: &[NodeId]) -> u32 {
-        let routes =
-            find_routes(&self.mesh, self.node, targets, Obstacles { nodes: &self.avoided, links: &[] });
+        self.count_detour_hops(targets, &[])
+    }
+
+    /// As [`Self::count_hops`], on routes that avoid `failed_links`.
+    pub fn count_detour_hops(&self, targets: &[NodeId], failed_links: &[[NodeId; 2]]) -> u32 {
+        let routes = find_routes(
+            &self.mesh,
+            self.node,
+            targets,
+            Obstacles { nodes: &self.avoided, links: failed_links },
+        );
         routes.iter().map(|(_, route)| route.hop_count).max().unwrap_or(0)
     }
 
@@ -89,9 +100,10 @@ impl Environment {
         attempt: u8,
     ) {
         let hop_budget = self.timing.get_hop_budget();
+        let failed_links = if attempt == 0 { self.route_probes.get_failed_links(item) } else { Vec::new() };
         self.envelopes.extend(targets.chunks(Envelope::MAX_TARGET_COUNT).map(|targets| Envelope {
             targets: targets.to_vec(),
-            failed_links: Vec::new(),
+            failed_links: failed_links.clone(),
             hop_budget,
             attempt,
             is_flooded: false,

@@ -27,6 +27,7 @@ mod relay_audit;
 mod relay_budget;
 mod root_flood;
 mod round;
+mod route_probes;
 mod schedule;
 mod sites;
 mod store;
@@ -53,6 +54,7 @@ use self::record_search::RecordSearch;
 use self::recovery::Recovery;
 use self::root_flood::RootFlood;
 use self::round::RoundState;
+use self::route_probes::RouteProbes;
 use self::schedule::Schedule;
 use self::store::Store;
 use self::stored_state::StoredState;
@@ -109,6 +111,7 @@ impl Protocol {
             now,
             timing: Timing::new(&config.mesh),
             avoided: Vec::new(),
+            route_probes: RouteProbes::default(),
             next_timeout: now,
             link_commands: VecDeque::new(),
             envelopes: VecDeque::new(),
@@ -171,6 +174,7 @@ impl Protocol {
             let mut has_changed = false;
             if self.recovery.is_complete() {
                 self.advance_record_search();
+                self.advance_route_probes();
                 if self.current.round > self.environment.mesh.get_base_round() {
                     let boot_nonce = self.submissions.get_boot_nonce();
                     let Self { environment, absence, store, warm_starts, .. } = self;

@@ -83,6 +83,7 @@ fn get_author(item: &Item) -> Option<NodeId> {
         Item::Value(value) => Some(value.content.publisher),
         Item::Fetch(fetch) => Some(fetch.content.requester),
         Item::ParameterOffer(offer) => Some(offer.content.requester),
+        Item::Probe(probe) => Some(probe.content.signer),
         Item::Acknowledgment(acknowledgment) => Some(acknowledgment.content.signer),
         Item::Aggregate(_) | Item::Detail(_) | Item::Pubsub(_) => None,
     }

@@ -143,7 +143,7 @@ impl RoundState {
             Item::Aggregate(signed) => signed.aggregate.header.query,
             Item::Vote(vote) => vote.header.query,
             Item::Value(value) => return self.hosting.insert_value(environment.now, &value.content, true),
-            Item::Fetch(_) | Item::ParameterOffer(_) | Item::Pubsub(_) => return,
+            Item::Fetch(_) | Item::ParameterOffer(_) | Item::Probe(_) | Item::Pubsub(_) => return,
             Item::Acknowledgment(signed) => {
                 return self.deliveries.handle_acknowledgment(environment, &self.pipeline, &signed.content);
             }

@@ -56,6 +56,14 @@ impl Schedule {
             .is_none_or(|entry| environment.now - entry >= environment.mesh.get_policy().period / 2)
     }
 
+    /// Returns when the input window of the next scheduled round opens, and when that round starts.
+    pub fn get_next_window(&self, policy: &Policy) -> (Instant, Instant) {
+        (
+            Instant(self.next_start.0.saturating_sub(get_start_offset(policy).as_micros() as u64)),
+            self.next_start,
+        )
+    }
+
     /// Returns whether new inputs should wait for the scheduled round.
     pub fn is_in_input_window(&self, environment: &Environment) -> bool {
         let policy = environment.mesh.get_policy();

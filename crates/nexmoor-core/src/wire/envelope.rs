@@ -92,6 +92,25 @@ impl Signable for Acknowledgment {
     }
 }
 
+/// Explores the route from a zone's site to its parent's. Its envelope collects the failed links.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Probe {
+    /// The round that is about to start.
+    pub round: Round,
+    /// The zone.
+    pub zone: ZoneId,
+    /// One of the zone's witnesses.
+    pub signer: NodeId,
+}
+
+impl Signable for Probe {
+    const DOMAIN: &'static str = "probe";
+
+    fn get_signer(&self) -> NodeId {
+        self.signer
+    }
+}
+
 /// A request for a detail that a certified root refers to, or for the requester's own record.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fetch {
@@ -137,6 +156,8 @@ pub enum Item {
     Fetch(Arc<Signed<Fetch>>),
     /// A witness's acknowledgment.
     Acknowledgment(Arc<Signed<Acknowledgment>>),
+    /// A probe of a route, on its way out or back.
+    Probe(Arc<Signed<Probe>>),
     /// A message of application pubsub.
     Pubsub(Arc<Signed<PubsubMessage>>),
     /// Parameters for the targets to store and acknowledge.
@@ -155,6 +176,7 @@ impl Item {
             Self::Detail(detail) => detail.header.round,
             Self::Fetch(fetch) => fetch.content.round,
             Self::Acknowledgment(acknowledgment) => acknowledgment.content.round,
+            Self::Probe(probe) => probe.content.round,
             Self::ParameterOffer(offer) => offer.content.round,
             Self::Pubsub(_) => return None,
         })
@@ -194,6 +216,12 @@ impl Item {
             Self::Detail(detail) => detail.verify(mesh, verifier),
             Self::Fetch(fetch) => fetch.verify(mesh, verifier),
             Self::Acknowledgment(acknowledgment) => acknowledgment.verify(mesh, verifier),
+            Self::Probe(probe) => {
+                let Probe { zone, signer, .. } = probe.content;
+                mesh.has_zone(zone)
+                    && mesh.get_zone(zone).site.contains(&signer)
+                    && probe.verify(mesh, verifier)
+            }
             Self::ParameterOffer(offer) => {
                 offer.verify(mesh, verifier)
                     && are_parameters_valid(mesh, verifier, &offer.content.parameters)

@@ -28,7 +28,7 @@ pub use self::aggregate::{
 pub use self::column::{decode_integers, encode_integers};
 pub use self::detail::{Detail, DetailReference, SignedDetail};
 pub use self::envelope::{
-    Acknowledgment, AuditMark, Commit, Destination, Envelope, Fetch, Item, Value, ValueAddress,
+    Acknowledgment, AuditMark, Commit, Destination, Envelope, Fetch, Item, Probe, Value, ValueAddress,
 };
 pub use self::node_set::NodeSet;
 pub use self::pubsub::{

@@ -48,6 +48,7 @@ impl Signer {
                 Item::ParameterOffer(offer) => self.renew_signature(offer),
                 Item::Commit(commit) => self.renew_signature(commit),
                 Item::Value(value) => self.renew_signature(value),
+                Item::Probe(probe) => self.renew_signature(probe),
                 Item::Acknowledgment(acknowledgment) => self.renew_signature(acknowledgment),
                 _ => {}
             },
