@@ -131,9 +131,12 @@ pub(super) fn combine_content(summary: Digest, detail: Option<Digest>) -> Digest
 }
 
 impl Aggregate {
-    /// Returns the hash of everything but the header and the detail.
+    /// Returns the hash of everything but the header and the detail's content. It covers whether the detail is
+    /// inline, since nothing else sends such a detail and a relay could otherwise replace it with its digest.
     pub fn get_summary_digest(&self) -> Digest {
-        Digest::compute("aggregate summary", &(self.rank, self.records, &self.body))
+        let is_inline = matches!(self.detail, DetailReference::Inline(_));
+        let domain = if is_inline { "inline aggregate summary" } else { "aggregate summary" };
+        Digest::compute(domain, &(self.rank, self.records, &self.body))
     }
 
     /// Returns the digest that witnesses vote for.

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use nexmoor_core::crypto::Digest;
-use nexmoor_core::wire::{Body, Envelope, Item, Message, Record, Signed, StoredInput};
+use nexmoor_core::wire::{
+    Body, DetailReference, Envelope, Item, Message, Record, Signed, SignedDetail, StoredInput,
+};
 use nexmoor_core::{NodeId, Reason, Round, Version, ZoneId};
 use nexmoor_testbed::fault::FaultKind;
-use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
+use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology, generate_scenario};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{
@@ -94,19 +96,53 @@ fn a_record_that_names_no_previous_census_prevents_only_the_proof_of_freshness()
     assert_eq!(get_reason(&simulation, 0, TOTAL), None);
 }
 
+/// Nobody else sends an inline detail, so a device that accepted such a root could not evaluate it.
+#[test]
+fn a_relay_cannot_replace_the_inline_detail_of_a_root_with_its_digest() {
+    let overrides = [("groundwater.method", "jacobi"), ("weak_nodes", "settle_if_verified")];
+    let overrides = overrides.map(|(key, value)| (key.into(), value.into())).into();
+    let options = GenerateOptions {
+        overrides,
+        topology: Some(Topology::Grid),
+        ..GenerateOptions::new(Kind::Ideal, 49, 1)
+    };
+    let scenario = generate_scenario(&options).unwrap();
+    for relay in (0..49).step_by(4) {
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        edit_messages(&mut simulation, [relay], |message| {
+            if let Message::Root(root) = message
+                && let Some(digest) = root.aggregate.detail.get_digest()
+            {
+                Arc::make_mut(root).aggregate.detail = DetailReference::Digest(digest);
+            }
+        });
+        simulation.run_until(scenario.get_input_window_s() + 30.0);
+        let reasons: Vec<_> =
+            (0..49).filter(|node| *node != relay).map(|node| get_reason(&simulation, node, 2)).collect();
+        assert!(reasons.iter().all(Option::is_none), "relay {relay}: {reasons:?}");
+    }
+}
+
 /// One sweep can have several certified details for a zone, as after a change of host.
 #[test]
 fn a_certified_detail_that_the_root_does_not_name_is_not_used() {
-    assert_altered_details_are_not_used("0", |query| query);
+    for region_size in ["0", "20"] {
+        assert_altered_details_are_not_used(region_size, |signed| {
+            signed.summary.map(|_| signed.header.query)
+        });
+    }
 }
 
 /// The query of a cell result is a hash of the root that it follows from.
 #[test]
 fn a_certified_cell_result_of_another_root_is_not_used() {
-    assert_altered_details_are_not_used("400", |query| Digest::compute("another root", &query));
+    assert_altered_details_are_not_used("400", |signed| {
+        Some(Digest::compute("another root", &signed.header.query))
+    });
 }
 
-fn assert_altered_details_are_not_used(region_size: &str, alter_query: fn(Digest) -> Digest) {
+/// Alters each detail for which `select_query` returns a query, and certifies it under that query.
+fn assert_altered_details_are_not_used(region_size: &str, select_query: fn(&SignedDetail) -> Option<Digest>) {
     let overrides =
         vec![("groundwater.method".into(), "direct".into()), ("region_size".into(), region_size.into())];
     let options = GenerateOptions { overrides, ..GenerateOptions::new(Kind::Ideal, 40, 1) };
@@ -117,9 +153,10 @@ fn assert_altered_details_are_not_used(region_size: &str, alter_query: fn(Digest
     signers.sort_unstable();
     edit_messages(&mut simulation, 0..40, move |message| {
         let Message::Routed(Envelope { item: Item::Detail(signed), .. }) = message else { return };
+        let Some(query) = select_query(signed) else { return };
         let signed = Arc::make_mut(signed);
         signed.details.iter_mut().for_each(|(_, detail)| detail.payload.bytes.push(0));
-        signed.header.query = alter_query(signed.header.query);
+        signed.header.query = query;
         let content = signed.get_content_digest(&plan.mesh).unwrap();
         signed.witnesses = sign_certificate(&plan, &signers, signed.header, content);
     });
