@@ -96,6 +96,10 @@ impl Protocol {
 
     /// Stores the parameters of a verified `offer`, and queues the reply.
     pub(super) fn handle_offer(&mut self, offer: &ParameterOffer) {
+        // A relay can return the offer, and the required holders are devices other than its requester.
+        if offer.requester == self.environment.node {
+            return;
+        }
         offer.parameters.iter().for_each(|parameter| self.spread_parameter(parameter.clone(), None));
         let reply =
             Acknowledgment { round: offer.round, item: offer.get_token(), signer: self.environment.node };
