@@ -93,6 +93,8 @@ Either proves that the value was signed after every one that an earlier boot use
 
 That was not the cause of those two seeds. Their minimized schedules show a *publisher* that lost its disk and its clock, and so published a lower
 incarnation in a later round. The version of a value now starts with its round, which is certified.
+Comparing only that pair made the simulator's monitor blind to a lower incarnation in any later round, so it still checks the rest of the version,
+and excuses only a publisher that has both a disk loss and a clock fault.
 
 ## Result
 

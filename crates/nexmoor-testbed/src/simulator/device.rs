@@ -279,9 +279,9 @@ impl Device {
         while let Some(event) = self.get_running_agent().and_then(|(agent, _)| agent.poll_event()) {
             self.record_event(event);
         }
-        let is_corrupt =
-            |publisher| self.environment.is_corrupt(self.membership.running.get_device(publisher));
-        let violations = self.monitor.take_violations(is_corrupt);
+        let get_faults =
+            |publisher| self.environment.get_fault_summary(self.membership.running.get_device(publisher));
+        let violations = self.monitor.take_violations(get_faults);
         violations.into_iter().for_each(|message| self.report_violation(message));
         self.update_timeout();
         self.advance_update();

@@ -22,8 +22,7 @@ mod queue;
 mod scheduler;
 mod summary;
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
 
 use nexmoor_agent::CachingVerifier;
@@ -42,6 +41,7 @@ use self::scheduler::Scheduler;
 pub use self::summary::{CycleSummary, Percentiles, StageSummary};
 use crate::fault::{Fault, group_faults_by_node};
 use crate::history::{HistoryEvent, TrafficEvent};
+use crate::monitor::FaultSummary;
 use crate::radio::RELATIVE_JITTER;
 use crate::scenario::Scenario;
 use crate::workload::{InputSubmission, Workload};
@@ -124,8 +124,8 @@ struct Environment {
     epoch: Duration,
     /// The shortest time from sending a frame to its arrival.
     lookahead: Microseconds,
-    /// Whether each device has corrupt firmware at any time.
-    corruption_flags: Vec<AtomicBool>,
+    /// One for each device of the first plan.
+    fault_summaries: Vec<RwLock<FaultSummary>>,
 }
 
 /// A mesh in virtual time. Times are seconds from time 0.
@@ -164,7 +164,7 @@ impl Simulation {
         let min_delay_ms =
             plan.mesh.get_manifest().links.iter().map(|link| link.delay_ms).fold(1e3, f32::min);
         let lookahead = ((f64::from(min_delay_ms) * 1e3 * (1.0 - RELATIVE_JITTER)) as Microseconds).max(1);
-        let corruption_flags = plan.mesh.get_nodes().map(|_| AtomicBool::default()).collect();
+        let fault_summaries = plan.mesh.get_nodes().map(|_| RwLock::default()).collect();
         let epoch = scenario.find_epoch(EARLIEST_EPOCH);
         let plan = Arc::new(plan);
         let environment = Arc::new(Environment {
@@ -174,7 +174,7 @@ impl Simulation {
             options,
             epoch,
             lookahead,
-            corruption_flags,
+            fault_summaries,
         });
 
         let now = to_microseconds(-WARM_UP_S);
@@ -425,8 +425,14 @@ impl Simulation {
 }
 
 impl Environment {
+    fn get_fault_summary(&self, node: NodeId) -> FaultSummary {
+        let summary = self.fault_summaries.get(node.to_index());
+        summary
+            .map_or_else(Default::default, |summary| *summary.read().unwrap_or_else(PoisonError::into_inner))
+    }
+
     fn is_corrupt(&self, node: NodeId) -> bool {
-        self.corruption_flags.get(node.to_index()).is_some_and(|flag| flag.load(Ordering::Relaxed))
+        self.get_fault_summary(node).is_corrupt
     }
 
     fn sign_parameter(&self, parameter_index: usize, version: u64, value: f64) -> SignedParameter {
