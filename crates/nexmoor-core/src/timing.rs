@@ -4,7 +4,7 @@
 
 use crate::manifest::Extent;
 use crate::time::Duration;
-use crate::{Mesh, ZoneId};
+use crate::{Mesh, NodeId, ZoneId};
 
 /// Covers delays that do not scale with the radio: stalls, disk writes and process scheduling.
 const SLACK: Duration = Duration::from_secs(1);
@@ -98,7 +98,8 @@ impl Timing {
     /// Returns how long after the start of a round senders wait for an outage to end, before they escalate without
     /// a census that has a quorum.
     pub fn get_outage_timeout(&self, mesh: &Mesh) -> Duration {
-        self.get_root_timeout(mesh) * 2
+        // A mesh that is small enough for spare sites cannot congest itself, and needs them if it loses the root's.
+        self.get_root_timeout(mesh) * if mesh.get_spare_site(NodeId(0)).is_some() { 1 } else { 2 }
     }
 
     /// Returns how long a round may go without a new root before it counts as stalled.

@@ -20,7 +20,7 @@ pub(super) const FIRST_FALLBACK_ATTEMPT: u8 = 2;
 const WIDE_FLOOD_ATTEMPTS: core::ops::Range<u8> = 5..8;
 /// From this attempt on, an item also goes to a spare site, unless a planned one has certified the root.
 /// Each unfinished round in a row lowers it by one, down to `FIRST_FLOOD_ATTEMPT`, as a round may end before it.
-const FIRST_SPARE_ATTEMPT: u32 = 6;
+const FIRST_SPARE_ATTEMPT: u32 = 4;
 
 /// One attempt to deliver an item.
 pub(super) struct Attempt<'a> {
