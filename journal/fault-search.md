@@ -18,7 +18,7 @@ reduced most failures to one to three faults.
 ## Defects
 
 Seeds marked * belong to the first distribution of mesh sizes and no longer replay. `resilience::search` replays
-twenty of the others.
+many of the others. Any change to the protocol shifts the timing of every seed, so the tests in `resilience::` also script several of the later cases.
 
 ### Wrong or premature settled answers
 
@@ -32,6 +32,12 @@ twenty of the others.
 | 383, 9437 | A restarted host used a routed value that was older than one its earlier boot had used. Dropping values just after a connection was not enough. | In a restored round, a publisher's first routed value only sets a floor. This is not a proof: two overtaken values in order would still pass. |
 | 18358, 20798 | Adjacent devices restarted on stale disks. One whose only neighbor was still catching up settled round 1 for 70 ms after it had settled round 2. | If every neighbor that greeted it is catching up too, a device labels a restored round `catching_up` for the listening time. This is a timeout, not a proof. |
 | 506* | A recovered input with the same version as the local one replaced it. | The local one wins and gets a new version. |
+| 22938, 101808, 115612 | A device acknowledged a quota just after its only neighbor died. It became absent, and rounds settled on the previous quota. | The reply waits for [confirmations](rounds.md#acknowledging-a-parameter). |
+| 145878 | Three of four devices lost their disks, counted rounds from 1 again, and signed unmarked records for a round that had settled. Two settled on wrong shares. | A mesh of up to 128 devices always marks such records. |
+| 120258 | A corrupt device signed a record two rounds ahead. It arrived early, so it escaped the check for an outdated input and was counted. | Records that arrive early are checked again when their round begins. |
+| 129281 | As 18358, but the old round's roots arrived after the listening time, 20 ms before the news of the next round. | The listening time also runs from the first census with a quorum. |
+| 112387 | A repaired device's record waited behind the flood that its firmware had queued, so it became absent although reachable. | A device drops its own unsent fetches when it enters a round. |
+| 177589 | A restarted device waited 10 s for a dead neighbor and 9 s for two fetches, and became absent although reachable. | Both waits are shorter once a census with a quorum misses the device in question. |
 
 ### Rounds that stalled
 
@@ -46,9 +52,13 @@ twenty of the others.
 | 3198 | A confirmation from a round with equal inputs suppressed a root. | Found independently and fixed by hashing the header too. |
 | 13931, 14046 | Only planned witnesses certified, so three dead devices, or one with `witness_count = 2`, stalled a mesh of one cell for good. | Spare sites; see below. |
 | 12918 | A restarted device could not sign in a round that its neighbors had left. The two rounds that its catch-up passed counted as unfinished, so it waited four stall timeouts, 55 s. | Without a record or a census, it follows any neighbor. Resetting the count instead fixed this seed and broke 6677, where a neighbor with the longer timeout was then left behind. |
+| 102248, 107676, 120583, 168594, 183585 | Corrupt firmware dropped or garbled a request for a round, its return, a hello or a parameter, and after the repair nothing repeated it. | Each is repeated while its effect is missing. |
+| 107443, 108655, 137307, 148948, 154932, 100752 | Parts of a chain left a round at different times, and waited for each other in turn. | See [leaving a round together](rounds.md#leaving-a-round-together). |
+| 100073 | A device that had restarted 15 s before heard of a round by its certificate, so it could not sign and needed another round. | After the listening time it signs for the next round, marked as rejoining. |
+| 100702, 126413, 147499, 188282, 193467 | A site was lost at the end of a chain, and each round stalled out just before its deliveries turned to a spare site. | A mesh with spare sites escalates after one root timeout instead of two, and uses them from the fourth repetition. |
 
 **Spare sites.** Any witnesses with an independent pair already made a valid certificate, so only the addressing was missing. Every device derives
-one spare site around each device from the manifest's links, with ids after the zones', so neither the manifest nor a message grew. From its sixth
+one spare site around each device from the manifest's links, with ids after the zones', so neither the manifest nor a message grew. From its fourth
 repetition, an item goes to the sender's spare site if there is no root, and to the signers' if a spare site signed the root. Once a census has a
 quorum, the first usable spare site is the active one. Each unfinished round lowers that repetition by one; without this, seed 22849 ended every
 round before it. The limit of 64 devices is a choice, not a measurement: it keeps the islands of a large outage from adding traffic. The histories
@@ -70,33 +80,26 @@ from 29, 10 and 19 s to 82 s, never and 22 s on three seeds. Fetching only after
 
 ## Still failing
 
-Of seeds 0 to 19,999, 27 failed in the last full run, against 18 of the first 498 before any fix (under the first distribution and before the
-allowances above). No seed settled on a wrong value. In about 2,700 the permanent faults forbid settling, so only safety is checked. Replayed after
-the later fixes, 10 of the 27 still fail; 13 pass through other changes or shifted timing, without a diagnosis. Of the new seeds 20,000
-to 22,999, 10 fail.
+| code | seeds | failures | of those, safety |
+| --- | --- | --- | --- |
+| before any fix, under the first distribution and without the allowances above | 0 to 497 | 18 | |
+| with spare sites | 100,000 to 119,999 | 41 | 5 |
+| with the confirmations of parameters, the first changes to leaving a round, and Jacobi on regions | the same | 5 | 1 |
+| then on new seeds, with fixes after each range | 120,000 to 199,999 | 14, 11, 8 and 7 in each 20,000 | 5, 1, 1 and 1 |
+FINAL
+
+Of the 41, 17 were late only in the last stage, and went away with [Jacobi's redesign](jacobi.md). Each new range still found a new cause, so
+more remain than are listed here.
 
 | seeds | failure |
 | --- | --- |
-| 22938 | Safety. A device acknowledges a quota 1.4 s after its only neighbor died for good. It becomes absent, and rounds settle on the previous quota. |
-| 22849 | The root's site is cut off at the end of a chain. The first root of each round comes so late that the round ends at once, without a quorum. It settles after 162 s. |
-| 21697, 21913 | Late by 4 s. The last stage takes 11 to 17 s, and the round with the current inputs or devices waits for the one before. |
-| 576, 3381, 17556, 20798, 21300, 21649, 21953 | Late in the last stage, by up to 8 s where it was measured. Probably the same cause; not confirmed. |
-| 22521 | A device with silent firmware loses its disk, and is missing until the next scheduled round although repaired. By reading, its request for a round was dropped, and only a new connection repeats one. |
-| 782, 3470, 10735, 15920 | Unsettled after corrupt firmware was repaired. Not diagnosed. |
-| 8537, 18256 | Unsettled while firmware stays corrupt. Not diagnosed. |
-| 22974 | Late by 7 s in the allocation. Not diagnosed. |
-| 7781 | The census stays incomplete, with no corrupt firmware. Not diagnosed. |
+| 184448 | An acknowledged input is lost. A device with an empty disk and a clock set back acknowledges it while the only neighbor that holds its earlier input is cut off. It restarts again, and then takes the earlier input, whose version is higher. A stored mark that the version is provisional would fix this, but would let a stale disk from that interval win in the same way. |
+| 132106 | A quorum loses its disks while cut off from the rest, and counts rounds from 1 again. It waits out the absence timeout, but in a round whose number had settled before, so the checker sees no wait. |
+| 131123, 147038, 157450 | Every honest device loses its disk, so only a corrupt one holds the quota, and answers stay `missing_parameter`. No protocol can settle here. The schedule should count corrupt devices among those that lose state; it is unchanged so that the seeds stay comparable. |
+| 101014 | The root's site is lost at the end of a chain of 22 devices. It settles 8 s late. |
+| 108333 | A device dies on a chain of 24, where 1.5 stall timeouts are 50 s, and so exceed `absence_timeout` by the whole 30 s. That floor is what keeps reachable devices from becoming absent. |
+| 157224 | With `witness_count = 4`, two of the root's six witnesses are dead and one is corrupt, and no round settles. Not diagnosed further. |
+| 171996, 189199, 197437 | Late by 2 to 7 s, the first two in the last stage. Not diagnosed. |
 
-One case is known from reading only. Devices that all lose their disks while cut off, and see a scheduled round 1 begin while the rest
+One case is known from reading only. In a mesh of more than 128 devices, those that all lose their disks while cut off, and see a scheduled round 1 begin while the rest
 of the mesh is still in its own round 1, sign unmarked second records.
-
-## New seeds on the nearly final code
-
-Seeds 100,000 to 119,999 on `c6fb418`: 41 fail, and none settles on a value that is wrong for the inputs and quota that it names.
-
-| count | failure |
-| --- | --- |
-| 36 | Late or unsettled after the faults stopped. Not diagnosed; in many only the last stage is late. |
-| 2 | Seeds 101808 and 115612: a round uses the previous quota. In 115612 the device acknowledged the new one 0.25 s after a neighbor died for good, as in 22938. |
-| 2 | Seeds 101825 and 104529: a Jacobi host is given a peer's value with an older version than one it had used. Fixed; see [jacobi.md](jacobi.md#versions-across-restarts). |
-| 1 | Seed 112387: a reachable device is listed as absent. Not diagnosed. |
