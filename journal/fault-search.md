@@ -86,7 +86,6 @@ from 29, 10 and 19 s to 82 s, never and 22 s on three seeds. Fetching only after
 | with spare sites | 100,000 to 119,999 | 41 | 5 |
 | with the confirmations of parameters, the first changes to leaving a round, and Jacobi on regions | the same | 5 | 1 |
 | then on new seeds, with fixes after each range | 120,000 to 199,999 | 14, 11, 8 and 7 in each 20,000 | 5, 1, 1 and 1 |
-FINAL
 
 Of the 41, 17 were late only in the last stage, and went away with [Jacobi's redesign](jacobi.md). Each new range still found a new cause, so
 more remain than are listed here.

@@ -41,6 +41,18 @@ reuse an incarnation, and would have proved itself corrupt.
 | A wiped device behind a wiped neighbor got no reply to its one fetch, and signed the next round without its input. The witnesses refused that record, which cost a third round. | It fetches twice, witnesses also answer from the previous round, and it signs nothing while it waits. | seed 41, cycle 2: 42.1 to 17.7 s |
 | A request took 6.6 and 7.6 s to cross the mesh. | It is sent redundantly, as roots are. | 4.3 and 5.0 s |
 
+Those figures flattered the fixes: after other changes had shifted its timing, seed 41 took 47 and 42 s, with three rounds in each cycle.
+
+| cause | change |
+| --- | --- |
+| The root's site was cut off, and far devices reached their stall timeout just as the first census was on its way. | Without any census, a device waits two stall timeouts before it asks for a round. |
+| Both fetches were lost, and the device asked for a round although the running one counted it. | A witness without the record says so. Until one does, the device fetches up to four times. |
+| That request stopped at the bridges to farms that had an accepted census, for up to 20 s. | A device that a certificate pulls into a round passes the proof on. |
+| Restarted devices that were pulled in that way could not sign. | They may, marked as rejoining, if a neighbor that had not restarted was in the round before. |
+
+The longer search at first made reachable devices absent (seeds 101958 and 102555 of the fault search). A device that a census with a quorum misses
+therefore neither repeats its fetch nor defers its record, and the timeout ignores the measured hop time, which a pause inflates.
+
 One extra round remains in most seeds. A device at the edge of a one-way partition signs a record that reaches nobody, and then loses its disk. No
 copy of that record exists, and a second one might hold another input, so it needs a new round. Options that I did not build:
 

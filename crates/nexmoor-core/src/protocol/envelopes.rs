@@ -125,10 +125,14 @@ impl Protocol {
     fn handle_item(&mut self, round: Round, item: &Item, destination: Option<Destination>, attempt: u8) {
         match item {
             Item::Aggregate(signed) => self.handle_routed_aggregate(signed),
-            Item::Fetch(fetch) if round == self.current.round => self.answer_input_fetch(&fetch.content),
+            Item::Fetch(fetch) if round == self.current.round => {
+                self.answer_input_fetch(&fetch.content);
+                self.deny_record_fetch(&fetch.content, attempt);
+            }
             Item::Acknowledgment(signed) => {
                 self.handle_audit_acknowledgment(&signed.content);
                 self.parameters.handle_acknowledgment(&signed.content);
+                self.record_search.handle_acknowledgment(self.environment.node, &signed.content);
             }
             Item::ParameterOffer(offer) => return self.handle_offer(&offer.content),
             Item::Record(record) if !self.admit_record(record) => return,

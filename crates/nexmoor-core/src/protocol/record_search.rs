@@ -9,23 +9,36 @@ use alloc::vec::Vec;
 use super::Protocol;
 use super::round::Seal;
 use super::sites::{get_active_site, get_targets};
+use crate::crypto::Digest;
 use crate::ids::collect_unique_nodes;
-use crate::wire::{Fetch, Item, Record, Signed};
-use crate::{Instant, Round};
+use crate::timing::Timing;
+use crate::wire::{Acknowledgment, Fetch, Item, Record, Signed};
+use crate::{Instant, NodeId, Round};
 
-/// How many fetches a device sends if a neighbor that is down or has restarted may have held its record.
-const REJOIN_FETCH_COUNT: u8 = 2;
+/// How many unanswered fetches a device sends if a neighbor that is down or has restarted may have held its record.
+const REJOIN_FETCH_COUNT: u8 = 4;
 
 #[derive(Default)]
 pub(super) struct RecordSearch {
     /// The latest round for which a search began.
     round: Round,
     fetch_count: u8,
+    /// Whether a witness has replied that it holds no record. A lie costs only a round.
+    is_denied: bool,
     /// When the latest fetch times out, unless the search has ended.
     deadline: Option<Instant>,
 }
 
+/// Returns the [`Acknowledgment::item`] with which a witness says that it holds no record of `requester`.
+fn get_denial_token(requester: NodeId) -> [u8; 8] {
+    Digest::compute("no record", &requester).to_prefix()
+}
+
 impl RecordSearch {
+    pub fn handle_acknowledgment(&mut self, node: NodeId, acknowledgment: &Acknowledgment) {
+        self.is_denied |= acknowledgment.round >= self.round && acknowledgment.item == get_denial_token(node);
+    }
+
     pub fn is_running(&self) -> bool {
         self.deadline.is_some()
     }
@@ -42,7 +55,9 @@ impl Protocol {
             self.send_record_fetch();
         } else if self.record_search.deadline.is_some_and(|deadline| self.environment.is_due(deadline)) {
             // The absence timeout of a missed device is running, and its witnesses evidently lack the record.
-            let is_worth_repeating = self.recovery.is_rejoining && !self.is_missed(self.environment.node);
+            let is_worth_repeating = self.recovery.is_rejoining
+                && !self.record_search.is_denied
+                && !self.is_missed(self.environment.node);
             if is_worth_repeating && self.record_search.fetch_count < REJOIN_FETCH_COUNT {
                 self.send_record_fetch();
             } else {
@@ -60,8 +75,9 @@ impl Protocol {
         let fetch =
             environment.sign(Fetch { round, detail: Fetch::OWN_RECORD, cell_result: None, requester: node });
         environment.route_item(&targets, None, &Item::Fetch(fetch.into()), search.fetch_count);
-        let deadline =
-            environment.now + environment.timing.get_retry_interval(environment.count_hops(&targets), 0);
+        // A pause inflates the measured hop time, which would defer the record for minutes.
+        let deadline = environment.now
+            + Timing::new(&environment.mesh).get_retry_interval(environment.count_hops(&targets), 0);
         environment.is_due(deadline);
         (search.deadline, search.fetch_count) = (Some(deadline), search.fetch_count + 1);
     }
@@ -74,7 +90,10 @@ impl Protocol {
 
     /// Returns whether the record of the current round must wait, since the search may bring a newer input.
     pub(super) fn is_seal_deferred(&self) -> bool {
-        self.recovery.is_rejoining && self.record_search.is_running() && !self.store.has_boot_input
+        self.recovery.is_rejoining
+            && self.record_search.is_running()
+            && !self.store.has_boot_input
+            && !self.is_missed(self.environment.node)
     }
 
     /// Replies to a restarted device with its latest record, if this device holds one. Returns whether that is the
@@ -87,6 +106,20 @@ impl Protocol {
         let Some(held) = held else { return false };
         self.environment.route_item(&[fetch.requester], None, &Item::Record(held.signed.clone()), attempt);
         held.signed.content.round == fetch.round
+    }
+
+    /// Replies to a fetch for this round that [`Self::answer_record_fetch`] could not answer, unless this witness lost its evidence too.
+    pub(super) fn deny_record_fetch(&mut self, fetch: &Fetch, attempt: u8) {
+        if fetch.detail == Fetch::OWN_RECORD && !self.is_round_restored() {
+            let (item, signer) = (get_denial_token(fetch.requester), self.environment.node);
+            let denial = self.environment.sign(Acknowledgment { round: fetch.round, item, signer });
+            self.environment.route_item(
+                &[fetch.requester],
+                None,
+                &Item::Acknowledgment(denial.into()),
+                attempt,
+            );
+        }
     }
 
     /// Handles a record with this device's own signature.

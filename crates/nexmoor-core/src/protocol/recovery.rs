@@ -8,6 +8,7 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 
 use super::Protocol;
+use super::absence::has_quorum;
 use super::environment::Environment;
 use super::inbound::{Garbage, require};
 use super::pipeline::Basis;
@@ -36,6 +37,8 @@ pub(super) struct Recovery {
     is_complete: bool,
     /// Set while this device cannot rule out that an earlier boot signed a record for a round still to come.
     pub is_rejoining: bool,
+    /// Whether a neighbor that had not restarted was in `restored_round` too.
+    pub is_vouched: bool,
     /// The round at which the catch-up ended.
     pub restored_round: Round,
     /// Whether the record of the current round says so.
@@ -55,6 +58,7 @@ impl Recovery {
             last_hello_request: now,
             is_complete: false,
             is_rejoining: false,
+            is_vouched: false,
             restored_round: Round::default(),
             is_rejoin_listed: false,
             has_sealed: false,
@@ -245,10 +249,13 @@ impl Protocol {
         }
     }
 
-    /// Returns whether a census of the current round has a quorum without `node`.
+    /// Returns whether the latest census that has a quorum, of this round or the one before, misses `node`.
     pub(super) fn is_missed(&self, node: NodeId) -> bool {
-        let basis = self.current.pipeline.basis.as_ref();
-        basis.is_some_and(|basis| basis.has_quorum() && basis.census.missing.contains(node))
+        let roots = self.current.pipeline.basis.iter().map(|basis| &basis.root).chain(&self.previous_census);
+        let mut missing = roots.filter_map(|root| root.get_census()).map(|census| &census.missing);
+        missing
+            .find(|missing| has_quorum(&self.environment.mesh, missing))
+            .is_some_and(|missing| missing.contains(node))
     }
 
     pub(super) fn advance_recovery(&mut self) {
@@ -277,6 +284,9 @@ impl Protocol {
         if self.current.round > self.environment.mesh.get_base_round() {
             restarted.into_iter().for_each(|index| self.send_hello(index));
         }
+        self.recovery.is_vouched = self.neighbors.iter().any(|neighbor| {
+            neighbor.has_sent_hello && !neighbor.is_catching_up && neighbor.hello_round == self.current.round
+        });
         (self.submissions.is_copy_due, self.recovery.restored_round) = (true, self.current.round);
         if let Some(record) =
             self.store.state.record.clone().filter(|record| record.content.round == self.current.round)
