@@ -60,12 +60,9 @@ impl Protocol {
             return false;
         };
         let (now, node) = (self.environment.now, self.environment.node);
-        // A neighbor that repeats an item of an earlier round may lack the certificate that lets it leave.
-        if let Some(index) = sender_index.filter(|index| {
-            round < self.current.round
-                && envelope.attempt > 0
-                && !self.neighbors[*index].has_entered(self.current.round)
-        }) {
+        if let Some(index) =
+            sender_index.filter(|index| self.is_lagging(&self.neighbors[*index], round, &envelope))
+        {
             self.show_round(index);
         }
         let sender = sender_index.map(|index| self.neighbors[index].node);
@@ -110,6 +107,20 @@ impl Protocol {
         let Some((item, destination, attempt)) = local else { return false };
         self.handle_item(round, &item, destination, attempt);
         true
+    }
+
+    /// Returns whether `envelope` of `round` shows that `neighbor` lacks a certificate: the one that lets it leave an
+    /// earlier round, or the census that would end the repetition of its record.
+    fn is_lagging(&self, neighbor: &Neighbor, round: Round, envelope: &Envelope) -> bool {
+        let is_own_record =
+            matches!(&envelope.item, Item::Record(record) if record.content.node == neighbor.node);
+        let lacks_census = || {
+            let basis = self.current.pipeline.get_accepted_basis();
+            basis.is_some_and(|basis| !neighbor.has_confirmed(basis.root.get_confirmation()))
+        };
+        envelope.attempt > 0
+            && (round < self.current.round && !neighbor.has_entered(self.current.round)
+                || round == self.current.round && is_own_record && lacks_census())
     }
 
     /// Replies to a fetch of a record or a detail that this device holds. Returns whether it did.

@@ -92,14 +92,21 @@ impl Protocol {
         self.environment.send_message(self.neighbors[index].node, Message::Hello(Box::new(hello)));
     }
 
-    /// Repeats what lets a lagging neighbor follow into the current round, at most once in a stall timeout. Two
+    /// Repeats what lets a lagging neighbor follow into the current round and its stages, at most once in a stall timeout. Two
     /// devices without a record would otherwise answer each other's requests without end.
     pub(super) fn show_round(&mut self, index: usize) {
         let now = self.environment.now;
         if now >= self.neighbors[index].next_hello {
             self.neighbors[index].next_hello = now + self.environment.timing.get_stall_timeout();
             self.send_hello(index);
-            for message in self.list_entry_messages() {
+            let unconfirmed = self
+                .current
+                .pipeline
+                .chain
+                .iter()
+                .filter(|root| !self.neighbors[index].has_confirmed(root.get_confirmation()));
+            let roots = unconfirmed.map(|root| Message::Root(root.get_signed().clone()));
+            for message in self.list_entry_messages().chain(roots) {
                 self.environment.send_message(self.neighbors[index].node, message);
             }
         }

@@ -161,7 +161,10 @@ impl Protocol {
         let is_waiting_for_others =
             basis.is_some_and(|basis| !basis.census.is_accepted && !basis.census.missing.contains(node));
         // Behind a corrupt relay no root arrives, but requests get out, and each costs the whole mesh a round.
-        let is_cut_off = basis.is_none() && self.previous_census.is_none() && self.unfinished_count > 0;
+        let hears_only_garbage =
+            self.neighbors.iter().all(|neighbor| neighbor.caught_round == Some(self.current.round));
+        let is_cut_off = basis.is_none()
+            && (hears_only_garbage || self.previous_census.is_none() && self.unfinished_count > 0);
         // Without any census the root is out of reach, and a new round would only restart the deliveries' escalation.
         let escalation_end = self.current.entered + self.environment.timing.get_stall_timeout() * 2;
         self.current.round > self.environment.mesh.get_base_round()

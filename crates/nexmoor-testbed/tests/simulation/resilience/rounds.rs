@@ -1,6 +1,8 @@
 //! Faults cause no more rounds than they must, and a round that is needed does start.
 
-use nexmoor_core::wire::{Item, Message};
+use std::sync::Arc;
+
+use nexmoor_core::wire::{Envelope, Item, Message};
 use nexmoor_core::{NodeId, Reason, Round, ZoneId};
 use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
 use nexmoor_testbed::simulator::Simulation;
@@ -89,4 +91,25 @@ fn a_device_behind_a_corrupt_relay_stops_requesting_rounds() {
     assert!(submit_input(&mut simulation, 5, 2.0, 600.0));
     assert!(simulation.is_settled(NodeId(10)));
     assert!(get_round(&simulation).0 <= round.0 + 3, "{:?} after {round:?}", get_round(&simulation));
+}
+
+/// The relay passes the record of device 21 on, and garbles only aggregates.
+#[test]
+fn a_device_that_hears_only_garbage_requests_no_round_and_gets_the_roots_after_the_repair() {
+    let mut simulation =
+        start_settled_mesh(&create_scenario(22, list_ring_links(20).chain([(0, 20), (20, 21)])));
+    let round = get_round(&simulation).get_next();
+    edit_messages(&mut simulation, [20], |message| {
+        if let Message::Root(signed) | Message::Routed(Envelope { item: Item::Aggregate(signed), .. }) =
+            message
+        {
+            Arc::make_mut(signed).aggregate.rank += 1;
+        }
+    });
+    assert!(submit_input(&mut simulation, 5, 2.0, 60.0));
+    assert_eq!(get_answer(&simulation, 21, MEAN).reason, Some(Reason::InProgress));
+    assert_eq!(get_round(&simulation), round);
+    edit_messages(&mut simulation, [20], |_| {});
+    assert!(simulation.wait_until(SETTLE_S, |mesh| get_answer(mesh, 21, MEAN).contributor_count == 22));
+    assert_eq!(get_round(&simulation), round);
 }
