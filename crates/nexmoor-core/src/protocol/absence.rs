@@ -29,6 +29,16 @@ pub(crate) fn has_quorum(mesh: &Mesh, missing: &NodeSet) -> bool {
     missing.get_count() <= get_max_absent_count(mesh)
 }
 
+/// Returns when the timeout ends for a device that is first missed now, in a round that began at `round_start`.
+fn get_fresh_expiry(environment: &Environment, round_start: Instant) -> Instant {
+    // Senders flood around dropping relays only once a census has a quorum, so a reachable device gets a stall
+    // timeout from that moment on, however short the absence timeout is.
+    environment.mesh.get_policy().absence_timeout.map_or(Instant::NEVER, |timeout| {
+        let stall_timeout = environment.timing.get_stall_timeout();
+        (round_start + timeout.max(stall_timeout * 3 / 2)).max(environment.now + stall_timeout)
+    })
+}
+
 impl Absence {
     /// Takes in the root census of a round that began no later than `round_start`.
     pub fn observe_census(&mut self, environment: &Environment, census: &Census, round_start: Instant) {
@@ -36,12 +46,7 @@ impl Absence {
         if !has_quorum(mesh, &census.missing) {
             return;
         }
-        // Senders flood around dropping relays only once a census has a quorum, so a reachable device gets a stall
-        // timeout from that moment on, however short the absence timeout is.
-        let fresh_expiry = mesh.get_policy().absence_timeout.map_or(Instant::NEVER, |timeout| {
-            let stall_timeout = environment.timing.get_stall_timeout();
-            (round_start + timeout.max(stall_timeout * 3 / 2)).max(environment.now + stall_timeout)
-        });
+        let fresh_expiry = get_fresh_expiry(environment, round_start);
         // While devices are still being found, the others get one more sweep.
         let is_shrinking = census.missing.get_count() < self.expiries.len();
         let extension = environment.now + environment.timing.get_sweep_time();
@@ -51,6 +56,13 @@ impl Absence {
             expiry => expiry.copied().unwrap_or(fresh_expiry),
         };
         self.expiries = census.missing.iter().map(|node| (node, get_expiry(node))).collect();
+    }
+
+    /// Restarts the timeouts of the devices that `previous`, a census of the round before, turns out to have counted.
+    pub fn restart_counted(&mut self, environment: &Environment, previous: &Census, round_start: Instant) {
+        let expiry = get_fresh_expiry(environment, round_start);
+        let counted = self.expiries.iter_mut().filter(|(node, _)| !previous.missing.contains(**node));
+        counted.for_each(|(_, held)| *held = expiry.max(*held));
     }
 
     /// Starts a round. Without `is_contiguous`, this device may have missed a round that counted a device.

@@ -121,6 +121,8 @@ impl Protocol {
             self.absence.observe_census(&self.environment, census, self.current.entered);
             self.absence.start_round(true);
             self.avoid_devices(census);
+        } else if census.is_accepted {
+            self.absence.restart_counted(&self.environment, census, self.current.entered);
         }
     }
 
