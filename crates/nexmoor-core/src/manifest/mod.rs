@@ -1,5 +1,6 @@
 //! The operator-signed description of a mesh: devices, links, zones and the workflow.
 
+mod airtime;
 mod extent;
 mod flood_order;
 mod mesh;

@@ -37,7 +37,7 @@ pub(crate) struct RoundState {
     /// When the round was entered or last got a new root.
     pub progressed: Instant,
     pub is_scheduled: bool,
-    /// A request for this round, to bring along neighbors that have not entered it.
+    /// A request for this round, to send to neighbors that have not entered it.
     pub start_request: Option<Signed<StartRequest>>,
     pub seal: Seal,
     pub pipeline: Pipeline,
@@ -222,8 +222,7 @@ impl RoundState {
         self.advance_cell_results(environment, absence);
         self.update_estimates(environment);
         let record = self.get_record().cloned();
-        let own_input =
-            record.as_ref().map(|record| record.content.input.as_ref().map(|input| &input.values[..]));
+        let own_input = record.as_ref().map(|record| record.content.get_input_values());
         let is_boot_counted =
             self.get_counted_record(environment.node).is_some_and(|record| record.boot_nonce == boot_nonce);
         let Self { round, entered, pipeline, details, witness, deliveries, hosting, .. } = self;
@@ -276,7 +275,7 @@ impl RoundState {
         self.revision += 1;
         self.estimates.clear();
         let Some(record) = record else { return };
-        let input = record.input.as_ref().map(|input| &input.values[..]);
+        let input = record.get_input_values();
         for (stage_index, state) in self.pipeline.stages.iter().enumerate() {
             let is_done = matches!(state, StageState::Done { .. });
             let outcome = is_done.then(|| {

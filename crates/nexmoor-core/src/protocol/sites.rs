@@ -30,6 +30,16 @@ pub(crate) fn get_active_site(environment: &Environment, zone: ZoneId) -> Destin
     substitute.map_or(Destination::from_zone(zone), |site| Destination { site, is_root_substitute: true })
 }
 
+/// Returns the witnesses to address first at the active site of `zone`.
+pub(crate) fn get_active_witnesses(environment: &Environment, zone: ZoneId) -> Vec<NodeId> {
+    get_targets(environment, get_active_site(environment, zone).site, 0)
+}
+
+/// Returns whether this device belongs to the active site of `zone`, even if others avoid it.
+pub(crate) fn is_in_active_site(environment: &Environment, zone: ZoneId) -> bool {
+    environment.mesh.get_witnesses(get_active_site(environment, zone).site).contains(&environment.node)
+}
+
 /// Returns the first site that holds all signers of `root`.
 pub(crate) fn find_signing_site(mesh: &Mesh, root: &Certified) -> Option<ZoneId> {
     let signers = root.get_signed().witnesses.get_signers();
@@ -58,6 +68,6 @@ pub(crate) fn find_displaced_zones(environment: &Environment) -> Vec<(ZoneId, De
 /// Returns the host of `unit`'s iteration after the moves in a plan: each witness of the active site in turn.
 pub(crate) fn get_host(environment: &Environment, unit: ZoneId, moves: &[(ZoneId, u8)]) -> NodeId {
     let move_count = moves.binary_search_by_key(&unit, |(zone, _)| *zone).map_or(0, |index| moves[index].1);
-    let candidates = get_targets(environment, get_active_site(environment, unit).site, 0);
+    let candidates = get_active_witnesses(environment, unit);
     candidates[usize::from(move_count) % candidates.len()]
 }

@@ -141,11 +141,9 @@ impl SignedDetail {
 
     /// Returns a copy with only the details that devices of `zone` need.
     pub fn select_details(&self, mesh: &Mesh, zone: ZoneId) -> Self {
-        let is_above =
-            |upper: ZoneId, lower: ZoneId| mesh.get_path_to_root(lower).any(|ancestor| ancestor == upper);
         let mut details = self.expand_details(mesh).unwrap_or_default();
         details.retain(|(other, _)| {
-            *other == self.header.zone || is_above(*other, zone) || is_above(zone, *other)
+            *other == self.header.zone || mesh.is_subzone(zone, *other) || mesh.is_subzone(*other, zone)
         });
         Self { details: omit_digests(mesh, details), witnesses: self.witnesses.clone(), ..*self }
     }

@@ -212,6 +212,11 @@ impl Record {
         self.is_rejoining.then_some([self.boot_nonce[0], self.boot_nonce[1]])
     }
 
+    /// Returns the values of the input, if there is one.
+    pub fn get_input_values(&self) -> Option<&[f64]> {
+        Some(&self.input.as_ref()?.values)
+    }
+
     /// Returns the version of the input, which is lowest without one.
     pub fn get_input_version(&self) -> Option<Version> {
         self.input.as_ref().map(|input| input.version)

@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 use super::{Details, get_evaluating_zone};
 use crate::crypto::Digest;
 use crate::protocol::environment::Environment;
-use crate::protocol::sites::{get_active_site, get_targets};
+use crate::protocol::sites::get_active_witnesses;
 use crate::timing::{FIRST_FLOOD_ATTEMPT, get_next_attempt};
 use crate::wire::{Fetch, Item};
 use crate::{Instant, NodeId, Round, ZoneId};
@@ -45,7 +45,7 @@ impl MissingDetail {
             attempt if attempt % 4 == 2 => self.zone,
             attempt => sites[(attempt - 3).div_ceil(2) % sites.len()],
         };
-        get_targets(environment, get_active_site(environment, zone).site, 0)
+        get_active_witnesses(environment, zone)
     }
 }
 

@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 use super::get_evaluating_zone;
 use crate::ids::collect_unique_nodes;
 use crate::protocol::environment::Environment;
-use crate::protocol::sites::{get_active_site, get_targets};
+use crate::protocol::sites::get_active_witnesses;
 use crate::stage::Query;
 use crate::wire::{Certified, Destination, DetailReference, Item, SignedDetail};
 use crate::{Mesh, NodeId, ZoneId};
@@ -43,10 +43,6 @@ impl Audience {
     }
 }
 
-fn get_active_witnesses(environment: &Environment, zone: ZoneId) -> Vec<NodeId> {
-    get_targets(environment, get_active_site(environment, zone).site, 0)
-}
-
 fn get_distributors(environment: &Environment, zone: ZoneId) -> Vec<NodeId> {
     let mut witnesses = get_active_witnesses(environment, zone);
     witnesses.truncate(DISTRIBUTOR_COUNT);
@@ -70,7 +66,7 @@ pub(crate) fn publish_details(environment: &mut Environment, signed: &Arc<Signed
 
 /// Passes on details that are on their way down to `zone`, if this device is one of that zone's distributors.
 pub(crate) fn relay_details(environment: &mut Environment, signed: &SignedDetail, zone: ZoneId) {
-    let is_beneath = environment.mesh.get_path_to_root(zone).any(|ancestor| ancestor == signed.header.zone);
+    let is_beneath = environment.mesh.is_subzone(zone, signed.header.zone);
     if is_beneath && get_distributors(environment, zone).contains(&environment.node) {
         push_to_devices(environment, signed, zone);
     }

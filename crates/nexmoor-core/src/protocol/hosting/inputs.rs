@@ -11,7 +11,7 @@ use crate::ids::collect_unique_nodes;
 use crate::protocol::Protocol;
 use crate::protocol::environment::Environment;
 use crate::protocol::pipeline::Sweep;
-use crate::protocol::sites::{get_active_site, get_targets};
+use crate::protocol::sites::get_active_witnesses;
 use crate::wire::{Fetch, Item};
 use crate::{Instant, Mesh, NodeId, ZoneId};
 
@@ -43,10 +43,9 @@ impl InputFetcher {
     fn select_source(&self, environment: &Environment, unit: ZoneId, cell: ZoneId) -> (ZoneId, Vec<NodeId>) {
         let mesh = &environment.mesh;
         let child = mesh.get_path_to_root(cell).take_while(|zone| *zone != unit).last();
-        let get_witnesses = |zone| get_targets(environment, get_active_site(environment, zone).site, 0);
         match (child, self.attempt % 3) {
-            (Some(child), 0) => (child, get_witnesses(unit)),
-            (Some(child), 1) => (child, get_witnesses(child)),
+            (Some(child), 0) => (child, get_active_witnesses(environment, unit)),
+            (Some(child), 1) => (child, get_active_witnesses(environment, child)),
             _ => {
                 let zone = mesh.get_zone(cell);
                 (cell, collect_unique_nodes(zone.members.iter().chain(&zone.site).copied()))

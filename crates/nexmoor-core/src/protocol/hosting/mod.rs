@@ -16,8 +16,8 @@ use self::unit::Unit;
 use super::delivery::Deliveries;
 use super::details::Details;
 use super::environment::Environment;
-use super::pipeline::{Obstacle, Pipeline, Sweep};
-use super::sites::{get_active_site, get_host};
+use super::pipeline::{Pipeline, Sweep};
+use super::sites::{get_host, is_in_active_site};
 use super::store::Store;
 use super::witness::{Unready, Witness};
 use crate::stage::{Iteration, IterationPlan, IterationStart, Member, Payload, Placement, StageError};
@@ -109,7 +109,7 @@ fn list_witnessed_zones(
     let mesh = &environment.mesh;
     let is_needed = |zone: &ZoneId| {
         let host = get_host(environment, *zone, &plan.moves);
-        mesh.get_witnesses(get_active_site(environment, *zone).site).contains(&environment.node)
+        is_in_active_site(environment, *zone)
             || view.witness.evidence.get_commits(sweep.id, *zone, host).next().is_some()
     };
     let units = view.witness.get_zones().filter(|zone| plan.placement.get_unit(mesh, *zone) == Some(*zone));
@@ -130,16 +130,10 @@ fn start_iteration(
         Placement::Zone { .. } => {
             let cells = environment.mesh.get_zone_cells(ZoneId(number));
             cell_inputs = cells.map(|cell| sweep_view.get_cell_inputs(cell).ok()).collect::<Option<_>>()?;
-            sweep_view.build_members(&cell_inputs)
+            sweep_view
+                .build_members(cell_inputs.iter().flat_map(|inputs| inputs.list_inputs(&environment.mesh)))
         }
-        Placement::Device => {
-            let (node, input) = (environment.node, view.own_input?);
-            match view.pipeline.build_member(environment, view.details, sweep.stage_index, node, input) {
-                Ok(member) => Ok(Ok(Vec::from([member]))),
-                Err(Obstacle::Error(error)) => Ok(Err(error)),
-                Err(Obstacle::MissingDetail(missing)) => Err(Unready::Detail(missing)),
-            }
-        }
+        Placement::Device => sweep_view.build_members([(environment.node, view.own_input?)]),
     };
     match members {
         Ok(members) => Some(members.and_then(|members| {

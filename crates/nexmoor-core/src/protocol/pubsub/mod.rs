@@ -7,6 +7,7 @@ mod leases;
 mod publisher;
 mod relay;
 mod subscriber;
+mod subscription;
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 
 use super::super::Environment;
 use super::leases::{Lease, Leases, find_displaced_entry};
-use super::subscriber::Sample;
+use super::subscription::Sample;
 use super::{NEVER, sign_message};
 use crate::crypto::encode_value;
 use crate::manifest::{Obstacles, find_routes};

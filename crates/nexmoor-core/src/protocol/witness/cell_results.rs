@@ -12,7 +12,7 @@ use crate::crypto::Digest;
 use crate::protocol::details::{Audience, Details, MissingDetail, get_evaluating_zone, get_result_query};
 use crate::protocol::environment::Environment;
 use crate::protocol::pipeline::{Obstacle, Pipeline, StageState};
-use crate::protocol::sites::get_active_site;
+use crate::protocol::sites::{get_active_site, is_in_active_site};
 use crate::stage::Payload;
 use crate::wire::{Aggregate, Detail, Header};
 use crate::{Mesh, ZoneId};
@@ -92,9 +92,8 @@ impl Witness {
             }
             let query = get_result_query(root);
             for zone in self.assignments.keys().copied() {
-                let site = get_active_site(environment, zone);
                 if get_evaluating_zone(&mesh, zone) != Some(zone)
-                    || !mesh.get_witnesses(site.site).contains(&environment.node)
+                    || !is_in_active_site(environment, zone)
                     || self.result_ballots.contains_key(&(query, zone))
                 {
                     continue;
@@ -103,6 +102,7 @@ impl Witness {
                     Ok(results) => {
                         let header = Header { round: view.round, query, zone };
                         let mut ballot = build_ballot(environment, header, results);
+                        let site = get_active_site(environment, zone);
                         ballot.send_vote(environment, &[site], &[], &self.votes, false);
                         self.result_ballots.insert((query, zone), Some(ballot));
                     }

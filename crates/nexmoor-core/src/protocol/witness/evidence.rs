@@ -51,7 +51,7 @@ impl<'a> Verdict<'a> {
     }
 
     pub fn get_input(&self) -> Option<&'a [f64]> {
-        Some(&self.get_record()?.input.as_ref()?.values)
+        self.get_record()?.get_input_values()
     }
 }
 

@@ -9,7 +9,6 @@ use alloc::vec::Vec;
 
 use super::Witness;
 use super::evidence::{Verdict, build_roster, hash_parts};
-
 use crate::crypto::Digest;
 use crate::protocol::details::{Audience, Details, MissingDetail};
 use crate::protocol::environment::Environment;
@@ -35,6 +34,14 @@ pub(crate) struct CellInputs {
     cell: ZoneId,
     digest: Digest,
     entries: Vec<Entry>,
+}
+
+impl CellInputs {
+    /// Returns each member of the cell with its input.
+    pub fn list_inputs(&self, mesh: &Mesh) -> impl Iterator<Item = (NodeId, Option<&[f64]>)> {
+        let members = mesh.get_zone(self.cell).members.iter();
+        members.zip(&self.entries).map(|(node, (_, input))| (*node, input.as_deref()))
+    }
 }
 
 /// One sweep, with everything that reducing it reads.
@@ -97,22 +104,13 @@ impl<'a> SweepView<'a> {
             .ok_or(Unready::Input)
     }
 
-    /// Returns the members of `cells` with their inputs and upstream values.
+    /// Returns the devices of `inputs` with their upstream values.
     pub fn build_members<'b>(
         &self,
-        cells: &'b [CellInputs],
+        inputs: impl IntoIterator<Item = (NodeId, Option<&'b [f64]>)>,
     ) -> Result<Result<Vec<Member<'b>>, StageError>, Unready> {
-        let mesh = &self.environment.mesh;
-        let entries =
-            cells.iter().flat_map(|inputs| mesh.get_zone(inputs.cell).members.iter().zip(&inputs.entries));
-        let members = entries.map(|(node, (_, input))| {
-            self.pipeline.build_member(
-                self.environment,
-                self.details,
-                self.sweep.stage_index,
-                *node,
-                input.as_deref(),
-            )
+        let members = inputs.into_iter().map(|(node, input)| {
+            self.pipeline.build_member(self.environment, self.details, self.sweep.stage_index, node, input)
         });
         match members.collect() {
             Ok(members) => Ok(Ok(members)),
@@ -159,7 +157,7 @@ impl<'a> SweepView<'a> {
         let (inputs, context) = (self.get_cell_inputs(cell)?, self.basis.get_context(&self.environment.mesh));
         let algorithm = &self.environment.stages[self.sweep.stage_index];
         let reduction = self
-            .build_members(core::slice::from_ref(&inputs))?
+            .build_members(inputs.list_inputs(&self.environment.mesh))?
             .and_then(|members| algorithm.reduce_cell(&context, &self.sweep.query, cell, &members, &commits));
         let rank = units.iter().flatten().map(Vec::len).sum::<usize>();
         self.build_aggregate(header, rank as u64, inputs.digest, reduction, Vec::new())

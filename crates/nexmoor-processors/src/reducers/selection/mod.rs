@@ -4,20 +4,18 @@
 //! as long a prefix as its byte budget allows, and the next window is the prefix that holds the requested rank.
 //! A sweep fixes at least 3 more bits, and all of them once the window's distinct values fit the budget.
 
-use alloc::collections::BTreeMap;
+mod buckets;
+
 use alloc::format;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use nexmoor_core::manifest::StageSpec;
-use nexmoor_core::stage::{
-    Context, Estimate, Member, Operand, Outcome, Payload, PayloadReader, PayloadValue, Reducer, Settings,
-    StageError,
-};
-use nexmoor_core::{Mesh, Reason, impl_payload_value};
+use nexmoor_core::stage::{Context, Estimate, Member, Operand, Outcome, Reducer, Settings, StageError};
+use nexmoor_core::{Mesh, Reason};
 
+use self::buckets::{Buckets, Window, from_key, get_prefix, to_key};
 use super::Ball;
-use super::short_real::{ShortPair, round_bound_up};
 use super::statistic::{
     BuildResult, build_estimate, merge_elements, read_elements, require_operand, round_output,
 };
@@ -30,112 +28,6 @@ const COUNTING_BYTES: usize = 256;
 const LISTING_BYTES: usize = 2400;
 const BYTES_PER_LISTED_VALUE: usize = 9;
 const TOTAL_BYTES: usize = 12_000;
-const SIGN_BIT: u64 = 1 << 63;
-
-fn to_key(value: f64) -> u64 {
-    let bits = (value + 0.0).to_bits();
-    if bits & SIGN_BIT == 0 { bits | SIGN_BIT } else { !bits }
-}
-
-fn from_key(key: u64) -> f64 {
-    f64::from_bits(if key & SIGN_BIT == 0 { !key } else { key & !SIGN_BIT })
-}
-
-fn get_prefix(key: u64, shift: u8) -> u64 {
-    key.checked_shr(shift.into()).unwrap_or(0)
-}
-
-/// The keys of one element of the operand that have `prefix` when shifted right by `shift` bits.
-#[derive(Clone, Copy, PartialEq)]
-struct Window {
-    element: usize,
-    prefix: u64,
-    shift: u8,
-    /// The number of values below the window.
-    first_rank: u32,
-    value_count: u32,
-}
-
-impl_payload_value!(Window { element, prefix, shift, first_rank, value_count });
-
-/// The number of values with each prefix.
-#[derive(Clone, Default)]
-struct Buckets {
-    shift: u8,
-    counts: BTreeMap<u64, u32>,
-    /// The largest upstream error of a value that may lie in the window. It bounds the error of an order
-    /// statistic in the window, since no other value can cross it.
-    error: f64,
-    /// For a trimmed mean, in the lower of an element's two windows: the sum of the values between them.
-    inner_sum: Option<Ball>,
-}
-
-impl PayloadValue for Buckets {
-    fn write_to(&self, payload: &mut Payload) {
-        let mut previous = 0;
-        let deltas = self
-            .counts
-            .iter()
-            .map(|(prefix, count)| (prefix - core::mem::replace(&mut previous, *prefix), *count));
-        let error = ShortPair(round_bound_up(self.error), 0.0);
-        (self.shift, deltas.collect::<Vec<_>>(), error, self.inner_sum).write_to(payload);
-    }
-
-    fn read_from(reader: &mut PayloadReader<'_>) -> Result<Self, StageError> {
-        let (shift, deltas, ShortPair(error, _), inner_sum): (u8, Vec<(u64, u32)>, _, _) =
-            reader.read_value()?;
-        let mut prefix = 0u64;
-        let counts = deltas.into_iter().map(|(delta, count)| {
-            prefix = prefix.wrapping_add(delta);
-            (prefix, count)
-        });
-        Ok(Self { shift, counts: counts.collect(), error, inner_sum })
-    }
-}
-
-impl Buckets {
-    fn add_counts(&mut self, counts: BTreeMap<u64, u32>, extra_shift: u8) {
-        for (prefix, count) in counts {
-            let total = self.counts.entry(get_prefix(prefix, extra_shift)).or_default();
-            *total = total.saturating_add(count);
-        }
-    }
-
-    fn get_byte_count(&self) -> usize {
-        let get_varint_length = |number: u64| (number | 1).ilog2() as usize / 7 + 1;
-        let mut previous = 0;
-        let lengths = self.counts.iter().map(|(prefix, count)| {
-            get_varint_length(prefix - core::mem::replace(&mut previous, *prefix))
-                + get_varint_length((*count).into())
-        });
-        lengths.sum()
-    }
-
-    fn merge(self, other: Self, byte_budget: usize) -> Self {
-        let mut merged = Self {
-            shift: self.shift.max(other.shift),
-            counts: BTreeMap::new(),
-            error: self.error.max(other.error),
-            inner_sum: self.inner_sum.zip(other.inner_sum).map(|(left, right)| left + right),
-        };
-        merged.add_counts(self.counts, merged.shift - self.shift);
-        merged.add_counts(other.counts, merged.shift - other.shift);
-        while merged.get_byte_count() > byte_budget {
-            let counts = core::mem::take(&mut merged.counts);
-            merged.add_counts(counts, 1);
-            merged.shift = merged.shift.saturating_add(1);
-        }
-        merged
-    }
-
-    /// Returns the buckets as windows within `window`.
-    fn get_windows(&self, window: Window) -> impl Iterator<Item = Window> + '_ {
-        self.counts.iter().scan(window.first_rank, move |rank, (prefix, count)| {
-            let first_rank = core::mem::replace(rank, rank.saturating_add(*count));
-            Some(Window { prefix: *prefix, shift: self.shift, first_rank, value_count: *count, ..window })
-        })
-    }
-}
 
 enum Goal {
     Quantiles(Arc<[f64]>),

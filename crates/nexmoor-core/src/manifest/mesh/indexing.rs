@@ -1,0 +1,158 @@
+//! Validates a manifest and builds the indexes of its [`Mesh`]. Any manifest is accepted or refused without a panic.
+
+use alloc::format;
+use alloc::vec;
+use alloc::vec::Vec;
+
+use super::{Mesh, Neighbor, ZoneIndex};
+use crate::crypto::Digest;
+use crate::manifest::extent::Extent;
+use crate::manifest::flood_order::FloodOrder;
+use crate::manifest::{Link, MAX_NEIGHBOR_COUNT, MAX_SITE_SIZE, Manifest, ManifestError, Policy, Zone};
+use crate::time::Duration;
+use crate::{NodeId, ZoneId};
+
+/// Larger meshes have so many planned sites that a quorum rarely lacks one, and their outages would pay for
+/// the traffic to spare sites.
+const MAX_SPARE_SITE_NODE_COUNT: usize = 64;
+
+fn require(condition: bool, describe: impl FnOnce() -> alloc::string::String) -> Result<(), ManifestError> {
+    if condition { Ok(()) } else { Err(ManifestError::Invalid(describe())) }
+}
+
+impl Mesh {
+    /// Validates and indexes `manifest`.
+    pub fn new(manifest: Manifest) -> Result<Self, ManifestError> {
+        let mut mesh = Self {
+            digest: Digest::compute("mesh", &manifest),
+            neighbor_offsets: Vec::new(),
+            neighbors: Vec::new(),
+            zones: vec![ZoneIndex::default(); manifest.zones.len()],
+            nodes_by_zone: Vec::new(),
+            extent: Extent::default(),
+            flood_order: FloodOrder::default(),
+            cells: vec![ZoneId::ROOT; manifest.devices.len()],
+            spare_sites: Vec::new(),
+            manifest,
+        };
+        mesh.validate_workflow()?;
+        mesh.index_links()?;
+        mesh.index_zones()?;
+        if mesh.get_node_count() <= MAX_SPARE_SITE_NODE_COUNT {
+            mesh.spare_sites = mesh.get_nodes().map(|hub| mesh.list_nearest_nodes(hub)).collect();
+        }
+        (mesh.extent, mesh.flood_order) = (Extent::from_mesh(&mesh), FloodOrder::from_mesh(&mesh));
+        Ok(mesh)
+    }
+
+    fn validate_workflow(&self) -> Result<(), ManifestError> {
+        let Manifest { version, workflow, .. } = &self.manifest;
+        let Policy { period, input_window, quorum, tolerance, witness_count, .. } = workflow.policy;
+        require(*version >= 1, || "version must be at least 1".into())?;
+        require(period >= Duration::from_secs(1) && input_window < period, || {
+            format!("period {period:?} must be at least 1s and longer than input_window {input_window:?}")
+        })?;
+        require((2.0 / 3.0..=1.0).contains(&quorum), || format!("quorum {quorum} must be from 2/3 to 1"))?;
+        require(tolerance > 0.0 && tolerance <= 1e-6, || {
+            format!("tolerance {tolerance} must be in (0, 1e-6]")
+        })?;
+        require((2..=MAX_SITE_SIZE).contains(&usize::from(witness_count)), || {
+            format!("witness_count {witness_count} must be from 2 to {MAX_SITE_SIZE}")
+        })?;
+        for field in &workflow.inputs {
+            require(
+                field.at_most_field.is_none_or(|index| usize::from(index) < workflow.inputs.len()),
+                || format!("input {} refers to an unknown field", field.name),
+            )?;
+        }
+        workflow.stages.iter().enumerate().try_for_each(|(index, stage)| {
+            require(stage.upstream.iter().all(|upstream| usize::from(*upstream) < index), || {
+                format!("stage {} precedes one of its upstream stages", stage.name)
+            })
+        })
+    }
+
+    /// Fills the lists in place, since an allocator rarely returns temporary lists to the operating system.
+    fn index_links(&mut self) -> Result<(), ManifestError> {
+        let Manifest { links, devices, radio, .. } = &self.manifest;
+        // Each offset is first the end of its list, and moves to the start as the list is filled.
+        let mut offsets = vec![0_u32; devices.len() + 1];
+        for (link_index, Link { nodes: [first, second], .. }) in links.iter().enumerate() {
+            require(self.has_node(*first) && self.has_node(*second) && first != second, || {
+                format!("link {link_index} does not join two devices")
+            })?;
+            [first, second].into_iter().for_each(|node| offsets[node.to_index()] += 1);
+        }
+        (1..offsets.len()).for_each(|index| offsets[index] += offsets[index - 1]);
+        let mut neighbors = vec![Neighbor { node: NodeId(0), link_index: 0, cost_us: 0 }; 2 * links.len()];
+        for (link_index, link) in (0..).zip(links) {
+            let ([first, second], cost_us) = (link.nodes, radio.estimate_link_cost_us(link));
+            for (owner, node) in [(first, second), (second, first)] {
+                offsets[owner.to_index()] -= 1;
+                neighbors[offsets[owner.to_index()] as usize] = Neighbor { node, link_index, cost_us };
+            }
+        }
+        for (range, device) in offsets.windows(2).zip(devices) {
+            let list = &mut neighbors[range[0] as usize..range[1] as usize];
+            list.sort_unstable_by_key(|neighbor| neighbor.node);
+            require(list.len() <= MAX_NEIGHBOR_COUNT && list.is_sorted_by(|a, b| a.node < b.node), || {
+                format!(
+                    "device {} has a duplicate link or more than {MAX_NEIGHBOR_COUNT} neighbors",
+                    device.name
+                )
+            })?;
+        }
+        (self.neighbor_offsets, self.neighbors) = (offsets, neighbors);
+        Ok(())
+    }
+
+    fn index_zones(&mut self) -> Result<(), ManifestError> {
+        let zones = &self.manifest.zones;
+        require(!zones.is_empty(), || "there is no zone".into())?;
+        let mut visited_count = 0;
+        let mut stack = vec![ZoneId::ROOT];
+        while let Some(id) = stack.pop() {
+            let Zone { children, members, site } = &zones[id.to_index()];
+            let is_valid = children.is_empty() != members.is_empty()
+                && members.is_sorted()
+                && (1..=MAX_SITE_SIZE).contains(&site.len())
+                && members.iter().chain(site).all(|node| self.has_node(*node));
+            require(is_valid, || format!("zone {} has invalid children, members or witnesses", id.0))?;
+            for child in children.iter().rev() {
+                let index = self.zones.get_mut(child.to_index()).filter(|_| *child > id);
+                require(index.is_some_and(|index| index.parent.replace(id).is_none()), || {
+                    format!("zone {} must have one parent that precedes it", child.0)
+                })?;
+                stack.push(*child);
+            }
+            let start = self.nodes_by_zone.len() as u32;
+            self.zones[id.to_index()].positions = start..start + members.len() as u32;
+            self.nodes_by_zone.extend(members);
+            members.iter().for_each(|member| self.cells[member.to_index()] = id);
+            visited_count += 1;
+        }
+        for (index, zone) in zones.iter().enumerate().rev() {
+            if let Some(last) = zone.children.last().and_then(|child| self.zones.get(child.to_index())) {
+                self.zones[index].positions.end = last.positions.end;
+            }
+        }
+        let mut nodes = self.nodes_by_zone.clone();
+        nodes.sort_unstable();
+        require(visited_count == zones.len() && nodes.into_iter().eq(self.get_nodes()), || {
+            "the zones must form one tree that holds every device once".into()
+        })
+    }
+
+    /// Returns the `MAX_SITE_SIZE` devices that are the fewest hops from `hub`, starting with `hub`.
+    fn list_nearest_nodes(&self, hub: NodeId) -> Vec<NodeId> {
+        let mut nodes = vec![hub];
+        for index in 0..MAX_SITE_SIZE {
+            for neighbor in nodes.get(index).map_or(&[][..], |node| self.get_neighbors(*node)) {
+                if nodes.len() < MAX_SITE_SIZE && !nodes.contains(&neighbor.node) {
+                    nodes.push(neighbor.node);
+                }
+            }
+        }
+        nodes
+    }
+}

@@ -1,0 +1,198 @@
+//! A validated manifest with the indexes that the protocol needs.
+//!
+//! Every id inside a [`Mesh`] is in range. Ids from the network must pass `has_node` or `has_zone` first.
+
+mod indexing;
+
+use alloc::vec::Vec;
+use core::ops::Range;
+
+use super::extent::Extent;
+use super::flood_order::FloodOrder;
+use super::{Manifest, Policy, Zone};
+use crate::crypto::{Digest, PublicKey};
+use crate::{NodeId, Round, ZoneId};
+
+/// Each manifest version numbers its rounds in a range of this size, so no answer mixes two manifests.
+const ROUNDS_PER_MANIFEST: u64 = 1_000_000_000;
+
+/// One end of a link, seen from the other.
+#[derive(Clone, Copy, Debug)]
+pub struct Neighbor {
+    /// The device at that end.
+    pub node: NodeId,
+    /// The link's index in [`Manifest::links`].
+    pub link_index: u32,
+    /// The expected time to deliver a typical message, retransmissions included. At least 1.
+    pub cost_us: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+struct ZoneIndex {
+    parent: Option<ZoneId>,
+    /// The zone's devices in `Mesh::nodes_by_zone`.
+    positions: Range<u32>,
+}
+
+/// A validated manifest with neighbor and zone indexes.
+#[derive(Debug)]
+pub struct Mesh {
+    manifest: Manifest,
+    digest: Digest,
+    neighbor_offsets: Vec<u32>,
+    neighbors: Vec<Neighbor>,
+    zones: Vec<ZoneIndex>,
+    nodes_by_zone: Vec<NodeId>,
+    cells: Vec<ZoneId>,
+    /// The spare site around each device. Empty in a large mesh.
+    spare_sites: Vec<Vec<NodeId>>,
+    extent: Extent,
+    flood_order: FloodOrder,
+}
+
+impl Mesh {
+    /// Returns the manifest.
+    pub fn get_manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Returns the manifest, dropping the indexes.
+    pub fn into_manifest(self) -> Manifest {
+        self.manifest
+    }
+
+    /// Returns the hash of the manifest.
+    pub fn get_digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub(crate) fn get_extent(&self) -> Extent {
+        self.extent
+    }
+
+    pub(crate) fn get_flood_order(&self) -> &FloodOrder {
+        &self.flood_order
+    }
+
+    /// Returns the workflow's policy.
+    pub fn get_policy(&self) -> &Policy {
+        &self.manifest.workflow.policy
+    }
+
+    /// Returns the round number that stands for "no round yet" under this manifest.
+    pub fn get_base_round(&self) -> Round {
+        Round(u64::from(self.manifest.version - 1) * ROUNDS_PER_MANIFEST)
+    }
+
+    /// Returns the number of devices.
+    pub fn get_node_count(&self) -> usize {
+        self.manifest.devices.len()
+    }
+
+    /// Returns all devices, ascending.
+    pub fn get_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.get_node_count() as u32).map(NodeId)
+    }
+
+    /// Returns the device with `signing_key`. Keys identify a device across manifests.
+    pub fn find_node(&self, signing_key: &PublicKey) -> Option<NodeId> {
+        self.get_nodes().find(|node| self.manifest.devices[node.to_index()].signing_key == *signing_key)
+    }
+
+    /// Returns whether `node` is in range.
+    pub fn has_node(&self, node: NodeId) -> bool {
+        node.to_index() < self.get_node_count()
+    }
+
+    /// Returns whether `zone` is in range.
+    pub fn has_zone(&self, zone: ZoneId) -> bool {
+        zone.to_index() < self.zones.len()
+    }
+
+    /// Returns the radio neighbors of `node`, ascending.
+    pub fn get_neighbors(&self, node: NodeId) -> &[Neighbor] {
+        let offsets = &self.neighbor_offsets[node.to_index()..];
+        &self.neighbors[offsets[0] as usize..offsets[1] as usize]
+    }
+
+    /// Returns whether a link joins the two devices.
+    pub fn are_neighbors(&self, first: NodeId, second: NodeId) -> bool {
+        self.get_neighbors(first).iter().any(|neighbor| neighbor.node == second)
+    }
+
+    /// Returns a zone's children, members and site.
+    pub fn get_zone(&self, zone: ZoneId) -> &Zone {
+        &self.manifest.zones[zone.to_index()]
+    }
+
+    /// Returns the ids of all sites. A planned site has its zone's id. The ids after the last zone's belong to
+    /// spare sites, and are valid only for `get_witnesses`.
+    pub(crate) fn get_sites(&self) -> impl Iterator<Item = ZoneId> + use<> {
+        (0..(self.zones.len() + self.spare_sites.len()) as u32).map(ZoneId)
+    }
+
+    /// Returns whether `site` is the id of a planned or spare site.
+    pub(crate) fn has_site(&self, site: ZoneId) -> bool {
+        site.to_index() < self.zones.len() + self.spare_sites.len()
+    }
+
+    /// Returns the id of the spare site around `hub`, if this mesh has spare sites.
+    pub(crate) fn get_spare_site(&self, hub: NodeId) -> Option<ZoneId> {
+        Some(ZoneId(self.zones.len() as u32 + hub.0)).filter(|site| self.has_site(*site))
+    }
+
+    /// Returns the witnesses of a planned or spare site.
+    pub(crate) fn get_witnesses(&self, site: ZoneId) -> &[NodeId] {
+        match site.to_index().checked_sub(self.zones.len()) {
+            Some(spare_index) => &self.spare_sites[spare_index],
+            None => &self.get_zone(site).site,
+        }
+    }
+
+    /// Returns the parent of `zone`, or `None` for the root.
+    pub fn get_parent(&self, zone: ZoneId) -> Option<ZoneId> {
+        self.zones[zone.to_index()].parent
+    }
+
+    /// Returns `zone` and its ancestors, ending with the root.
+    pub fn get_path_to_root(&self, zone: ZoneId) -> impl Iterator<Item = ZoneId> + '_ {
+        core::iter::successors(Some(zone), |zone| self.get_parent(*zone))
+    }
+
+    /// Returns whether `zone` is `ancestor` or lies beneath it.
+    pub(crate) fn is_subzone(&self, zone: ZoneId, ancestor: ZoneId) -> bool {
+        self.get_path_to_root(zone).any(|other| other == ancestor)
+    }
+
+    /// Returns the region of `zone`: the largest zone above the cells that holds it and is within
+    /// [`Policy::region_size`]. Its witnesses hold all its inputs and reduce it by themselves.
+    pub fn get_region(&self, zone: ZoneId) -> Option<ZoneId> {
+        let limit = self.manifest.workflow.get_region_limit();
+        let within_limit =
+            self.get_path_to_root(zone).take_while(|zone| self.get_zone_nodes(*zone).len() <= limit);
+        within_limit.last().filter(|region| !self.get_zone(*region).children.is_empty())
+    }
+
+    /// Returns the cell that holds `node`.
+    pub fn get_cell(&self, node: NodeId) -> ZoneId {
+        self.cells[node.to_index()]
+    }
+
+    /// Returns all devices beneath `zone`, cell by cell.
+    pub fn get_zone_nodes(&self, zone: ZoneId) -> &[NodeId] {
+        let positions = &self.zones[zone.to_index()].positions;
+        &self.nodes_by_zone[positions.start as usize..positions.end as usize]
+    }
+
+    /// Returns the cells beneath `zone`, in the order of [`Self::get_zone_nodes`].
+    pub fn get_zone_cells(&self, zone: ZoneId) -> impl Iterator<Item = ZoneId> + '_ {
+        let cells = self.get_zone_nodes(zone).chunk_by(|a, b| self.get_cell(*a) == self.get_cell(*b));
+        cells.map(|members| self.get_cell(members[0]))
+    }
+
+    /// Returns whether `node` is beneath `zone`.
+    pub fn is_in_zone(&self, node: NodeId, zone: ZoneId) -> bool {
+        let cell_start = self.zones[self.get_cell(node).to_index()].positions.start;
+        self.zones[zone.to_index()].positions.contains(&cell_start)
+    }
+}
