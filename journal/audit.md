@@ -19,7 +19,7 @@ showed a lower round. A write that was acknowledged before that time must be in 
 needs `cluster up`. Three quarters of a fault's victims get no new input, which would hide the loss of an old one. After each fault the
 load stops, and every device must settle on all stored writes within 30 s.
 
-**It can fail.** Each run plants 13 violations in copies of its own record and requires each to be reported. The first version of the lost
+**It can fail.** Each run plants 18 violations in copies of its own record and requires each to be reported. The first version of the lost
 input went undetected in one run, because real inputs superseded it; now one follows every real write. Against a product without the
 quorum rule the audit reported 2 violations, and without the recovery of inputs 2,675.
 
@@ -66,10 +66,48 @@ Reading found more than running did. Each confirmed finding has a test in `tests
 | A device and all its neighbors lose their disks, restart cut off, and reach the mesh's round number on their own. The census then cannot show which boot it counted. | Not reproduced; documented. Listing every first boot would add 2 bytes for each device to the first root. |
 
 No way was found to exclude an honest device: every check that accuses a neighbor is one that an honest relay makes first, and relays
-keep the routing state within its limits. Manifest updates were not reviewed, and the audit does not exercise them.
+keep the routing state within its limits.
 
 ## The repeat after the last fixes
 
 Seeds 11 and 12 ran on `2b6005e`. In the `plain` phase of seed 12, one device in an island of four replied 200, 20 s into its partition. By reading,
 a round without any census left the device with nothing to judge its contact by, so it acknowledged again for the first seconds of the next round. It
 now replies 202 until it sees a census. No settled answer was wrong.
+
+## Fleet changes, regions and the rewritten event loop
+
+A second model, which also wrote none of the product, compared the checks with the manual again. Seeds 21 and 22 passed the three existing
+phases on `be3b020`, but the checks had fallen behind the promises.
+
+| promise | check or fault |
+| --- | --- |
+| A parameter's 200 means that every quorum has a holder. | The check exempted a parameter whose device was absent or lost its disk, and no longer does. A quota is now submitted inside each new partition, and just before a kill that lasts 22 s. |
+| A 507 leaves the previous value; SIGTERM exits with 0, retirement with 4. | `full_disk` lowers `RLIMIT_FSIZE` of running agents, `shutdown` sends SIGTERM, and every exit code is compared. |
+| Waits, streams and subscriptions outlast faults and switches. | Any request or stream that fails at a running agent is a violation, as is a subscription without a new value 30 s after a fault. |
+| Memory is bounded. | `pending_bytes` stays below 1 MiB in every status. Resident memory is not checked. |
+| A round belongs to one manifest. | Each answer is solved under the plan that its round number names, and may count no retired hardware. |
+| A restarted device does not acknowledge while it is absent. | `check_restarted_devices` |
+
+The regions' witnesses come from the planner's JSON report, and are struck when one of them shows a chosen stage as `in_progress`. The region
+limit shrinks with the number of input fields, so the former `region_size = 36` meant 12 devices at most, and was often no region at all.
+
+One check changed with a documented promise: a published value gets a new version at a switch. Only the first version of a later incarnation
+passes, and only if the publisher's manifest version rose in between.
+
+### Findings
+
+| finding | how it was found | status |
+| --- | --- | --- |
+| **A lost input.** A backup was signed over the ordered field names, so after a reordered or removed field its owner refused it. A device that was wiped across such a change counted with no input. | By reading. Seeds 23 and 24 passed, because their two changes each reversed the fields, which restored the order. With a rotation, seed 25 reported it. | Fixed: the holder keeps the former names. Signing in a sorted order would need no extra byte, but would not cover a removed field. |
+| **An older input won.** A wiped device starts on its installed manifest and then switches, which forgot that its input was stored in this boot. With a reset clock, the neighbors' older copy replaced it. | By reading; the audit cannot set an agent's clock. | Fixed |
+| **`age_s` was too low.** A switch published each value again with an age of zero. | By reading, after seed 25 showed the new versions. | Fixed |
+| A device that restarts after storing a manifest runs it at once, and is missing until the others switch. | By reading; every fleet episode now causes it. | Documented. Waiting would need a durable activation time, and a clock across restarts. |
+| With two `silent` devices among 48, settling takes over 30 s: seeds 43, 44 and 45, in three of four runs. | By running | Open, and outside promise 4, since the fault has not stopped. The check stays. |
+| With two devices that delay each message by 3 s, 14 of 48 missed the 30 s once in four runs (seed 43). | By running | Open, as for seed 5 above. |
+
+The silent devices are not a matter of load, nor a regression: `4221f89` misses seeds 44 and 45 too, and all 48 devices change state within the same 2 s. The first
+round ends after 8 s without a root, the next names the missing devices 12 s after the first began, and the shortest absence wait takes about 18 s more.
+
+Reading the event loop against the semantics of `poll`, pipes, unconnected UDP sockets and tokio's wakers found no defect. Every channel is polled after
+the wake-up flag is cleared, and whatever starts a task in the empty `JoinSet`, which registers no waker, is followed by another poll before a sleep. One
+delay is by design: while a switch waits for a parameter's receipt, the loop takes no request, reads included.
