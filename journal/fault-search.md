@@ -38,6 +38,7 @@ many of the others. Any change to the protocol shifts the timing of every seed, 
 | 129281 | As 18358, but the old round's roots arrived after the listening time, 20 ms before the news of the next round. | The listening time also runs from the first census with a quorum. |
 | 112387 | A repaired device's record waited behind the flood that its firmware had queued, so it became absent although reachable. | A device drops its own unsent fetches when it enters a round. |
 | 177589 | A restarted device waited 10 s for a dead neighbor and 9 s for two fetches, and became absent although reachable. | Both waits are shorter once a census with a quorum misses the device in question. |
+| 108351 | In a one-way partition, witnesses that missed a device carried its timeout into the next round, although the other side had settled with it. | The timeout restarts when that census arrives. If it arrives too late, the case remains. The seed had stopped failing before the fix, which is therefore untested. |
 
 ### Rounds that stalled
 
@@ -86,6 +87,8 @@ from 29, 10 and 19 s to 82 s, never and 22 s on three seeds. Fetching only after
 | with spare sites | 100,000 to 119,999 | 41 | 5 |
 | with the confirmations of parameters, the first changes to leaving a round, and Jacobi on regions | the same | 5 | 1 |
 | then on new seeds, with fixes after each range | 120,000 to 199,999 | 14, 11, 8 and 7 in each 20,000 | 5, 1, 1 and 1 |
+| with all but the last two fixes | 100,000 to 119,999 | 8 | 1 |
+| with all but the last | 300,000 to 319,999 | 12 | 2 |
 
 Of the 41, 17 were late only in the last stage, and went away with [Jacobi's redesign](jacobi.md). Each new range still found a new cause, so
 more remain than are listed here.
@@ -94,11 +97,15 @@ more remain than are listed here.
 | --- | --- |
 | 184448 | An acknowledged input is lost. A device with an empty disk and a clock set back acknowledges it while the only neighbor that holds its earlier input is cut off. It restarts again, and then takes the earlier input, whose version is higher. A stored mark that the version is provisional would fix this, but would let a stale disk from that interval win in the same way. |
 | 132106 | A quorum loses its disks while cut off from the rest, and counts rounds from 1 again. It waits out the absence timeout, but in a round whose number had settled before, so the checker sees no wait. |
-| 131123, 147038, 157450 | Every honest device loses its disk, so only a corrupt one holds the quota, and answers stay `missing_parameter`. No protocol can settle here. The schedule should count corrupt devices among those that lose state; it is unchanged so that the seeds stay comparable. |
+| 107292, 131123, 147038, 157450 | Every honest device loses its disk, so only a corrupt one holds the quota, and answers stay `missing_parameter`. No protocol can settle while its firmware is corrupt; after a repair, this one waits for the next round. Seeds 303807 and 319462 look alike. The schedule should count corrupt devices among those that lose state; it is unchanged so that the seeds stay comparable. |
 | 101014 | The root's site is lost at the end of a chain of 22 devices. It settles 8 s late. |
-| 108333 | A device dies on a chain of 24, where 1.5 stall timeouts are 50 s, and so exceed `absence_timeout` by the whole 30 s. That floor is what keeps reachable devices from becoming absent. |
+| 108333 | A device dies on a chain of 24, where 1.5 stall timeouts are 50 s, and so exceed its `absence_timeout` of 20 s by the whole 30 s. That floor is what keeps reachable devices from becoming absent. |
 | 157224 | With `witness_count = 4`, two of the root's six witnesses are dead and one is corrupt, and no round settles. Not diagnosed further. |
-| 171996, 189199, 197437 | Late by 2 to 7 s, the first two in the last stage. Not diagnosed. |
+| 104295, 104737, 112376, 112511, 118633, 171996, 316679, 318677 | Late in the last stage, by up to 8 s where it was measured. Not diagnosed. |
+| 301384, 302998, 304729, 305136, 316827, 317362 | Late or unsettled. Not diagnosed. |
+| 102987 | While a device floods items, another holds just over 1 MiB of unacknowledged messages. Not diagnosed. |
+| 302182 | A Jacobi host is given a value of a later round with a lower version. Not diagnosed. |
+| 313862 | A device that resumes from a pause settles on a census that lists the leaf behind it as absent. The checker ignores the answering device's own pause, and so takes the leaf for reachable. |
 
 One case is known from reading only. In a mesh of more than 128 devices, those that all lose their disks while cut off, and see a scheduled round 1 begin while the rest
 of the mesh is still in its own round 1, sign unmarked second records.

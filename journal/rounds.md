@@ -49,9 +49,13 @@ Those figures flattered the fixes: after other changes had shifted its timing, s
 | Both fetches were lost, and the device asked for a round although the running one counted it. | A witness without the record says so. Until one does, the device fetches up to four times. |
 | That request stopped at the bridges to farms that had an accepted census, for up to 20 s. | A device that a certificate pulls into a round passes the proof on. |
 | Restarted devices that were pulled in that way could not sign. | They may, marked as rejoining, if a neighbor that had not restarted was in the round before. |
+| On seeds 2 and 4, the new round began while a device was still catching up, so it could not sign: 42 and 40 s. | It may, marked, if such a neighbor's hello to this boot named the round before: 23 and 22 s. |
 
 The longer search at first made reachable devices absent (seeds 101958 and 102555 of the fault search). A device that a census with a quorum misses
 therefore neither repeats its fetch nor defers its record, and the timeout ignores the measured hop time, which a pause inflates.
+
+On seeds 1 to 5 and 41 to 45, the cycle with crashes and pauses then took 12 to 21 s, and the one with lost disks 13 to 29 s. Only seeds 2 and 4 ran with the
+last change.
 
 One extra round remains in most seeds. A device at the edge of a one-way partition signs a record that reaches nobody, and then loses its disk. No
 copy of that record exists, and a second one might hold another input, so it needs a new round. Options that I did not build:

@@ -12,6 +12,7 @@ use super::absence::has_quorum;
 use super::environment::Environment;
 use super::inbound::{Garbage, require};
 use super::pipeline::Basis;
+use super::round::Seal;
 use crate::crypto::PublicKey;
 use crate::time::Duration;
 use crate::timing::get_next_attempt;
@@ -291,14 +292,20 @@ impl Protocol {
         if self.current.round > self.environment.mesh.get_base_round() {
             restarted.into_iter().for_each(|index| self.send_hello(index));
         }
-        self.recovery.is_vouched = self.neighbors.iter().any(|neighbor| {
-            neighbor.has_sent_hello && !neighbor.is_catching_up && neighbor.hello_round == self.current.round
-        });
+        let vouchers =
+            self.neighbors.iter().filter(|neighbor| neighbor.has_sent_hello && !neighbor.is_catching_up);
+        let mut vouched_rounds = vouchers.map(|neighbor| neighbor.hello_round);
+        self.recovery.is_vouched = vouched_rounds.clone().any(|round| round == self.current.round);
+        let has_begun_since_boot = vouched_rounds.any(|round| round.get_next() == self.current.round);
         (self.submissions.is_copy_due, self.recovery.restored_round) = (true, self.current.round);
         if let Some(record) =
             self.store.state.record.clone().filter(|record| record.content.round == self.current.round)
         {
             self.publish_record(record);
+        } else if has_begun_since_boot {
+            (self.recovery.is_rejoining, self.recovery.is_rejoin_listed) = (true, true);
+            self.current.seal = Seal::Requested;
+            self.store.request_write();
         }
     }
 }
