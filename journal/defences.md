@@ -30,6 +30,7 @@ suite was not run for each switch, so the table names a test that fails, not eve
 | only details that the root names are used | `a_certified_detail_that_the_root_does_not_name_is_not_used` | yes |
 | the certificate covers whether a root's detail is inline | `a_relay_cannot_replace_the_inline_detail_of_a_root_with_its_digest` | yes |
 | a device does not acknowledge its own parameter offer | `an_offer_that_a_relay_returns_does_not_count_its_requester_as_a_holder` | yes |
+| the checksum of a copy from an earlier manifest | `a_garbled_copy_is_not_restored_as_one_from_an_earlier_manifest` | yes |
 | Jacobi's residual check | `a_stiff_system_does_not_settle_early`, and 8 more | no |
 | Jacobi's plausibility bounds | `a_corrupt_host_fails_the_check_and_is_replaced` | no |
 | catching up before signing | `a_restarted_device_waits_for_a_neighbor_before_it_signs_or_answers` | yes |
@@ -46,7 +47,7 @@ suite was not run for each switch, so the table names a test that fails, not eve
 
 - The firmware modes that attack hosts all passed with the detail lookup by digest replaced by a lookup by zone. No mode produces two
   certified details for one zone, so the new test signs one with the witnesses' keys. The records digest needed the same.
-- The rows on inline details and parameter offers came from reading the code, and their tests failed before the defences existed. A root
+- The rows on inline details, parameter offers and earlier copies came from reading the code, and their tests failed before the defences existed. A root
   and its copy with only the detail's digest had the same certificate, so one relay could keep the devices behind it `in_progress` for the
   round: 2 of 48 on a grid. No firmware mode found it, since they alter numbers and never swap two encodings of one signed value.
 - With the plausibility bounds off, those modes also passed. Only the processor's own test notices, which fits their role: they serve speed.

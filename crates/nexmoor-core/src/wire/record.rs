@@ -38,17 +38,21 @@ impl StoredInput {
 
     /// Returns whether the checksum matches and the values are within the limits for `node`.
     pub fn is_valid(&self, mesh: &Mesh, node: NodeId) -> bool {
-        self.checksum == Self::compute_checksum(self.version, &self.values)
-            && validate_input(mesh, node, &self.values).is_ok()
+        self.has_valid_checksum() && validate_input(mesh, node, &self.values).is_ok()
     }
 
-    /// Matches the values, whose names are `fields`, with the workflow's fields. Returns `None` if the workflow
-    /// refuses the result.
+    fn has_valid_checksum(&self) -> bool {
+        self.checksum == Self::compute_checksum(self.version, &self.values)
+    }
+
+    /// Matches the values, whose names are `fields`, with the workflow's fields. Returns `None` if the checksum
+    /// fails, which a new one would hide, or if the workflow refuses the result.
     pub(crate) fn convert_fields(&self, fields: &[String], mesh: &Mesh, node: NodeId) -> Option<Self> {
         let get_value = |name| self.values.get(fields.iter().position(|field| field == name)?).copied();
         let inputs = &mesh.get_manifest().workflow.inputs;
         let values = inputs.iter().map(|field| get_value(&field.name)).collect::<Option<_>>()?;
-        Some(Self::new(self.version, values)).filter(|input| input.is_valid(mesh, node))
+        Some(Self::new(self.version, values))
+            .filter(|input| self.has_valid_checksum() && input.is_valid(mesh, node))
     }
 }
 

@@ -1,12 +1,13 @@
 //! Restarts in which the disk is lost and the neighbors know less than the rest of the mesh.
 
-use nexmoor_core::{NodeId, Reason};
+use nexmoor_core::wire::{InputCopy, Message, StoredInput};
+use nexmoor_core::{NodeId, Reason, Version};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{
-    MEAN, SHARE, TOTAL, create_scenario, cut_link, get_reason, inject_fault, list_ring_links,
-    start_settled_mesh,
+    MEAN, SHARE, TOTAL, build_plan, create_scenario, cut_link, edit_messages, get_reason, inject_fault,
+    list_ring_links, start_settled_mesh,
 };
 
 #[test]
@@ -49,4 +50,25 @@ fn a_second_record_for_one_round_is_never_taken_for_the_counted_one() {
     let is_inconsistent = |mesh: &Simulation| get_shares(mesh).is_some_and(|(share, total)| share > total);
     assert!(!simulation.wait_until(70.0, is_inconsistent), "{:?}", get_shares(&simulation));
     assert_eq!(get_shares(&simulation), Some((50.0, 71.0)));
+}
+
+/// Firmware that has since been repaired signed the copy, and only a corrupt neighbor would have kept it.
+#[test]
+fn a_garbled_copy_is_not_restored_as_one_from_an_earlier_manifest() {
+    let scenario = create_scenario(10, list_ring_links(10));
+    let (mut simulation, plan) = (start_settled_mesh(&scenario), build_plan(&scenario));
+    let input = StoredInput::new(Version { incarnation: 1 << 32, sequence: 1 }, vec![1.0]);
+    let key = plan.device_keys[0].to_signing_key();
+    let copy = InputCopy {
+        former_fields: Some(vec!["level".into()]),
+        ..InputCopy::sign(&plan.mesh, &key, StoredInput { values: vec![7.0], ..input })
+    };
+    edit_messages(&mut simulation, [1], move |message| {
+        if let Message::Hello(hello) = message {
+            hello.input = Some(copy.clone());
+        }
+    });
+    inject_fault(&mut simulation, FaultKind::Crash, &[0], 1.0);
+    simulation.run_for(30.0);
+    assert_eq!(simulation.get_settled_value(NodeId(0), TOTAL), Some(&[10.0][..]));
 }
