@@ -16,10 +16,10 @@ use serde::{Deserialize, Serialize};
 use super::export::Export;
 use super::subdomain::{Extent, Subdomain};
 use super::{Attempt, Jacobi, JacobiPlan, MAX_MAGNITUDE, UNSOLVABLE};
-use crate::linear::SweepKind;
 use crate::linear::accuracy::RELATIVE_FLOOR;
 use crate::linear::direct::factors::index_labels;
 use crate::linear::encoding::{Block, Magnitude, decode_block, get_max_magnitude};
+use crate::linear::solver::SweepKind;
 use crate::linear::system::System;
 
 /// No target is below this, so a corrupt peer cannot demand publications without end.

@@ -23,9 +23,9 @@ use serde::{Deserialize, Serialize};
 use self::check::decode_commit;
 use self::iteration::UnitIteration;
 use self::subdomain::{Decomposition, Extent};
-use super::SweepKind;
 use super::accuracy::{Accuracy, RELATIVE_FLOOR};
 use super::encoding::{Magnitude, decode_block, select_value_bytes};
+use super::solver::SweepKind;
 use super::system::System;
 
 const UNSOLVABLE: &str = "the unit's equations are singular or too dense";

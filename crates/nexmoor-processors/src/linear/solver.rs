@@ -1,0 +1,236 @@
+//! Dispatches each sweep of a solve to its method, and turns the result into the devices' answers.
+//!
+//! An answer's error bound includes the rounding of its cell's result.
+
+use alloc::boxed::Box;
+use alloc::sync::Arc;
+use alloc::vec;
+use alloc::vec::Vec;
+
+use nexmoor_core::crypto::{decode_value, encode_value};
+use nexmoor_core::manifest::StageSpec;
+use nexmoor_core::stage::{
+    Algorithm, Context, Estimate, Iteration, IterationPlan, IterationStart, Member, Payload, Query,
+    Reduction, StageError, Step,
+};
+use nexmoor_core::{Mesh, NodeId, ZoneId};
+use serde::{Deserialize, Serialize};
+
+use super::accuracy::Accuracy;
+use super::answers::{decode_answers, encode_answers};
+use super::direct::Direct;
+use super::encoding::MAX_VALUE_BYTES;
+use super::jacobi::{Attempt, Jacobi, Verdict};
+use super::plan::Plan;
+use super::real::Real;
+use super::system::System;
+use super::{Method, Options};
+
+/// The share of the unused tolerance that the short encoding of an answer may take.
+const ENCODING_SHARE: f64 = 0.5;
+
+/// What one sweep computes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum SweepKind {
+    Direct { value_bytes: u8 },
+    Jacobi(Attempt),
+}
+
+impl SweepKind {
+    pub fn from_query(query: &Query) -> Result<Self, StageError> {
+        let is_valid = |kind: &Self| match kind {
+            Self::Direct { value_bytes } => (1..=MAX_VALUE_BYTES).contains(value_bytes),
+            Self::Jacobi(attempt) => attempt.is_valid(),
+        };
+        decode_value(&query.data.bytes).filter(is_valid).ok_or_else(|| "the query is malformed".into())
+    }
+
+    pub fn into_query(self, iteration: Option<IterationPlan>) -> Query {
+        Query { data: Payload { reals: Vec::new(), bytes: encode_value(&self) }, iteration }
+    }
+}
+
+pub(super) struct LinearSolve<T> {
+    system: Arc<System>,
+    options: Options,
+    direct: Direct<T>,
+    jacobi: Option<Jacobi>,
+    value_bytes: u8,
+    max_failure_count: Option<u8>,
+    /// False if a downstream stage or a reader of the whole solution computes further, which may amplify errors.
+    shortens_answers: bool,
+}
+
+fn build_direct_step(value_bytes: u8) -> Step {
+    Step::Sweep(SweepKind::Direct { value_bytes }.into_query(None))
+}
+
+fn build_result(method: Method, accuracy: Accuracy) -> Step {
+    Step::Done(Payload {
+        reals: vec![accuracy.absolute_error, accuracy.largest_value],
+        bytes: vec![method as u8],
+    })
+}
+
+/// Returns whether Jacobi produced a result of [`build_result`], and its accuracy.
+fn decode_result(result: &Payload) -> Result<(bool, Accuracy), StageError> {
+    let (&[absolute_error, largest_value], &[method_code]) = (&result.reals[..], &result.bytes[..]) else {
+        return Err("the result is malformed".into());
+    };
+    Ok((method_code == Method::Jacobi as u8, Accuracy { absolute_error, largest_value }))
+}
+
+/// Returns whether another stage reads the values of `spec`.
+fn has_downstream(mesh: &Mesh, spec: &StageSpec) -> bool {
+    let stages = &mesh.get_manifest().workflow.stages;
+    let mut upstream = stages.iter().flat_map(|stage| &stage.upstream);
+    upstream.any(|index| stages[usize::from(*index)].name == spec.name)
+}
+
+impl<T: Real> LinearSolve<T> {
+    pub fn new(mesh: &Mesh, spec: &StageSpec, system: Arc<System>, options: Options, plan: Plan) -> Self {
+        Self {
+            shortens_answers: !options.is_cell_answer && !has_downstream(mesh, spec),
+            direct: Direct::new(mesh, system.clone(), plan.gains),
+            jacobi: plan.jacobi.map(|plan| Jacobi::new(system.clone(), plan)),
+            value_bytes: plan.value_bytes,
+            max_failure_count: plan.max_failure_count,
+            system,
+            options,
+        }
+    }
+
+    fn get_jacobi(&self) -> Result<&Jacobi, StageError> {
+        self.jacobi.as_ref().ok_or_else(|| "the stage was planned without jacobi".into())
+    }
+}
+
+impl<T: Real> Algorithm for LinearSolve<T> {
+    fn prepare_device(&self, mesh: &Mesh, node: NodeId) {
+        if self.options.method != Method::Jacobi {
+            // An error recurs, and is reported, in the first sweep that needs the front.
+            let _ = self.direct.prepare_device(mesh, node);
+        }
+    }
+
+    fn begin(&self, _context: &Context<'_>, _survey: Option<&Payload>) -> Result<Step, StageError> {
+        Ok(match &self.jacobi {
+            Some(jacobi) => Step::Sweep(jacobi.build_first_query()),
+            None => build_direct_step(self.value_bytes),
+        })
+    }
+
+    fn reduce_cell(
+        &self,
+        context: &Context<'_>,
+        query: &Query,
+        cell: ZoneId,
+        members: &[Member<'_>],
+        commits: &[Option<&Payload>],
+    ) -> Result<Reduction, StageError> {
+        match SweepKind::from_query(query)? {
+            SweepKind::Direct { value_bytes } => {
+                self.direct.reduce_cell(context.mesh, value_bytes, cell, members)
+            }
+            SweepKind::Jacobi(attempt) => self.get_jacobi()?.reduce_cell(
+                context.mesh,
+                &attempt,
+                cell,
+                members,
+                commits.first().copied().flatten(),
+            ),
+        }
+    }
+
+    fn reduce_zone(
+        &self,
+        context: &Context<'_>,
+        query: &Query,
+        zone: ZoneId,
+        children: &[Option<&Payload>],
+    ) -> Result<Reduction, StageError> {
+        match SweepKind::from_query(query)? {
+            SweepKind::Direct { value_bytes } => {
+                self.direct.reduce_zone(context.mesh, value_bytes, zone, children)
+            }
+            SweepKind::Jacobi(attempt) => {
+                self.get_jacobi()?.reduce_zone(context.mesh, &attempt, zone, children)
+            }
+        }
+    }
+
+    fn finish(&self, context: &Context<'_>, query: &Query, total: Payload) -> Result<Step, StageError> {
+        Ok(match SweepKind::from_query(query)? {
+            SweepKind::Direct { value_bytes } => {
+                let (accuracy, quantization_error) = self.direct.compute_accuracy(&total)?;
+                // The root cannot see the smallest value, so the bound must also suffice for a value of 0.
+                let needs_precision = accuracy.get_relative_error(0.0) > context.mesh.get_policy().tolerance
+                    && quantization_error > 0.01 * accuracy.absolute_error;
+                match needs_precision && value_bytes < MAX_VALUE_BYTES {
+                    true => build_direct_step(MAX_VALUE_BYTES),
+                    false => build_result(Method::Direct, accuracy),
+                }
+            }
+            SweepKind::Jacobi(attempt) => {
+                match self.get_jacobi()?.finish_attempt(context.mesh, query, &attempt, &total)? {
+                    Verdict::Passed(accuracy) => build_result(Method::Jacobi, accuracy),
+                    Verdict::Retry(_)
+                        if self
+                            .max_failure_count
+                            .is_some_and(|count| attempt.index >= count.saturating_sub(1)) =>
+                    {
+                        build_direct_step(self.value_bytes)
+                    }
+                    Verdict::Retry(query) => Step::Sweep(query),
+                }
+            }
+        })
+    }
+
+    fn evaluate_cell(
+        &self,
+        context: &Context<'_>,
+        result: &Payload,
+        cell: ZoneId,
+        details: &[&Payload],
+    ) -> Result<Payload, StageError> {
+        let (mesh, (is_jacobi, accuracy)) = (context.mesh, decode_result(result)?);
+        let values = match is_jacobi {
+            true => self.get_jacobi()?.solve_cell(mesh, cell, details)?,
+            false => self.direct.solve_cell(mesh, cell, details)?,
+        };
+        let slack = accuracy.compute_slack(&values, mesh.get_policy().tolerance);
+        Ok(encode_answers(values, if self.shortens_answers { ENCODING_SHARE * slack } else { 0.0 }))
+    }
+
+    fn evaluate(
+        &self,
+        context: &Context<'_>,
+        result: &Payload,
+        cell_result: &Payload,
+        member: &Member<'_>,
+    ) -> Result<Estimate, StageError> {
+        let (mesh, cell) = (context.mesh, context.mesh.get_cell(member.node));
+        let (is_jacobi, accuracy) = decode_result(result)?;
+        let (mut values, error) = decode_answers(cell_result, self.system.get_zone_rows(mesh, cell).count())
+            .ok_or("the cell's result does not match its rows")?;
+        let accuracy = accuracy.add_error(error).include_values(&values);
+        let (method, absolute_error) = (if is_jacobi { "jacobi" } else { "direct" }, accuracy.absolute_error);
+        if !self.options.is_cell_answer {
+            let own_rows = self.system.get_device_rows(member.node);
+            let mut cell_rows = self.system.get_zone_rows(mesh, cell);
+            values.retain(|_| cell_rows.next().is_some_and(|row| own_rows.binary_search(&row).is_ok()));
+        }
+        let relative_error =
+            values.iter().map(|value| accuracy.get_relative_error(*value)).fold(0.0, f64::max);
+        Ok(Estimate { values, absolute_error, relative_error, method })
+    }
+
+    fn start_iteration(
+        &self,
+        context: &Context<'_>,
+        start: &IterationStart<'_>,
+    ) -> Result<Box<dyn Iteration>, StageError> {
+        self.get_jacobi()?.start_iteration(context.mesh, start)
+    }
+}
