@@ -33,7 +33,11 @@ mostly short decimals, so a lossless decimal varint takes about 10 B a device, n
 | `valley` 4,000: time; busiest device | 19.6 s; 171 kB | 19.9 s; 126 kB |
 | `storm` 1,000, cycle without faults | 12.0 s; 139 kB | 11.2 s; 80 kB |
 
-Inputs with full 53-bit mantissas take 9 B a field and make the census slower; `region_size` trades that off.
+The third version packs each field as a column: its minimum, then each offset in as few bits as the largest needs. The aggregate of about 60 devices
+fell from about 900 to 700 B. I estimated 0.4 s; over 20 seeds at 4,000 devices the round went from 21.2 to 20.0 s, because fewer aggregates need two frames
+and the queues near the center are shorter. (Part of that is two slow outliers that happened not to recur.)
+
+Inputs with full 53-bit mantissas take about 7 B a field and make the census slower; `region_size` trades that off.
 
 ## Where the region's site goes
 
@@ -49,7 +53,7 @@ aggregates and the details travel further. `valley` at 4,000, `direct`, first cy
 | 0.12 | 12.7 s | 14.3 s | 21.9 s | 16.4; 187 kB |
 
 I expected 3 s from pulling the sites in, and got under 1 s, less than the spread between seeds: what the allocation gains,
-the details lose on their longer way out. The planner uses 0.3.
+the details lose on their longer way out. The planner used 0.3, until [load and detour risk](sites.md#load-and-detour-risk) entered its model.
 
 ## What is left
 

@@ -116,4 +116,4 @@ also escalated 12 s sooner. The early repetition now leaves the time of the firs
 
 That trade is not clearly a gain. On the same five seeds, the worst `storm` cycle fell from 57.6 to 42.5 s, but the worst `valley` cycle rose from 28.3 to
 33.0 s and the cost of a killed relay from 3.3 to 5.5 s. (Floods from caught neighbors stopped in the same commit.) Each figure is the worst of 5 to 15 chaotic
-runs, so I did not choose between the two on these seeds. Telling a lost item from an outage needs a negative acknowledgment from the site, which is not built.
+runs, so I did not choose between the two on these seeds. [delivery.md](delivery.md) goes on from here.

@@ -69,3 +69,34 @@ The report uses the same model, with one sweep per stage. On seeds 1 to 4 of `va
 simulator measured 20.7, 23.4, 19.3 and 21.6 s. Two errors partly cancel there: the model has neither failures nor regions.
 It first predicted 6.0 kB for the median device against 14.8 kB measured, because it counted only sweeps. A
 constant of 6 messages per neighbor and round, fitted to that run, now stands for backups, details and acknowledgments.
+
+## Load and detour risk
+
+With regions, two things decided the worst seeds of `valley` at 4,000 devices. On one, a corrupt bridge lay between two regions' sites and the root's, and
+the later sweeps travelled its 30-hop detour four times: 27.9 s against a usual 19. On others, several upper sites shared one hub on a trunk route, which
+sent up to 290 kB. The sharing penalty had counted sites, though a region's hub sends six times what a cell's does, and it ignored relayed traffic.
+
+First cycle, `direct`, 20 seeds; the busiest device is the mean, with the worst in parentheses.
+
+| placement | time | worst | busiest |
+| --- | --- | --- | --- |
+| reference A | 21.2 s | 28.7 s | 158 (273) kB |
+| a quarter of the detour risk counts as distance; radius share 0.3 | 20.8 s | 28.4 s | 180 (274) kB |
+| the same, share 0.4 | 21.5 s | 30.2 s | 175 (290) kB |
+| reference B (after changes to routing and details) with the load of sites by level | 20.3 s | 29.0 s | 119 (206) kB |
+| and relayed load, with five times the weight on bytes | 20.2 s | 26.0 s | 115 (173) kB |
+| and a quarter of the risk | 19.9 s | 27.6 s | 121 (218) kB |
+| **twice the delay for load, a fifth of the risk, share 0.36** | 20.1 s | 25.4 s | 113 (149) kB |
+
+The risk term took that one seed from 27 or 29 s to 22 to 24 s in every variant and does little for the mean. By itself it crowds the sites together, so it
+needs the load terms. I picked the last row for its worst cases, and part of that is luck: the same settings on a slightly later build gave 26.8 s and 200 kB.
+
+On the nearly final code, shares of 0.26, 0.36 and 0.46 gave 18.4, 19.0 and 19.6 s with `direct` and 20.5, 20.9 and 22.2 s with Jacobi, whose busiest device
+then sent 166, 142 and 140 kB. 0.26 would be faster, but too often above the limit of 190 kB.
+
+## Sites as chains: no gain
+
+A star's hub sends every input four times. So I laid the five witnesses along the route to the parent (four in a row, one beside the third), where the third
+can certify as the last input passes. I expected 0.3 s for each of eight sites on the critical path. On ten seeds the round took 20.9 s against 20.5 s, and
+the busiest device sent 165 against 156 kB. A trace showed why: a star needs any three of five witnesses and so hides a stall, while a chain waits for each.
+A hop's median is 57 ms, but the mean on the critical path is about 95 ms, because the slowest of many paths always holds several stalls.

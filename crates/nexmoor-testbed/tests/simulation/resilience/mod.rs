@@ -5,6 +5,7 @@ mod missing_devices;
 mod parameters;
 mod restarts;
 mod rounds;
+mod routes;
 mod search;
 
 use nexmoor_core::{Answer, NodeId};
