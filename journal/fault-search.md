@@ -104,7 +104,6 @@ more remain than are listed here.
 | 104295, 104737, 112376, 112511, 118633, 171996, 316679, 318677 | Late in the last stage, by up to 8 s where it was measured. Not diagnosed. |
 | 301384, 302998, 304729, 305136, 316827, 317362 | Late or unsettled. Not diagnosed. |
 | 102987 | While a device floods items, another holds just over 1 MiB of unacknowledged messages. Not diagnosed. |
-| 302182 | A Jacobi host is given a value of a later round with a lower version. Not diagnosed. |
 | 313862 | A device that resumes from a pause settles on a census that lists the leaf behind it as absent. The checker ignores the answering device's own pause, and so takes the leaf for reachable. |
 
 One case is known from reading only. In a mesh of more than 128 devices, those that all lose their disks while cut off, and see a scheduled round 1 begin while the rest
