@@ -73,10 +73,7 @@ impl Protocol {
         let is_current = predecessor.environment.now - predecessor.current.entered <= longest_age;
         if is_current && timeout <= old_timeout {
             let convert_expiry = |(node, expiry): (&NodeId, &Instant)| {
-                Some((
-                    mesh.find_node(&old_mesh.get_manifest().devices[node.to_index()].signing_key)?,
-                    *expiry,
-                ))
+                Some((mesh.find_node(&old_mesh.get_signing_key(*node))?, *expiry))
             };
             let expiries: BTreeMap<_, _> =
                 predecessor.absence.expiries.iter().filter_map(convert_expiry).collect();

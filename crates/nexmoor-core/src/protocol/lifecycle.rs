@@ -67,7 +67,8 @@ impl Protocol {
     pub(super) fn enter_round(&mut self, round: Round, cause: Option<Cause>) {
         let (mesh, now) = (self.environment.mesh.clone(), self.environment.now);
         let has_listened = self.has_listened();
-        let is_up_to_date = self.recovery.is_vouched || (has_listened && now >= self.get_listening_end());
+        let is_up_to_date =
+            self.recovery.is_round_confirmed || (has_listened && now >= self.get_listening_end());
         let may_omit_mark = has_listened && cause.is_some() && mesh.get_node_count() > MAX_MARKED_NODE_COUNT;
         self.recovery.is_rejoin_listed = self.recovery.is_rejoining && !may_omit_mark;
         let state = self

@@ -1,14 +1,14 @@
 //! Finds the record that an earlier boot signed, when no neighbor could show it.
 //!
 //! A device that is found to hold an older input than its witnesses must sign again in a further round. So a device
-//! that its neighbors cannot vouch for signs nothing while it waits for the witnesses' reply.
+//! whose neighbors may lack its record signs nothing while it waits for the witnesses' reply.
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::Protocol;
 use super::round::Seal;
-use super::sites::{get_active_site, get_targets};
+use super::sites::{get_active_witnesses, is_in_active_site};
 use crate::crypto::Digest;
 use crate::ids::collect_unique_nodes;
 use crate::timing::Timing;
@@ -69,8 +69,7 @@ impl Protocol {
     fn send_record_fetch(&mut self) {
         let (environment, search) = (&mut self.environment, &mut self.record_search);
         let (round, node) = (self.current.round, environment.node);
-        let site = get_active_site(environment, environment.mesh.get_cell(node)).site;
-        let mut targets = get_targets(environment, site, 0);
+        let mut targets = get_active_witnesses(environment, environment.mesh.get_cell(node));
         targets.retain(|target| *target != node);
         let fetch =
             environment.sign(Fetch { round, detail: Fetch::OWN_RECORD, cell_result: None, requester: node });
@@ -172,9 +171,8 @@ impl Protocol {
         };
         let mut targets = Vec::from([node]);
         let (mesh, cell) = (&self.environment.mesh, self.environment.mesh.get_cell(node));
-        let site = mesh.get_witnesses(get_active_site(&self.environment, cell).site);
         // The refused record turns to the sites above next, which need the newer one to refuse it too.
-        if site.contains(&self.environment.node) && self.current.refused.insert(node) {
+        if is_in_active_site(&self.environment, cell) && self.current.refused.insert(node) {
             targets.extend(mesh.get_path_to_root(cell).skip(1).flat_map(|zone| mesh.get_witnesses(zone)));
         }
         self.environment.route_item(&collect_unique_nodes(targets), None, &Item::Record(newer), 1);

@@ -94,6 +94,11 @@ impl Mesh {
         (0..self.get_node_count() as u32).map(NodeId)
     }
 
+    /// Returns the public signing key of `node`.
+    pub(crate) fn get_signing_key(&self, node: NodeId) -> PublicKey {
+        self.manifest.devices[node.to_index()].signing_key
+    }
+
     /// Returns the device with `signing_key`. Keys identify a device across manifests.
     pub fn find_node(&self, signing_key: &PublicKey) -> Option<NodeId> {
         self.get_nodes().find(|node| self.manifest.devices[node.to_index()].signing_key == *signing_key)

@@ -98,12 +98,8 @@ impl Protocol {
         Ok(())
     }
 
-    fn get_signing_key(&self, node: NodeId) -> PublicKey {
-        self.environment.mesh.get_manifest().devices[node.to_index()].signing_key
-    }
-
     pub(in crate::protocol) fn get_boot_proof(&self, owner: NodeId) -> Option<&BootProof> {
-        let owner_key = self.get_signing_key(owner);
+        let owner_key = self.environment.mesh.get_signing_key(owner);
         self.store.state.boot_proofs.iter().find(|(key, _)| *key == owner_key).map(|(_, proof)| proof)
     }
 
@@ -113,9 +109,10 @@ impl Protocol {
             return;
         }
         let is_remote = |key: &PublicKey| {
-            self.neighbors.iter().all(|neighbor| self.get_signing_key(neighbor.node) != *key)
+            self.neighbors.iter().all(|neighbor| self.environment.mesh.get_signing_key(neighbor.node) != *key)
         };
-        let (owner_key, proofs) = (self.get_signing_key(owner), &self.store.state.boot_proofs);
+        let (owner_key, proofs) =
+            (self.environment.mesh.get_signing_key(owner), &self.store.state.boot_proofs);
         let replaced_index = proofs
             .iter()
             .position(|(key, _)| *key == owner_key)
