@@ -78,7 +78,10 @@ impl StoredState {
     }
 
     fn apply_batch(&mut self, batch: &Batch) {
-        self.input = batch.input.clone().or(self.input.take());
+        if let Some(input) = &batch.input {
+            let replaced = self.input.replace(input.clone());
+            self.is_lineage_unreconciled |= replaced.is_none_or(|replaced| replaced.lineage != input.lineage);
+        }
         for parameter in &batch.parameters {
             self.insert_parameter(parameter, true);
         }
@@ -124,8 +127,12 @@ impl Store {
         self.ticket_count
     }
 
-    pub fn submit_input(&mut self, values: &[f64]) -> Ticket {
-        self.queued.input = Some(StoredInput::new(self.allocate_version(), values.to_vec()));
+    /// Queues a validated input. It begins `new_lineage` if this device has no earlier input.
+    pub fn submit_input(&mut self, values: &[f64], new_lineage: [u8; 4]) -> Ticket {
+        let in_flight = self.in_flight.as_ref().and_then(|batch| batch.input.as_ref());
+        let lineage = in_flight.or(self.state.input.as_ref()).map_or(new_lineage, |earlier| earlier.lineage);
+        self.queued.input =
+            Some(StoredInput { lineage, ..StoredInput::new(self.allocate_version(), values.to_vec()) });
         let ticket = Ticket::Input(self.count_submission());
         *self.queued.input_ticket.insert(ticket)
     }
@@ -169,8 +176,12 @@ impl Store {
         }
         self.state.incarnation = self.state.incarnation.max(shown.version.incarnation.saturating_add(1));
         // Two inputs share a version only after a lost disk or corrupt firmware, and the local one is the later.
+        // An unreconciled lineage is later than any other. Within it, a higher version means that this disk is stale.
         let keeps_own = self.has_boot_input
-            || self.state.input.as_ref().is_some_and(|held| held.version == shown.version);
+            || self.state.input.as_ref().is_some_and(|held| {
+                held.version == shown.version
+                    || (self.state.is_lineage_unreconciled && held.lineage != shown.lineage)
+            });
         if !keeps_own {
             self.state.input = Some(shown.clone());
         }
@@ -179,10 +190,15 @@ impl Store {
         for input in [in_effect, in_flight, self.queued.input.as_mut()].into_iter().flatten() {
             self.sequence += 1;
             let version = Version { incarnation: self.state.incarnation, sequence: self.sequence };
-            *input = StoredInput::new(version, take(&mut input.values));
+            *input = input.derive_input(version, input.values.clone());
         }
         self.is_dirty = true;
         true
+    }
+
+    /// Records that no neighbor holds an earlier input with a higher version than the one in effect.
+    pub fn reconcile_lineage(&mut self) {
+        self.is_dirty |= take(&mut self.state.is_lineage_unreconciled);
     }
 
     pub fn get_neighbor_input(&self, owner: &PublicKey) -> Option<&InputCopy> {

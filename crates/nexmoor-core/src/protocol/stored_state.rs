@@ -32,6 +32,9 @@ pub(crate) struct StoredState {
     input_fields: Vec<String>,
     pub incarnation: u64,
     pub input: Option<StoredInput>,
+    /// Whether the lineage of `input` began on this disk, and a neighbor may still hold an earlier input with a
+    /// higher version.
+    pub is_lineage_unreconciled: bool,
     pub parameters: Vec<StoredParameter>,
     pub round: Round,
     pub proof: Option<RoundProof>,

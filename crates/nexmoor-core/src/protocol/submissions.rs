@@ -45,7 +45,7 @@ impl Submissions {
 impl Protocol {
     pub fn submit_input(&mut self, values: &[f64]) -> Result<Ticket, InputError> {
         validate_input(&self.environment.mesh, self.environment.node, values)?;
-        Ok(self.store.submit_input(values))
+        Ok(self.store.submit_input(values, self.submissions.get_boot_nonce()))
     }
 
     pub fn submit_parameter(&mut self, parameter: SignedParameter) -> Result<Ticket, InputError> {
@@ -176,6 +176,13 @@ impl Protocol {
     }
 
     pub(super) fn advance_submissions(&mut self) {
+        // Each hello shows that neighbor's copy. While rejoining, witnesses may hold a record that no neighbor does.
+        if self.recovery.is_complete()
+            && !self.recovery.is_rejoining
+            && self.neighbors.iter().all(|neighbor| neighbor.has_sent_hello)
+        {
+            self.store.reconcile_lineage();
+        }
         if self.submissions.unanswered.is_some() && self.is_contact_decided() {
             self.emit_receipt();
         }

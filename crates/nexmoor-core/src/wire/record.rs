@@ -16,6 +16,9 @@ use crate::{Mesh, NodeId, Round, Version};
 pub struct StoredInput {
     /// Increases with every input of one device.
     pub version: Version,
+    /// Random for an input that was stored on a state without one, and inherited by each later input. The
+    /// versions of two lineages are ordered only by the wall clock.
+    pub lineage: [u8; 4],
     /// The values, in the order of the workflow's fields.
     pub values: Vec<f64>,
     /// Computed when the input was stored, so firmware that garbles `values` later signs proof of its fault.
@@ -23,9 +26,14 @@ pub struct StoredInput {
 }
 
 impl StoredInput {
-    /// Returns an input with its checksum.
+    /// Returns an input of the zero lineage with its checksum.
     pub fn new(version: Version, values: Vec<f64>) -> Self {
-        Self { checksum: Self::compute_checksum(version, &values), version, values }
+        Self { checksum: Self::compute_checksum(version, &values), version, lineage: [0; 4], values }
+    }
+
+    /// Returns an input of the same lineage with the given `version` and `values`.
+    pub fn derive_input(&self, version: Version, values: Vec<f64>) -> Self {
+        Self { lineage: self.lineage, ..Self::new(version, values) }
     }
 
     fn hash_values(version: Version, values: &[f64]) -> Digest {
@@ -51,7 +59,7 @@ impl StoredInput {
         let get_value = |name| self.values.get(fields.iter().position(|field| field == name)?).copied();
         let inputs = &mesh.get_manifest().workflow.inputs;
         let values = inputs.iter().map(|field| get_value(&field.name)).collect::<Option<_>>()?;
-        Some(Self::new(self.version, values))
+        Some(self.derive_input(self.version, values))
             .filter(|input| self.has_valid_checksum() && input.is_valid(mesh, node))
     }
 }
@@ -170,7 +178,7 @@ impl Signable for Record {
         let is_short = input.as_ref().is_some_and(|input| input.values.is_empty()) && parameters.is_empty();
         let parts = self.get_part_digests();
         let is_forged = omitted.is_some() && !(is_short && self.has_wrong_checksum(&parts));
-        let input = input.as_ref().map(|input| (input.version, input.checksum));
+        let input = input.as_ref().map(|input| (input.version, input.lineage, input.checksum));
         let header =
             (round, node, boot_nonce, is_scheduled, is_rejoining, previous_census, accused, failed_tests);
         Digest::compute(Self::DOMAIN, &(mesh.get_digest(), header, input, parts, is_forged))

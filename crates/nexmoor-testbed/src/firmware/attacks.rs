@@ -98,7 +98,7 @@ impl Firmware {
         };
         if let Some(input) = input {
             edit(input);
-            *input = StoredInput::new(input.version, input.values.clone());
+            *input = input.derive_input(input.version, input.values.clone());
         }
         self.sign_message(message)
     }

@@ -3,6 +3,7 @@
 use nexmoor_core::NodeId;
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::history::HistoryEvent;
+use nexmoor_testbed::simulator::Simulation;
 
 use super::{SETTLE_S, assert_total, get_answer, start_ring, submit_input};
 use crate::defences::{
@@ -31,6 +32,45 @@ fn an_acknowledged_input_survives_every_kind_of_disk_and_clock() {
         assert_total(&mut simulation, 0..8, 13.0, SETTLE_S);
         assert!(submit_input(&mut simulation, 3, 7.0, 0.1), "{disk:?} {clock:?}");
         assert_total(&mut simulation, 0..8, 15.0, SETTLE_S);
+    }
+}
+
+/// Wipes devices 3 and 4 of a chain, sets the clock of device 3 back, and submits 7 there at 60 s. Device 2 holds
+/// the earlier input, 5, and is cut off from them until 70 s.
+fn submit_input_after_wipe(faults: &[(FaultKind, f64)]) -> Simulation {
+    let sides = vec![[0, 1, 2].map(NodeId).into(), [3, 4].map(NodeId).into()];
+    let mut scenario = create_scenario(5, (1..5).map(|node| (node - 1, node)))
+        .add_fault(FaultKind::Partition { sides, one_way: false }, [], 39.0, 70.0)
+        .add_fault(FaultKind::WipeDisk, [3, 4], 40.0, 42.0)
+        .add_fault(FaultKind::ClockJump { offset_s: -1e6 }, [3], 41.0, 1e6);
+    scenario.deployment.workflow.policy.absence_timeout = None;
+    for (kind, at_s) in faults {
+        scenario = scenario.add_fault(kind.clone(), [3], *at_s, at_s + 1.0);
+    }
+    let mut simulation = start_settled_mesh(&scenario);
+    assert!(submit_input(&mut simulation, 3, 5.0, 40.0));
+    assert!(submit_input(&mut simulation, 3, 7.0, 1.0));
+    simulation
+}
+
+#[test]
+fn an_input_stored_after_a_wipe_with_a_clock_set_back_survives_a_second_restart() {
+    for disk in [FaultKind::Crash, FaultKind::StaleDisk { snapshot_at_s: 62.0 }] {
+        let mut simulation = submit_input_after_wipe(&[(disk, 65.0)]);
+        simulation.run_until(70.0 + SETTLE_S);
+        assert_total(&mut simulation, 0..5, 11.0, SETTLE_S);
+    }
+}
+
+#[test]
+fn a_stale_disk_with_an_unreconciled_lineage_does_not_replace_a_later_input() {
+    let stale_disk = FaultKind::StaleDisk { snapshot_at_s: 62.0 };
+    for disk in [FaultKind::Crash, FaultKind::WipeDisk] {
+        let mut simulation = submit_input_after_wipe(&[(disk, 110.0), (stale_disk.clone(), 160.0)]);
+        simulation.run_until(130.0);
+        assert!(submit_input(&mut simulation, 3, 9.0, 32.0));
+        assert!(submit_input(&mut simulation, 0, 2.0, SETTLE_S));
+        assert_total(&mut simulation, 0..5, 14.0, SETTLE_S);
     }
 }
 
