@@ -36,9 +36,10 @@ use crate::time::{Duration, Instant};
 pub const MAX_MESSAGE_BYTES: usize = 60_000;
 /// The smallest usable [`Radio::max_frame_bytes`]: the size of a handshake frame.
 pub const MIN_FRAME_BYTES: usize = 49;
-/// The most unacknowledged bytes for one peer. Beyond it, the oldest slot of the lowest priority is evicted.
+/// The most unacknowledged bytes for all peers together. Beyond it, the peer with the most loses its oldest slot
+/// of the lowest priority.
 pub const MAX_PENDING_BYTES: usize = 1 << 20;
-/// The most unacknowledged slots for one peer, with the same eviction rule as [`MAX_PENDING_BYTES`].
+/// The most unacknowledged slots for one peer. Beyond it, the oldest slot of the lowest priority is evicted.
 pub const MAX_PENDING_SLOTS: usize = 4096;
 
 /// One neighbor. The expected values only initialize the estimates.
@@ -119,6 +120,11 @@ impl Links {
     ) {
         if let Some(peer) = self.peers.get_mut(peer).filter(|_| message.len() <= MAX_MESSAGE_BYTES) {
             peer.outbox.insert_message(now, key, priority, message, peer.estimator.get_round_trip_time());
+        }
+        while self.get_pending_bytes() > MAX_PENDING_BYTES
+            && let Some(fullest) = self.peers.iter_mut().max_by_key(|peer| peer.outbox.get_pending_bytes())
+        {
+            fullest.outbox.evict_slot();
         }
     }
 

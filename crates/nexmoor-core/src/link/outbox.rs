@@ -12,7 +12,7 @@ use super::pacer::Pacer;
 use super::scheduler::{CLASS_COUNT, Class};
 use super::transfer::Transfer;
 use super::wire::{LANE_COUNT, PayloadWriter};
-use super::{MAX_PENDING_BYTES, MAX_PENDING_SLOTS, Priority, SlotKey};
+use super::{MAX_PENDING_SLOTS, Priority, SlotKey};
 use crate::time::{Duration, Instant};
 
 /// The indices after the ready queues: slots that wait for a lane, and slots that are rate limited.
@@ -161,12 +161,18 @@ impl Outbox {
             self.slots.insert(key, slot);
             self.start_transfer(key);
         }
-        while self.pending_bytes > MAX_PENDING_BYTES || self.slots.len() > MAX_PENDING_SLOTS {
-            let evicted = self
-                .slots
-                .iter()
-                .min_by_key(|(_, slot)| (core::cmp::Reverse(slot.get_newest().1), slot.update_time));
-            let Some((&key, _)) = evicted else { break };
+        if self.slots.len() > MAX_PENDING_SLOTS {
+            self.evict_slot();
+        }
+    }
+
+    /// Removes the oldest slot of the lowest priority.
+    pub fn evict_slot(&mut self) {
+        let evicted = self
+            .slots
+            .iter()
+            .min_by_key(|(_, slot)| (core::cmp::Reverse(slot.get_newest().1), slot.update_time));
+        if let Some((&key, _)) = evicted {
             self.remove_slot(key);
         }
     }

@@ -238,6 +238,24 @@ fn evicts_the_oldest_slot_of_the_lowest_priority() {
 }
 
 #[test]
+fn bounds_the_pending_bytes_of_all_peers_by_evicting_from_the_fullest() {
+    let mut network = Network::new(HEADLINE_RADIO, 0, &[(0, 1, 1.0), (0, 2, 1.0), (0, 3, 1.0)]);
+    network.send_message(0, 2, 0, Background, &[7]);
+    for version in 0..40 {
+        network.send_message(
+            0,
+            version as usize % 2,
+            version.into(),
+            Urgent,
+            &encode_version(version, 50_000),
+        );
+        assert!(network.nodes[0].links.get_pending_bytes() <= MAX_PENDING_BYTES);
+    }
+    let counts = [0, 1, 2].map(|peer| network.nodes[0].links.take_pending_messages(peer, |_| true).len());
+    assert_eq!(counts, [10, 10, 1]);
+}
+
+#[test]
 fn frame_numbers_survive_truncation() {
     let mut network = Network::connect_nodes(RADIOS[5], 0, &[(0, 1, 0.02)]);
     for version in 0..70_000 {
