@@ -39,6 +39,14 @@ many of the others. Any change to the protocol shifts the timing of every seed, 
 | 112387 | A repaired device's record waited behind the flood that its firmware had queued, so it became absent although reachable. | A device drops its own unsent fetches when it enters a round. |
 | 177589 | A restarted device waited 10 s for a dead neighbor and 9 s for two fetches, and became absent although reachable. | Both waits are shorter once a census with a quorum misses the device in question. |
 | 108351 | In a one-way partition, witnesses that missed a device carried its timeout into the next round, although the other side had settled with it. | The timeout restarts when that census arrives. If it arrives too late, the case remains. The seed had stopped failing before the fix, which is therefore untested. |
+| 184448 | A device with an empty disk and a clock set back acknowledged an input while the only neighbor with its earlier one was cut off. It restarted again and took the earlier input, whose version was higher. | Lineages; see below. |
+| 302182 | Five restarts in half a second took the incarnation, then in seconds, past a correct clock. After a wipe it restarted lower, and a host was given that version in a later round. Inputs were open to the same regression. | Incarnations count milliseconds, for one more byte in a version. Excusing the case in the monitor was tried first, and is reverted. |
+| 102987 | Promise 3: a device with many neighbors queued repeated and flooded aggregates on every link while another flooded items. The limit of 1 MiB applied to each link. | It applies to all links together, and the fullest one evicts. |
+
+**Lineages.** The first input on a state without one gets a random lineage of 4 bytes, which later inputs inherit. The disk marks that lineage as
+unreconciled until every neighbor has sent a hello and the device is no longer rejoining. While the mark is set, the local input wins against a higher
+version of another lineage. The mark alone was rejected by reasoning: a stale disk from that interval would also have won against its own successors,
+and with one dead neighbor the interval never ends. The lineage alone was rejected too: any disk from before a wipe would have won against an input stored after it.
 
 ### Rounds that stalled
 
@@ -95,7 +103,6 @@ more remain than are listed here.
 
 | seeds | failure |
 | --- | --- |
-| 184448 | An acknowledged input is lost. A device with an empty disk and a clock set back acknowledges it while the only neighbor that holds its earlier input is cut off. It restarts again, and then takes the earlier input, whose version is higher. A stored mark that the version is provisional would fix this, but would let a stale disk from that interval win in the same way. |
 | 132106 | A quorum loses its disks while cut off from the rest, and counts rounds from 1 again. It waits out the absence timeout, but in a round whose number had settled before, so the checker sees no wait. |
 | 107292, 131123, 147038, 157450 | Every honest device loses its disk, so only a corrupt one holds the quota, and answers stay `missing_parameter`. No protocol can settle while its firmware is corrupt; after a repair, this one waits for the next round. Seeds 303807 and 319462 look alike. The schedule should count corrupt devices among those that lose state; it is unchanged so that the seeds stay comparable. |
 | 101014 | The root's site is lost at the end of a chain of 22 devices. It settles 8 s late. |
@@ -103,8 +110,11 @@ more remain than are listed here.
 | 157224 | With `witness_count = 4`, two of the root's six witnesses are dead and one is corrupt, and no round settles. Not diagnosed further. |
 | 104295, 104737, 112376, 112511, 118633, 171996, 316679, 318677 | Late in the last stage, by up to 8 s where it was measured. Not diagnosed. |
 | 301384, 302998, 304729, 305136, 316827, 317362 | Late or unsettled. Not diagnosed. |
-| 102987 | While a device floods items, another holds just over 1 MiB of unacknowledged messages. Not diagnosed. |
 | 313862 | A device that resumes from a pause settles on a census that lists the leaf behind it as absent. The checker ignores the answering device's own pause, and so takes the leaf for reachable. |
 
-One case is known from reading only. In a mesh of more than 128 devices, those that all lose their disks while cut off, and see a scheduled round 1 begin while the rest
+Three cases are known from reading only. A *stale* disk continues its lineage, so with a clock set back the sequence of 184448 still loses the input; so does an
+empty disk that first recovers an older copy. Detecting such a fork would take each input's ancestry over all boots. Conversely, a snapshot with the
+mark set wins against a later lineage, which takes a wipe, an input before any neighbor has shown a copy, and then the restore of that snapshot.
+
+In a mesh of more than 128 devices, those that all lose their disks while cut off, and see a scheduled round 1 begin while the rest
 of the mesh is still in its own round 1, sign unmarked second records.

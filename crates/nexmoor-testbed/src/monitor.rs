@@ -3,7 +3,7 @@
 //!
 //! A monitor outlives the agents of its device, so the check also holds across rounds and restarts. Each round has
 //! its own tags, so only an honest publisher is held to that. A version starts with its round, but the rest of it
-//! must not decrease either, unless the publisher has lost its disk and its clock may be behind its last incarnation.
+//! must not decrease either, unless the publisher has lost both its disk and its clock.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -26,8 +26,6 @@ pub struct FaultSummary {
     pub has_disk_loss: bool,
     /// Whether its wall clock jumps or is reset.
     pub has_clock_fault: bool,
-    /// How often it restarts. Each restart raises its incarnation, so several can take that past its clock.
-    pub restart_count: usize,
 }
 
 struct Violation {
@@ -41,9 +39,8 @@ struct Violation {
 
 impl Violation {
     fn is_excused(&self, faults: FaultSummary) -> bool {
-        let may_clock_be_behind = faults.has_clock_fault || faults.restart_count > 1;
         (faults.is_corrupt && !self.is_same_iteration)
-            || (faults.has_disk_loss && may_clock_be_behind && self.is_later_round)
+            || (faults.has_disk_loss && faults.has_clock_fault && self.is_later_round)
     }
 }
 
@@ -248,8 +245,8 @@ mod tests {
     }
 
     #[test]
-    fn only_a_lost_disk_with_a_clock_that_may_be_behind_excuses_a_lower_incarnation_in_a_later_round() {
-        let count_violations = |(has_disk_loss, has_clock_fault, restart_count, second_round)| {
+    fn only_the_loss_of_both_disk_and_clock_excuses_a_lower_incarnation_in_a_later_round() {
+        let count_violations = |(has_disk_loss, has_clock_fault, second_round)| {
             let (monitor, value, age) = (VersionMonitor::default(), &Payload::default(), Default::default());
             for (serial, round, incarnation) in [(0, 1, 6), (1, second_round, 5)] {
                 let version = (Round(round), Version { incarnation, sequence: 0 });
@@ -257,21 +254,10 @@ mod tests {
                 monitor.check_samples(0, 0, serial, &[sample]);
             }
             monitor
-                .take_violations(|_| FaultSummary {
-                    is_corrupt: false,
-                    has_disk_loss,
-                    has_clock_fault,
-                    restart_count,
-                })
+                .take_violations(|_| FaultSummary { is_corrupt: false, has_disk_loss, has_clock_fault })
                 .len()
         };
-        let cases = [
-            (true, true, 1, 2),
-            (true, false, 2, 2),
-            (true, false, 1, 2),
-            (false, true, 2, 2),
-            (true, true, 2, 1),
-        ];
-        assert_eq!(cases.map(count_violations), [0, 0, 1, 1, 1]);
+        let cases = [(true, true, 2), (true, false, 2), (false, true, 2), (true, true, 1)];
+        assert_eq!(cases.map(count_violations), [0, 1, 1, 1]);
     }
 }

@@ -42,7 +42,7 @@ impl FromStr for VersionReport {
         };
         let version = text.split_once('.').and_then(parse_parts);
         version.ok_or_else(|| {
-            format!("{text:?} is not a version; expected INCARNATION.SEQUENCE, such as 1800000000.7")
+            format!("{text:?} is not a version; expected INCARNATION.SEQUENCE, such as 1800000000000.7")
         })
     }
 }

@@ -136,7 +136,7 @@ impl Protocol {
             last_contact: now,
             neighbors: build_neighbors(&config.mesh, config.node),
             current: RoundState::new(&environment, state.round),
-            store: Store::new(state, unix_time.as_secs()),
+            store: Store::new(state, unix_time),
             submissions: Submissions::new(Digest::compute("boot nonce", &config.seed)),
             parameters: Parameters::default(),
             recovery: Recovery::new(now),

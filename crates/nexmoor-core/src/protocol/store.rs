@@ -12,6 +12,7 @@ use crate::Version;
 use crate::crypto::PublicKey;
 use crate::input::{InputError, SignedParameter};
 use crate::interface::Ticket;
+use crate::time::Duration;
 use crate::wire::{InputCopy, Record, Signed, StoredInput};
 
 /// Submissions that share one write.
@@ -89,8 +90,10 @@ impl StoredState {
 }
 
 impl Store {
-    pub fn new(mut state: StoredState, unix_seconds: u64) -> Self {
-        state.incarnation = state.incarnation.saturating_add(1).max(unix_seconds);
+    pub fn new(mut state: StoredState, unix_time: Duration) -> Self {
+        // In seconds, a crash loop would take the incarnation past the clock, which could then not restore it.
+        let unix_ms = u64::try_from(unix_time.as_millis()).unwrap_or_default();
+        state.incarnation = state.incarnation.saturating_add(1).max(unix_ms);
         let queued = Batch::default();
         Self {
             state,

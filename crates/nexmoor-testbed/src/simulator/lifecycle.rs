@@ -20,7 +20,6 @@ impl Device {
         if let Some(summary) = self.environment.fault_summaries.get(self.node.to_index()) {
             let mut summary = summary.write().unwrap_or_else(PoisonError::into_inner);
             summary.is_corrupt |= fault.kind.is_corrupt_firmware();
-            summary.restart_count += usize::from(fault.kind.is_kill());
             summary.has_disk_loss |= fault.kind.is_disk_loss();
             summary.has_clock_fault |=
                 matches!(fault.kind, FaultKind::ClockJump { .. } | FaultKind::ClockReset);

@@ -66,7 +66,6 @@ async fn versions_increase_across_kills_and_a_wiped_disk() {
         previous = Some(version);
         for index in [0, 2] {
             agents[index].kill_process();
-            // Quick restarts have taken the incarnation past the clock, so the clock cannot restore it.
             if boot_index >= 2 {
                 std::fs::remove_dir_all(mesh.get_path(&format!("{index}/data"))).unwrap();
             }

@@ -57,7 +57,7 @@ fn a_second_record_for_one_round_is_never_taken_for_the_counted_one() {
 fn a_garbled_copy_is_not_restored_as_one_from_an_earlier_manifest() {
     let scenario = create_scenario(10, list_ring_links(10));
     let (mut simulation, plan) = (start_settled_mesh(&scenario), build_plan(&scenario));
-    let input = StoredInput::new(Version { incarnation: 1 << 32, sequence: 1 }, vec![1.0]);
+    let input = StoredInput::new(Version { incarnation: 1 << 42, sequence: 1 }, vec![1.0]);
     let key = plan.device_keys[0].to_signing_key();
     let copy = InputCopy {
         former_fields: Some(vec!["level".into()]),

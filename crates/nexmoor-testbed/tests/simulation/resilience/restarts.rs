@@ -75,6 +75,19 @@ fn a_stale_disk_with_an_unreconciled_lineage_does_not_replace_a_later_input() {
 }
 
 #[test]
+fn a_correct_clock_restores_the_incarnation_after_a_crash_loop_and_a_wipe() {
+    let mut simulation = start_ring(8);
+    inject_fault(&mut simulation, FaultKind::Loss { probability: 1.0 }, &Vec::from_iter(0..8), 1000.0);
+    let mut incarnations = Vec::new();
+    for disk in std::iter::repeat_n(FaultKind::Crash, 5).chain([FaultKind::WipeDisk]) {
+        inject_fault(&mut simulation, disk, &[3], 0.01);
+        simulation.run_for(0.05);
+        incarnations.push(simulation.get_status(NodeId(3)).unwrap().incarnation);
+    }
+    assert!(incarnations.is_sorted_by(|earlier, later| earlier < later), "{incarnations:?}");
+}
+
+#[test]
 fn a_failed_write_is_not_acknowledged_and_keeps_the_earlier_input() {
     let mut simulation = start_ring(8);
     inject_fault(&mut simulation, FaultKind::FailingWrites, &[3], 1000.0);
