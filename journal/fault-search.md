@@ -41,6 +41,7 @@ many of the others. Any change to the protocol shifts the timing of every seed, 
 | 108351 | In a one-way partition, witnesses that missed a device carried its timeout into the next round, although the other side had settled with it. | The timeout restarts when that census arrives. If it arrives too late, the case remains. The seed had stopped failing before the fix, which is therefore untested. |
 | 184448 | A device with an empty disk and a clock set back acknowledged an input while the only neighbor with its earlier one was cut off. It restarted again and took the earlier input, whose version was higher. | Lineages; see below. |
 | 302182 | Five restarts in half a second took the incarnation, then in seconds, past a correct clock. After a wipe it restarted lower, and a host was given that version in a later round. Inputs were open to the same regression. | Incarnations count milliseconds, for one more byte in a version. Excusing the case in the monitor was tried first, and is reverted. |
+| 313862 | A device resumed from a pause, was counted before the leaf behind it, and for 17 ms settled on a census that listed that leaf as absent. This was first taken for an error of the checker, but the leaf was reachable from that device, and most pause lengths reproduced it. | A device that is counted again waits one sweep time for the missing devices that were connected to it. None of 150 pause lengths fails now. This is a timeout, not a proof. |
 | 102987 | Promise 3: a device with many neighbors queued repeated and flooded aggregates on every link while another flooded items. The limit of 1 MiB applied to each link. | It applies to all links together, and the fullest one evicts. |
 
 **Lineages.** The first input on a state without one gets a random lineage of 4 bytes, which later inputs inherit. The disk marks that lineage as
@@ -103,14 +104,13 @@ more remain than are listed here.
 
 | seeds | failure |
 | --- | --- |
-| 132106 | A quorum loses its disks while cut off from the rest, and counts rounds from 1 again. It waits out the absence timeout, but in a round whose number had settled before, so the checker sees no wait. |
-| 107292, 131123, 147038, 157450 | Every honest device loses its disk, so only a corrupt one holds the quota, and answers stay `missing_parameter`. No protocol can settle while its firmware is corrupt; after a repair, this one waits for the next round. Seeds 303807 and 319462 look alike. The schedule should count corrupt devices among those that lose state; it is unchanged so that the seeds stay comparable. |
+| 132106 | A quorum loses its disks while cut off from the rest, and counts rounds from 1 again. It first misses the device in its own round 1, at 50.2 s, and settles round 2 without it at 72.5 s, after more than the timeout of 20 s. The checker takes round 1 for the one that settled at 1.3 s, and so sees a wait of 2.4 s. The check is unchanged, and `a_quorum_that_lost_its_disks_waits_for_the_whole_absence_timeout` tests the wait itself. |
+| 107292, 131123, 147038, 157450 | Every honest device loses its disk, so only a corrupt one holds the quota, and answers stay `missing_parameter`. No protocol can settle while its firmware is corrupt; after a repair, this one waits for the next round. Seed 400572 is the same, and 303807 and 319462 look alike. The schedule should count corrupt devices among those that lose state; it is unchanged so that the seeds stay comparable. |
 | 101014 | The root's site is lost at the end of a chain of 22 devices. It settles 8 s late. |
 | 108333 | A device dies on a chain of 24, where 1.5 stall timeouts are 50 s, and so exceed its `absence_timeout` of 20 s by the whole 30 s. That floor is what keeps reachable devices from becoming absent. |
 | 157224 | With `witness_count = 4`, two of the root's six witnesses are dead and one is corrupt, and no round settles. Not diagnosed further. |
 | 104295, 104737, 112376, 112511, 118633, 171996, 316679, 318677 | Late in the last stage, by up to 8 s where it was measured. Not diagnosed. |
 | 301384, 302998, 304729, 305136, 316827, 317362 | Late or unsettled. Not diagnosed. |
-| 313862 | A device that resumes from a pause settles on a census that lists the leaf behind it as absent. The checker ignores the answering device's own pause, and so takes the leaf for reachable. |
 
 Three cases are known from reading only. A *stale* disk continues its lineage, so with a clock set back the sequence of 184448 still loses the input; so does an
 empty disk that first recovers an older copy. Detecting such a fork would take each input's ancestry over all boots. Conversely, a snapshot with the

@@ -3,7 +3,8 @@
 //! The times are never earlier than the start of the first round that missed the device. After any gap in the
 //! censuses they start again, unless a certified census says that the devices are already absent.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
 
 use super::environment::Environment;
 use crate::wire::{Census, NodeSet};
@@ -15,6 +16,10 @@ pub(crate) struct Absence {
     pub expiries: BTreeMap<NodeId, Instant>,
     /// The devices that the previous round ended without. The census waits only briefly for them.
     expected: NodeSet,
+    /// The connected missing devices that this device was last among. They are probably reachable once it is.
+    own_component: BTreeSet<NodeId>,
+    /// Until when this device expects them to be counted, set when a census first counts it again.
+    return_deadline: Option<Instant>,
 }
 
 /// Returns the most devices that a quorum can do without.
@@ -39,6 +44,16 @@ fn get_fresh_expiry(environment: &Environment, round_start: Instant) -> Instant 
     })
 }
 
+/// Returns `node` and the devices of `missing` that it reaches through such devices.
+fn find_missing_component(mesh: &Mesh, missing: &NodeSet, node: NodeId) -> BTreeSet<NodeId> {
+    let (mut component, mut frontier) = (BTreeSet::from([node]), Vec::from([node]));
+    while let Some(member) = frontier.pop() {
+        let neighbors = mesh.get_neighbors(member).iter().map(|neighbor| neighbor.node);
+        frontier.extend(neighbors.filter(|other| missing.contains(*other) && component.insert(*other)));
+    }
+    component
+}
+
 impl Absence {
     /// Takes in the root census of a round that began no later than `round_start`.
     pub fn observe_census(&mut self, environment: &Environment, census: &Census, round_start: Instant) {
@@ -56,6 +71,17 @@ impl Absence {
             expiry => expiry.copied().unwrap_or(fresh_expiry),
         };
         self.expiries = census.missing.iter().map(|node| (node, get_expiry(node))).collect();
+        if census.missing.contains(environment.node) {
+            self.own_component = find_missing_component(mesh, &census.missing, environment.node);
+            self.return_deadline = None;
+        } else {
+            self.return_deadline.get_or_insert(extension);
+        }
+    }
+
+    /// Returns until when this device, having just returned, should expect a census that misses fewer than `missing`.
+    pub fn get_return_deadline(&self, missing: &NodeSet) -> Option<Instant> {
+        self.return_deadline.filter(|_| self.own_component.iter().any(|node| missing.contains(*node)))
     }
 
     /// Restarts the timeouts of the devices that `previous`, a census of the round before, turns out to have counted.

@@ -246,7 +246,14 @@ impl Protocol {
     /// Returns why an otherwise settled answer is out of date, if it is.
     pub(super) fn get_staleness(&mut self) -> Option<Reason> {
         let mesh = self.environment.mesh.clone();
-        self.current.pipeline.get_accepted_basis()?;
+        let missing = &self.current.pipeline.get_accepted_basis()?.census.missing;
+        if self
+            .absence
+            .get_return_deadline(missing)
+            .is_some_and(|deadline| !self.environment.is_due(deadline))
+        {
+            return Some(Reason::InProgress);
+        }
         if self.has_newer_parameter()
             || self.store.state.input.as_ref() != self.current.get_record()?.content.input.as_ref()
         {

@@ -49,6 +49,58 @@ fn an_absent_device_only_stores_inputs_and_counts_again_when_it_returns() {
     assert!(submit_input(&mut simulation, 11, 6.0, 0.1));
 }
 
+/// Devices 10 and 11 are a chain behind device 9, and their records arrive after its own.
+#[test]
+fn a_returning_device_does_not_settle_without_the_devices_behind_it() {
+    let mut scenario = create_scenario(12, list_ring_links(9).chain([(0, 9), (9, 10), (10, 11)]));
+    scenario.deployment.workflow.policy.quorum = 0.75;
+    for pause_s in [70.0, 70.3, 70.7, 75.0] {
+        let mut simulation = start_settled_mesh(&scenario);
+        inject_fault(&mut simulation, FaultKind::Pause, &[9], pause_s);
+        assert!(submit_input(&mut simulation, 0, 2.0, 1.0));
+        assert_total(&mut simulation, 0..9, 10.0, ABSENCE_TIMEOUT_S + SETTLE_S);
+        simulation.take_history();
+        simulation.run_until(20.0 + pause_s);
+        assert_total(&mut simulation, 0..12, 13.0, SETTLE_S);
+        for event in simulation.get_history() {
+            if let HistoryEvent::Answer(answer) = event
+                && answer.node == NodeId(9)
+                && answer.is_settled()
+            {
+                assert!(answer.absent.is_empty(), "pause_s {pause_s}: {answer:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_returning_device_settles_without_a_neighbor_that_stays_silent() {
+    let mut scenario = create_scenario(12, list_ring_links(12));
+    scenario.deployment.workflow.policy.quorum = 0.75;
+    let mut simulation = start_settled_mesh(&scenario);
+    inject_fault(&mut simulation, FaultKind::Pause, &[10], 70.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &[11], 1000.0);
+    assert!(submit_input(&mut simulation, 0, 2.0, 70.0));
+    assert_eq!(get_answer(&simulation, 0, TOTAL).absent, [NodeId(10), NodeId(11)]);
+    assert_total(&mut simulation, 0..11, 12.0, SETTLE_S);
+}
+
+/// The three count rounds from 1 again, so round numbers say nothing about how long they have waited.
+#[test]
+fn a_quorum_that_lost_its_disks_waits_for_the_whole_absence_timeout() {
+    let mut scenario = create_scenario(4, [(0, 1), (0, 2), (1, 2), (2, 3)]);
+    scenario.deployment.workflow.policy.quorum = 0.75;
+    let mut simulation = start_settled_mesh(&scenario);
+    split_mesh(&mut simulation, 3, 1000.0);
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &[0, 1, 2], 1.0);
+    simulation.run_for(2.0);
+    for (value, duration_s) in [(1.0, ABSENCE_TIMEOUT_S - 5.0), (2.0, 5.0)] {
+        simulation.submit_input(NodeId(0), &[value]).unwrap();
+        assert!(!simulation.wait_until(duration_s, |mesh| mesh.is_settled(NodeId(0))));
+    }
+    assert_total(&mut simulation, 0..3, 2.0, SETTLE_S);
+}
+
 #[test]
 fn without_an_absence_timeout_a_missing_device_acknowledges_and_is_waited_for() {
     let mut scenario = create_scenario(12, list_ring_links(12));

@@ -6,10 +6,10 @@ use nexmoor_testbed::search::{Case, FailureKind, check_seed};
 use crate::support::get_seeds;
 
 /// `journal/fault-search.md` has the defect behind each.
-const REGRESSION_SEEDS: [u64; 43] = [
+const REGRESSION_SEEDS: [u64; 44] = [
     276, 383, 620, 774, 876, 1098, 2203, 2411, 2769, 2782, 2883, 3190, 3198, 6677, 7168, 7958, 12918, 13931,
     14046, 18358, 22938, 100073, 100752, 101808, 101958, 102248, 102555, 107443, 107676, 108655, 115612,
-    120258, 120583, 129281, 137307, 145878, 148948, 154932, 168594, 177589, 184448, 188282, 302182,
+    120258, 120583, 129281, 137307, 145878, 148948, 154932, 168594, 177589, 184448, 188282, 302182, 313862,
 ];
 
 fn assert_seeds(seeds: impl IntoIterator<Item = u64>) {
