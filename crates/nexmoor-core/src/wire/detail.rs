@@ -93,7 +93,7 @@ fn get_empty_summary(header: Header) -> Digest {
 pub struct SignedDetail {
     /// The aggregate's slot.
     pub header: Header,
-    /// [`Aggregate::get_summary_digest`], or `None` for that of [`Aggregate::from_cell_results`].
+    /// [`Aggregate::get_summary_digest`], or `None` for that of an aggregate of cell results, which is a constant.
     pub summary: Option<Digest>,
     /// The detail of the aggregate's zone, then any of its descendants', ascending by zone. A child that is
     /// among them has `None` in place of its digest.

@@ -148,7 +148,7 @@ pub struct Record {
     /// Wrong results of the known-answer test that accused neighbors have signed.
     pub failed_tests: Vec<Signed<TestStatement>>,
     /// Set in the short form of a record whose checksum fails: the digests of the input's values and of the
-    /// parameters, which are left out. See [`Record::shorten_to_proof`].
+    /// parameters, which are left out.
     pub omitted: Option<[Digest; 2]>,
 }
 
