@@ -98,6 +98,8 @@ from 29, 10 and 19 s to 82 s, never and 22 s on three seeds. Fetching only after
 | then on new seeds, with fixes after each range | 120,000 to 199,999 | 14, 11, 8 and 7 in each 20,000 | 5, 1, 1 and 1 |
 | with all but the last two fixes | 100,000 to 119,999 | 8 | 1 |
 | with all but the last | 300,000 to 319,999 | 12 | 2 |
+| with lineages, milliseconds and the joint limit of the links | 400,000 to 403,999 | 1 | 0 |
+| with the wait of a returning device too | 404,000 to 407,999 | 2 | 0 |
 
 Of the 41, 17 were late only in the last stage, and went away with [Jacobi's redesign](jacobi.md). Each new range still found a new cause, so
 more remain than are listed here.
@@ -106,11 +108,14 @@ more remain than are listed here.
 | --- | --- |
 | 132106 | A quorum loses its disks while cut off from the rest, and counts rounds from 1 again. It first misses the device in its own round 1, at 50.2 s, and settles round 2 without it at 72.5 s, after more than the timeout of 20 s. The checker takes round 1 for the one that settled at 1.3 s, and so sees a wait of 2.4 s. The check is unchanged, and `a_quorum_that_lost_its_disks_waits_for_the_whole_absence_timeout` tests the wait itself. |
 | 107292, 131123, 147038, 157450 | Every honest device loses its disk, so only a corrupt one holds the quota, and answers stay `missing_parameter`. No protocol can settle while its firmware is corrupt; after a repair, this one waits for the next round. Seed 400572 is the same, and 303807 and 319462 look alike. The schedule should count corrupt devices among those that lose state; it is unchanged so that the seeds stay comparable. |
-| 101014 | The root's site is lost at the end of a chain of 22 devices. It settles 8 s late. |
-| 108333 | A device dies on a chain of 24, where 1.5 stall timeouts are 50 s, and so exceed its `absence_timeout` of 20 s by the whole 30 s. That floor is what keeps reachable devices from becoming absent. |
+| 101014 | The root's site is lost at the end of a chain of 22 devices. It settles 4 s late. |
+| 108333 | A device dies on a chain of 24, where 1.5 stall timeouts are 50 s, and so exceed its `absence_timeout` of 20 s by the whole 30 s. That floor is what keeps reachable devices from becoming absent. The seed itself no longer fails. |
 | 157224 | With `witness_count = 4`, two of the root's six witnesses are dead and one is corrupt, and no round settles. Not diagnosed further. |
-| 104295, 104737, 112376, 112511, 118633, 171996, 316679, 318677 | Late in the last stage, by up to 8 s where it was measured. Not diagnosed. |
-| 301384, 302998, 304729, 305136, 316827, 317362 | Late or unsettled. Not diagnosed. |
+| 302998 | There is no fault. One device submits 11 times in 13 s and uses up `rounds_per_device`, so its last input waits for the next period. The search does not allow for that limit. |
+| 304729 | A device that floods requests for rounds takes one neighbor into round 21 while the other two refuse, apparently because its budget is spent with them. Two of five cannot finish the round, so they stay `in_progress` for 81 s, until the next scheduled start. |
+| 104295, 104737, 112511, 171996 | Late in the last stage, by 1 to 6 s. Not diagnosed. |
+| 112376, 301384, 316679, 405632, 406256 | Late or unsettled. Not diagnosed. |
+| 118633, 305136, 316827, 317362, 318677 | These were late or unsettled, and stopped failing with no fix aimed at them, so their causes probably remain. |
 
 Three cases are known from reading only. A *stale* disk continues its lineage, so with a clock set back the sequence of 184448 still loses the input; so does an
 empty disk that first recovers an older copy. Detecting such a fork would take each input's ancestry over all boots. Conversely, a snapshot with the
