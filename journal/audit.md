@@ -111,3 +111,20 @@ round ends after 8 s without a root, the next names the missing devices 12 s aft
 Reading the event loop against the semantics of `poll`, pipes, unconnected UDP sockets and tokio's wakers found no defect. Every channel is polled after
 the wake-up flag is cleared, and whatever starts a task in the empty `JoinSet`, which registers no waker, is followed by another poll before a sleep. One
 delay is by design: while a switch waits for a parameter's receipt, the loop takes no request, reads included.
+
+The first fix had a defect of its own, which a later reading found: converting a backup computed a new checksum without checking the old one (`aa7984f`).
+
+### The repeat after these fixes
+
+Seed 31 on `1e193d5`, all phases at once, at a load average of 35 to 50. It did not draw `silent` or `replay`.
+
+| phase | devices | settled answers checked | slowest recovery | violations |
+| --- | --- | --- | --- | --- |
+| plain | 24 | 96,084 | 15.5 s | 0 |
+| strict | 24 | 33,515 | 16.1 s | 0 |
+| firmware | 24 | 30,910 | 12.9 s | 0 |
+| fleet | 36 | 133,144 | 15.6 s | 0 |
+| regions_jacobi | 48 | 85,624 | 10.9 s | 0 |
+| regions_direct | 48 | 80,148 | 9.5 s | 0 |
+
+Not audited: a fleet change under `"never"`, with corrupt firmware, or with a new address or input field.
