@@ -25,8 +25,10 @@ class Case:
     """Whether the result depends on the machine's load, so that nothing else may run."""
 
 
-def build_exclusive_case(name: str, scenario: Scenario, measure: Callable[[Run], Json]) -> Case:
-    return Case(name, name, scenario, measure, max_seed_count=1, is_exclusive=True)
+def build_exclusive_case(
+    name: str, scenario: Scenario, measure: Callable[[Run], Json], seed_count: int = 1
+) -> Case:
+    return Case(name, name, scenario, measure, max_seed_count=seed_count, is_exclusive=True)
 
 
 def build_sum_case(kind: str, size: int, method: str) -> Case:
@@ -68,7 +70,7 @@ CASES = [
         for topology, (kind, size) in TOPOLOGIES.items()
     ),
     build_exclusive_case(
-        "cluster", Scenario("valley", 1000, 2, "auto", cycle_s=45), processes.measure_cluster
+        "cluster", Scenario("valley", 1000, 2, "auto", cycle_s=45), processes.measure_cluster, 5
     ),
     build_exclusive_case(
         "grid",

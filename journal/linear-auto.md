@@ -69,3 +69,10 @@ round: the earlier sweeps, an attempt whose check fails, and a direct sweep. A s
 
 Jacobi alone meets 30 s at 4,000 devices, by 2 s or more. But one corrupt host made that round take 29.3 s on a fast seed, and a dead one 33 s,
 while `direct` depends on no single device. So `auto` stays with `direct` there. It uses Jacobi at 1,000 devices, which costs about 2 s.
+
+## A larger margin: tried and not kept
+
+On five new seeds at 1,000 devices, the worst cycles took 9.4, 12.0, 20.7, 15.2 and 10.7 s with Jacobi, against 8.8, 9.5, 14.8, 13.5 and 9.8 s with `direct`.
+All meet the deadline, but the third took 2.1 times its prediction. A margin of 2.5 still chose Jacobi for that very mesh, whose prediction is the lowest of
+the ten that I planned. A margin of 3 chose `direct` for all five, but also for three of five meshes of 250 devices and for a test's mesh of 144, where Jacobi
+has ample time. That would be `direct` under another name, so the rule stays, and a user who wants the shortest round sets `method = "direct"`.
