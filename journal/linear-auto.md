@@ -70,9 +70,14 @@ round: the earlier sweeps, an attempt whose check fails, and a direct sweep. A s
 Jacobi alone meets 30 s at 4,000 devices, by 2 s or more. But one corrupt host made that round take 29.3 s on a fast seed, and a dead one 33 s,
 while `direct` depends on no single device. So `auto` stays with `direct` there. It uses Jacobi at 1,000 devices, which costs about 2 s.
 
-## A larger margin: tried and not kept
+## Room for an outage
 
 On five new seeds at 1,000 devices, the worst cycles took 9.4, 12.0, 20.7, 15.2 and 10.7 s with Jacobi, against 8.8, 9.5, 14.8, 13.5 and 9.8 s with `direct`.
 All meet the deadline, but the third took 2.1 times its prediction. A margin of 2.5 still chose Jacobi for that very mesh, whose prediction is the lowest of
 the ten that I planned. A margin of 3 chose `direct` for all five, but also for three of five meshes of 250 devices and for a test's mesh of 144, where Jacobi
-has ample time. That would be `direct` under another name, so the rule stays, and a user who wants the shortest round sets `method = "direct"`.
+has ample time. That would be `direct` under another name, so I left the rule alone.
+
+Then `storm` on 1,000 processes took 31.2 and 34.7 s after the last fault with Jacobi, on a heavily loaded machine. The rule had budgeted for a healthy census, but the deadline
+also holds after an outage, when the earlier sweeps take two to four times as long. They now count three times. That separates by the size of the mesh, as a larger
+margin did not: all twelve meshes of 1,000 devices that I planned use `direct`, and all five of 250 use Jacobi. In the simulator the worst `storm` cycle of five seeds is
+27.5 s against 30.2 s, and the mean 13.2 against 13.5 s, so the gain is small. The figures for 1,000 processes come from seeds that I had not seen.

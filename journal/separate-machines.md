@@ -10,3 +10,7 @@ on one machine.
 That accident exposed a real defect. After an incomplete round, each device waited out the round's age on its own clock before following into
 the next. Devices that had entered late therefore entered the next one later still, by up to 19 s, and three rounds in a row missed them. A device
 now leaves an incomplete round as soon as a neighbor has. In the second run the six cycles took 12.9 to 17.9 s, against 15.0 to 33.0 s.
+
+After the changes to delivery, Jacobi and the event loop, a third run had no violation either. 4,000 agents took 16.3 s instead of 21.5 s. With 1,000, the one-way
+partition took 26.9 s instead of 16.8 s, which I did not trace, and the other faults 12.8 to 17.3 s. That run differs in its seed, and in that `auto` chose
+Jacobi at that size then.

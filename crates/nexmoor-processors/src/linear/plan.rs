@@ -27,6 +27,8 @@ use super::{Method, Options};
 
 /// The slowest rounds take about this many times the predicted time. See `journal/linear-auto.md`.
 const ROUND_MARGIN: f64 = 1.5;
+/// After an outage the deadline must hold too, and the earlier sweeps then take about this many times as long.
+const RECOVERY_FACTOR: f64 = 3.0;
 /// Under `auto`, the most failed checks before the direct method.
 const MAX_FAILURE_COUNT: f64 = 2.0;
 
@@ -244,6 +246,7 @@ pub(super) fn build_plan(
     let preceding_seconds = model.predict_preceding_sweeps(count_preceding_sweeps(mesh, spec));
     let spare_seconds =
         policy.deadline.as_secs_f64() / ROUND_MARGIN - preceding_seconds - direct_cost.seconds;
+    let recovery_seconds = (RECOVERY_FACTOR - 1.0) * preceding_seconds;
     let context = format!(
         "the deadline is {:?}, and earlier sweeps take about {preceding_seconds:.1} s",
         policy.deadline
@@ -254,7 +257,9 @@ pub(super) fn build_plan(
         }
         (Method::Jacobi, Ok((plan, ..))) => (Some(plan), None, format!("jacobi, as set; {context}")),
         (Method::Direct, _) => (None, None, format!("direct, as set; {context}")),
-        (Method::Auto, Ok((plan, attempt_seconds, _))) if attempt_seconds <= spare_seconds => {
+        (Method::Auto, Ok((plan, attempt_seconds, _)))
+            if attempt_seconds + recovery_seconds <= spare_seconds =>
+        {
             let failure_count = (spare_seconds / attempt_seconds).min(MAX_FAILURE_COUNT) as u8;
             let checks = if failure_count == 1 { "a failed check" } else { "two failed checks" };
             (Some(plan), Some(failure_count), format!("jacobi, then direct after {checks}; {context}"))
