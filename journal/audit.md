@@ -127,4 +127,7 @@ Seed 31 on `1e193d5`, all phases at once, at a load average of 35 to 50. It did 
 | regions_jacobi | 48 | 85,624 | 10.9 s | 0 |
 | regions_direct | 48 | 80,148 | 9.5 s | 0 |
 
+Seed 51 ran all six phases on `8f9f149`. It found no wrong value and no lost input, and one late recovery: with two of 24 devices in `drop_routed`, 13 devices had not
+settled after 30 s. The machine was loaded, and I did not trace it. [Later escalation](delivery.md) may have made this case slower in small meshes.
+
 Not audited: a fleet change under `"never"`, with corrupt firmware, or with a new address or input field.

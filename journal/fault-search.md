@@ -100,6 +100,7 @@ from 29, 10 and 19 s to 82 s, never and 22 s on three seeds. Fetching only after
 | with all but the last | 300,000 to 319,999 | 12 | 2 |
 | with lineages, milliseconds and the joint limit of the links | 400,000 to 403,999 | 1 | 0 |
 | with the wait of a returning device too | 404,000 to 407,999 | 2 | 0 |
+| the same, on `8f9f149` | 500,000 to 519,999 | 6 | 0 |
 
 Of the 41, 17 were late only in the last stage, and went away with [Jacobi's redesign](jacobi.md). Each new range still found a new cause, so
 more remain than are listed here.
@@ -114,6 +115,8 @@ more remain than are listed here.
 | 302998 | There is no fault. One device submits 11 times in 13 s and uses up `rounds_per_device`, so its last input waits for the next period. The search does not allow for that limit. |
 | 304729 | A device that floods requests for rounds takes one neighbor into round 21 while the other two refuse, apparently because its budget is spent with them. Two of five cannot finish the round, so they stay `in_progress` for 81 s, until the next scheduled start. |
 | 104295, 104737, 112511, 171996 | Late in the last stage, by 1 to 6 s. Not diagnosed. |
+| 507219, 501224 | Forced Jacobi with `region_size = 0` and cells of two, so that the blocks are tiny. The first settles after 206 s, with three devices dead; the second is late with every fault minimized away. |
+| 500879, 501085, 509368, 511638 | Late or unsettled. Not diagnosed. |
 | 112376, 301384, 316679, 405632, 406256 | Late or unsettled. Not diagnosed. |
 | 118633, 305136, 316827, 317362, 318677 | These were late or unsettled, and stopped failing with no fix aimed at them, so their causes probably remain. |
 
