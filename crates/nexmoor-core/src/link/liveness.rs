@@ -26,12 +26,20 @@ pub(super) struct Liveness {
     /// Whether data waits until a probe is answered.
     pub is_data_suspended: bool,
     pub is_unresponsive: bool,
+    /// Whether probes continue although no data is pending.
+    pub is_answer_required: bool,
 }
 
 impl Liveness {
     /// Returns the state of a link that must get an answer before it may be idle.
     pub fn start_probing() -> Self {
-        Self { is_probe_due: true, ..Self::default() }
+        Self { is_probe_due: true, is_answer_required: true, ..Self::default() }
+    }
+
+    /// Starts probing, unless a frame is already unanswered.
+    pub fn request_answer(&mut self) {
+        self.is_probe_due |= self.silence_start.is_none();
+        self.is_answer_required = true;
     }
 
     /// Records a frame that needs an answer. Probes follow after `first_timeout`, then every `interval`.

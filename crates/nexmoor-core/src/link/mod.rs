@@ -82,6 +82,21 @@ pub enum LinkEvent {
     Message(usize, Vec<u8>),
 }
 
+/// The estimates and the congestion state of one link.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct LinkStatistics {
+    /// The estimated fraction of the frames to the peer that are lost.
+    pub loss: f32,
+    /// The rate at which congestion control lets the link send, or `None` on a radio without a rate limit.
+    pub bits_per_second: Option<u32>,
+    /// The mean pause that congestion control inserts after a frame of `max_frame_bytes`.
+    pub backoff: Duration,
+    /// The largest frame that the link sends at present.
+    pub max_frame_bytes: usize,
+    /// The smoothed round-trip time, without airtime and acknowledgment delay.
+    pub round_trip_time: Duration,
+}
+
 /// All links of one device, which share one transmitter. Calls with an unknown peer index have no effect.
 pub struct Links {
     identity: Identity,
@@ -125,6 +140,14 @@ impl Links {
             && let Some(fullest) = self.peers.iter_mut().max_by_key(|peer| peer.outbox.get_pending_bytes())
         {
             fullest.outbox.evict_slot();
+        }
+    }
+
+    /// Sends a minimal frame that needs an acknowledgment, so that a dead idle link becomes unresponsive. Has no
+    /// effect if a frame is already unacknowledged, or if one was acknowledged in the last 3 s.
+    pub fn probe_peer(&mut self, now: Instant, peer: usize) {
+        if let Some(peer) = self.peers.get_mut(peer) {
+            peer.request_probe(now);
         }
     }
 
@@ -192,6 +215,11 @@ impl Links {
     /// Returns the smoothed round-trip time, without airtime and acknowledgment delay.
     pub fn get_round_trip_time(&self, peer: usize) -> Duration {
         self.peers.get(peer).map(|peer| peer.estimator.get_round_trip_time()).unwrap_or_default()
+    }
+
+    /// Returns the estimates and the congestion state of the link to `peer`.
+    pub fn get_link_statistics(&self, peer: usize) -> LinkStatistics {
+        self.peers.get(peer).map(|peer| peer.get_statistics(&self.pacer)).unwrap_or_default()
     }
 
     /// Returns the bytes of all unacknowledged messages.

@@ -31,6 +31,10 @@ impl Pacer {
         pacer
     }
 
+    pub fn get_bits_per_second(&self) -> Option<u32> {
+        self.radio.bits_per_second
+    }
+
     pub fn get_max_frame_bytes(&self) -> usize {
         usize::from(self.radio.max_frame_bytes).max(MIN_FRAME_BYTES)
     }

@@ -16,13 +16,15 @@ use super::pacer::Pacer;
 use super::scheduler::{Class, Selection};
 use super::session::{FRAME_OVERHEAD_BYTES, Session};
 use super::wire::{Ack, AckDelay, Chunk, PayloadWriter, decode_chunk};
-use super::{LinkEvent, MIN_FRAME_BYTES, PeerConfig, Priority};
+use super::{LinkEvent, LinkStatistics, MIN_FRAME_BYTES, PeerConfig, Priority};
 use crate::time::{Duration, Instant};
 
 /// Probes replace the data after a silence of this many retransmission timeouts.
 const DATA_TIMEOUT_COUNT: u32 = 5;
 /// One in this many probes of an unresponsive peer is an initiation, in case the ends' sessions differ.
 const PROBES_PER_INITIATION: u32 = 8;
+/// A requested probe is omitted for this long after an acknowledgment.
+const CONTACT_VALIDITY: Duration = Duration::from_secs(3);
 
 pub(super) struct Peer {
     index: usize,
@@ -32,6 +34,7 @@ pub(super) struct Peer {
     sent: SentLog,
     inbox: Inbox,
     liveness: Liveness,
+    last_ack_time: Option<Instant>,
     pub outbox: Outbox,
     pub estimator: Estimator,
 }
@@ -46,6 +49,7 @@ impl Peer {
             sent: SentLog::default(),
             inbox: Inbox::default(),
             liveness: Liveness::start_probing(),
+            last_ack_time: None,
             outbox: Outbox::new(pacer),
             estimator: Estimator::new(config, pacer),
         }
@@ -53,6 +57,22 @@ impl Peer {
 
     pub fn is_responsive(&self) -> bool {
         self.session.is_some() && !self.liveness.is_unresponsive
+    }
+
+    pub fn get_statistics(&self, pacer: &Pacer) -> LinkStatistics {
+        LinkStatistics {
+            loss: self.estimator.get_loss(),
+            bits_per_second: pacer.get_bits_per_second(),
+            backoff: Duration::ZERO,
+            max_frame_bytes: pacer.get_max_frame_bytes(),
+            round_trip_time: self.estimator.get_round_trip_time(),
+        }
+    }
+
+    pub fn request_probe(&mut self, now: Instant) {
+        if self.last_ack_time.is_none_or(|time| now - time >= CONTACT_VALIDITY) {
+            self.liveness.request_answer();
+        }
     }
 
     fn is_session_confirmed(&self) -> bool {
@@ -99,7 +119,11 @@ impl Peer {
         }
         if is_expired(self.liveness.probe_time) {
             let is_confirmed = self.is_session_confirmed();
-            if is_confirmed && self.outbox.is_empty() && !self.liveness.is_unresponsive {
+            if is_confirmed
+                && self.outbox.is_empty()
+                && !self.liveness.is_unresponsive
+                && !self.liveness.is_answer_required
+            {
                 self.liveness = Liveness::default();
                 return;
             }
@@ -226,6 +250,7 @@ impl Peer {
         }
         if self.sent.handle_ack(largest, ack, &mut self.outbox, &mut self.estimator) {
             self.handshake.cancel_initiation();
+            self.last_ack_time = Some(now);
             if core::mem::take(&mut self.liveness).is_unresponsive {
                 events.push_back(LinkEvent::Responsive(self.index));
             }

@@ -82,6 +82,22 @@ fn detects_a_partition_probes_cheaply_and_recovers() {
 }
 
 #[test]
+fn requested_probe_detects_a_dead_idle_link() {
+    let mut network = Network::connect_nodes(HEADLINE_RADIO, 0, &[(0, 1, 0.0)]);
+    network.run_for(Duration::from_secs(10));
+    for _ in 0..2 {
+        network.probe_peer(0, 0);
+        network.run_until_idle();
+        assert_eq!(network.nodes[0].sent_bytes, 24 + 18 + 1);
+    }
+    network.run_for(Duration::from_secs(10));
+    network.nodes[0].losses[0] = 1.0;
+    network.probe_peer(0, 0);
+    let elapsed = network.run_until(|network| network.count_events(0, &Unresponsive(0)) == 1);
+    assert!(elapsed < Duration::from_secs(3), "{elapsed:?}");
+}
+
+#[test]
 fn two_unresponsive_ends_do_not_amplify_each_other_under_one_way_loss() {
     let mut network = Network::connect_nodes(HEADLINE_RADIO, 0, &[(0, 1, 0.0)]);
     network.nodes[0].losses[0] = 1.0;

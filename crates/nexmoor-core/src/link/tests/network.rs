@@ -190,6 +190,11 @@ impl Network {
         self.nodes[node].deadline = self.nodes[node].links.poll_timeout();
     }
 
+    pub fn probe_peer(&mut self, node: usize, peer: usize) {
+        self.nodes[node].links.probe_peer(self.now, peer);
+        self.drive_node(node);
+    }
+
     pub fn inject_frame(&mut self, arrival: Instant, node: usize, peer: usize, frame: Vec<u8>) {
         self.arrival_count += 1;
         self.arrivals.insert((arrival, self.arrival_count), (node, peer, frame));
