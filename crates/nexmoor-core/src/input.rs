@@ -86,7 +86,7 @@ impl SignedParameter {
         };
         check_range(&self.name, self.value, field.minimum, field.maximum)?;
         let digest = Digest::compute("parameter", &(&self.name, self.version, self.value));
-        if !verifier.verify_signature(&manifest.operator_key, digest, &self.signature) {
+        if !manifest.verify_daily_signature(digest, &self.signature, verifier) {
             return Err(InputError::BadSignature(self.name.clone()));
         }
         Ok(index)

@@ -3,6 +3,7 @@
 mod airtime;
 mod extent;
 mod flood_order;
+mod format_v1;
 mod mesh;
 mod paths;
 mod signed;
@@ -23,11 +24,11 @@ pub(crate) use self::signed::{compute_chunk_digest, list_children};
 pub use self::workflow::{
     InputField, ParameterField, Policy, Setting, SparseMatrix, StageSpec, WeakNodePolicy, Workflow,
 };
-use crate::crypto::PublicKey;
+use crate::crypto::{Digest, PublicKey, Signature, Verifier};
 use crate::{NodeId, ZoneId};
 
-/// The version of the encoded manifest.
-pub const MANIFEST_FORMAT_VERSION: u8 = 1;
+/// The format in which manifests are written. Every earlier format is still read.
+pub const MANIFEST_FORMAT_VERSION: u8 = 2;
 /// The largest number of radio neighbors of one device.
 pub const MAX_NEIGHBOR_COUNT: usize = 16;
 /// The largest number of planned witnesses of one zone.
@@ -109,7 +110,7 @@ pub struct Zone {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ManifestError {
     /// The first byte names another format.
-    #[error("manifest format version {0} is not supported; expected {MANIFEST_FORMAT_VERSION}")]
+    #[error("manifest format version {0} is not supported; expected 1 to {MANIFEST_FORMAT_VERSION}")]
     UnsupportedFormat(u8),
     /// The bytes do not decode.
     #[error("the manifest is truncated or damaged")]
@@ -126,6 +127,16 @@ pub enum ManifestError {
 }
 
 impl Manifest {
+    /// Returns whether `signature` on `digest` is by a key that may sign parameters and suspensions.
+    pub fn verify_daily_signature(
+        &self,
+        digest: Digest,
+        signature: &Signature,
+        verifier: &dyn Verifier,
+    ) -> bool {
+        verifier.verify_signature(&self.operator_key, digest, signature)
+    }
+
     /// Decodes the output of [`SignedManifest::get_bytes`], verifying the signature before the content is parsed.
     pub fn decode_signed(bytes: &[u8], operator_key: &PublicKey) -> Result<Self, ManifestError> {
         SignedManifest::decode(bytes.into(), operator_key)?.to_manifest()

@@ -10,6 +10,7 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::format_v1::ManifestV1;
 use super::{Link, MANIFEST_FORMAT_VERSION, Manifest, ManifestError};
 use crate::NodeId;
 use crate::crypto::{
@@ -31,11 +32,13 @@ const MEAN_CHILD_COUNT: u8 = 12;
 
 /// The manifest without its links, the ends of each link, and each link's loss and delay. Retiring a device
 /// renumbers the ends, and this layout keeps that from changing the chunks of the other two parts.
-type Content = (Manifest, Vec<[NodeId; 2]>, Vec<[f32; 2]>);
+type Content<M = Manifest> = (M, Vec<[NodeId; 2]>, Vec<[f32; 2]>);
 
 /// What the operator signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ManifestHeader {
+    /// The format of the content.
+    pub format_version: u8,
     /// The manifest's version.
     pub version: u32,
     /// The number of chunks.
@@ -46,14 +49,14 @@ pub struct ManifestHeader {
     pub signature: Signature,
 }
 
-fn compute_header_digest(version: u32, chunk_count: u32, root: Digest) -> Digest {
-    Digest::compute("manifest", &(MANIFEST_FORMAT_VERSION, version, chunk_count, root))
+fn compute_header_digest(format_version: u8, version: u32, chunk_count: u32, root: Digest) -> Digest {
+    Digest::compute("manifest", &(format_version, version, chunk_count, root))
 }
 
 impl ManifestHeader {
     /// Returns whether `operator_key` signed this header.
     pub fn verify(&self, operator_key: &PublicKey, verifier: &dyn Verifier) -> bool {
-        let digest = compute_header_digest(self.version, self.chunk_count, self.root);
+        let digest = compute_header_digest(self.format_version, self.version, self.chunk_count, self.root);
         verifier.verify_signature(operator_key, digest, &self.signature)
     }
 }
@@ -116,20 +119,22 @@ impl SignedManifest {
         chunks.splice(..0, level);
         let (version, chunk_count, root) =
             (manifest.version, chunks.len() as u32, compute_chunk_digest(&chunks[0]));
-        let signature = sign_digest(operator_key, compute_header_digest(version, chunk_count, root));
+        let format_version = MANIFEST_FORMAT_VERSION;
+        let signature =
+            sign_digest(operator_key, compute_header_digest(format_version, version, chunk_count, root));
         Self::from_chunks(
-            ManifestHeader { version, chunk_count, root, signature },
+            ManifestHeader { format_version, version, chunk_count, root, signature },
             chunks.iter().map(Vec::as_slice),
         )
     }
 
     /// Verifies the output of [`Self::get_bytes`]. The content is not parsed.
     pub fn decode(bytes: Vec<u8>, operator_key: &PublicKey) -> Result<Self, ManifestError> {
-        let (format_version, rest) = bytes.split_first().ok_or(ManifestError::Malformed)?;
-        if *format_version != MANIFEST_FORMAT_VERSION {
+        let format_version = bytes.first().ok_or(ManifestError::Malformed)?;
+        if !(1..=MANIFEST_FORMAT_VERSION).contains(format_version) {
             return Err(ManifestError::UnsupportedFormat(*format_version));
         }
-        let header = postcard::from_bytes::<ManifestHeader>(rest).map_err(|_| ManifestError::Malformed)?;
+        let header = postcard::from_bytes::<ManifestHeader>(&bytes).map_err(|_| ManifestError::Malformed)?;
         if !header.verify(operator_key, &SoftwareVerifier) {
             return Err(ManifestError::BadSignature);
         }
@@ -141,7 +146,7 @@ impl SignedManifest {
         header: ManifestHeader,
         chunks: impl Iterator<Item = &'a [u8]>,
     ) -> Result<Self, ManifestError> {
-        let mut bytes = encode_value(&(MANIFEST_FORMAT_VERSION, header));
+        let mut bytes = encode_value(&header);
         chunks.for_each(|chunk| bytes.extend(encode_value(chunk)));
         Self::from_bytes(header, bytes)
     }
@@ -151,7 +156,7 @@ impl SignedManifest {
         if bytes.len() > MAX_MANIFEST_BYTES {
             return Err(ManifestError::TooLarge);
         }
-        let prefix = encode_value(&(MANIFEST_FORMAT_VERSION, header));
+        let prefix = encode_value(&header);
         let mut rest = bytes.strip_prefix(&prefix[..]).ok_or(ManifestError::Malformed)?;
         let (mut expected_digests, mut chunk_ranges) = (vec![header.root], Vec::new());
         while !rest.is_empty() {
@@ -177,7 +182,13 @@ impl SignedManifest {
     pub fn to_manifest(&self) -> Result<Manifest, ManifestError> {
         let chunks = (0..self.header.chunk_count).filter_map(|index| self.get_chunk(index));
         let parts: Vec<_> = chunks.filter_map(|chunk| chunk.strip_prefix(&[DATA_TAG])).collect();
-        let (manifest, ends, qualities) = decode_value::<Content>(&parts.concat())
+        let content = match self.header.format_version {
+            1 => decode_value::<Content<ManifestV1>>(&parts.concat())
+                .map(|(manifest, ends, qualities)| (manifest.into(), ends, qualities)),
+            MANIFEST_FORMAT_VERSION => decode_value::<Content>(&parts.concat()),
+            format_version => return Err(ManifestError::UnsupportedFormat(format_version)),
+        };
+        let (manifest, ends, qualities) = content
             .filter(|(manifest, ..)| manifest.version == self.header.version)
             .ok_or(ManifestError::Malformed)?;
         let links =

@@ -131,6 +131,8 @@ pub struct Policy {
     pub rounds_per_device: u16,
     /// How long a missing device is waited for, or `None` for ever.
     pub absence_timeout: Option<Duration>,
+    /// The age after which an input no longer counts, or `None` for no limit.
+    pub max_input_age: Option<Duration>,
     /// The fraction of devices that must be accounted for to settle without the others. At least 2/3.
     pub quorum: f64,
     /// The labels of weak devices.
@@ -159,6 +161,7 @@ impl Default for Policy {
             min_round_interval: Duration::from_secs(2),
             rounds_per_device: 10,
             absence_timeout: Some(Duration::from_secs(300)),
+            max_input_age: None,
             quorum: 0.9,
             weak_nodes: WeakNodePolicy::default(),
             witness_count: 3,

@@ -10,8 +10,8 @@ use crate::layout::{CELL_SIZE_RANGE, FAN_OUT_RANGE};
 use crate::{LayoutSettings, get_radio_profile};
 
 const KEYS: &str = "period, schedule_offset, input_window, min_round_interval, rounds_per_device, absence_timeout, \
-    quorum, weak_nodes, witness_count, assume_no_corrupt_devices, tolerance, deadline, radio_profile, cell_size, \
-    zone_fan_out, region_size, [[input]], [[parameter]], [[stage]]";
+    max_input_age, quorum, weak_nodes, witness_count, assume_no_corrupt_devices, tolerance, deadline, \
+    radio_profile, cell_size, zone_fan_out, region_size, [[input]], [[parameter]], [[stage]]";
 /// Keeps sums and multiples of durations far from overflow in the agents.
 const MAX_DURATION: Duration = Duration::from_secs(366 * 86_400);
 
@@ -39,6 +39,13 @@ fn convert_duration(value: &Value) -> Result<Duration, String> {
     parse_duration(&value.as_str().map_or_else(|| value.to_string(), String::from))
 }
 
+fn convert_optional_duration(value: &Value) -> Result<Option<Duration>, String> {
+    if value.as_str() == Some("never") {
+        return Ok(None);
+    }
+    convert_duration(value).map(Some).map_err(|cause| format!("{cause}, or \"never\""))
+}
+
 fn convert_bounded<T>(value: Value, range: std::ops::RangeInclusive<T>) -> Result<T, String>
 where
     T: DeserializeOwned + PartialOrd + std::fmt::Display,
@@ -60,11 +67,8 @@ impl Options {
             "min_round_interval" => policy.min_round_interval = convert_duration(&value)?,
             "region_size" => policy.region_size = convert_value(value)?,
             "rounds_per_device" => policy.rounds_per_device = convert_value(value)?,
-            "absence_timeout" if value.as_str() == Some("never") => policy.absence_timeout = None,
-            "absence_timeout" => {
-                let timeout = convert_duration(&value).map_err(|cause| format!("{cause}, or \"never\""))?;
-                policy.absence_timeout = Some(timeout);
-            }
+            "absence_timeout" => policy.absence_timeout = convert_optional_duration(&value)?,
+            "max_input_age" => policy.max_input_age = convert_optional_duration(&value)?,
             "quorum" => policy.quorum = convert_bounded(value, 2.0 / 3.0..=1.0)?,
             "weak_nodes" => policy.weak_nodes = convert_value(value)?,
             "witness_count" => policy.witness_count = convert_bounded(value, 2..=MAX_SITE_SIZE as u8)?,
