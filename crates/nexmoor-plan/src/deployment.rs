@@ -1,19 +1,26 @@
 //! What the operator describes: devices, links, the radio and the workflow, in memory or in a directory.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::{Link, Radio, Setting, Workflow};
 
-use crate::files::topology::{check_column, read_devices, read_links};
-use crate::files::{DeviceIndex, Table, read_device_column, read_matrix, read_text, read_vector};
+use crate::address::check_addresses;
+use crate::files::{
+    Column, DeviceIndex, MAX_VALUE_COUNT, TableReader, Topology, read_device_column, read_matrix, read_text,
+    read_vector,
+};
 use crate::graph::Graph;
 use crate::workflow::{FileReference, parse_document};
 use crate::{IRRIGATION_WORKFLOW, LayoutSettings, PlanError, RADIO_PROFILES, WorkflowLines};
 
+/// The largest mesh that is planned.
+pub const MAX_DEVICE_COUNT: usize = 50_000;
+const MAX_WORKFLOW_BYTES: u64 = 2 << 20;
 /// The loss of a link for which none is given.
 pub(crate) const DEFAULT_LOSS: f32 = 0.2;
 /// The delay of a link for which none is given.
@@ -30,7 +37,7 @@ pub struct DeviceSpec {
     pub position: [f32; 2],
     /// The UDP address, as `host:port`.
     pub address: Option<String>,
-    /// The further numeric columns of nodes.csv.
+    /// The values of the columns of nodes.csv that [`Deployment::maximum_columns`] names.
     pub columns: BTreeMap<String, f64>,
 }
 
@@ -82,48 +89,47 @@ impl Deployment {
     ///
     /// Each of `overrides` is a key and a value. The key is a top-level key of the workflow, or `stage.key`.
     pub fn read_directory(directory: &Path, overrides: &[(String, String)]) -> Result<Self, PlanError> {
-        let (nodes_path, links_path) = (directory.join("nodes.csv"), directory.join("links.csv"));
-        let nodes_table = Table::read(&nodes_path, &["node_id"])?;
-        let devices = read_devices(&nodes_table)?;
-        if devices.is_empty() {
-            return Err(PlanError::from_file(&nodes_path, "there is no device below the header"));
-        }
-        let device_index = DeviceIndex::new(devices.iter().map(|device| device.name.as_str()));
-        let links = read_links(&links_path, &device_index)?;
-        let mut deployment = Self::new(devices, links, RADIO_PROFILES[0].1, Workflow::default());
-        if let Some((node, message)) = deployment.find_disconnected_device() {
-            let line = nodes_table.get_rows().nth(node).map(|row| row.get_line());
-            return Err(PlanError {
-                file: Some(nodes_path),
-                line,
-                message: format!("{message}; add a link to links.csv"),
-            });
-        }
+        Self::read_with_reader(directory, overrides, &TableReader::default())
+    }
 
+    /// Like [`Self::read_directory`], but `reader` decodes the CSV files and collects the notes on them.
+    pub fn read_with_reader(
+        directory: &Path,
+        overrides: &[(String, String)],
+        reader: &TableReader,
+    ) -> Result<Self, PlanError> {
+        let mut topology = Topology::read_directory(directory, reader)?;
         let data_files = RefCell::new(BTreeMap::new());
+        let value_count = Cell::new(0);
         let load_file = |setting_path: &str, reference| {
             let (FileReference::Matrix { matrix_file: name }
             | FileReference::Vector { vector_file: name, .. }) = &reference;
-            let path = directory.join(name);
+            let path = find_data_file(directory, name);
             data_files.borrow_mut().insert(setting_path.into(), path.clone());
-            load_setting(&path, reference, &device_index)
+            load_setting(reader, &path, reference, &topology.device_index)
+                .and_then(|setting| count_values(setting, &value_count))
         };
         let workflow_path =
             Some(directory.join("workflow.toml")).filter(|path| path.symlink_metadata().is_ok());
-        let text = workflow_path.as_deref().map(read_text).transpose()?.unwrap_or_default();
+        let text = workflow_path
+            .as_deref()
+            .map(|path| read_text(path, MAX_WORKFLOW_BYTES))
+            .transpose()?
+            .unwrap_or_default();
         let mut document =
             parse_document(&text, workflow_path.as_deref(), IRRIGATION_WORKFLOW, overrides, &load_file)?;
         document.lines.data_files = data_files.take();
-        for (field_index, column) in document.maximum_columns {
-            let minimum = document.workflow.inputs[usize::from(field_index)].minimum;
-            deployment.maximum_columns.push((field_index, check_column(&nodes_table, &column, minimum)?));
+        for (field_index, column) in &document.maximum_columns {
+            topology.read_limit_column(column, &document.workflow.inputs[usize::from(*field_index)])?;
         }
         Ok(Self {
-            radio: document.radio.unwrap_or(deployment.radio),
+            devices: topology.devices,
+            links: topology.links,
+            radio: document.radio.unwrap_or(RADIO_PROFILES[0].1),
             workflow: document.workflow,
+            maximum_columns: document.maximum_columns,
             layout: document.layout,
             workflow_lines: document.lines,
-            ..deployment
         })
     }
 
@@ -132,30 +138,73 @@ impl Deployment {
         DeviceIndex::new(self.devices.iter().map(|device| device.name.as_str()))
     }
 
-    /// Returns the first device outside the largest connected component, and a description of the problem.
-    pub(crate) fn find_disconnected_device(&self) -> Option<(usize, String)> {
-        let components =
-            Graph::from_links(self.devices.len(), &self.links, &self.radio).find_components(|_| true);
-        let largest = components.iter().rev().max_by_key(|component| component.len())?;
-        let other = components.iter().find(|component| component[0] != largest[0])?;
-        let message = format!(
-            "the mesh is disconnected into {} parts: device {} (in a part of {}) has no path to device {} (in a part \
-             of {})",
-            components.len(),
-            self.devices[other[0]].name,
-            other.len(),
-            self.devices[largest[0]].name,
-            largest.len(),
-        );
-        Some((other[0], message))
+    /// Refuses a disconnected mesh, and a link whose ends cannot exchange datagrams.
+    pub(crate) fn check_links(&self) -> Result<(), PlanError> {
+        let names: Vec<_> = self.devices.iter().map(|device| &device.name).collect();
+        if let Some((_, message)) = find_disconnected_device(&names, &self.links) {
+            return Err(PlanError::new(message));
+        }
+        check_addresses(&self.devices, &self.links)
     }
 }
 
-fn load_setting(path: &Path, reference: FileReference, devices: &DeviceIndex) -> Result<Setting, PlanError> {
+pub(crate) fn check_device_count(device_count: usize) -> Result<(), String> {
+    match device_count {
+        0 => Err("there is no device".into()),
+        1..=MAX_DEVICE_COUNT => Ok(()),
+        _ => Err(format!("there are {device_count} devices; the limit is {MAX_DEVICE_COUNT}")),
+    }
+}
+
+/// Returns the first device outside the largest connected component, and a description of the problem.
+pub(crate) fn find_disconnected_device(names: &[impl Display], links: &[Link]) -> Option<(usize, String)> {
+    let edges = links.iter().map(|link| (link.nodes[0].to_index(), link.nodes[1].to_index(), 1));
+    let components = Graph::from_edges(names.len(), edges).find_components(|_| true);
+    let largest = components.iter().rev().max_by_key(|component| component.len())?;
+    let other = components.iter().find(|component| component[0] != largest[0])?;
+    let message = format!(
+        "the mesh is disconnected into {} parts: device {} (in a part of {}) has no path to device {} (in a part \
+         of {})",
+        components.len(),
+        names[other[0]],
+        other.len(),
+        names[largest[0]],
+        largest.len(),
+    );
+    Some((other[0], message))
+}
+
+/// Returns the path of the file `name`, or of `name.gz` if only that exists.
+fn find_data_file(directory: &Path, name: &str) -> PathBuf {
+    let (path, compressed_path) = (directory.join(name), directory.join(format!("{name}.gz")));
+    if !path.exists() && compressed_path.exists() { compressed_path } else { path }
+}
+
+/// Adds the numbers of `setting` to `value_count`, which bounds the memory of a workflow that names many files.
+fn count_values(setting: Setting, value_count: &Cell<usize>) -> Result<Setting, PlanError> {
+    value_count.update(|count| match &setting {
+        Setting::Matrix(matrix) => count + matrix.values.len().max(matrix.row_offsets.len()),
+        Setting::Vector(values) => count + values.len(),
+        _ => count,
+    });
+    match value_count.get() {
+        ..=MAX_VALUE_COUNT => Ok(setting),
+        _ => Err(PlanError::new(format!(
+            "the workflow's files together exceed the limit of {MAX_VALUE_COUNT} numbers"
+        ))),
+    }
+}
+
+fn load_setting(
+    reader: &TableReader,
+    path: &Path,
+    reference: FileReference,
+    devices: &DeviceIndex,
+) -> Result<Setting, PlanError> {
     Ok(match reference {
         FileReference::Matrix { .. } => Setting::Matrix(Arc::new(read_matrix(path)?)),
         FileReference::Vector { column: Some(column), .. } => {
-            Setting::Vector(read_device_column(path, &column, devices)?.into())
+            Setting::Vector(read_device_column(reader, path, Column::new_number(&column), devices)?.into())
         }
         FileReference::Vector { vector_file, .. } if vector_file.to_lowercase().ends_with(".csv") => {
             return Err(PlanError::new(format!("add column = \"...\" to name the column of {vector_file}")));

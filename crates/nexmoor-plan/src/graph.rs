@@ -104,6 +104,32 @@ impl Graph {
     }
 }
 
+/// A union-find structure over node indexes.
+pub(crate) struct DisjointSets {
+    parents: Vec<usize>,
+}
+
+impl DisjointSets {
+    pub(crate) fn new(node_count: usize) -> Self {
+        Self { parents: (0..node_count).collect() }
+    }
+
+    fn find_root(&mut self, mut node: usize) -> usize {
+        while self.parents[node] != node {
+            self.parents[node] = self.parents[self.parents[node]];
+            node = self.parents[node];
+        }
+        node
+    }
+
+    /// Merges the sets of two nodes, and returns whether they were different.
+    pub(crate) fn merge_sets(&mut self, nodes: [usize; 2]) -> bool {
+        let [first, second] = nodes.map(|node| self.find_root(node));
+        self.parents[first.max(second)] = first.min(second);
+        first != second
+    }
+}
+
 /// Dijkstra's algorithm with reusable buffers, so that a search costs only as much as it visits.
 pub(crate) struct Search<'a> {
     graph: &'a Graph,

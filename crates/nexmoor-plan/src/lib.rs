@@ -4,6 +4,7 @@
 //! analyzes it. The result depends only on
 //! the deployment and the operator key.
 
+mod address;
 mod deployment;
 mod error;
 pub mod files;
@@ -15,7 +16,7 @@ mod radio;
 mod report;
 mod workflow;
 
-pub use deployment::{Deployment, DeviceSpec};
+pub use deployment::{Deployment, DeviceSpec, MAX_DEVICE_COUNT};
 pub use error::PlanError;
 pub use keys::KeySource;
 pub use layout::{LayoutSettings, RowPartition, partition_rows};

@@ -9,6 +9,7 @@ use nexmoor_core::manifest::{Device, MAX_CHUNK_BYTES, SignedManifest, Zone};
 use nexmoor_core::stage::{Algorithm, Registry, SettingError};
 use nexmoor_core::{Manifest, Mesh, NodeId};
 
+use crate::deployment::check_device_count;
 use crate::keys::{Keys, derive_signing_public_key};
 use crate::layout::build_zones;
 use crate::{Deployment, DeviceSpec, KeySource, PlanError};
@@ -47,9 +48,7 @@ pub fn build_plan(
     let keys = key_source.issue_keys(&deployment.devices)?;
     // Indexing a manifest with one zone validates the links and the policy, on which the layout relies.
     let mesh = index_manifest(build_manifest(deployment, &keys))?;
-    if let Some((_, message)) = deployment.find_disconnected_device() {
-        return Err(PlanError::new(message));
-    }
+    deployment.check_links()?;
     let zones = build_zones(&mesh, deployment.layout)?;
     let mesh = index_manifest(Manifest { zones, ..mesh.into_manifest() })?;
 
@@ -79,12 +78,12 @@ fn find_chunk_boundary(bytes: &[u8]) -> usize {
 }
 
 fn check_devices(devices: &[DeviceSpec]) -> Result<(), PlanError> {
+    check_device_count(devices.len()).map_err(PlanError::new)?;
     let mut names = HashSet::new();
     match devices.iter().find(|device| device.name.is_empty() || !names.insert(&device.name)) {
         Some(device) => {
             Err(PlanError::new(format!("the device name {:?} is empty or not unique", device.name)))
         }
-        None if devices.is_empty() => Err(PlanError::new("the deployment has no device")),
         None => Ok(()),
     }
 }

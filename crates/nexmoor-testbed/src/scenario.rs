@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
-use nexmoor_plan::files::{Table, read_text};
+use nexmoor_plan::files::{Column, Row, TableReader, read_text};
 use nexmoor_plan::{Deployment, PlanError, get_radio_profile};
 use serde::Deserialize;
 use serde_json::{Map, Value};
@@ -17,6 +17,7 @@ use crate::names::DeviceNames;
 
 /// The largest number of cycles in a scenario.
 pub const MAX_CYCLE_COUNT: usize = 1_000_000;
+const MAX_JSON_BYTES: u64 = 16 << 20;
 
 /// One input that a device's client submits.
 #[derive(Clone, Debug, PartialEq)]
@@ -99,6 +100,15 @@ impl Scenario {
 
     /// Reads a scenario's files. `overrides` are as in [`Deployment::read_directory`].
     pub fn read_directory(directory: &Path, overrides: &[(String, String)]) -> Result<Self, PlanError> {
+        Self::read_with_reader(directory, overrides, &TableReader::default())
+    }
+
+    /// Like [`Self::read_directory`], but `reader` decodes the CSV files and collects the notes on them.
+    pub fn read_with_reader(
+        directory: &Path,
+        overrides: &[(String, String)],
+        reader: &TableReader,
+    ) -> Result<Self, PlanError> {
         let schedule_keys = ["period", "input_window", "schedule_offset"];
         if let Some((key, _)) = overrides.iter().find(|(key, _)| schedule_keys.contains(&key.as_str())) {
             return Err(PlanError::new(format!(
@@ -106,17 +116,18 @@ impl Scenario {
             )));
         }
         let settings_path = directory.join("scenario.json");
-        let settings_text = read_text(&settings_path)?;
-        let mut scenario = Self::new(Deployment::read_directory(directory, overrides)?);
+        let settings_text = read_text(&settings_path, MAX_JSON_BYTES)?;
+        let mut scenario = Self::new(Deployment::read_with_reader(directory, overrides, reader)?);
         let keeps_radio = overrides.iter().any(|(key, _)| key.starts_with("radio"));
         scenario
             .apply_settings(&settings_text, keeps_radio)
             .map_err(|message| PlanError::from_file(&settings_path, message))?;
-        scenario.read_readings(&directory.join("readings.csv"))?;
+        scenario.read_readings(reader, &directory.join("readings.csv"))?;
         let faults_path = directory.join("faults.json");
         if faults_path.symlink_metadata().is_ok() {
-            scenario.faults = parse_faults(&read_text(&faults_path)?, &scenario.get_device_names())
-                .map_err(|error| PlanError::from_file(&faults_path, error))?;
+            scenario.faults =
+                parse_faults(&read_text(&faults_path, MAX_JSON_BYTES)?, &scenario.get_device_names())
+                    .map_err(|error| PlanError::from_file(&faults_path, error))?;
         }
         scenario.validate()?;
         Ok(scenario)
@@ -150,17 +161,22 @@ impl Scenario {
     }
 
     /// Without parameters, the readings decide the number of cycles.
-    fn read_readings(&mut self, path: &Path) -> Result<(), PlanError> {
+    fn read_readings(&mut self, reader: &TableReader, path: &Path) -> Result<(), PlanError> {
         let fields: Vec<_> =
             self.deployment.workflow.inputs.iter().map(|field| field.name.as_str()).collect();
         if fields.is_empty() && path.symlink_metadata().is_err() {
             return Ok(());
         }
-        let table = Table::read(path, &[&["cycle", "node_id"], &fields[..]].concat())?;
         let devices = self.deployment.index_devices();
+        let columns = [Column::new_number("cycle"), Column::new_name("node_id")];
+        let columns = columns.into_iter().chain(fields.iter().copied().map(Column::new_number));
+        let table = reader.read_table(path, columns, &devices)?;
+        let is_blank = |row: &Row| fields.iter().any(|field| row.get_optional_text(field).is_none());
+        let blank_lines = table.get_rows().filter(is_blank).map(|row| row.get_line());
+        table.add_line_note("a value is empty, so the reading is not submitted", blank_lines);
         let cycle_limit = if self.parameters.is_empty() { MAX_CYCLE_COUNT } else { self.cycle_count };
-        for row in table.get_rows() {
-            let text = row.get_text("cycle")?;
+        for row in table.get_rows().filter(|row| !is_blank(row)) {
+            let text = row.get_name("cycle")?;
             let cycle = text.parse().ok().filter(|cycle| *cycle < cycle_limit).ok_or_else(|| {
                 row.build_error(format!("cycle is {text}; it must be a whole number below {cycle_limit}"))
             })?;

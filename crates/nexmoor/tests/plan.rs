@@ -86,6 +86,20 @@ fn a_first_plan_writes_private_keys_and_shares_the_manifest() {
 }
 
 #[test]
+fn a_spreadsheet_export_sets_capacities_and_its_ignored_columns_are_reported() {
+    let project = Project::new(&["1", "2"]);
+    fs::write(project.get_path("nodes.csv"), b"Node ID;Due\xf1o;Capacity (m\xb3)\r\n1;a;6\r\n2;b;7,5")
+        .unwrap();
+    assert!(project.run_plan(&[]).unwrap_err().contains("--encoding windows-1252"));
+    let report = project.run_plan(&["--encoding", "windows-1252"]).unwrap();
+    let notes = report["input_notes"].as_array().unwrap();
+    assert!(notes.contains(&json!("nodes.csv: ignored columns: \"Dueño\"")), "{notes:?}");
+    let directory = DeviceDirectory::new(project.get_path("mesh/devices/1"));
+    let manifest = directory.read_manifest(&directory.read_identity().unwrap().operator_key).unwrap();
+    assert_eq!(manifest.devices[1].input_maximums, [(3, 7.5)]);
+}
+
+#[test]
 fn the_next_plan_keeps_keys_and_addresses_and_archives_the_rest() {
     let project = Project::new(&["retired", "kept", "replaced"]);
     project.run_plan(&["--base-port", "47000"]).unwrap();

@@ -2,13 +2,16 @@
 
 use std::path::Path;
 
-use nexmoor_core::manifest::SparseMatrix;
+use nexmoor_core::manifest::{MAX_MANIFEST_BYTES, SparseMatrix};
 
-use super::read_text;
+use super::text::decode_file;
+use super::{MAX_DATA_FILE_BYTES, quote_text};
 use crate::PlanError;
 
 /// The largest row or column count. It bounds the memory that a size line can request.
-const MAX_DIMENSION: usize = 10_000_000;
+const MAX_DIMENSION: usize = 1_000_000;
+/// The most non-zero entries. A manifest cannot hold more values.
+pub(crate) const MAX_VALUE_COUNT: usize = MAX_MANIFEST_BYTES / size_of::<f64>();
 
 /// The non-zero entries of a file, with symmetry expanded, sorted by row and column, and duplicates summed.
 struct Entries {
@@ -24,11 +27,14 @@ struct Banner {
     mirror_factor: Option<f64>,
 }
 
+/// Returns the fields of `line`, up to one more than any valid line has.
+fn split_fields(line: &str) -> Vec<&str> {
+    line.split_whitespace().take(6).collect()
+}
+
 fn parse_banner(line: &str) -> Result<Banner, String> {
     let line = line.to_lowercase();
-    let ["%%matrixmarket", "matrix", format, field, symmetry] =
-        line.split_whitespace().collect::<Vec<_>>()[..]
-    else {
+    let ["%%matrixmarket", "matrix", format, field, symmetry] = split_fields(&line)[..] else {
         return Err("expected a banner such as \"%%MatrixMarket matrix coordinate real general\"".into());
     };
     if !matches!(field, "real" | "double" | "integer" | "unsigned-integer") {
@@ -50,13 +56,14 @@ fn parse_banner(line: &str) -> Result<Banner, String> {
 
 /// Returns the row count, the column count and the number of entries that the file stores.
 fn parse_size(line: &str, banner: &Banner) -> Result<(usize, usize, u64), String> {
-    let numbers: Result<Vec<usize>, _> = line.split_whitespace().map(str::parse).collect();
+    let numbers: Result<Vec<usize>, _> = split_fields(line).into_iter().map(str::parse).collect();
+    let line = quote_text(line);
     let (row_count, column_count, entry_count) = match (numbers.as_deref(), banner.is_array) {
         (Ok(&[rows, columns]), true) => (rows, columns, None),
         (Ok(&[rows, columns, entries]), false) => (rows, columns, Some(entries as u64)),
-        (_, true) => return Err(format!("the size line is {line:?}; expected the row and column counts")),
+        (_, true) => return Err(format!("the size line is {line}; expected the row and column counts")),
         (_, false) => {
-            return Err(format!("the size line is {line:?}; expected the row, column and entry counts"));
+            return Err(format!("the size line is {line}; expected the row, column and entry counts"));
         }
     };
     if ![row_count, column_count].iter().all(|count| (1..=MAX_DIMENSION).contains(count)) {
@@ -79,13 +86,14 @@ fn parse_size(line: &str, banner: &Banner) -> Result<(usize, usize, u64), String
 }
 
 fn parse_value(text: &str) -> Result<f64, String> {
-    let value = text.parse().ok().filter(|value: &f64| value.is_finite());
-    value.ok_or_else(|| format!("the value {text:?} is not a finite number"))
+    // Fortran writes the exponent of a double with `D`.
+    let value = text.replace(['D', 'd'], "e").parse().ok().filter(|value: &f64| value.is_finite());
+    value.ok_or_else(|| format!("the value {} is not a finite number", quote_text(text)))
 }
 
 fn parse_coordinate(line: &str, row_count: usize, column_count: usize) -> Result<(u32, u32, f64), String> {
-    let [row, column, value] = line.split_whitespace().collect::<Vec<_>>()[..] else {
-        return Err(format!("the entry is {line:?}; expected a row, a column and a value"));
+    let [row, column, value] = split_fields(line)[..] else {
+        return Err(format!("the entry is {}; expected a row, a column and a value", quote_text(line)));
     };
     let parse_index = |text: &str, name: &str, count: usize| match text.parse::<u32>() {
         Ok(index) if (1..=count).contains(&(index as usize)) => Ok(index - 1),
@@ -99,7 +107,8 @@ fn parse_coordinate(line: &str, row_count: usize, column_count: usize) -> Result
 }
 
 fn read_entries(path: &Path) -> Result<Entries, PlanError> {
-    let text = read_text(path)?;
+    // Only comments can hold other characters than ASCII, so their encoding does not matter.
+    let (text, _) = decode_file(path, encoding_rs::UTF_8, MAX_DATA_FILE_BYTES)?;
     let locate = |line: usize| move |message: String| PlanError::from_line(path, line, message);
     let mut lines = (1..).zip(text.lines().map(str::trim)).filter(|(_, line)| !line.is_empty());
     let (banner_line, banner) =
@@ -128,6 +137,13 @@ fn read_entries(path: &Path) -> Result<Entries, PlanError> {
             None => parse_coordinate(content, row_count, column_count),
         }
         .map_err(locate(line))?;
+        if value == 0.0 {
+            continue;
+        }
+        if entries.len() >= MAX_VALUE_COUNT {
+            let message = format!("the matrix exceeds the limit of {MAX_VALUE_COUNT} non-zero entries");
+            return Err(PlanError::from_line(path, line, message));
+        }
         entries.push((row, column, value));
         if let Some(factor) = banner.mirror_factor.filter(|_| row != column) {
             if *is_lower_triangle.get_or_insert(row > column) != (row > column) {

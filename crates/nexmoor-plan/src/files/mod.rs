@@ -1,42 +1,25 @@
 //! Readers for the operator's files. Every error names the file and, where there is one, the line.
 
 mod matrix_market;
-mod number;
 mod table;
-pub(crate) mod topology;
+mod text;
+mod topology;
 
 use std::collections::HashMap;
 use std::path::Path;
 
 use nexmoor_core::NodeId;
 
+pub(crate) use self::matrix_market::MAX_VALUE_COUNT;
 pub use self::matrix_market::{read_matrix, read_vector};
-pub use self::table::{Row, Table};
+pub use self::table::{Column, Encoding, Row, Table, TableReader};
+pub use self::text::read_text;
+pub(crate) use self::text::{count_lines, quote_text};
+pub(crate) use self::topology::Topology;
 use crate::PlanError;
 
-/// The largest file that is read.
-pub const MAX_FILE_BYTES: u64 = 1 << 30;
-
-/// Reads a text file in UTF-8, or in the encoding that its byte order mark names.
-pub fn read_text(path: &Path) -> Result<String, PlanError> {
-    let describe = |error| PlanError::from_file(path, error);
-    let byte_count = path.metadata().map_err(describe)?.len();
-    if byte_count > MAX_FILE_BYTES {
-        return Err(PlanError::from_file(path, format!("{byte_count} bytes; the limit is {MAX_FILE_BYTES}")));
-    }
-    let bytes = std::fs::read(path).map_err(describe)?;
-    let (text, _, has_errors) = encoding_rs::UTF_8.decode(&bytes);
-    if has_errors {
-        let line = count_lines(&text, text.find(char::REPLACEMENT_CHARACTER).unwrap_or(0));
-        return Err(PlanError::from_line(path, line, "the text is not UTF-8; save the file as UTF-8"));
-    }
-    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
-}
-
-/// Returns the line, counted from 1, that holds the byte at `offset`.
-pub(crate) fn count_lines(text: &str, offset: usize) -> usize {
-    1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count()
-}
+/// The largest CSV or Matrix Market file, after decompression.
+const MAX_DATA_FILE_BYTES: u64 = 128 << 20;
 
 /// Maps device names to ids.
 #[derive(Clone, Debug, Default)]
@@ -59,8 +42,14 @@ impl DeviceIndex {
 }
 
 /// Reads `column` of a CSV file that has one row for each device, and returns the values in device order.
-pub fn read_device_column(path: &Path, column: &str, devices: &DeviceIndex) -> Result<Vec<f64>, PlanError> {
-    let table = Table::read(path, &["node_id", column])?;
+pub(crate) fn read_device_column(
+    reader: &TableReader,
+    path: &Path,
+    column: Column,
+    devices: &DeviceIndex,
+) -> Result<Vec<f64>, PlanError> {
+    let table = reader.read_table(path, [Column::new_name("node_id"), column.clone()], devices)?;
+    let column = column.get_name();
     let mut entries = vec![None; devices.names.len()];
     for row in table.get_rows() {
         let index = row.get_device("node_id", devices)?.to_index();

@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use toml::de::DeTable;
 
 use crate::PlanError;
-use crate::files::count_lines;
 
 /// The origin of each key of a workflow. It is empty for a workflow that was built in Rust.
 ///
@@ -24,18 +23,20 @@ pub struct WorkflowLines {
 impl WorkflowLines {
     /// Indexes the keys of `text`. An entry without a name has the name `#1`, `#2` and so on.
     pub(super) fn index(text: &str, file: Option<&Path>) -> Self {
+        let line_ends: Vec<usize> = text.match_indices('\n').map(|(offset, _)| offset).collect();
+        let find_line = |offset| 1 + line_ends.partition_point(|end| *end < offset);
         let mut lines = BTreeMap::new();
         for (section, value) in DeTable::parse_recoverable(text).0.get_ref() {
-            lines.insert(section.get_ref().to_string(), count_lines(text, section.span().start));
+            lines.insert(section.get_ref().to_string(), find_line(section.span().start));
             for (number, entry) in (1..).zip(value.get_ref().as_array().into_iter().flatten()) {
                 let Some(table) = entry.get_ref().as_table() else { continue };
                 let name = table.get("name").and_then(|name| name.get_ref().as_str());
                 let path =
                     format!("{}.{}", section.get_ref(), name.map_or(format!("#{number}"), String::from));
                 for key in table.keys() {
-                    lines.insert(format!("{path}.{}", key.get_ref()), count_lines(text, key.span().start));
+                    lines.insert(format!("{path}.{}", key.get_ref()), find_line(key.span().start));
                 }
-                lines.insert(path, count_lines(text, entry.span().start));
+                lines.insert(path, find_line(entry.span().start));
             }
         }
         Self { file: file.map(Into::into), lines, ..Self::default() }

@@ -1,19 +1,32 @@
 use nexmoor_core::manifest::Setting;
-use nexmoor_plan::files::Table;
+use nexmoor_plan::files::{Column, DeviceIndex, TableReader};
 use nexmoor_plan::{Deployment, PlanError};
 
-use crate::{assert_error, plan_deployment, write_files};
+use crate::{assert_error, plan_deployment, read_files, write_compressed, write_files};
 
-const NODES: &str =
+pub(crate) const NODES: &str =
     "node_id,farm,x_m,y_m,capacity_m3\nV-1,Река,0,0.5,7.5\nV-2,北,1200.25,0,\nV-3,北,200,0,9\n";
-const LINKS: &str = "node_a,node_b,loss,delay_ms\nV-1,V-2,0.125,30.5\nV-2,V-3,0.25,40\n";
+pub(crate) const LINKS: &str = "node_a,node_b,loss,delay_ms\nV-1,V-2,0.125,30.5\nV-2,V-3,0.25,40\n";
 const AQUIFER: &str = "%%MatrixMarket matrix coordinate real general\n3 3 3\n1 1 2\n2 2 2\n3 3 2\n";
-const RECHARGE: &str = "node_id,recharge\nV-3,3.5\nV-1,1.5\nV-2,2.5\n";
+pub(crate) const RECHARGE: &str = "node_id,recharge\nV-3,3.5\nV-1,1.5\nV-2,2.5\n";
+const CLEAN_FILES: [(&str, &str); 4] =
+    [("nodes.csv", NODES), ("links.csv", LINKS), ("recharge.csv", RECHARGE), ("aquifer.mtx", AQUIFER)];
 
-fn read_with(name: &str, content: &str) -> Result<Deployment, PlanError> {
-    let clean =
-        [("nodes.csv", NODES), ("links.csv", LINKS), ("aquifer.mtx", AQUIFER), ("recharge.csv", RECHARGE)];
-    Deployment::read_directory(write_files(&[&clean[..], &[(name, content)]].concat()).path(), &[])
+/// Reads the clean files with one replaced.
+pub(crate) fn read_with_notes(name: &str, content: &str) -> Result<(Deployment, Vec<String>), PlanError> {
+    read_files(&[&CLEAN_FILES[..], &[(name, content)]].concat())
+}
+
+pub(crate) fn read_with(name: &str, content: &str) -> Result<Deployment, PlanError> {
+    Ok(read_with_notes(name, content)?.0)
+}
+
+#[track_caller]
+pub(crate) fn assert_equals_clean_file(name: &str, content: &str) {
+    let expected = read_with("nodes.csv", NODES).unwrap();
+    let actual = read_with(name, content).unwrap_or_else(|error| panic!("{content:?}: {error}"));
+    assert_eq!(actual.devices, expected.devices, "{content:?}");
+    assert_eq!((actual.links, actual.workflow), (expected.links, expected.workflow), "{content:?}");
 }
 
 #[test]
@@ -44,6 +57,7 @@ fn files_as_people_save_them_equal_the_clean_files() {
             clean.replace('\n', "\r"),
             clean.replace(',', ";").replace('.', ","),
             clean.replace(',', "\t"),
+            clean.replacen("\nV-2", &format!("\n{header}\nV-2"), 1),
             clean.replace(',', " , "),
             clean.replace('\n', "\n\n,,\n"),
             clean.replace('\n', ",,\n"),
@@ -51,15 +65,7 @@ fn files_as_people_save_them_equal_the_clean_files() {
             format!("Survey of 2026; north, south\n\n{clean}"),
             format!("{}\n{rows}", header.to_uppercase().replace('_', " ")),
         ];
-        for variant in variants {
-            let actual = read_with(name, &variant).unwrap_or_else(|error| panic!("{variant:?}: {error}"));
-            assert_eq!(actual.devices, expected.devices, "{variant:?}");
-            assert_eq!(
-                (&actual.links, &actual.workflow),
-                (&expected.links, &expected.workflow),
-                "{variant:?}"
-            );
-        }
+        variants.iter().for_each(|variant| assert_equals_clean_file(name, variant));
     }
     assert_eq!(
         read_with("links.csv", &format!("{LINKS}V-2,V-1,0.125,30.5\n")).unwrap().links,
@@ -95,16 +101,17 @@ fn errors_name_the_file_the_line_and_the_cause() {
     let cases = [
         ("links.csv", format!("{LINKS}\n\nV-1,V-9,0,1"), "line 6", "\"V-9\", which is not a device"),
         ("links.csv", format!("{LINKS}V-1,V-1,0,1").replace('\n', "\r\n"), "line 4", "to itself"),
-        ("links.csv", format!("{LINKS}V-2,V-1,0.5,1"), "line 4", "on line 2"),
-        ("links.csv", format!("{LINKS}V-1,V-3,20,1"), "line 4", "not percent"),
-        ("links.csv", format!("{LINKS}V-1,V-3,20%,1"), "line 4", "in percent"),
+        ("links.csv", format!("{LINKS}V-1,V-2,0.5,1"), "line 4", "same direction on line 2"),
+        ("links.csv", format!("{LINKS}V-1,V-3,20,1"), "line 4", "for percent, put %"),
+        ("links.csv", format!("{LINKS}V-1,V-3,20 dB,1"), "line 4", "unit that can be converted"),
         ("links.csv", format!("{LINKS}V-1,V-3,0,2,30"), "line 4", "5 cells"),
-        ("links.csv", "from,node_b\nV-1,V-2".into(), "line 1", "no column node_a"),
+        ("links.csv", "first,node_b\nV-1,V-2".into(), "line 1", "no column node_a"),
         ("nodes.csv", format!("{NODES}V-4,a,0,0,"), "line 5", "disconnected"),
         ("nodes.csv", format!("{NODES}V-2,a,0,0,"), "line 5", "already listed on line 3"),
         ("nodes.csv", NODES.replace("7.5", "large"), "line 2", "not a number"),
         ("nodes.csv", NODES.replace("7.5", "-1"), "line 2", "at least 0"),
-        ("nodes.csv", NODES.replace("y_m", "X (m)"), "line 1", "two columns named x_m"),
+        ("nodes.csv", NODES.replace("y_m", "X (m)"), "line 1", "two columns for x_m"),
+        ("nodes.csv", NODES.replace("Река", "\"Река"), "line 2", "quotation mark"),
         (
             "nodes.csv",
             "node_id,address\nV-1,[fd00::1]:1\nV-2,valve.example:2\nV-3,10.0.0.3".into(),
@@ -122,22 +129,15 @@ fn errors_name_the_file_the_line_and_the_cause() {
 }
 
 #[test]
-fn the_seventeenth_neighbor_is_refused() {
-    let nodes: String = (0..18).map(|node| format!("\n{node}")).collect();
-    let links: String = (1..18).map(|node| format!("\n0,{node}")).collect();
-    let directory = write_files(&[
-        ("nodes.csv", &format!("node_id{nodes}")),
-        ("links.csv", &format!("node_a,node_b{links}")),
-    ]);
-    let error = Deployment::read_directory(directory.path(), &[]).unwrap_err();
-    assert_error(error, &["links.csv, line 18", "device 0 has more than 16 neighbors"]);
-}
-
-#[test]
 fn a_number_with_two_readings_needs_evidence_from_the_file() {
     let read_first = |content: &str| {
         let directory = write_files(&[("table.csv", content)]);
-        Table::read(&directory.path().join("table.csv"), &["a", "b"])?
+        TableReader::default()
+            .read_table(
+                &directory.path().join("table.csv"),
+                ["a", "b"].map(Column::new_number),
+                &DeviceIndex::default(),
+            )?
             .get_rows()
             .next()
             .unwrap()
@@ -161,8 +161,29 @@ fn a_number_with_two_readings_needs_evidence_from_the_file() {
 }
 
 #[test]
-fn text_in_a_legacy_encoding_is_refused() {
-    let directory = write_files(&[]);
-    std::fs::write(directory.path().join("nodes.csv"), b"node_id,farm\n1,M\xfchle\n").unwrap();
-    assert_error(Deployment::read_directory(directory.path(), &[]).unwrap_err(), &["line 2", "UTF-8"]);
+fn text_in_a_legacy_encoding_needs_the_encoding() {
+    let links = "\u{feff}node_a,node_b\nMühle,Peña";
+    let workflow = "[[input]]\nname = \"max_m3\"\ndevice_maximum = \"capacity_m3\"";
+    let directory = write_files(&[("links.csv", links), ("workflow.toml", workflow)]);
+    std::fs::write(directory.path().join("nodes.csv"), b"node_id,Capacity (m\xb3)\nM\xfchle,6\nPe\xf1a,7")
+        .unwrap();
+    let error = Deployment::read_directory(directory.path(), &[]).unwrap_err();
+    assert_error(error, &["nodes.csv, line 1", "not UTF-8", "--encoding windows-1252"]);
+    let reader = TableReader::new("windows-1252".parse().unwrap());
+    let devices = Deployment::read_with_reader(directory.path(), &[], &reader).unwrap().devices;
+    assert_eq!((devices[1].name.as_str(), devices[1].columns["capacity_m3"]), ("Peña", 7.0));
+}
+
+#[test]
+fn a_compressed_file_stands_in_for_a_missing_data_file() {
+    let directory = write_files(&CLEAN_FILES[..3]);
+    let path = directory.path().join("aquifer.mtx.gz");
+    let read_workflow =
+        || Deployment::read_directory(directory.path(), &[]).map(|deployment| deployment.workflow);
+    assert_error(read_workflow().unwrap_err(), &["aquifer.mtx: "]);
+    write_compressed(&path, AQUIFER.as_bytes(), 1);
+    assert_eq!(read_workflow().unwrap(), read_with("nodes.csv", NODES).unwrap().workflow);
+    let bytes = std::fs::read(&path).unwrap();
+    std::fs::write(&path, &bytes[..bytes.len() - 4]).unwrap();
+    assert_error(read_workflow().unwrap_err(), &["aquifer.mtx.gz: "]);
 }

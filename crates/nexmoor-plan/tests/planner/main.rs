@@ -1,8 +1,12 @@
 //! Tests of the planner through its public interface.
 
+mod addresses;
+mod columns;
 mod files;
 mod keys;
 mod layout;
+mod limits;
+mod links;
 mod matrix_market;
 mod report;
 mod robustness;
@@ -10,7 +14,8 @@ mod workflow;
 
 use nexmoor_core::manifest::Workflow;
 use nexmoor_core::stage::Registry;
-use nexmoor_plan::{Deployment, KeySource, Plan, build_plan};
+use nexmoor_plan::files::TableReader;
+use nexmoor_plan::{Deployment, KeySource, Plan, PlanError, build_plan};
 use tempfile::TempDir;
 
 type Edges = Vec<(u32, u32)>;
@@ -19,6 +24,19 @@ fn write_files(files: &[(&str, &str)]) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     files.iter().for_each(|(name, content)| std::fs::write(directory.path().join(name), content).unwrap());
     directory
+}
+
+fn write_compressed(path: &std::path::Path, content: &[u8], repetition_count: usize) {
+    let mut bytes = Vec::new();
+    std::io::copy(&mut flate2::read::GzEncoder::new(content, flate2::Compression::fast()), &mut bytes)
+        .unwrap();
+    std::fs::write(path, bytes.repeat(repetition_count)).unwrap();
+}
+
+/// Returns the deployment of `files`, and the notes on them.
+fn read_files(files: &[(&str, &str)]) -> Result<(Deployment, Vec<String>), PlanError> {
+    let reader = TableReader::default();
+    Ok((Deployment::read_with_reader(write_files(files).path(), &[], &reader)?, reader.list_notes()))
 }
 
 fn plan_deployment(deployment: &Deployment) -> Plan {

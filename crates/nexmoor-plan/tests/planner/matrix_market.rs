@@ -18,6 +18,7 @@ fn every_storage_form_gives_the_dense_matrix() {
         ("coordinate real symmetric\n2 2 2\n1 1 1\n2 1 5", [1, 5, 5, 0]),
         ("coordinate real skew-symmetric\n2 2 1\n2 1 5", [0, -5, 5, 0]),
         ("array real general\n2 2\n1\n3\n2\n4", [1, 2, 3, 4]),
+        ("array real general\n2 2\n1.0D+00\n0.3d1\n20D-1\n4", [1, 2, 3, 4]),
         ("array integer symmetric\n2 2\n1\n5\n4", [1, 5, 5, 4]),
         ("array real skew-symmetric\n2 2\n5", [0, -5, 5, 0]),
     ];

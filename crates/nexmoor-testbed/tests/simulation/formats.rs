@@ -51,6 +51,15 @@ fn a_scenario_supplies_the_schedule_radio_readings_and_parameters_of_any_workflo
 }
 
 #[test]
+fn blank_readings_a_units_row_and_a_total_row_are_not_submitted() {
+    let text = "Cycle,Device,Level\n,,%\n0,17,\n0,3,n/a\n1.0,V-1,12.3\nTotal,3,12.3\n";
+    let readings = read_scenario(("readings.csv", text)).unwrap().readings;
+    let actual: Vec<_> =
+        readings.iter().map(|reading| (reading.cycle, reading.node, reading.values[0])).collect();
+    assert_eq!(actual, [(1, NodeId(1), 0.123)]);
+}
+
+#[test]
 fn faults_name_devices_and_survive_a_round_trip() {
     let faults = parse_faults(FAULTS, &create_names()).unwrap();
     assert_eq!(faults[0].nodes, [NodeId(1)]);

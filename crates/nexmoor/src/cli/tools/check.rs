@@ -9,9 +9,8 @@ use nexmoor_plan::Deployment;
 use nexmoor_testbed::check::{CheckOptions, check_history};
 use nexmoor_testbed::history::{HistoryEvent, HistoryFormat};
 use nexmoor_testbed::names::DeviceNames;
-use nexmoor_testbed::scenario::Scenario;
 
-use super::overrides::Overrides;
+use super::input_files::InputArguments;
 use super::spinner::start_spinner;
 use super::{Context, Outcome};
 
@@ -23,7 +22,7 @@ pub(super) struct Arguments {
     #[arg(required = true)]
     histories: Vec<PathBuf>,
     #[command(flatten)]
-    overrides: Overrides,
+    input: InputArguments,
     /// The limit on the slowest device's time to settle, in every cycle
     #[arg(long)]
     deadline_s: Option<f64>,
@@ -61,7 +60,7 @@ pub(super) fn read_histories(
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
     let spinner = start_spinner("checking the history");
-    let scenario = Scenario::read_directory(&arguments.scenario, &arguments.overrides.pairs)?;
+    let scenario = arguments.input.read_scenario(&arguments.scenario)?;
     let options = CheckOptions {
         deadline_s: arguments.deadline_s.unwrap_or(f64::INFINITY),
         median_kb: arguments.median_kb.unwrap_or(f64::INFINITY),

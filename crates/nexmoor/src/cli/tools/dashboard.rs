@@ -2,15 +2,14 @@
 
 use std::io::{self, IsTerminal};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use nexmoor_dashboard::{Dashboard, Source};
-use nexmoor_plan::{Deployment, PlanError};
-use nexmoor_testbed::scenario::Scenario;
 
 use super::check::read_histories;
 use super::connection::ConnectionArguments;
+use super::input_files::InputArguments;
 use super::interruption::{Interruption, POLL_INTERVAL_S};
 use super::{Context, Outcome};
 
@@ -40,26 +39,17 @@ pub(super) struct Arguments {
     /// The run's history, or one for each of its machines
     histories: Vec<PathBuf>,
     #[command(flatten)]
+    input: InputArguments,
+    #[command(flatten)]
     connection: ConnectionArguments,
     #[command(flatten)]
     listen: ListenArguments,
 }
 
-/// Reads a scenario or, if `directory` has no scenario.json, a deployment as a scenario of no cycles.
-pub(super) fn read_scenario_or_deployment(
-    directory: &Path,
-    overrides: &[(String, String)],
-) -> Result<Scenario, PlanError> {
-    if directory.join("scenario.json").symlink_metadata().is_ok() {
-        return Scenario::read_directory(directory, overrides);
-    }
-    Ok(Scenario { cycle_count: 0, ..Scenario::new(Deployment::read_directory(directory, overrides)?) })
-}
-
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
     let source = match &arguments.scenario {
         Some(directory) => {
-            let scenario = read_scenario_or_deployment(directory, &[])?;
+            let scenario = arguments.input.read_scenario_or_deployment(directory)?;
             Source::from_history(&scenario, read_histories(&scenario.deployment, &arguments.histories)?)
         }
         None => Source::from_agent(arguments.connection.build_client()?),

@@ -10,10 +10,10 @@ use std::time::Instant;
 use anyhow::Context as _;
 use indicatif::{ProgressBar, ProgressStyle};
 use nexmoor_testbed::history::HistoryFormat;
-use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::{CycleSummary, MessageCounts, Simulation, SimulationOptions};
 use serde::Serialize;
 
+use super::input_files::InputArguments;
 use super::{Context, Outcome};
 
 /// Fewer devices than this for each thread leave the threads waiting for each other.
@@ -32,9 +32,8 @@ pub(super) struct Arguments {
     /// Decides every random event, so equal seeds give equal runs
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Override a workflow setting, such as absence_timeout=20s or groundwater.method=direct
-    #[arg(long = "set", value_name = "KEY=VALUE", value_parser = nexmoor_plan::parse_override)]
-    overrides: Vec<(String, String)>,
+    #[command(flatten)]
+    input: InputArguments,
     /// Stop after this many cycles
     #[arg(long, value_name = "COUNT")]
     cycles: Option<NonZero<usize>>,
@@ -69,7 +68,7 @@ struct RunReport {
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
     let start = Instant::now();
-    let mut scenario = Scenario::read_directory(&arguments.scenario, &arguments.overrides)?;
+    let mut scenario = arguments.input.read_scenario(&arguments.scenario)?;
     scenario.cycle_count = scenario.cycle_count.min(arguments.cycles.map_or(usize::MAX, NonZero::get));
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let default_thread_count =

@@ -8,8 +8,8 @@ use std::path::PathBuf;
 
 use nexmoor_testbed::cluster::{Cluster, ClusterOptions, run_device};
 
+use super::input_files::InputArguments;
 use super::interruption::{Interruption, POLL_INTERVAL_S};
-use super::overrides::Overrides;
 use super::{Context, Outcome};
 
 /// Small meshes establish their links within this time. Large ones get the simulator's warm-up.
@@ -44,7 +44,7 @@ struct LaunchArguments {
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[command(flatten)]
-    overrides: Overrides,
+    input: InputArguments,
     /// Keep the keys, data directories and logs here; the same command then resumes an interrupted run
     /// [default: a temporary directory]
     #[arg(long, value_name = "DIRECTORY")]

@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use anyhow::bail;
 use indicatif::{ProgressBar, ProgressStyle};
 use nexmoor_testbed::cluster::{Cluster, ClusterOptions, Hosts};
-use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::WARM_UP_S;
 
 use super::{LaunchArguments, SHORT_WARM_UP_S, watch_cluster};
@@ -38,7 +37,7 @@ pub(super) struct Arguments {
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let mut scenario = Scenario::read_directory(&arguments.scenario, &arguments.launch.overrides.pairs)?;
+    let mut scenario = arguments.launch.input.read_scenario(&arguments.scenario)?;
     scenario.cycle_count = scenario.cycle_count.min(arguments.cycles.map_or(usize::MAX, NonZero::get));
     let options = ClusterOptions {
         hosts: arguments.host_index.map(|index| Hosts {

@@ -10,7 +10,7 @@ use nexmoor_testbed::history::HistoryEvent;
 use serde_json::{Map, Value, json};
 
 use super::{LaunchArguments, SHORT_WARM_UP_S, watch_cluster};
-use crate::cli::tools::dashboard::{ListenArguments, read_scenario_or_deployment};
+use crate::cli::tools::dashboard::ListenArguments;
 use crate::cli::tools::interruption::Interruption;
 use crate::cli::{Context, Outcome};
 
@@ -35,16 +35,16 @@ pub(super) struct Arguments {
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let overrides = &arguments.launch.overrides.pairs;
+    let input = &arguments.launch.input;
     let scenario = match &arguments.directory {
-        Some(directory) => read_scenario_or_deployment(directory, overrides)?,
+        Some(directory) => input.read_scenario_or_deployment(directory)?,
         // With no input window, every submission starts a round at once.
         None => generate_scenario(&GenerateOptions {
             cycle_count: 1,
             input_window_s: 0.0,
             loss: Some(0.2),
             delay_ms: Some(30.0),
-            overrides: overrides.clone(),
+            overrides: input.overrides.clone(),
             ..GenerateOptions::new(Kind::Ideal, arguments.nodes, arguments.launch.seed)
         })?,
     };

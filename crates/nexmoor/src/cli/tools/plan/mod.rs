@@ -10,11 +10,12 @@ use std::path::PathBuf;
 use anyhow::{Context as _, ensure};
 use nexmoor_agent::DeviceName;
 use nexmoor_core::manifest::Device;
-use nexmoor_plan::{Deployment, DeviceSpec, KeySource, Report, build_plan, parse_override};
+use nexmoor_plan::{DeviceSpec, KeySource, Report, build_plan};
 use serde::Serialize;
 
 use self::changes::FleetChanges;
 use self::output::OutputDirectory;
+use super::input_files::InputArguments;
 use super::spinner::start_spinner;
 use super::{Context, Outcome};
 
@@ -25,9 +26,8 @@ pub(super) struct Arguments {
     /// Where to write the plan. If it holds an earlier plan, this one is its next version and keeps its keys
     #[arg(long = "out", short, value_name = "DIRECTORY", required_unless_present = "dry_run")]
     output_directory: Option<PathBuf>,
-    /// Override a workflow key, such as absence_timeout=20s, radio_profile=wisun_fsk_50 or groundwater.method=direct
-    #[arg(long = "set", value_name = "KEY=VALUE", value_parser = parse_override)]
-    overrides: Vec<(String, String)>,
+    #[command(flatten)]
+    input: InputArguments,
     /// Issue new keys to a device whose hardware was replaced, lost or stolen. Its old keys stop working
     #[arg(long = "replace", value_name = "NAME")]
     replaced: Vec<String>,
@@ -43,6 +43,8 @@ pub(super) struct Arguments {
 struct Summary {
     #[serde(flatten)]
     report: Report<DeviceName>,
+    /// What was ignored, converted or defaulted in the input files.
+    input_notes: Vec<String>,
     /// `None` for a mesh's first plan.
     changes: Option<FleetChanges>,
     /// `None` in a dry run.
@@ -52,6 +54,9 @@ struct Summary {
 impl Summary {
     fn format_text(&self) -> String {
         let mut text = format!("{}\n", self.report);
+        if !self.input_notes.is_empty() {
+            text += &format!("Input files:\n  {}\n\n", self.input_notes.join("\n  "));
+        }
         if let Some(changes) = &self.changes {
             text += &changes.to_string();
         }
@@ -97,9 +102,9 @@ fn fill_addresses(
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let Arguments { input_directory, output_directory, overrides, replaced, base_port, dry_run } = arguments;
+    let Arguments { input_directory, output_directory, input, replaced, base_port, dry_run } = arguments;
     let spinner = start_spinner("planning");
-    let mut deployment = Deployment::read_directory(&input_directory, &overrides)?;
+    let (mut deployment, input_notes) = input.read_deployment(&input_directory)?;
     let output = output_directory.as_deref().map(OutputDirectory::open).transpose()?;
     let previous = output.as_ref().and_then(OutputDirectory::get_previous_plan);
     ensure!(
@@ -125,6 +130,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     }
     let summary = Summary {
         report: Report::build(&plan, DeviceName),
+        input_notes,
         changes,
         output_directory: output_directory.filter(|_| !dry_run).map(|path| path.display().to_string()),
     };

@@ -2,6 +2,8 @@
 //!
 //! A value such as `1,234` has two readings. It is accepted only if the rest of the file decides between them.
 
+use super::unit::split_quantity;
+
 const GROUPING_MARKS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
 
 /// The decimal marks that a file provably uses.
@@ -17,6 +19,7 @@ impl NumberFormat {
     pub(super) fn from_cells<'a>(cells: impl Iterator<Item = &'a str>, delimiter: u8) -> Self {
         let mut format = Self { is_semicolon_delimited: delimiter == b';', ..Self::default() };
         for cell in cells.filter(|cell| cell.contains(['.', ','])) {
+            let (cell, _) = split_quantity(cell);
             if cell.contains('.') && !format.has_decimal_point {
                 format.has_decimal_point = parse_with(cell, '.').is_some() && parse_with(cell, ',').is_none();
             }
@@ -29,6 +32,11 @@ impl NumberFormat {
 
     /// Parses `text`, or returns the cause as the rest of a sentence about it.
     pub(super) fn parse_number(self, text: &str) -> Result<f64, String> {
+        if !self.has_decimal_comma
+            && let Ok(value) = text.parse()
+        {
+            return Ok(value);
+        }
         match (parse_with(text, '.'), parse_with(text, ',')) {
             (Some(with_point), Some(with_comma)) if text.contains(['.', ',']) => {
                 let has_point = text.contains('.');
@@ -43,9 +51,6 @@ impl NumberFormat {
                 }
             }
             (Some(value), _) | (_, Some(value)) => Ok(value),
-            _ if text.ends_with('%') => {
-                Err("which is in percent; write a fraction, such as 0.2 for 20%".into())
-            }
             _ => Err("which is not a number".into()),
         }
     }

@@ -1,0 +1,215 @@
+//! A CSV table as people save it: any common delimiter, title rows, a units row, total rows, and headings in any
+//! case, order or convertible unit. Whatever is skipped or reinterpreted becomes a note of the [`TableReader`].
+
+mod column;
+mod header;
+mod number;
+mod reader;
+mod records;
+mod row;
+mod unit;
+
+use std::path::{Path, PathBuf};
+
+pub use self::column::Column;
+use self::column::{MatchRank, Role};
+use self::header::{Binding, Header};
+use self::number::NumberFormat;
+pub use self::reader::{Encoding, TableReader};
+use self::records::{Cells, Record, check_line_lengths, split_records};
+pub use self::row::Row;
+use self::row::is_missing_value;
+use self::unit::{Conversion, split_quantity, split_words};
+use super::quote_text;
+use crate::PlanError;
+
+const MAX_ROW_COUNT: usize = 4_000_000;
+/// What a units row has in a column without a unit, apart from punctuation.
+const UNITS_ROW_LABELS: [&str; 3] = ["", "unit", "units"];
+/// The first or last word of a summary row's label, as in `Grand Total`.
+const SUMMARY_WORDS: [&str; 7] = ["total", "totals", "subtotal", "sum", "average", "mean", "count"];
+
+/// The data rows of a CSV file.
+#[derive(Debug)]
+pub struct Table<'a> {
+    reader: &'a TableReader,
+    path: PathBuf,
+    header: Header,
+    bindings: Vec<Binding>,
+    cells: Cells,
+    units_record: Option<Record>,
+    records: Vec<Record>,
+    number_format: NumberFormat,
+}
+
+impl<'a> Table<'a> {
+    fn parse_text(
+        reader: &'a TableReader,
+        path: &Path,
+        text: &str,
+        columns: Vec<Column>,
+    ) -> Result<Self, PlanError> {
+        check_line_lengths(path, text)?;
+        let header = Header::find_in_text(path, text, &columns)?;
+        let (cells, mut records, error) = split_records(path, text, header.delimiter, MAX_ROW_COUNT + 1);
+        error.map_or(Ok(()), Err)?;
+        if records.len() > MAX_ROW_COUNT {
+            return Err(PlanError::from_file(
+                path,
+                format!("the file exceeds the limit of {MAX_ROW_COUNT} rows"),
+            ));
+        }
+        // Concatenated exports repeat the header.
+        records.retain(|record| record.line > header.line && !cells.list_cells(record).eq(&header.headings));
+        let all_cells = records.iter().flat_map(|record| cells.list_cells(record));
+        let number_format = NumberFormat::from_cells(all_cells, header.delimiter);
+        let (path, bindings, units_record) = (path.into(), Vec::new(), None);
+        let mut table = Self { reader, path, header, bindings, cells, units_record, records, number_format };
+        table.check_row_widths()?;
+        if table.records.first().is_some_and(|record| table.is_units_record(record, &columns)) {
+            table.units_record = Some(table.records.remove(0));
+        }
+        reader.add_headings(&table.path, &table.header.headings);
+        table.add_line_note("read as the units row", table.units_record.iter().map(|record| record.line));
+        columns.into_iter().try_for_each(|column| table.add_column(column))?;
+        Ok(table)
+    }
+
+    /// Refuses a row with more cells than the header, in which values may have shifted.
+    fn check_row_widths(&self) -> Result<(), PlanError> {
+        let expected_count = self.header.cell_count;
+        let wide = self.records.iter().find(|record| self.cells.list_cells(record).len() > expected_count);
+        wide.map_or(Ok(()), |record| {
+            let message = format!(
+                "the row has {} cells, but the header has {expected_count}; quote values that contain the delimiter",
+                record.cell_count
+            );
+            Err(PlanError::from_line(&self.path, record.line, message))
+        })
+    }
+
+    /// A units row has no number. It also has no device name, or has a unit in a numeric column, so it is never
+    /// a valid data row.
+    fn is_units_record(&self, record: &Record, columns: &[Column]) -> bool {
+        let is_number = |cell| self.number_format.parse_number(split_quantity(cell).0).is_ok();
+        let bindings =
+            columns.iter().filter_map(|column| self.header.bind_column(column.clone(), &[]).ok()?);
+        let mut spellings = bindings.map(|binding| {
+            (binding.column, split_words(self.cells.get_cell(record, binding.index)).concat())
+        });
+        let has_name = spellings.clone().any(|(column, spelling)| {
+            !column.is_numeric()
+                && column.role == Role::Required
+                && !UNITS_ROW_LABELS.contains(&spelling.as_str())
+        });
+        !self.cells.list_cells(record).any(is_number)
+            && (!has_name || spellings.any(|(column, spelling)| column.find_conversion(&spelling).is_some()))
+    }
+
+    /// Makes `column` readable through [`Row`].
+    pub(crate) fn add_column(&mut self, column: Column) -> Result<(), PlanError> {
+        let binding = self.header.bind_column(column, &self.bindings);
+        let binding = binding.map_err(|cause| PlanError::from_line(&self.path, self.header.line, cause))?;
+        let Some(mut binding) = binding else { return Ok(()) };
+        self.apply_units_record(&mut binding)?;
+        let detail = match binding.conversion {
+            Some(Conversion::IDENTITY) | None => String::new(),
+            Some(conversion) => format!(", multiplied by {}", conversion.convert_value(1.0)),
+        };
+        if binding.rank > MatchRank::SameLetters || !detail.is_empty() {
+            let heading = quote_text(&self.header.headings[binding.index]);
+            self.add_note(format!("read the column {heading} as {}{detail}", binding.column.name));
+        }
+        self.reader.mark_heading_used(&self.path, binding.index);
+        self.bindings.push(binding);
+        Ok(())
+    }
+
+    fn apply_units_record(&self, binding: &mut Binding) -> Result<(), PlanError> {
+        let Some(record) = &self.units_record else { return Ok(()) };
+        let text = self.cells.get_cell(record, binding.index);
+        let spelling = split_words(text).concat();
+        if !binding.column.is_numeric()
+            || is_missing_value(text)
+            || UNITS_ROW_LABELS.contains(&spelling.as_str())
+        {
+            return Ok(());
+        }
+        let heading_conversion = binding
+            .conversion
+            .filter(|conversion| *conversion != Conversion::IDENTITY || binding.column.has_unit_suffix());
+        binding.conversion = binding.column.find_conversion(&spelling);
+        let cause = match binding.conversion {
+            None => "which cannot be converted; clear the cell if the values need no conversion",
+            conversion if heading_conversion.is_some() && conversion != heading_conversion => {
+                "but its heading names another"
+            }
+            Some(_) => return Ok(()),
+        };
+        let message = format!("the unit of {} is {}, {cause}", binding.column.name, quote_text(text));
+        Err(PlanError::from_line(&self.path, record.line, message))
+    }
+
+    /// Removes the rows with a label such as `Total` that cannot be data, since a required cell is empty or is the
+    /// label itself. `is_device` protects a device that has such a name.
+    pub(crate) fn remove_summary_rows(&mut self, is_device: impl Fn(&str) -> bool) {
+        let is_label = |cell: &str| {
+            let mut words = cell.split_whitespace().map(|word| word.trim_end_matches(':'));
+            let mut ends = [words.next(), words.next_back()].into_iter().flatten();
+            ends.any(|word| SUMMARY_WORDS.iter().any(|expected| word.eq_ignore_ascii_case(expected)))
+        };
+        let is_summary = |record: &&Record| {
+            let required = self.bindings.iter().filter(|binding| binding.column.role == Role::Required);
+            let required = required
+                .map(|binding| (binding.column.is_numeric(), self.cells.get_cell(record, binding.index)));
+            self.cells.list_cells(record).any(is_label)
+                && required.clone().any(|(is_numeric, cell)| is_label(cell) || !is_numeric && cell.is_empty())
+                && required
+                    .clone()
+                    .any(|(is_numeric, cell)| if is_numeric { is_label(cell) } else { !is_device(cell) })
+        };
+        let lines: Vec<_> = self.records.iter().filter(is_summary).map(|record| record.line).collect();
+        self.records.retain(|record| lines.binary_search(&record.line).is_err());
+        self.add_line_note("ignored as a summary row", lines);
+    }
+
+    fn find_binding(&self, column: &str) -> Option<&Binding> {
+        self.bindings.iter().find(|binding| binding.column.name == column)
+    }
+
+    /// Returns whether `column` was asked for and is in the file.
+    pub fn has_column(&self, column: &str) -> bool {
+        self.find_binding(column).is_some()
+    }
+
+    /// Returns the rows in file order.
+    pub fn get_rows(&self) -> impl ExactSizeIterator<Item = Row<'_>> {
+        self.records.iter().map(|record| Row::new(self, record))
+    }
+
+    /// Returns an error that names the file.
+    pub(crate) fn build_error(&self, message: String) -> PlanError {
+        PlanError::from_file(&self.path, message)
+    }
+
+    pub(crate) fn add_note(&self, message: String) {
+        self.reader.add_note(&self.path, &[], &message);
+    }
+
+    /// Adds a note about `lines`, unless there are none.
+    pub fn add_line_note(&self, message: &str, lines: impl IntoIterator<Item = usize>) {
+        let lines = Vec::from_iter(lines);
+        if !lines.is_empty() {
+            self.reader.add_note(&self.path, &lines, message);
+        }
+    }
+
+    /// Adds a note that ends with `consequence` if `column` is absent or has empty cells.
+    pub(crate) fn add_default_note(&self, column: &str, consequence: &str) {
+        if !self.has_column(column) {
+            return self.add_note(format!("there is no column {column}, so {consequence}"));
+        }
+        let rows = self.get_rows().filter(|row| row.get_optional_text(column).is_none());
+        self.add_line_note(&format!("{column} is empty, so {consequence}"), rows.map(|row| row.get_line()));
+    }
+}

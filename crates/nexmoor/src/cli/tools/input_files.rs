@@ -1,0 +1,46 @@
+//! The options of every command that reads a deployment or a scenario.
+
+use std::path::Path;
+
+use nexmoor_plan::files::{Encoding, TableReader};
+use nexmoor_plan::{Deployment, PlanError};
+use nexmoor_testbed::scenario::Scenario;
+
+#[derive(clap::Args)]
+pub(super) struct InputArguments {
+    /// Override a workflow key, such as absence_timeout=20s, radio_profile=wisun_fsk_50 or groundwater.method=direct
+    #[arg(long = "set", value_name = "KEY=VALUE", value_parser = nexmoor_plan::parse_override)]
+    pub overrides: Vec<(String, String)>,
+    /// The encoding of CSV files without a byte order mark, such as windows-1252
+    #[arg(long, default_value = "utf-8")]
+    encoding: Encoding,
+}
+
+fn print_notes(notes: &[String]) {
+    notes.iter().for_each(|note| eprintln!("note: {note}"));
+}
+
+impl InputArguments {
+    /// Returns a deployment, and the notes on its files.
+    pub fn read_deployment(&self, directory: &Path) -> Result<(Deployment, Vec<String>), PlanError> {
+        let reader = TableReader::new(self.encoding);
+        Ok((Deployment::read_with_reader(directory, &self.overrides, &reader)?, reader.list_notes()))
+    }
+
+    /// Reads a scenario, and prints the notes on its files to standard error.
+    pub fn read_scenario(&self, directory: &Path) -> Result<Scenario, PlanError> {
+        let reader = TableReader::new(self.encoding);
+        Scenario::read_with_reader(directory, &self.overrides, &reader)
+            .inspect(|_| print_notes(&reader.list_notes()))
+    }
+
+    /// Like [`Self::read_scenario`], but a directory without scenario.json is a scenario of no cycles.
+    pub fn read_scenario_or_deployment(&self, directory: &Path) -> Result<Scenario, PlanError> {
+        if directory.join("scenario.json").symlink_metadata().is_ok() {
+            return self.read_scenario(directory);
+        }
+        let (deployment, notes) = self.read_deployment(directory)?;
+        print_notes(&notes);
+        Ok(Scenario { cycle_count: 0, ..Scenario::new(deployment) })
+    }
+}
