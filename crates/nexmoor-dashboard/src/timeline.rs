@@ -85,7 +85,7 @@ impl Timeline {
                 device.inputs.insert_value(seal.time_s, seal.input.unwrap_or_default(), self.keeps_past);
             }
             HistoryEvent::Answer(answer) => self.add_answer(answer),
-            HistoryEvent::Parameter(_) | HistoryEvent::Traffic(_) => {}
+            _ => {}
         }
     }
 

@@ -4,18 +4,14 @@ use nexmoor_core::manifest::Radio;
 
 use crate::PlanError;
 
-const fn build_radio(bits_per_second: Option<u32>, max_frame_bytes: u16) -> Radio {
-    Radio { bits_per_second, max_frame_bytes, frame_overhead_bytes: 24 }
-}
-
 /// Every profile with its name. The default is first.
 pub const RADIO_PROFILES: [(&str, Radio); 6] = [
-    ("wisun_fsk_150", build_radio(Some(150_000), 1200)),
-    ("wisun_fsk_50", build_radio(Some(50_000), 200)),
-    ("wisun_ofdm_1200", build_radio(Some(1_200_000), 1200)),
-    ("digimesh_900", build_radio(Some(90_000), 256)),
-    ("ieee802154_250", build_radio(Some(250_000), 63)),
-    ("unlimited", build_radio(None, 1200)),
+    ("wisun_fsk_150", Radio::new(Some(150_000), 1200)),
+    ("wisun_fsk_50", Radio::new(Some(50_000), 200)),
+    ("wisun_ofdm_1200", Radio::new(Some(1_200_000), 1200)),
+    ("digimesh_900", Radio::new(Some(90_000), 256)),
+    ("ieee802154_250", Radio::new(Some(250_000), 63)),
+    ("unlimited", Radio::new(None, 1200)),
 ];
 
 /// The name of the profile that applies when none is given.

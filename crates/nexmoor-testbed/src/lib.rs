@@ -2,6 +2,7 @@
 
 pub mod check;
 pub mod cluster;
+pub mod cpu;
 pub mod fault;
 pub mod firmware;
 pub mod generate;
@@ -14,4 +15,5 @@ pub mod random;
 pub mod scenario;
 pub mod search;
 pub mod simulator;
+pub mod time;
 pub mod workload;

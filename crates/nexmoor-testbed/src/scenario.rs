@@ -7,11 +7,13 @@ use std::path::Path;
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
+use nexmoor_core::manifest::Medium;
 use nexmoor_plan::files::{Column, Row, TableReader, read_text};
 use nexmoor_plan::{Deployment, PlanError, get_radio_profile};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
+use crate::cpu::CpuProfile;
 use crate::fault::{Fault, FaultKind, parse_faults};
 use crate::names::DeviceNames;
 
@@ -43,6 +45,8 @@ pub struct Scenario {
     pub parameters: BTreeMap<String, Vec<f64>>,
     /// The faults.
     pub faults: Vec<Fault>,
+    /// The processor of every device, in the simulator.
+    pub cpu_profile: CpuProfile,
 }
 
 /// The content of scenario.json.
@@ -51,6 +55,13 @@ struct Settings {
     cycle_duration_s: f64,
     input_window_s: f64,
     radio_profile: Option<String>,
+    #[serde(default)]
+    medium: Medium,
+    #[serde(default)]
+    mac_retry_count: u8,
+    frame_overhead_bytes: Option<u16>,
+    #[serde(default)]
+    cpu_profile: CpuProfile,
     #[serde(flatten)]
     other_keys: Map<String, Value>,
 }
@@ -64,6 +75,7 @@ impl Scenario {
             readings: Vec::new(),
             parameters: BTreeMap::new(),
             faults: Vec::new(),
+            cpu_profile: CpuProfile::None,
         }
     }
 
@@ -146,6 +158,10 @@ impl Scenario {
         if let Some(name) = settings.radio_profile.filter(|_| !keeps_radio) {
             self.deployment.radio = get_radio_profile(&name).map_err(|error| error.message)?;
         }
+        let radio = &mut self.deployment.radio;
+        (radio.medium, radio.mac_retry_count) = (settings.medium, settings.mac_retry_count);
+        radio.frame_overhead_bytes = settings.frame_overhead_bytes.unwrap_or(radio.frame_overhead_bytes);
+        self.cpu_profile = settings.cpu_profile;
         for field in &self.deployment.workflow.parameters {
             let name = &field.name;
             let values = match settings.other_keys.get(name) {

@@ -95,7 +95,7 @@ impl From<ManifestV1> for Manifest {
 
 impl From<RadioV1> for Radio {
     fn from(RadioV1 { bits_per_second, max_frame_bytes, frame_overhead_bytes }: RadioV1) -> Self {
-        Self { bits_per_second, max_frame_bytes, frame_overhead_bytes }
+        Self { frame_overhead_bytes, ..Self::new(bits_per_second, max_frame_bytes) }
     }
 }
 

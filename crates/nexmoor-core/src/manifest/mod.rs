@@ -1,11 +1,11 @@
 //! The operator-signed description of a mesh: devices, links, zones and the workflow.
 
-mod airtime;
 mod extent;
 mod flood_order;
 mod format_v1;
 mod mesh;
 mod paths;
+mod radio;
 mod signed;
 mod workflow;
 
@@ -19,6 +19,7 @@ pub(crate) use self::extent::Extent;
 pub(crate) use self::flood_order::FloodRole;
 pub use self::mesh::{Mesh, Neighbor};
 pub(crate) use self::paths::{Obstacles, Route, find_nearest_nodes, find_routes};
+pub use self::radio::{Medium, Radio};
 pub use self::signed::{MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES, ManifestHeader, SignedManifest};
 pub(crate) use self::signed::{compute_chunk_digest, list_children};
 pub use self::workflow::{
@@ -51,17 +52,6 @@ pub struct Manifest {
     pub zones: Vec<Zone>,
     /// The inputs, parameters, stages and policy.
     pub workflow: Workflow,
-}
-
-/// The radio's capacity.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Radio {
-    /// The transmitter's rate, or `None` for no limit.
-    pub bits_per_second: Option<u32>,
-    /// The largest frame, without `frame_overhead_bytes`.
-    pub max_frame_bytes: u16,
-    /// The bytes that the radio adds to each frame.
-    pub frame_overhead_bytes: u16,
 }
 
 /// One device. Its strings are inline, since every agent holds every device.

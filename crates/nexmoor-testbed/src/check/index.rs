@@ -89,7 +89,8 @@ impl<'a> HistoryIndex<'a> {
                         value: event.value,
                     });
                 }
-                HistoryEvent::Seal(seal) => seals.push(seal),
+                HistoryEvent::Seal(seal) | HistoryEvent::ReplicaRead(seal) => seals.push(seal),
+                HistoryEvent::Run(_) => {}
                 HistoryEvent::Answer(answer) => settled_answers.extend(answer.is_settled().then_some(answer)),
                 HistoryEvent::Traffic(event) => {
                     let total: &mut u64 = sent_bytes.entry((event.cycle, event.node)).or_default();

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, Write};
 
-use nexmoor_core::manifest::Workflow;
+use nexmoor_core::manifest::{Medium, Workflow};
 use nexmoor_core::{Label, Manifest, Reason, Round};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
-use super::{AnswerEvent, HistoryEvent, InputEvent, ParameterEvent, SealEvent, TrafficEvent};
+use super::{AnswerEvent, HistoryEvent, InputEvent, ParameterEvent, RunEvent, SealEvent, TrafficEvent};
+use crate::cpu::CpuProfile;
 use crate::names::{DeviceName, DeviceNames};
 
 /// Why a history cannot be read.
@@ -32,6 +33,14 @@ enum Reals {
 }
 
 #[derive(Serialize, Deserialize)]
+struct RecordLine {
+    node: DeviceName,
+    round: Round,
+    time_s: f64,
+    input: Option<Fields>,
+}
+
+#[derive(Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 enum Line {
     Input {
@@ -46,12 +55,8 @@ enum Line {
         #[serde(flatten)]
         parameters: Map<String, Value>,
     },
-    Seal {
-        node: DeviceName,
-        round: Round,
-        time_s: f64,
-        input: Option<Fields>,
-    },
+    Seal(RecordLine),
+    ReplicaRead(RecordLine),
     Answer {
         node: DeviceName,
         round: Round,
@@ -67,6 +72,9 @@ enum Line {
         contributor_count: u32,
         excluded: Vec<DeviceName>,
         absent: Vec<DeviceName>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        suspended: Vec<DeviceName>,
+        binding_cycle: Option<usize>,
         #[serde(flatten)]
         parameters: Map<String, Value>,
     },
@@ -74,6 +82,12 @@ enum Line {
         node: DeviceName,
         cycle: usize,
         sent_bytes: u64,
+    },
+    Run {
+        #[serde(default)]
+        medium: Medium,
+        #[serde(default)]
+        cpu_profile: CpuProfile,
     },
 }
 
@@ -130,6 +144,23 @@ impl HistoryFormat {
         self.input_names.iter().map(|name| fields.get(name).copied().flatten().unwrap_or(f64::NAN)).collect()
     }
 
+    fn format_record(&self, SealEvent { node, round, time_s, input }: SealEvent) -> RecordLine {
+        RecordLine {
+            node: self.names.get_name(node),
+            round,
+            time_s,
+            input: input.map(|input| self.format_fields(input)),
+        }
+    }
+
+    fn parse_record(
+        &self,
+        RecordLine { node, round, time_s, input }: RecordLine,
+    ) -> Result<SealEvent, String> {
+        let input = input.map(|input| self.parse_fields(&input));
+        Ok(SealEvent { node: self.names.find_node(&node)?, round, time_s, input })
+    }
+
     fn format_line(&self, event: HistoryEvent) -> Line {
         let names = &self.names;
         match event {
@@ -141,12 +172,9 @@ impl HistoryFormat {
                     Map::from_iter([(self.parameter_names[parameter_index].clone(), json!(value))]);
                 Line::Quota { submit_s, ack_s, parameters }
             }
-            HistoryEvent::Seal(SealEvent { node, round, time_s, input }) => Line::Seal {
-                node: names.get_name(node),
-                round,
-                time_s,
-                input: input.map(|input| self.format_fields(input)),
-            },
+            HistoryEvent::Seal(record) => Line::Seal(self.format_record(record)),
+            HistoryEvent::ReplicaRead(record) => Line::ReplicaRead(self.format_record(record)),
+            HistoryEvent::Run(RunEvent { medium, cpu_profile }) => Line::Run { medium, cpu_profile },
             HistoryEvent::Answer(answer) => Line::Answer {
                 node: names.get_name(answer.node),
                 round: answer.round,
@@ -163,6 +191,8 @@ impl HistoryFormat {
                 contributor_count: answer.contributor_count,
                 excluded: names.get_names(&answer.excluded),
                 absent: names.get_names(&answer.absent),
+                suspended: names.get_names(&answer.suspended),
+                binding_cycle: answer.binding_cycle,
                 parameters: self
                     .parameter_names
                     .iter()
@@ -195,10 +225,9 @@ impl HistoryFormat {
                     .ok_or_else(|| format!("expected one of the parameters {:?}", self.parameter_names))?;
                 HistoryEvent::Parameter(ParameterEvent { parameter_index, submit_s, ack_s, value })
             }
-            Line::Seal { node, round, time_s, input } => {
-                let input = input.map(|input| self.parse_fields(&input));
-                HistoryEvent::Seal(SealEvent { node: names.find_node(&node)?, round, time_s, input })
-            }
+            Line::Seal(record) => HistoryEvent::Seal(self.parse_record(record)?),
+            Line::ReplicaRead(record) => HistoryEvent::ReplicaRead(self.parse_record(record)?),
+            Line::Run { medium, cpu_profile } => HistoryEvent::Run(RunEvent { medium, cpu_profile }),
             Line::Answer {
                 node,
                 round,
@@ -212,6 +241,8 @@ impl HistoryFormat {
                 contributor_count,
                 excluded,
                 absent,
+                suspended,
+                binding_cycle,
                 parameters,
             } => HistoryEvent::Answer(AnswerEvent {
                 node: names.find_node(&node)?,
@@ -237,6 +268,8 @@ impl HistoryFormat {
                 contributor_count,
                 excluded: names.find_nodes(&excluded)?.into(),
                 absent: names.find_nodes(&absent)?.into(),
+                suspended: names.find_nodes(&suspended)?.into(),
+                binding_cycle,
                 parameters: self.parameter_names.iter().map(|name| parameters.get(name)?.as_f64()).collect(),
             }),
             Line::Traffic { node, cycle, sent_bytes } => {

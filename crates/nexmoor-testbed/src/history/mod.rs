@@ -4,9 +4,11 @@ mod file;
 
 use std::sync::Arc;
 
+use nexmoor_core::manifest::Medium;
 use nexmoor_core::{Answer, NodeId, Reason, Round};
 
 pub use self::file::{HistoryError, HistoryFormat};
+use crate::cpu::CpuProfile;
 
 /// One line of a history.
 #[derive(Clone, Debug, PartialEq)]
@@ -15,8 +17,21 @@ pub enum HistoryEvent {
     Input(InputEvent),
     Parameter(ParameterEvent),
     Seal(SealEvent),
+    /// The input that a decided round took from a device's replicas. It overrides the device's own seal, and its
+    /// `time_s` is when the read began.
+    ReplicaRead(SealEvent),
     Answer(AnswerEvent),
     Traffic(TrafficEvent),
+    Run(RunEvent),
+}
+
+/// The conditions that a run applied. A history has one.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct RunEvent {
+    /// The medium.
+    pub medium: Medium,
+    /// The processor.
+    pub cpu_profile: CpuProfile,
 }
 
 /// One submission of an input, as the client saw it.
@@ -83,6 +98,10 @@ pub struct AnswerEvent {
     pub excluded: Arc<[NodeId]>,
     /// The absent devices, ascending.
     pub absent: Arc<[NodeId]>,
+    /// The suspended devices, ascending.
+    pub suspended: Arc<[NodeId]>,
+    /// The scenario's cycle, from 0, if this round is that cycle's binding round.
+    pub binding_cycle: Option<usize>,
     /// The value of each workflow parameter in this round.
     pub parameters: Vec<Option<f64>>,
 }
@@ -102,6 +121,8 @@ impl AnswerEvent {
             contributor_count: answer.contributor_count,
             excluded: answer.excluded.into(),
             absent: answer.absent.into(),
+            suspended: Arc::default(),
+            binding_cycle: None,
             parameters: answer.parameters,
         }
     }

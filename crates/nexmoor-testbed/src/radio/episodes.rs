@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use crate::fault::Fault;
 use crate::random::{Generator, sample_exponential};
 
+#[derive(Clone)]
 pub(super) struct Episodes {
     generator: Generator,
     duration_s: f64,
@@ -41,4 +42,12 @@ impl Episodes {
         let start_s = self.starts_s.iter().rev().find(|start_s| **start_s <= time_s)?;
         Some((start_s + self.duration_s).min(self.until_s)).filter(|end_s| *end_s > time_s)
     }
+}
+
+/// Returns the first time from `time_s` on that no episode covers.
+pub(super) fn skip_episodes(sources: &mut [Episodes], now_s: f64, mut time_s: f64) -> f64 {
+    while let Some(end_s) = sources.iter_mut().find_map(|episodes| episodes.find_end(now_s, time_s)) {
+        time_s = end_s;
+    }
+    time_s
 }

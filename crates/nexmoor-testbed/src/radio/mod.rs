@@ -1,10 +1,14 @@
 //! One device's radio, without I/O: the transmit queue, airtime, loss, delay and radio faults.
 //!
-//! The sender decides a frame's fate when it queues the frame. The driver delivers each resulting
+//! On the ideal medium, the sender decides a frame's outcome when it queues the frame. On the others, a [`Channel`]
+//! does so when the transmission ends. The driver delivers each resulting
 //! [`Delivery`] at its `arrival_s`, and the receiver holds it until [`DeviceRadio::get_release_time`].
 //! Times are seconds from time 0, and `now_s` never decreases.
 
+mod channel;
+mod contention;
 mod episodes;
+mod transmissions;
 
 use std::collections::VecDeque;
 
@@ -12,7 +16,8 @@ use nexmoor_core::manifest::Radio;
 use nexmoor_core::{Mesh, NodeId};
 use rand::Rng;
 
-use self::episodes::Episodes;
+pub use self::channel::{Channel, FrameOutcome, Stations, create_channel};
+use self::episodes::{Episodes, skip_episodes};
 use crate::fault::{Fault, FaultKind, flip_bits};
 use crate::random::{Generator, create_generator};
 
@@ -72,7 +77,11 @@ pub struct DeviceRadio {
     links: Vec<RadioLink>,
     generator: Generator,
     frame_faults: Vec<FrameFault>,
-    stalls: Vec<Episodes>,
+    transmit_stalls: Vec<Episodes>,
+    /// The same episodes. The receiver and the transmitter query them at different times.
+    receive_stalls: Vec<Episodes>,
+    /// When the device is killed, and sends no MAC acknowledgment.
+    power_outages_s: Vec<std::ops::Range<f64>>,
     bursts: Vec<Episodes>,
     /// When each queued frame has left the transmitter, ascending.
     queue_ends_s: VecDeque<f64>,
@@ -112,7 +121,9 @@ impl DeviceRadio {
             links: Vec::new(),
             generator: create_generator(seed, "radio", node.0.into()),
             frame_faults: Vec::new(),
-            stalls: Vec::new(),
+            transmit_stalls: Vec::new(),
+            receive_stalls: Vec::new(),
+            power_outages_s: Vec::new(),
             bursts: Vec::new(),
             queue_ends_s: VecDeque::new(),
             sent_bytes_by_cycle: Vec::new(),
@@ -121,7 +132,8 @@ impl DeviceRadio {
 
     /// Adds a fault that affects this device. A fault that is not about the radio is ignored.
     pub fn add_fault(&mut self, fault: &Fault) {
-        let stream_index = ((self.stalls.len() + self.bursts.len()) as u64) << 32 | u64::from(self.node.0);
+        let stream_index =
+            ((self.transmit_stalls.len() + self.bursts.len()) as u64) << 32 | u64::from(self.node.0);
         let create_episodes = |duration_ms, mean_interval_s| {
             Episodes::new(
                 fault,
@@ -132,7 +144,9 @@ impl DeviceRadio {
         };
         let effect = match fault.kind {
             FaultKind::Stall { duration_ms, mean_interval_s } => {
-                return self.stalls.push(create_episodes(duration_ms, mean_interval_s));
+                let episodes = create_episodes(duration_ms, mean_interval_s);
+                self.receive_stalls.push(episodes.clone());
+                return self.transmit_stalls.push(episodes);
             }
             FaultKind::BurstLoss { duration_ms, mean_interval_s } => {
                 return self.bursts.push(create_episodes(duration_ms, mean_interval_s));
@@ -147,21 +161,52 @@ impl DeviceRadio {
             FaultKind::Duplicates { probability, max_delay_ms } => {
                 FrameEffect::Duplicate { probability, max_delay_s: max_delay_ms / 1e3 }
             }
+            ref kind if kind.is_kill() => return self.power_outages_s.push(fault.at_s..fault.until_s),
             _ => return,
         };
         self.frame_faults.push(FrameFault { interval_s: fault.at_s..fault.until_s, effect });
     }
 
-    /// Queues `frame` for `receiver`, and returns the copies that will arrive: none, one or two.
+    /// Returns the devices in range.
+    pub fn get_neighbors(&self) -> impl Iterator<Item = NodeId> {
+        self.links.iter().map(|link| link.neighbor)
+    }
+
+    /// Checks that `receiver` is in range and that `frame` fits the profile.
+    pub fn validate_frame(&self, receiver: NodeId, frame: &[u8]) -> Result<(), SendError> {
+        let (byte_count, max_byte_count) = (frame.len(), self.profile.max_frame_bytes);
+        if self.get_neighbors().all(|neighbor| neighbor != receiver) {
+            Err(SendError::NotNeighbor(receiver))
+        } else if byte_count > usize::from(max_byte_count) {
+            Err(SendError::FrameTooLarge { byte_count, max_byte_count })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Queues `frame` for `receiver` on the ideal medium, and returns the copies that will arrive.
     pub fn send_frame(
         &mut self,
         now_s: f64,
         receiver: NodeId,
-        mut frame: Vec<u8>,
+        frame: Vec<u8>,
     ) -> Result<impl Iterator<Item = Delivery> + use<>, SendError> {
-        let link = self.links.iter().find(|link| link.neighbor == receiver);
-        let &RadioLink { loss, delay_s, .. } = link.ok_or(SendError::NotNeighbor(receiver))?;
+        self.validate_frame(receiver, &frame)?;
         let end_s = self.reserve_airtime(now_s, frame.len())?;
+        Ok(self.propagate_frame(now_s, end_s, receiver, frame))
+    }
+
+    /// Applies the link's loss, delay and faults to a valid frame whose transmission ends at `end_s`. Returns the
+    /// copies that will arrive: none, one or two.
+    pub fn propagate_frame(
+        &mut self,
+        now_s: f64,
+        end_s: f64,
+        receiver: NodeId,
+        mut frame: Vec<u8>,
+    ) -> impl Iterator<Item = Delivery> + use<> {
+        let link = self.links.iter().find(|link| link.neighbor == receiver);
+        let &RadioLink { loss, delay_s, .. } = link.expect("`validate_frame` accepted the receiver");
         let mut is_lost = self.generator.random::<f64>() < loss
             || self.bursts.iter_mut().any(|burst| burst.find_end(now_s, end_s).is_some());
         let arrival_s =
@@ -183,17 +228,11 @@ impl DeviceRadio {
         }
         let duplicate =
             duplicate_arrival_s.map(|arrival_s| Delivery { arrival_s, receiver, frame: frame.clone() });
-        Ok(std::iter::once(Delivery { arrival_s, receiver, frame })
-            .chain(duplicate)
-            .filter(move |_| !is_lost))
+        std::iter::once(Delivery { arrival_s, receiver, frame }).chain(duplicate).filter(move |_| !is_lost)
     }
 
     /// Takes a queue entry and counts the traffic. Returns when the frame has left the transmitter.
     fn reserve_airtime(&mut self, now_s: f64, byte_count: usize) -> Result<f64, SendError> {
-        let max_byte_count = self.profile.max_frame_bytes;
-        if byte_count > usize::from(max_byte_count) {
-            return Err(SendError::FrameTooLarge { byte_count, max_byte_count });
-        }
         while self.queue_ends_s.pop_front_if(|end_s| *end_s <= now_s).is_some() {}
         if self.queue_ends_s.len() >= QUEUE_FRAME_COUNT {
             return Err(SendError::QueueFull);
@@ -201,26 +240,34 @@ impl DeviceRadio {
         let sent_bytes = byte_count as u64 + u64::from(self.profile.frame_overhead_bytes);
         let airtime_s =
             self.profile.bits_per_second.map_or(0.0, |rate| 8.0 * sent_bytes as f64 / f64::from(rate));
-        let end_s = self.skip_stalls(now_s, self.queue_ends_s.back().copied().unwrap_or(now_s)) + airtime_s;
+        let idle_s = self.queue_ends_s.back().copied().unwrap_or(now_s);
+        let end_s = skip_episodes(&mut self.transmit_stalls, now_s, idle_s) + airtime_s;
         self.queue_ends_s.push_back(end_s);
+        self.count_bytes(now_s, sent_bytes);
+        Ok(end_s)
+    }
+
+    /// Adds `sent_bytes` to the traffic of the cycle that contains `now_s`.
+    pub fn count_bytes(&mut self, now_s: f64, sent_bytes: u64) {
         if now_s >= 0.0 {
             let cycle = (now_s / self.cycle_duration_s) as usize;
             self.sent_bytes_by_cycle.resize(self.sent_bytes_by_cycle.len().max(cycle + 1), 0);
             self.sent_bytes_by_cycle[cycle] += sent_bytes;
         }
-        Ok(end_s)
     }
 
-    fn skip_stalls(&mut self, now_s: f64, mut time_s: f64) -> f64 {
-        while let Some(end_s) = self.stalls.iter_mut().find_map(|stall| stall.find_end(now_s, time_s)) {
-            time_s = end_s;
-        }
-        time_s
+    fn is_powered(&self, time_s: f64) -> bool {
+        !self.power_outages_s.iter().any(|outage_s| outage_s.contains(&time_s))
+    }
+
+    /// Returns when the transmitter can start: at `now_s`, or after the stall.
+    pub fn get_transmit_time(&mut self, now_s: f64) -> f64 {
+        skip_episodes(&mut self.transmit_stalls, now_s, now_s)
     }
 
     /// Returns when the agent gets a frame that reaches this radio at `now_s`: at once, or after the stall.
     pub fn get_release_time(&mut self, now_s: f64) -> f64 {
-        self.skip_stalls(now_s, now_s)
+        skip_episodes(&mut self.receive_stalls, now_s, now_s)
     }
 
     /// Returns the bytes sent during `cycle`, with the overhead of each frame.

@@ -1,6 +1,6 @@
 //! One simulated device: a real agent between a modelled radio, disk and client.
 //!
-//! A device shares no mutable state with any other, and affects others only through [`Output::frames`].
+//! A device shares no mutable state with any other, and affects others only through its [`Output`].
 
 use std::sync::{Arc, Mutex};
 
@@ -10,13 +10,14 @@ use nexmoor_core::{Agent, Event, Instant, NodeId};
 use super::client::Client;
 use super::disk::Disk;
 use super::fleet::{Fleet, Membership};
-use super::queue::{Action, EventQueue, Microseconds, QueuedEvent, to_microseconds, to_seconds};
+use super::queue::{Action, EventKey, EventQueue};
 use super::{DeviceStatistics, Environment, MessageCounts, Violation};
 use crate::fault::{DeviceCondition, Fault};
 use crate::history::{AnswerEvent, HistoryEvent, InputEvent, ParameterEvent, SealEvent};
 use crate::monitor::VersionMonitor;
-use crate::radio::{DeviceRadio, SendError};
+use crate::radio::{Delivery, DeviceRadio, SendError};
 use crate::random::create_generator;
+use crate::time::{Microseconds, to_microseconds, to_seconds};
 use crate::workload::InputSubmission;
 
 /// The frames that a stalled radio or a paused agent's socket can hold.
@@ -27,7 +28,10 @@ const MAX_REPEAT_COUNT: u32 = 10_000;
 /// What a device produced since the simulation last collected it.
 #[derive(Default)]
 pub(super) struct Output {
-    pub frames: Vec<(NodeId, QueuedEvent)>,
+    /// Frames for the channel, each with its send time and receiver.
+    pub frames: Vec<(Microseconds, NodeId, Vec<u8>)>,
+    /// Frames that will arrive over the ideal medium.
+    pub deliveries: Vec<Delivery>,
     pub history: Vec<HistoryEvent>,
     pub other_events: Vec<(f64, NodeId, Event)>,
     pub violations: Vec<Violation>,
@@ -90,7 +94,7 @@ impl Device {
             environment,
             node,
             now,
-            queue: EventQueue::new(),
+            queue: EventQueue::default(),
             sequence: 0,
             agent: None,
             boot_time: now,
@@ -112,18 +116,20 @@ impl Device {
         device
     }
 
-    fn create_event(&mut self, time: Microseconds, action: Action) -> QueuedEvent {
+    pub fn schedule_action(&mut self, time: Microseconds, action: Action) {
         self.sequence += 1;
-        QueuedEvent { time: time.max(self.now), source: self.node, sequence: self.sequence, action }
+        self.queue.push_event(time.max(self.now), EventKey::new(&action, self.node, self.sequence), action);
     }
 
-    pub fn schedule_action(&mut self, time: Microseconds, action: Action) {
-        let event = self.create_event(time, action);
-        self.queue.push(event);
+    /// Schedules the arrival of `frame`. The frames of one sender must be added in a deterministic order.
+    pub fn schedule_arrival(&mut self, time: Microseconds, sender: NodeId, frame: Vec<u8>) {
+        self.sequence += 1;
+        let action = Action::ReceiveFrame(frame);
+        self.queue.push_event(time, EventKey::new(&action, sender, self.sequence), action);
     }
 
     pub fn get_next_time(&self) -> Microseconds {
-        self.queue.peek().map_or(self.timeout, |event| event.time.min(self.timeout))
+        self.queue.get_next_time().min(self.timeout)
     }
 
     /// Returns the reading of the agent's monotonic clock, which starts at its boot.
@@ -142,9 +148,7 @@ impl Device {
     fn handle_next_event(&mut self) {
         self.now = self.get_next_time();
         self.statistics.event_count += 1;
-        if self.queue.peek().is_none_or(|event| event.time > self.now) {
-            self.update_agent(Agent::handle_timeout);
-        } else if let Some(QueuedEvent { source, action, .. }) = self.queue.pop() {
+        if let Some((_, EventKey { source, .. }, action)) = self.queue.pop_before(self.now + 1) {
             match action {
                 Action::ReceiveFrame(frame) => self.receive_frame(source, frame),
                 Action::ReleaseFrames => self.release_frames(),
@@ -154,6 +158,8 @@ impl Device {
                 Action::UpdateCondition => self.update_condition(),
                 Action::TakeSnapshot(fault_index) => self.disk.take_snapshot(fault_index),
             }
+        } else {
+            self.update_agent(Agent::handle_timeout);
         }
     }
 
@@ -304,15 +310,18 @@ impl Device {
     }
 
     fn send_frame(&mut self, receiver: NodeId, frame: Vec<u8>) {
-        match self.radio.send_frame(to_seconds(self.now), receiver, frame) {
-            Ok(deliveries) => {
-                self.statistics.sent_frame_count += 1;
-                for delivery in deliveries {
-                    let time = to_microseconds(delivery.arrival_s).max(self.now + self.environment.lookahead);
-                    let event = self.create_event(time, Action::ReceiveFrame(delivery.frame));
-                    self.output.frames.push((receiver, event));
-                }
-            }
+        let result = if self.environment.has_channel {
+            let result = self.radio.validate_frame(receiver, &frame);
+            result.map(|()| self.output.frames.push((self.now, receiver, frame)))
+        } else {
+            let earliest_s = to_seconds(self.now + self.environment.lookahead);
+            let apply_lookahead =
+                |delivery: Delivery| Delivery { arrival_s: delivery.arrival_s.max(earliest_s), ..delivery };
+            let result = self.radio.send_frame(to_seconds(self.now), receiver, frame);
+            result.map(|deliveries| self.output.deliveries.extend(deliveries.map(apply_lookahead)))
+        };
+        match result {
+            Ok(()) => self.statistics.sent_frame_count += 1,
             Err(SendError::QueueFull) => self.statistics.refused_frame_count += 1,
             Err(error) => self.report_violation(error.to_string()),
         }

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use rand::Rng;
 
-use super::queue::Microseconds;
 use crate::fault::{FaultKind, damage_state};
 use crate::random::Generator;
+use crate::time::Microseconds;
 
 /// The time to write and sync the state.
 const WRITE_LATENCY_US: std::ops::Range<Microseconds> = 2_000..6_000;

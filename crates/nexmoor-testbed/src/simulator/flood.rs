@@ -3,21 +3,18 @@
 //! Each device sends the frame once to each neighbor that lacks it, through the same radio model and faults as
 //! the agents, and repeats it one round trip after a loss. Acknowledgments are free, so this is optimistic.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
 use nexmoor_core::{Mesh, NodeId};
 
-use super::queue::{to_microseconds, to_seconds};
 use crate::fault::{Fault, FaultKind, group_faults_by_node};
-use crate::radio::DeviceRadio;
+use crate::radio::{Delivery, DeviceRadio, Stations, create_channel};
+use crate::time::{Microseconds, TimeQueue, to_microseconds, to_seconds};
 
 const FRAME_BYTES: usize = 40;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum FloodEvent {
     Receive(NodeId),
-    Send { sender: NodeId, neighbor_index: usize },
+    Send { sender: NodeId, receiver: NodeId },
 }
 
 /// One measurement's mesh and interval.
@@ -71,23 +68,26 @@ impl Flood<'_> {
     }
 
     fn find_last_receiver(&self, source: NodeId) -> Option<(NodeId, f64)> {
-        let (manifest, mut radios) = (self.mesh.get_manifest(), self.create_radios());
-        let airtime_s = manifest.radio.get_airtime(FRAME_BYTES as u32).as_secs_f64();
-        let mut is_waiting = vec![false; radios.len()];
+        let mut channel = create_channel(self.mesh.get_manifest().radio);
+        let mut stations =
+            FloodStations { mesh: self.mesh, radios: self.create_radios(), events: TimeQueue::default() };
+        let mut is_waiting = vec![false; stations.radios.len()];
         self.nodes.iter().for_each(|node| is_waiting[node.to_index()] = true);
         let mut waiting_count = self.nodes.len();
-        let mut queue =
-            BinaryHeap::from([Reverse((to_microseconds(self.start_s), FloodEvent::Receive(source)))]);
-        while let Some(Reverse((time, event))) =
-            queue.pop().filter(|Reverse((time, _))| to_seconds(*time) < self.end_s)
-        {
+        stations.schedule_event(self.start_s, FloodEvent::Receive(source));
+        loop {
+            while let Some(channel) =
+                channel.as_mut().filter(|channel| channel.get_next_time() < stations.events.get_next_time())
+            {
+                channel.run_until(channel.get_next_time() + 1, &mut stations);
+            }
+            let (time, event, ()) = stations.events.pop_before(to_microseconds(self.end_s))?;
             let now_s = to_seconds(time);
-            let mut schedule_event = |time_s, event| queue.push(Reverse((to_microseconds(time_s), event)));
             match event {
                 FloodEvent::Receive(node) if is_waiting[node.to_index()] => {
-                    let release_s = radios[node.to_index()].get_release_time(now_s);
+                    let release_s = stations.get_radio(node).get_release_time(now_s);
                     if release_s > now_s {
-                        schedule_event(release_s, event);
+                        stations.schedule_event(release_s, event);
                         continue;
                     }
                     is_waiting[node.to_index()] = false;
@@ -95,28 +95,62 @@ impl Flood<'_> {
                     if waiting_count == 0 {
                         return Some((node, now_s));
                     }
-                    for neighbor_index in 0..self.mesh.get_neighbors(node).len() {
-                        schedule_event(now_s, FloodEvent::Send { sender: node, neighbor_index });
+                    for neighbor in self.mesh.get_neighbors(node) {
+                        stations.schedule_event(
+                            now_s,
+                            FloodEvent::Send { sender: node, receiver: neighbor.node },
+                        );
                     }
                 }
-                FloodEvent::Receive(_) => {}
-                FloodEvent::Send { sender, neighbor_index } => {
-                    let neighbor = self.mesh.get_neighbors(sender)[neighbor_index];
-                    if !is_waiting[neighbor.node.to_index()] {
-                        continue;
-                    }
-                    let deliveries =
-                        radios[sender.to_index()].send_frame(now_s, neighbor.node, vec![0; FRAME_BYTES]);
-                    let delay_s = f64::from(manifest.links[neighbor.link_index as usize].delay_ms) / 1e3;
-                    match deliveries.ok().and_then(|mut deliveries| deliveries.next()) {
-                        Some(delivery) => {
-                            schedule_event(delivery.arrival_s, FloodEvent::Receive(neighbor.node))
-                        }
-                        None => schedule_event(now_s + (2.0 * (delay_s + airtime_s)).max(1e-3), event),
+                FloodEvent::Send { sender, receiver } if is_waiting[receiver.to_index()] => {
+                    match &mut channel {
+                        Some(channel) => channel.enqueue_frame(time, sender, receiver, vec![0; FRAME_BYTES]),
+                        None => stations.send_frame(time, sender, receiver),
                     }
                 }
+                _ => {}
             }
         }
-        None
+    }
+}
+
+struct FloodStations<'a> {
+    mesh: &'a Mesh,
+    radios: Vec<DeviceRadio>,
+    events: TimeQueue<FloodEvent, ()>,
+}
+
+impl FloodStations<'_> {
+    fn schedule_event(&mut self, time_s: f64, event: FloodEvent) {
+        self.events.push_event(to_microseconds(time_s), event, ());
+    }
+
+    /// Sends the frame on the ideal medium.
+    fn send_frame(&mut self, time: Microseconds, sender: NodeId, receiver: NodeId) {
+        let deliveries = self.get_radio(sender).send_frame(to_seconds(time), receiver, vec![0; FRAME_BYTES]);
+        let airtime = self.mesh.get_manifest().radio.get_airtime(FRAME_BYTES as u32);
+        match deliveries.ok().and_then(|mut deliveries| deliveries.next()) {
+            Some(delivery) => self.deliver_frame(sender, delivery),
+            None => self.record_loss(time + airtime.as_micros() as Microseconds, sender, receiver),
+        }
+    }
+}
+
+impl Stations for FloodStations<'_> {
+    fn get_radio(&mut self, node: NodeId) -> &mut DeviceRadio {
+        &mut self.radios[node.to_index()]
+    }
+
+    fn deliver_frame(&mut self, _: NodeId, delivery: Delivery) {
+        self.schedule_event(delivery.arrival_s, FloodEvent::Receive(delivery.receiver));
+    }
+
+    fn record_loss(&mut self, time: Microseconds, sender: NodeId, receiver: NodeId) {
+        let manifest = self.mesh.get_manifest();
+        let neighbor = self.mesh.get_neighbors(sender).iter().find(|neighbor| neighbor.node == receiver);
+        let delay_ms = neighbor.map_or(0.0, |neighbor| manifest.links[neighbor.link_index as usize].delay_ms);
+        let timeout_s =
+            2e-3 * f64::from(delay_ms) + manifest.radio.get_airtime(FRAME_BYTES as u32).as_secs_f64();
+        self.schedule_event(to_seconds(time) + timeout_s.max(1e-3), FloodEvent::Send { sender, receiver });
     }
 }

@@ -5,9 +5,9 @@ use std::sync::{Arc, PoisonError};
 use nexmoor_core::{Agent, Event, Instant, Mesh, NodeId};
 use nexmoor_plan::Plan;
 
-use super::queue::to_seconds;
 use super::{DeviceStatistics, MessageCounts, Simulation, Violation};
 use crate::history::HistoryEvent;
+use crate::time::to_seconds;
 
 impl Simulation {
     /// Returns the current time.

@@ -8,10 +8,11 @@ use rand::Rng;
 
 use super::device::Device;
 use super::messages::DeviceFilter;
-use super::queue::{Action, to_microseconds, to_seconds};
+use super::queue::Action;
 use crate::fault::{DeviceCondition, Fault, FaultKind, FirmwareMode};
 use crate::firmware::Firmware;
 use crate::random::create_generator;
+use crate::time::{to_microseconds, to_seconds};
 
 impl Device {
     /// Adds a fault that affects this device. Any part of it that lies in the past has no effect.

@@ -37,14 +37,15 @@ use self::device::Device;
 use self::fleet::Fleets;
 pub use self::flood::Flood;
 pub use self::messages::{MessageCount, MessageCounts};
-use self::queue::{Action, Microseconds, to_microseconds};
+use self::queue::Action;
 use self::scheduler::Scheduler;
 pub use self::summary::{CycleSummary, Percentiles, StageSummary};
 use crate::fault::{Fault, group_faults_by_node};
-use crate::history::{HistoryEvent, TrafficEvent};
+use crate::history::{HistoryEvent, RunEvent, TrafficEvent};
 use crate::monitor::FaultSummary;
-use crate::radio::RELATIVE_JITTER;
+use crate::radio::{Channel, RELATIVE_JITTER, create_channel};
 use crate::scenario::Scenario;
+use crate::time::{Microseconds, to_microseconds};
 use crate::workload::{InputSubmission, Workload};
 
 /// The agents boot this long before time 0.
@@ -105,6 +106,12 @@ pub struct DeviceStatistics {
     pub sent_frame_count: u64,
     /// The frames that its radio refused because the queue was full.
     pub refused_frame_count: u64,
+    /// Its transmissions that another one overlapped at the receiver.
+    pub collision_count: u64,
+    /// Its transmissions during which the receiver transmitted.
+    pub half_duplex_loss_count: u64,
+    /// Its attempts for which carrier sense never found the channel idle.
+    pub channel_access_failure_count: u64,
     /// The writes that it started.
     pub write_count: u64,
     /// The new values whose versions were checked.
@@ -125,6 +132,8 @@ struct Environment {
     epoch: Duration,
     /// The shortest time from sending a frame to its arrival.
     lookahead: Microseconds,
+    /// Whether a [`Channel`] carries the frames.
+    has_channel: bool,
     /// One for each device of the first plan.
     fault_summaries: Vec<RwLock<FaultSummary>>,
 }
@@ -154,6 +163,16 @@ impl Simulation {
 
     /// Runs `scenario` up to time 0 under a `plan` of its deployment.
     pub fn with_plan(scenario: &Scenario, plan: Plan, options: SimulationOptions) -> Result<Self, PlanError> {
+        Self::with_channel(scenario, plan, options, create_channel(scenario.deployment.radio))
+    }
+
+    /// As [`Self::with_plan`], with `channel` in place of the scenario's medium. `None` is the ideal medium.
+    pub fn with_channel(
+        scenario: &Scenario,
+        plan: Plan,
+        options: SimulationOptions,
+        channel: Option<Box<dyn Channel>>,
+    ) -> Result<Self, PlanError> {
         scenario.validate()?;
         let thread_pool = (options.thread_count > 1)
             .then(|| rayon::ThreadPoolBuilder::new().num_threads(options.thread_count).build())
@@ -175,6 +194,7 @@ impl Simulation {
             options,
             epoch,
             lookahead,
+            has_channel: channel.is_some(),
             fault_summaries,
         });
 
@@ -199,7 +219,9 @@ impl Simulation {
             let action = Action::SubmitParameter(submission.parameter_index, Box::new(parameter));
             devices[submission.node.to_index()].schedule_action(time, action);
         }
-        let (scheduler, end_s) = (Scheduler::new(devices, lookahead), scenario.get_end_s());
+        let (mut scheduler, end_s) = (Scheduler::new(devices, lookahead, channel), scenario.get_end_s());
+        let run = RunEvent { medium: scenario.deployment.radio.medium, cpu_profile: scenario.cpu_profile };
+        scheduler.output.history.push(HistoryEvent::Run(run));
         let mut simulation = Self {
             environment,
             scheduler,

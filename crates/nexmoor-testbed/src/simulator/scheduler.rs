@@ -1,7 +1,8 @@
 //! Conservative parallel execution.
 //!
 //! No frame arrives sooner than the lookahead after it was sent. Within a window of that length the devices are
-//! therefore independent, and the result is the same for any number of threads.
+//! therefore independent, and the result is the same for any number of threads. The channel, if the medium has
+//! one, then runs through the same window on one thread.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -10,7 +11,8 @@ use nexmoor_core::NodeId;
 use rayon::prelude::*;
 
 use super::device::{Device, Output};
-use super::queue::Microseconds;
+use crate::radio::{Channel, Delivery, DeviceRadio, FrameOutcome, Stations};
+use crate::time::{Microseconds, to_microseconds};
 
 /// A window with fewer active devices runs on the calling thread, since waking others would take longer.
 const MIN_PARALLEL_DEVICE_COUNT: usize = 12;
@@ -22,16 +24,22 @@ pub(super) struct Scheduler {
     next_times: Vec<Microseconds>,
     agenda: BinaryHeap<Reverse<(Microseconds, NodeId)>>,
     lookahead: Microseconds,
+    /// `None` on the ideal medium.
+    channel: Option<Box<dyn Channel>>,
+    /// The end of the latest window.
+    now: Microseconds,
     pub output: Output,
 }
 
 impl Scheduler {
-    pub fn new(devices: Vec<Device>, lookahead: Microseconds) -> Self {
+    pub fn new(devices: Vec<Device>, lookahead: Microseconds, channel: Option<Box<dyn Channel>>) -> Self {
         let mut scheduler = Self {
             next_times: vec![Microseconds::MAX; devices.len()],
             devices: devices.into_iter().map(|device| Some(Box::new(device))).collect(),
             agenda: BinaryHeap::new(),
             lookahead,
+            channel,
+            now: Microseconds::MIN,
             output: Output::default(),
         };
         (0..scheduler.devices.len() as u32).for_each(|index| scheduler.collect_output(NodeId(index)));
@@ -84,20 +92,29 @@ impl Scheduler {
         self.output.history.append(&mut device.output.history);
         self.output.other_events.append(&mut device.output.other_events);
         self.output.violations.append(&mut device.output.violations);
-        let (mut frames, next_time) = (std::mem::take(&mut device.output.frames), device.get_next_time());
-        self.advance_next_time(node, next_time);
-        for (receiver, event) in frames.drain(..) {
-            self.advance_next_time(receiver, event.time);
-            self.get_device_mut(receiver).queue.push(event);
+        if let Some(channel) = &mut self.channel {
+            for (time, receiver, frame) in device.output.frames.drain(..) {
+                channel.enqueue_frame(time, node, receiver, frame);
+            }
         }
-        self.get_device_mut(node).output.frames = frames;
+        let (mut deliveries, next_time) =
+            (std::mem::take(&mut device.output.deliveries), device.get_next_time());
+        self.advance_next_time(node, next_time);
+        deliveries.drain(..).for_each(|delivery| self.deliver_frame(node, delivery));
+        self.get_device_mut(node).output.deliveries = deliveries;
+    }
+
+    fn get_next_time(&self) -> Microseconds {
+        let channel_time = self.channel.as_ref().map_or(Microseconds::MAX, |channel| channel.get_next_time());
+        self.agenda.peek().map_or(channel_time, |Reverse((time, _))| channel_time.min(*time))
     }
 
     /// Handles every event before `end`. With `is_parallel`, it uses the current rayon thread pool.
     pub fn run_until(&mut self, end: Microseconds, is_parallel: bool) {
         let (mut active_devices, mut active_nodes) = (Vec::new(), Vec::new());
-        while let Some(&Reverse((start, _))) = self.agenda.peek().filter(|Reverse((start, _))| *start < end) {
+        while let Some(start) = Some(self.get_next_time()).filter(|start| *start < end) {
             let window_end = end.min(start + self.lookahead);
+            self.now = window_end;
             while let Some(&Reverse((time, node))) =
                 self.agenda.peek().filter(|Reverse((time, _))| *time < window_end)
             {
@@ -117,6 +134,37 @@ impl Scheduler {
                 self.devices[node.to_index()] = Some(device);
             }
             active_nodes.drain(..).for_each(|node| self.collect_output(node));
+            if let Some(mut channel) = self.channel.take() {
+                channel.run_until(window_end, self);
+                self.channel = Some(channel);
+            }
+        }
+    }
+}
+
+impl Stations for Scheduler {
+    fn get_radio(&mut self, node: NodeId) -> &mut DeviceRadio {
+        &mut self.get_device_mut(node).radio
+    }
+
+    fn deliver_frame(&mut self, sender: NodeId, Delivery { arrival_s, receiver, frame }: Delivery) {
+        // A link without delay is the exception to the lookahead.
+        let time = to_microseconds(arrival_s).max(self.now);
+        self.advance_next_time(receiver, time);
+        self.get_device_mut(receiver).schedule_arrival(time, sender, frame);
+    }
+
+    fn record_attempt(&mut self, sender: NodeId, outcome: FrameOutcome) {
+        let statistics = &mut self.get_device_mut(sender).statistics;
+        match outcome {
+            FrameOutcome::Received | FrameOutcome::LinkLoss => {}
+            FrameOutcome::Collision => statistics.collision_count += 1,
+            FrameOutcome::ReceiverTransmitting => statistics.half_duplex_loss_count += 1,
+            FrameOutcome::ChannelAccessFailure => statistics.channel_access_failure_count += 1,
+            FrameOutcome::QueueFull => {
+                statistics.sent_frame_count -= 1;
+                statistics.refused_frame_count += 1;
+            }
         }
     }
 }

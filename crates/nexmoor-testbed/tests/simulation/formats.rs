@@ -100,8 +100,8 @@ fn history_lines_survive_a_round_trip() {
         {"type":"quota","submit_s":0.0,"ack_s":0.002,"limit":1800.0}
         {"type":"seal","node":"V-1","round":4,"time_s":20.03,"input":{"level":0.30000000000000004}}
         {"type":"seal","node":3,"round":4,"time_s":20.03,"input":null}
-        {"type":"answer","node":3,"round":4,"time_s":27.9,"stage":"mean","label":"settled","reason":null,"value":1.52,"contributor_count":1,"excluded":[17],"absent":["V-1"],"limit":1800.0}
-        {"type":"answer","node":3,"round":5,"time_s":28.0,"stage":"mean","label":"partial","reason":"in_progress","value":[1.0,2.0],"contributor_count":0,"excluded":[],"absent":[],"limit":null}
+        {"type":"answer","node":3,"round":4,"time_s":27.9,"stage":"mean","label":"settled","reason":null,"value":1.52,"contributor_count":1,"excluded":[17],"absent":["V-1"],"suspended":[3],"binding_cycle":0,"limit":1800.0}
+        {"type":"answer","node":3,"round":5,"time_s":28.0,"stage":"mean","label":"partial","reason":"in_progress","value":[1.0,2.0],"contributor_count":0,"excluded":[],"absent":[],"binding_cycle":null,"limit":null}
         {"type":"traffic","node":3,"cycle":0,"sent_bytes":18250}"#;
     let format = HistoryFormat::new(create_names(), &parse_workflow(MEAN_WORKFLOW).unwrap());
     let events = format.read_events(text.as_bytes()).unwrap();

@@ -5,6 +5,7 @@ mod corrupt_firmware;
 mod defences;
 mod fleet;
 mod formats;
+mod medium;
 mod mutation;
 mod pubsub;
 mod radio;

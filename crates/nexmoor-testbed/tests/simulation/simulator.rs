@@ -1,5 +1,6 @@
 //! The simulator's own behavior: determinism, the process and disk faults, and the client.
 
+use nexmoor_core::manifest::{Medium, Radio};
 use nexmoor_core::{Event, NodeId};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
@@ -21,21 +22,24 @@ fn get_submissions(simulation: &Simulation, node: NodeId) -> Vec<(f64, bool)> {
     simulation.get_history().iter().filter_map(get_submission).collect()
 }
 
-#[test]
-fn a_run_depends_on_the_seed_and_not_on_threads_or_steps() {
+fn assert_determinism(medium: Medium, mac_retry_count: u8) {
     let overrides = vec![("groundwater.method".into(), "jacobi".into())];
     let options = GenerateOptions { cycle_count: 1, overrides, ..GenerateOptions::new(Kind::Valley, 100, 1) };
-    let scenario = generate_scenario(&options).unwrap();
+    let mut scenario = generate_scenario(&options).unwrap();
+    scenario.deployment.radio = Radio { medium, mac_retry_count, ..scenario.deployment.radio };
     let run_simulation = |seed, thread_count, step_s| {
         let options = SimulationOptions { thread_count, ..SimulationOptions::new(seed) };
         let mut simulation = Simulation::with_options(&scenario, options).unwrap();
         while simulation.get_time_s() < 60.0 {
             simulation.run_for(step_s);
         }
-        simulation.run_to_end();
+        simulation.run_until(61.0);
         let statistics: Vec<_> =
             simulation.get_mesh().get_nodes().map(|node| simulation.get_statistics(node)).collect();
-        assert!(statistics.iter().any(|statistics| statistics.checked_sample_count > 0));
+        assert!(statistics.iter().any(|statistics| match medium {
+            Medium::Ideal => statistics.checked_sample_count > 0,
+            _ => statistics.collision_count > 0,
+        }));
         // The text compares equal where an input is NaN.
         let mut lines: Vec<_> = simulation.get_history().iter().map(|event| format!("{event:?}")).collect();
         lines.sort();
@@ -44,6 +48,13 @@ fn a_run_depends_on_the_seed_and_not_on_threads_or_steps() {
     let expected = run_simulation(1, 1, 60.0);
     assert!(expected == run_simulation(1, 3, 0.0137));
     assert!(expected != run_simulation(2, 1, 60.0));
+}
+
+#[test]
+fn a_run_depends_on_the_seed_and_not_on_threads_or_steps() {
+    assert_determinism(Medium::Ideal, 0);
+    assert_determinism(Medium::Hopping, 3);
+    assert_determinism(Medium::Shared, 0);
 }
 
 #[test]

@@ -70,6 +70,8 @@ impl Run {
                     contributor_count: solution.contributor_count as u32,
                     excluded: excluded.iter().copied().map(NodeId).collect(),
                     absent: absent.iter().copied().map(NodeId).collect(),
+                    suspended: Default::default(),
+                    binding_cycle: Some(cycle),
                     parameters: vec![Some(quota_m3)],
                 }));
             }

@@ -8,7 +8,7 @@ use crate::manifest::Radio;
 use crate::time::{Duration, Instant};
 
 const fn create_radio(bits_per_second: Option<u32>, max_frame_bytes: u16) -> Radio {
-    Radio { bits_per_second, max_frame_bytes, frame_overhead_bytes: 24 }
+    Radio::new(bits_per_second, max_frame_bytes)
 }
 
 pub const HEADLINE_RADIO: Radio = create_radio(Some(150_000), 1200);

@@ -61,6 +61,9 @@ struct RunReport {
     event_count: u64,
     sent_frame_count: u64,
     refused_frame_count: u64,
+    collision_count: u64,
+    half_duplex_loss_count: u64,
+    channel_access_failure_count: u64,
     max_pending_bytes: usize,
     violation_count: usize,
     violations: Vec<String>,
@@ -137,6 +140,9 @@ fn summarize_run(simulation: &Simulation) -> RunReport {
         report.event_count += statistics.event_count;
         report.sent_frame_count += statistics.sent_frame_count;
         report.refused_frame_count += statistics.refused_frame_count;
+        report.collision_count += statistics.collision_count;
+        report.half_duplex_loss_count += statistics.half_duplex_loss_count;
+        report.channel_access_failure_count += statistics.channel_access_failure_count;
         report.max_pending_bytes = report.max_pending_bytes.max(statistics.max_pending_bytes);
     }
     report
@@ -190,13 +196,18 @@ fn format_run(report: &RunReport) -> String {
         wall_time_s,
         sent_frame_count,
         refused_frame_count,
+        collision_count,
+        half_duplex_loss_count,
+        channel_access_failure_count,
         max_pending_bytes,
         violation_count,
         ..
     } = report;
     format!(
         "{device_count} devices, seed {seed}: {sent_frame_count} frames sent, \
-         {refused_frame_count} refused by a full queue, at most {max_pending_bytes} bytes pending, \
+         {refused_frame_count} refused by a full queue, {collision_count} collisions, \
+         {half_duplex_loss_count} half-duplex losses, {channel_access_failure_count} channel access failures, \
+         at most {max_pending_bytes} bytes pending, \
          {wall_time_s:.1} s of wall time\nviolations: {violation_count}\n{}",
         report.violations.join("\n")
     )
