@@ -24,6 +24,7 @@ mod device;
 mod disk;
 mod handle;
 mod history_file;
+mod identity;
 mod launcher;
 mod options;
 mod planning;

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use nexmoor_agent::{DeviceDirectory, read_operator_key};
 use nexmoor_core::Mesh;
-use nexmoor_core::crypto::{Digest, SigningKey};
+use nexmoor_core::crypto::SigningKey;
 use nexmoor_plan::{KeySource, build_plan};
 
 use super::addresses::Ports;
+use super::identity::{compute_identity, compute_identity_v1};
 use super::work_directory::WorkDirectory;
 use super::{ClusterError, ClusterOptions, get_unix_time_s};
-use crate::fault::format_faults;
 use crate::scenario::Scenario;
 
 pub(super) struct PreparedRun {
@@ -24,28 +24,27 @@ pub(super) struct PreparedRun {
     pub previous_epoch_s: Option<f64>,
 }
 
-fn compute_identity(scenario: &Scenario, options: &ClusterOptions) -> String {
-    let deployment = &scenario.deployment;
-    let names: Vec<_> = deployment.devices.iter().map(|device| &device.name).collect();
-    let readings: Vec<_> = scenario.readings.iter().map(|row| (row.cycle, row.node, &row.values)).collect();
-    let mesh = (names, &deployment.links, deployment.radio, &deployment.workflow);
-    let workload =
-        (readings, &scenario.parameters, format_faults(&scenario.faults, &scenario.get_device_names()));
-    let settings =
-        (options.seed, &options.hosts, options.base_port, options.start_time_s, options.aligns_schedule);
-    Digest::compute("cluster run", &(mesh, workload, settings)).to_string()
-}
-
 pub(super) fn prepare_run(
     scenario: &Scenario,
     options: &ClusterOptions,
     directory: &WorkDirectory,
 ) -> Result<PreparedRun, ClusterError> {
     let (identity, node_count) = (compute_identity(scenario, options), scenario.get_node_count());
-    if let Some(state) = directory.read_state(&identity)? {
+    if let Some((format_version, state)) = directory.read_state()? {
         let operator_key = read_operator_key(&directory.get_operator_key_path())?;
         let manifest =
             DeviceDirectory::new(&directory.path).read_manifest(operator_key.verifying_key().as_bytes())?;
+        let identity = match format_version {
+            1 => compute_identity_v1(scenario, options, &manifest.workflow.policy),
+            _ => identity,
+        };
+        if state.identity != identity {
+            return Err(ClusterError::Invalid(format!(
+                "{}: the run has another scenario, settings, seed, hosts, base port or start time; choose another \
+                 work directory",
+                directory.path.display()
+            )));
+        }
         let mesh = Mesh::new(manifest)
             .ok()
             .filter(|mesh| mesh.get_manifest().version == 1 && state.ports.len() == node_count);

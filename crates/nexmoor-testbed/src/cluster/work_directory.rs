@@ -16,7 +16,7 @@ use tempfile::{NamedTempFile, TempDir};
 use super::handle::Device;
 use super::{ClusterError, describe_path};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const LOCK_NAME: &str = "cluster.lock";
 const STATE_NAME: &str = "cluster.json";
 const OPERATOR_KEY_NAME: &str = "operator.key";
@@ -87,8 +87,8 @@ impl WorkDirectory {
         self.path.join(OPERATOR_KEY_NAME)
     }
 
-    /// Returns the run to resume, if there is one. It must have the given `identity`.
-    pub fn read_state(&self, identity: &str) -> Result<Option<RunState>, ClusterError> {
+    /// Returns the format version and the state of the run to resume, if there is one.
+    pub fn read_state(&self) -> Result<Option<(u32, RunState)>, ClusterError> {
         let path = self.path.join(STATE_NAME);
         let content = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -99,18 +99,14 @@ impl WorkDirectory {
         };
         let file: StateFile<serde_json::Value> =
             serde_json::from_slice(&content).map_err(|error| describe(error.to_string()))?;
-        if file.format_version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&file.format_version) {
             return Err(describe(format!(
-                "format_version is {}; expected {FORMAT_VERSION}",
+                "format_version is {}; expected 1 to {FORMAT_VERSION}",
                 file.format_version
             )));
         }
-        match RunState::deserialize(file.run).map_err(|error| describe(error.to_string()))? {
-            state if state.identity == identity => Ok(Some(state)),
-            _ => Err(describe(
-                "the run has another scenario, settings, seed, hosts, base port or start time".into(),
-            )),
-        }
+        let state = RunState::deserialize(file.run).map_err(|error| describe(error.to_string()))?;
+        Ok(Some((file.format_version, state)))
     }
 
     /// Makes the keys and manifests of `devices` durable. Concurrent calls share the file system's commits, and

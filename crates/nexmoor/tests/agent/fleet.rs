@@ -6,34 +6,7 @@ use std::net::UdpSocket;
 use nexmoor::agent::ClientError;
 use nexmoor::agent::types::ReadOptions;
 
-use crate::harness::{BINARY, TestAgent, TestMesh, assert_settled};
-
-#[track_caller]
-fn run_checked(mesh: &TestMesh, command_line: &str, expected_code: i32, expected_text: &str) {
-    let output = mesh.run_command(command_line);
-    let text = String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned();
-    assert!(output.status.code() == Some(expected_code) && text.contains(expected_text), "{output:?}");
-}
-
-fn start_device(mesh: &TestMesh, directory: &str) -> TestAgent {
-    TestAgent::spawn(mesh.build_command(BINARY).args(["agent", directory, "--json"]))
-}
-
-/// Copies a device directory out of the plan, so that later plans do not change it, and starts its agent.
-fn install_device(mesh: &TestMesh, name: &str, directory: &str) -> TestAgent {
-    fs::create_dir(mesh.get_path(directory)).unwrap();
-    for file in ["device.key", "manifest.bin"] {
-        let source = mesh.get_path(&format!("plan/devices/{name}/{file}"));
-        fs::copy(source, mesh.get_path(directory).join(file)).unwrap();
-    }
-    start_device(mesh, directory)
-}
-
-fn install_mesh(mesh: &TestMesh) -> Vec<TestAgent> {
-    run_checked(mesh, "plan . --out plan", 0, "Wrote plan");
-    let names = 0..mesh.plan.device_keys.len();
-    names.map(|name| install_device(mesh, &name.to_string(), &format!("device{name}"))).collect()
-}
+use crate::harness::{TestMesh, assert_settled};
 
 fn edit_lines(mesh: &TestMesh, file: &str, is_kept: impl Fn(&str) -> bool, added: &str) {
     let text = fs::read_to_string(mesh.get_path(file)).unwrap();
@@ -49,25 +22,25 @@ fn allocate_address(mesh: &TestMesh) -> String {
 #[tokio::test]
 async fn devices_are_retired_replaced_added_and_moved_without_losing_inputs() {
     let mesh = TestMesh::new(5);
-    let mut agents = install_mesh(&mesh);
+    let mut agents = mesh.install_devices();
     for (agent, moisture) in agents.iter().zip([0.9, 0.1, 0.2, 0.3, 0.9]) {
         agent.submit_moisture(moisture).await;
     }
     assert_settled(&agents[1].wait_for_fresh_answer().await, 0.48, 5);
-    run_checked(&mesh, &format!("publish note 7 --agent {}", agents[3].address), 0, "");
+    mesh.run_checked(&format!("publish note 7 --agent {}", agents[3].address), 0, "");
     agents[4].kill_process();
 
     let addresses = format!("3,{}\n5,{}\n", allocate_address(&mesh), allocate_address(&mesh));
     edit_lines(&mesh, "nodes.csv", |line| !line.starts_with(['0', '3']), &addresses);
     edit_lines(&mesh, "links.csv", |line| !line.starts_with(['0', '4']), "4,5,0,1\n5,1,0,1\n");
-    run_checked(&mesh, "plan . --out plan --replace 4", 0, "Added: 5\nReplaced: 4\nRetired: 0");
-    agents[4] = install_device(&mesh, "4", "replacement4");
-    agents.push(install_device(&mesh, "5", "device5"));
+    mesh.run_checked("plan . --out plan --replace 4", 0, "Added: 5\nReplaced: 4\nRetired: 0");
+    agents[4] = mesh.install_device("4", "replacement4");
+    agents.push(mesh.install_device("5", "device5"));
     let update = format!("update-manifest plan --wait --agent {}", agents[1].address);
-    run_checked(&mesh, &update, 0, "the agent runs manifest version 2");
+    mesh.run_checked(&update, 0, "the agent runs manifest version 2");
 
     assert_eq!(agents[0].wait_for_exit().await.code(), Some(4));
-    run_checked(&mesh, "agent device0", 4, "device 0 is retired: manifest version 2 does not list it");
+    mesh.run_checked("agent device0", 4, "device 0 is retired: manifest version 2 does not list it");
     agents[5].submit_moisture(0.4).await;
     for agent in &agents[1..] {
         agent.wait_for_status(|status| status.manifest_version == 2).await;
@@ -76,11 +49,11 @@ async fn devices_are_retired_replaced_added_and_moved_without_losing_inputs() {
     agents[1].client.read_value("3", "note", &ReadOptions::default()).await.unwrap();
 
     agents[2].kill_process();
-    agents[2] = start_device(&mesh, "device2");
+    agents[2] = mesh.start_device("device2");
     assert_eq!(agents[2].client.get_status().await.unwrap().manifest_version, 2);
     agents[2].kill_process();
     fs::write(mesh.get_path("device2/data/manifest.bin"), "damaged").unwrap();
-    agents[2] = start_device(&mesh, "device2");
+    agents[2] = mesh.start_device("device2");
     let status = agents[2].wait_for_status(|status| status.manifest_version == 2).await;
     assert!(status.storage.damage.is_some_and(|damage| damage.contains("manifest.bin")));
     assert_settled(&agents[2].wait_for_fresh_answer().await, 0.25, 4);
@@ -89,22 +62,17 @@ async fn devices_are_retired_replaced_added_and_moved_without_losing_inputs() {
 #[tokio::test]
 async fn invalid_manifests_are_refused_with_the_cause() {
     let mesh = TestMesh::new(1);
-    let mut agent = install_mesh(&mesh).remove(0);
+    let mut agent = mesh.install_devices().remove(0);
     let address = agent.address;
     let submit_file = |path: &str, expected_code, expected_text| {
-        run_checked(
-            &mesh,
-            &format!("update-manifest {path} --agent {address}"),
-            expected_code,
-            expected_text,
-        );
+        mesh.run_checked(&format!("update-manifest {path} --agent {address}"), expected_code, expected_text);
     };
     submit_file("plan", 0, "the agent runs manifest version 1");
     submit_file("0", 1, "not signed by this mesh's operator key");
     submit_file("plan/operator.key", 1, "may be a key file");
     submit_file("missing.bin", 1, "missing.bin");
     edit_lines(&mesh, "workflow.toml", |_| true, "[[input]]\nname = \"depth\"\nminimum = 0\nmaximum = 1\n");
-    run_checked(&mesh, "plan . --out plan", 0, "saved inputs lack depth");
+    mesh.run_checked("plan . --out plan", 0, "saved inputs lack depth");
     let mut bytes = fs::read(mesh.get_path("plan/manifest.bin")).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
     let error = agent.client.update_manifest(bytes).await.unwrap_err();
@@ -119,18 +87,18 @@ async fn invalid_manifests_are_refused_with_the_cause() {
     submit_file("plan", 0, "manifest version 2 is stored");
     submit_file("plan/archive/1", 1, "this device already has version 2");
 
-    run_checked(&mesh, "plan . --out plan --replace 0", 0, "Replaced: 0");
+    mesh.run_checked("plan . --out plan --replace 0", 0, "Replaced: 0");
     submit_file("plan", 0, "manifest version 3 is stored");
     agent.kill_process();
-    run_checked(&mesh, "agent device0", 4, "this key of device 0 is retired: manifest version 3");
+    mesh.run_checked("agent device0", 4, "this key of device 0 is retired: manifest version 3");
 }
 
 #[tokio::test]
 async fn every_submission_during_a_switch_gets_a_receipt() {
     let mesh = TestMesh::new(3);
-    let agents = install_mesh(&mesh);
-    run_checked(&mesh, "plan . --out plan", 0, "Wrote plan");
-    run_checked(&mesh, &format!("update-manifest plan --agent {}", agents[0].address), 0, "is stored");
+    let agents = mesh.install_devices();
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.run_checked(&format!("update-manifest plan --agent {}", agents[0].address), 0, "is stored");
     let submit_until_switch = async || {
         while agents[2].client.get_status().await.unwrap().manifest_version == 1 {
             agents[2].submit_moisture(0.5).await;

@@ -2,16 +2,18 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
-use std::path::PathBuf;
-use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::ops::Deref;
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use nexmoor::agent::types::{AnswerReport, StatusReport, SubmissionReceipt, SubmissionReport, WaitOptions};
 use nexmoor::agent::{Client, ClientError, DeviceDirectory, DeviceIdentity, StartReport, write_operator_key};
 use nexmoor::plan::{Deployment, KeySource, Plan, build_plan};
 use rustix::process::{Pid, Signal, kill_process};
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tempfile::TempDir;
+
+pub use crate::directory::TestDirectory;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_nexmoor");
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -42,7 +44,7 @@ field = "moisture"
 
 /// A planned ring of devices named `0`, `1` and so on.
 pub struct TestMesh {
-    directory: TempDir,
+    directory: TestDirectory,
     pub plan: Plan,
 }
 
@@ -52,8 +54,8 @@ impl TestMesh {
     }
 
     pub fn with_settings(device_count: usize, settings: &[(&str, &str)]) -> Self {
-        let directory = TempDir::new().unwrap();
-        let write_file = |name, content: &str| std::fs::write(directory.path().join(name), content).unwrap();
+        let directory = TestDirectory::new();
+        let write_file = |name, content: &str| std::fs::write(directory.get_path(name), content).unwrap();
         // A random loopback address keeps parallel tests from taking a port while its agent is down.
         let [second, third, ..] = nexmoor::agent::generate_secret().unwrap();
         let sockets: Vec<_> = (0..device_count)
@@ -68,7 +70,7 @@ impl TestMesh {
         write_file("workflow.toml", WORKFLOW);
         let settings: Vec<_> =
             settings.iter().map(|(key, value)| (key.to_string(), value.to_string())).collect();
-        let deployment = Deployment::read_directory(directory.path(), &settings).unwrap();
+        let deployment = Deployment::read_directory(&directory.get_path("."), &settings).unwrap();
         let plan = build_plan(&deployment, &nexmoor::build_registry(), KeySource::Random).unwrap();
         let mesh = Self { directory, plan };
         write_operator_key(&mesh.get_path("operator.key"), &mesh.plan.operator_key).unwrap();
@@ -83,23 +85,15 @@ impl TestMesh {
         mesh
     }
 
-    pub fn get_path(&self, relative_path: &str) -> PathBuf {
-        self.directory.path().join(relative_path)
-    }
-
-    /// Returns a command that runs in the mesh's directory.
-    pub fn build_command(&self, program: &str) -> Command {
-        let mut command = Command::new(program);
-        command.current_dir(self.directory.path()).env_clear().env("NEXMOOR_API_ADDRESS", "127.0.0.1:0");
-        command
-    }
-
-    pub fn run_command(&self, command_line: &str) -> Output {
-        self.build_command(BINARY).args(command_line.split(' ')).output().unwrap()
-    }
-
     pub fn start_agent(&self, index: usize) -> TestAgent {
-        TestAgent::spawn(self.build_command(BINARY).args(["agent", &index.to_string(), "--json"]))
+        self.start_device(&index.to_string())
+    }
+
+    /// Plans the mesh into `plan`, with new keys, and starts each device from `deviceNAME`.
+    pub fn install_devices(&self) -> Vec<TestAgent> {
+        self.run_checked("plan . --out plan", 0, "Wrote plan");
+        let names = 0..self.plan.device_keys.len();
+        names.map(|name| self.install_device(&name.to_string(), &format!("device{name}"))).collect()
     }
 
     pub fn start_agents(&self) -> Vec<TestAgent> {
@@ -107,44 +101,71 @@ impl TestMesh {
     }
 }
 
-/// A running agent, which is killed when dropped.
+impl Deref for TestMesh {
+    type Target = TestDirectory;
+
+    fn deref(&self) -> &TestDirectory {
+        &self.directory
+    }
+}
+
+/// A child process, which is killed when dropped.
+pub struct TestProcess(Child);
+
+impl TestProcess {
+    /// Returns the process and the JSON document on its first line of output.
+    pub fn spawn<T: DeserializeOwned>(command: &mut Command) -> (Self, T) {
+        let mut process = Self(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+        let mut line = String::new();
+        BufReader::new(process.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+        (process, serde_json::from_str(&line).expect(&line))
+    }
+
+    pub fn terminate_process(&mut self) -> ExitStatus {
+        // `wait` closes standard input, which would stop an agent even if it ignored the signal.
+        let _stdin = self.0.stdin.take();
+        kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+        self.0.wait().unwrap()
+    }
+
+    fn kill_process(&mut self) {
+        let _ = self.0.kill();
+        self.0.wait().unwrap();
+    }
+}
+
+impl Drop for TestProcess {
+    fn drop(&mut self) {
+        self.kill_process();
+    }
+}
+
+/// A running agent.
 pub struct TestAgent {
-    process: Child,
+    process: TestProcess,
     pub address: SocketAddr,
     pub client: Client,
 }
 
 impl TestAgent {
     pub fn spawn(command: &mut Command) -> Self {
-        let mut process = command
-            .arg("--exit-on-eof")
-            .env("NEXMOOR_LOG_LEVEL", "off")
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .spawn()
-            .unwrap();
-        let mut line = String::new();
-        BufReader::new(process.stdout.take().unwrap()).read_line(&mut line).unwrap();
-        let report: StartReport = serde_json::from_str(&line).expect(&line);
-        Self { process, address: report.api_address, client: Client::new(report.api_address).unwrap() }
+        let (process, StartReport { api_address, .. }) =
+            TestProcess::spawn(command.arg("--exit-on-eof").env("NEXMOOR_LOG_LEVEL", "off"));
+        Self { process, address: api_address, client: Client::new(api_address).unwrap() }
     }
 
     pub fn kill_process(&mut self) {
-        let _ = self.process.kill();
-        self.process.wait().unwrap();
+        self.process.kill_process();
     }
 
     pub fn terminate_process(&mut self) -> ExitStatus {
-        // `wait` closes standard input, which would stop the agent even if it ignored the signal.
-        let _stdin = self.process.stdin.take();
-        kill_process(Pid::from_child(&self.process), Signal::TERM).unwrap();
-        self.process.wait().unwrap()
+        self.process.terminate_process()
     }
 
     pub async fn wait_for_exit(&mut self) -> ExitStatus {
         let start = Instant::now();
         loop {
-            if let Some(status) = self.process.try_wait().unwrap() {
+            if let Some(status) = self.process.0.try_wait().unwrap() {
                 return status;
             }
             assert!(start.elapsed() < TIMEOUT, "the agent is still running");
@@ -153,8 +174,8 @@ impl TestAgent {
     }
 
     pub fn close_stdin(&mut self) -> ExitStatus {
-        drop(self.process.stdin.take());
-        self.process.wait().unwrap()
+        drop(self.process.0.stdin.take());
+        self.process.0.wait().unwrap()
     }
 
     pub async fn try_submit_moisture(&self, moisture: f64) -> Result<SubmissionReport, ClientError> {
@@ -210,12 +231,6 @@ impl TestAgent {
 
     pub fn post_json(&self, path: &str, body: &str) -> Response {
         self.send_request(&format!("POST {path}"), "Content-Type: application/json\r\n", body)
-    }
-}
-
-impl Drop for TestAgent {
-    fn drop(&mut self) {
-        self.kill_process();
     }
 }
 

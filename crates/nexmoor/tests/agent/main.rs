@@ -3,8 +3,10 @@
 mod access;
 mod answers;
 mod commands;
+mod directory;
 mod durability;
 mod fleet;
 mod harness;
 mod pubsub;
 mod submissions;
+mod upgrade;

@@ -1,0 +1,49 @@
+//! The hash that a resumed run must share with the run in its work directory.
+
+use nexmoor_core::crypto::Digest;
+use nexmoor_core::manifest::{Policy, Workflow};
+use serde::Serialize;
+
+use super::ClusterOptions;
+use crate::fault::format_faults;
+use crate::scenario::Scenario;
+
+/// Returns the hash of the scenario and of the options that define the run.
+pub(super) fn compute_identity(scenario: &Scenario, options: &ClusterOptions) -> String {
+    hash_run(scenario, options, &(scenario.deployment.radio, &scenario.deployment.workflow))
+}
+
+/// Returns the hash as in format version 1 of `cluster.json`, which covers the fields of manifest format version 1.
+/// A setting that is at its default takes the value in `stored_policy`, since defaults differ between releases.
+pub(super) fn compute_identity_v1(
+    scenario: &Scenario,
+    options: &ClusterOptions,
+    stored_policy: &Policy,
+) -> String {
+    let Workflow { inputs, parameters, stages, policy, .. } = &scenario.deployment.workflow;
+    let (radio, default_policy) = (scenario.deployment.radio, Policy::default());
+    macro_rules! select_fields {
+        ($($field:ident),*) => {
+            ($(if policy.$field == default_policy.$field { stored_policy.$field } else { policy.$field }),*)
+        };
+    }
+    let policy_fields = (
+        select_fields!(period, schedule_offset, input_window, min_round_interval, rounds_per_device),
+        select_fields!(absence_timeout, quorum, weak_nodes, witness_count, region_size),
+        select_fields!(assume_no_corrupt_devices, tolerance, deadline),
+    );
+    let radio_fields = (radio.bits_per_second, radio.max_frame_bytes, radio.frame_overhead_bytes);
+    hash_run(scenario, options, &(radio_fields, inputs, parameters, stages, policy_fields))
+}
+
+fn hash_run(scenario: &Scenario, options: &ClusterOptions, radio_and_workflow: &impl Serialize) -> String {
+    let deployment = &scenario.deployment;
+    let names: Vec<_> = deployment.devices.iter().map(|device| &device.name).collect();
+    let readings: Vec<_> = scenario.readings.iter().map(|row| (row.cycle, row.node, &row.values)).collect();
+    let mesh = (names, &deployment.links, radio_and_workflow);
+    let workload =
+        (readings, &scenario.parameters, format_faults(&scenario.faults, &scenario.get_device_names()));
+    let settings =
+        (options.seed, &options.hosts, options.base_port, options.start_time_s, options.aligns_schedule);
+    Digest::compute("cluster run", &(mesh, workload, settings)).to_string()
+}

@@ -1,0 +1,103 @@
+//! Runs this release on the files that release 0.1.0 stored. `tests/fixtures/create_fixtures.sh` wrote them.
+
+use std::fs;
+use std::net::TcpListener;
+use std::time::{Duration, Instant, SystemTime};
+
+use nexmoor::agent::Client;
+use nexmoor::agent::types::WaitOptions;
+use serde_json::{Value, json};
+
+use crate::harness::{BINARY, TIMEOUT, TestAgent, TestDirectory, TestProcess};
+
+const DEVICE_COUNT: usize = 8;
+/// The stored manifests fix the ports above this one, so a listener on it serves as the lock for them.
+const LOCK_ADDRESS: &str = "127.0.0.1:14600";
+
+/// Returns the lock and a copy of the stored files.
+fn copy_fixture() -> (TcpListener, TestDirectory) {
+    let directory = TestDirectory::new();
+    directory.copy_directory(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.1.0"), ".");
+    let start = Instant::now();
+    loop {
+        match TcpListener::bind(LOCK_ADDRESS) {
+            Ok(lock) => return (lock, directory),
+            Err(error) => assert!(start.elapsed() < 5 * TIMEOUT, "{LOCK_ADDRESS}: {error}"),
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn start_agents(directory: &TestDirectory) -> Vec<TestAgent> {
+    directory.copy_directory("plan/devices", "field");
+    let start_agent =
+        |number| directory.start_device(&format!("field/V-{number} --data-directory data/V-{number}"));
+    (1..=DEVICE_COUNT).map(start_agent).collect()
+}
+
+/// Asserts that each device has its stored input and the quota, and settles on the answers of release 0.1.0.
+async fn assert_stored_values(directory: &TestDirectory, clients: Vec<Client>) {
+    let expected_lines = fs::read_to_string(directory.get_path("answers.jsonl")).unwrap();
+    assert_eq!([clients.len(), expected_lines.lines().count()], [DEVICE_COUNT; 2]);
+    for ((number, client), line) in (1..).map(f64::from).zip(clients).zip(expected_lines.lines()) {
+        for expected in serde_json::from_str::<Value>(line).unwrap()["answers"].as_array().unwrap() {
+            let options =
+                WaitOptions { fresh: number == 1.0, timeout_s: TIMEOUT.as_secs_f64(), ..Default::default() };
+            let answer = client.wait_for_answer(expected["stage"].as_str().unwrap(), options).await.unwrap();
+            let ratio = answer.value.as_ref().unwrap().as_slice()[0] / expected["value"].as_f64().unwrap();
+            // Each value has an error of at most 1e-6 of the largest head, which is under 4 times the smallest.
+            assert!((ratio - 1.0).abs() < 8e-6, "{answer:#?}; expected {expected}");
+            assert_eq!(answer.contributor_count, DEVICE_COUNT as u32);
+        }
+        let status = client.get_status().await.unwrap();
+        let expected_input =
+            json!({ "moisture": number / 10.0, "priority": 1.0, "min_m3": 1.0, "max_m3": 18.0 + number });
+        assert_eq!(json!(status.input), expected_input);
+        assert_eq!((status.parameters[0].value, status.storage.damage), (18.0, None));
+    }
+}
+
+fn list_clients(agents: &[TestAgent]) -> Vec<Client> {
+    agents.iter().map(|agent| agent.client.clone()).collect()
+}
+
+#[tokio::test]
+async fn agents_keep_their_values_under_the_stored_manifest() {
+    let (_lock, directory) = copy_fixture();
+    let agents = start_agents(&directory);
+    assert_stored_values(&directory, list_clients(&agents)).await;
+    let update = format!("update-manifest plan --agent {}", agents[0].address);
+    directory.run_checked(&update, 0, "the agent runs manifest version 1");
+}
+
+#[tokio::test]
+async fn agents_keep_their_values_after_a_plan_into_the_stored_directory() {
+    let (_lock, directory) = copy_fixture();
+    let agents = start_agents(&directory);
+    fs::remove_dir_all(directory.get_path("plan/devices/V-2")).unwrap();
+    directory.run_checked("plan district --out plan", 0, "Manifest version 2");
+    let read_key = |parent: &str| fs::read(directory.get_path(parent).join("V-2/device.key")).unwrap();
+    assert_eq!(read_key("plan/devices"), read_key("field"));
+    directory.update_manifest("plan", &agents, 2).await;
+    assert_stored_values(&directory, list_clients(&agents)).await;
+}
+
+#[tokio::test]
+async fn a_cluster_resumes_in_the_stored_work_directory() {
+    let (_lock, directory) = copy_fixture();
+    // A launcher waits for time 0, so it must be in the past whatever this machine's clock shows.
+    let state_path = directory.get_path("cluster/cluster.json");
+    let mut state: Value = serde_json::from_slice(&fs::read(&state_path).unwrap()).unwrap();
+    let latest_epoch_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64() - 60.0;
+    state["run"]["epoch_s"] = state["run"]["epoch_s"].as_f64().unwrap().min(latest_epoch_s).into();
+    fs::write(state_path, state.to_string()).unwrap();
+
+    let command_line = "cluster up district --work-directory cluster --base-port 14611 --json";
+    directory.run_checked(&format!("{command_line} --set quorum=0.8"), 1, "the run has another scenario");
+    let (mut launcher, report): (_, Value) =
+        TestProcess::spawn(directory.build_command(BINARY).args(command_line.split(' ')));
+    let devices = report["devices"].as_array().unwrap_or_else(|| panic!("{report}"));
+    let build_client = |device: &Value| Client::new(device["api_address"].as_str().unwrap()).unwrap();
+    assert_stored_values(&directory, devices.iter().map(build_client).collect()).await;
+    assert!(launcher.terminate_process().success());
+}
