@@ -111,11 +111,19 @@ pub(crate) fn find_problems(status: &StatusReport) -> Vec<Problem> {
         );
     }
     if !status.is_in_contact {
+        let has_mismatch = status
+            .neighbors
+            .iter()
+            .any(|neighbor| neighbor.has_key_mismatch || !neighbor.manifest_conflicts.is_empty());
         add_problem(
             "out_of_contact",
             "The device is out of contact with the mesh, so submissions are stored but not acknowledged."
                 .into(),
-            "Check its radio and its neighbors. Stored values count once contact returns.",
+            if has_mismatch {
+                "Give it the same plan as its neighbors. Stored values count once contact returns."
+            } else {
+                "Check its radio and its neighbors. Stored values count once contact returns."
+            },
         );
     }
     for neighbor in &status.neighbors {
@@ -126,11 +134,29 @@ pub(crate) fn find_problems(status: &StatusReport) -> Vec<Problem> {
                 format!("Neighbor {name} has no UDP address that this device can use."),
                 "Check its address in nodes.csv, its IP version and name resolution on this device.",
             );
+        } else if neighbor.has_key_mismatch {
+            add_problem(
+                "neighbor_key_mismatch",
+                format!(
+                    "Frames from neighbor {name} arrive and fail authentication: its keys differ from those in \
+                     this manifest, it lists another key for this device, or its release has another link format."
+                ),
+                "Install both devices from the same plan directory, with the same release.",
+            );
         } else if !neighbor.is_responsive {
             add_problem(
                 "neighbor_unresponsive",
                 format!("Neighbor {name} does not respond."),
                 "Check its power, its agent and the radio link.",
+            );
+        } else if !neighbor.manifest_conflicts.is_empty() {
+            let (version, parts) = (status.manifest_version, neighbor.manifest_conflicts.join(", "));
+            add_problem(
+                "neighbor_manifest_conflict",
+                format!(
+                    "Neighbor {name} runs another manifest with version {version}, which differs in: {parts}."
+                ),
+                "Run `nexmoor plan` again in the plan directory to keep, and then `nexmoor update-manifest`.",
             );
         }
         if neighbor.is_caught {

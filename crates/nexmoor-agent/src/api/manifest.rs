@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, FromRequest, Request, State};
+use axum::body::Body;
+use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
-use nexmoor_core::manifest::{MAX_MANIFEST_BYTES, ManifestError, SignedManifest};
+use http_body_util::BodyExt;
+use nexmoor_core::crypto::PublicKey;
+use nexmoor_core::manifest::{MAX_MANIFEST_BYTES, ManifestError, ManifestHeader, SignedManifest};
 use tokio::sync::Semaphore;
-use utoipa_axum::router::UtoipaMethodRouterExt;
 use utoipa_axum::routes;
 
 use super::{ApiError, Routes};
@@ -23,7 +24,7 @@ const UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
 static UPLOAD_PERMITS: Semaphore = Semaphore::const_new(1);
 
 pub(super) fn build_routes() -> Routes {
-    Routes::new().routes(routes!(update_manifest).layer(DefaultBodyLimit::max(MAX_MANIFEST_BYTES)))
+    Routes::new().routes(routes!(update_manifest))
 }
 
 /// Submit a newer signed manifest of at most 32 MiB, which spreads to the whole mesh.
@@ -45,18 +46,36 @@ async fn update_manifest(
     })
 }
 
+/// Buffers `body` if `trusted_key` vouches for its header. Otherwise it discards the rest as it arrives, because
+/// most clients read the error only after their upload.
+async fn read_body(mut body: Body, trusted_key: &PublicKey) -> Result<Vec<u8>, ManifestError> {
+    // glibc maps a block of 32 MiB separately, so only its written pages are resident, and `free` unmaps them.
+    // A buffer that grows in steps stays in the heap.
+    let (mut bytes, mut byte_count, mut header) = (Vec::with_capacity(MAX_MANIFEST_BYTES), 0, None);
+    while let Some(frame) = body.frame().await {
+        let data = frame.map_err(|_| ManifestError::Malformed)?.into_data().unwrap_or_default();
+        byte_count += data.len();
+        if byte_count > MAX_MANIFEST_BYTES {
+            return Err(ManifestError::TooLarge);
+        }
+        if header.as_ref().is_none_or(Result::is_ok) {
+            bytes.extend_from_slice(&data);
+        }
+        if bytes.len() >= ManifestHeader::MAX_ENCODED_BYTES {
+            header.get_or_insert_with(|| ManifestHeader::decode(&bytes, trusted_key));
+        }
+    }
+    header.transpose().map(|_| bytes)
+}
+
 async fn store_manifest(handle: &AgentHandle, request: Request) -> Result<Json<ManifestReport>, ApiError> {
     let length = request.headers().get(header::CONTENT_LENGTH);
     if length.and_then(|value| value.to_str().ok()?.parse::<u64>().ok()) > Some(MAX_MANIFEST_BYTES as u64) {
         return Err(ManifestError::TooLarge.into());
     }
     let _permit = UPLOAD_PERMITS.acquire().await;
-    let body = Bytes::from_request(request, &()).await.map_err(|rejection| match rejection.status() {
-        StatusCode::PAYLOAD_TOO_LARGE => ManifestError::TooLarge,
-        _ => ManifestError::Malformed,
-    })?;
     let operator_key = handle.call_driver(|driver| driver.fleet.get_operator_key()).await?;
-    let signed = SignedManifest::decode(body.into(), &operator_key)?;
+    let signed = SignedManifest::decode(read_body(request.into_body(), &operator_key).await?, &operator_key)?;
     let version = signed.get_header().version;
     handle.call_driver(|driver| driver.submit_manifest(signed)).await?.await.map_err(|_| Stopping)??;
     let update = handle.call_driver(|driver| driver.report_update()).await?;

@@ -10,6 +10,7 @@ mod extract;
 mod manifest;
 mod metrics;
 mod pubsub;
+mod query;
 mod status;
 mod submissions;
 
@@ -69,7 +70,11 @@ async fn get_openapi_document() -> Json<serde_json::Value> {
 
 /// Returns the API's routes. Their descriptions take about 0.6 MB until this returns.
 pub(crate) fn build_api_routes() -> Router<AgentHandle> {
-    collect_routes().into()
+    let (router, document) = collect_routes().split_for_parts();
+    router.route_layer(middleware::from_fn_with_state(
+        query::list_route_parameters(&document),
+        query::check_query,
+    ))
 }
 
 pub(crate) fn build_router(api_routes: Router, access_policy: AccessPolicy, hook_routes: Router) -> Router {

@@ -1,8 +1,14 @@
 //! Describes the agent, the workflow and the mesh.
 
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+
 use axum::Json;
+use axum::body::Bytes;
 use axum::extract::State;
-use nexmoor_core::Instant;
+use axum::http::header;
+use axum::response::IntoResponse;
+use nexmoor_core::crypto::Digest;
+use nexmoor_core::{Instant, Mesh};
 use utoipa_axum::routes;
 
 use super::answers::report_answers;
@@ -31,6 +37,13 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         address: driver.links.get_address(neighbor.node).map(|address| address.to_string()),
         is_responsive: neighbor.is_responsive,
         is_caught: neighbor.is_caught,
+        has_key_mismatch: !neighbor.is_responsive && driver.agent.has_rejected_handshake(neighbor.node),
+        manifest_conflicts: driver
+            .agent
+            .list_manifest_conflicts(neighbor.node)
+            .into_iter()
+            .map(Into::into)
+            .collect(),
         round_trip_ms: neighbor.round_trip_time.as_micros() as f64 / 1e3,
     });
     let mut report = StatusReport {
@@ -72,6 +85,30 @@ async fn get_workflow(State(handle): State<AgentHandle>) -> Result<Json<Workflow
 
 /// Read the mesh's devices and links.
 #[utoipa::path(get, path = "/v1/mesh", responses((status = 200, description = "The mesh", body = MeshReport)))]
-async fn get_mesh(State(handle): State<AgentHandle>) -> Result<Json<MeshReport>, ApiError> {
-    Ok(Json(handle.call_driver(|driver| MeshReport::from_mesh(driver.get_mesh())).await?))
+async fn get_mesh(State(handle): State<AgentHandle>) -> Result<impl IntoResponse, ApiError> {
+    let mesh = handle.call_driver(|driver| driver.agent.get_mesh().clone()).await?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], Bytes::from_owner(MeshDocument::from_mesh(&mesh))))
+}
+
+/// The JSON of a [`MeshReport`]. Concurrent replies share it, so clients that do not read cost one copy in total.
+struct MeshDocument(Arc<Vec<u8>>);
+
+impl MeshDocument {
+    fn from_mesh(mesh: &Mesh) -> Self {
+        static LATEST: Mutex<(Option<Digest>, Weak<Vec<u8>>)> = Mutex::new((None, Weak::new()));
+        let mut latest = LATEST.lock().unwrap_or_else(PoisonError::into_inner);
+        let bytes = latest.1.upgrade().filter(|_| latest.0 == Some(mesh.get_digest())).unwrap_or_else(|| {
+            Arc::new(
+                serde_json::to_vec(&MeshReport::from_mesh(mesh)).expect("a mesh report has only string keys"),
+            )
+        });
+        *latest = (Some(mesh.get_digest()), Arc::downgrade(&bytes));
+        Self(bytes)
+    }
+}
+
+impl AsRef<[u8]> for MeshDocument {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
 }

@@ -67,6 +67,12 @@ pub struct NeighborReport {
     pub is_responsive: bool,
     /// Whether the neighbor recently sent garbage.
     pub is_caught: bool,
+    /// Whether the link is down and the neighbor's latest handshake failed authentication.
+    #[serde(default)]
+    pub has_key_mismatch: bool,
+    /// The parts that differ, such as `links`, if the neighbor runs another manifest with the same version.
+    #[serde(default)]
+    pub manifest_conflicts: Vec<String>,
     /// The smoothed round-trip time.
     pub round_trip_ms: f64,
 }

@@ -5,12 +5,13 @@
 //! [`Agent::activate_manifest`].
 
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use super::{Agent, AgentConfig, StartError};
-use crate::Instant;
 use crate::distribution::{UpdateError, UpdateStatus};
 use crate::manifest::{ManifestHeader, SignedManifest};
 use crate::time::Duration;
+use crate::{Instant, NodeId};
 
 impl Agent {
     /// Returns a manifest that has arrived from the neighbors, once.
@@ -36,6 +37,18 @@ impl Agent {
     /// Returns the progress of the fleet change, if one is under way.
     pub fn get_update_status(&self) -> Option<UpdateStatus> {
         self.distribution.get_status()
+    }
+
+    /// Returns the names of the parts that differ, if `neighbor` runs another manifest with the same version.
+    pub fn list_manifest_conflicts(&self, neighbor: NodeId) -> Vec<&'static str> {
+        let index = self.transport.get_link_index(neighbor);
+        index.map(|index| self.distribution.list_conflicting_parts(index)).unwrap_or_default()
+    }
+
+    /// Returns whether the latest handshake from `neighbor` failed authentication, as under another plan's keys.
+    pub fn has_rejected_handshake(&self, neighbor: NodeId) -> bool {
+        let index = self.transport.get_link_index(neighbor);
+        index.is_some_and(|index| self.transport.links.get_link_statistics(index).has_rejected_handshake)
     }
 
     /// Returns whether the accepted manifest should take effect.

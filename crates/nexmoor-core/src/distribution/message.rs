@@ -4,6 +4,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use super::ManifestSummary;
 use crate::crypto::{Digest, decode_value, encode_value};
 use crate::link::{Priority, SlotKey};
 use crate::manifest::ManifestHeader;
@@ -23,6 +24,8 @@ pub enum TransferMessage {
     Request { slot: u8, version: u32, index: u32 },
     /// The reply to the request with `slot`.
     Chunk { slot: u8, version: u32, index: u32, bytes: Vec<u8> },
+    /// The reply to an offer of another manifest with the `version` that the sender runs.
+    Conflict { version: u32, summary: ManifestSummary },
 }
 
 impl TransferMessage {
@@ -42,6 +45,7 @@ impl TransferMessage {
             Self::Progress { .. } => ((1, 0), Priority::Normal),
             Self::Request { slot, .. } => ((2, *slot), Priority::Normal),
             Self::Chunk { slot, .. } => ((3, *slot), Priority::Background),
+            Self::Conflict { .. } => ((4, 0), Priority::Normal),
         };
         (Digest::compute::<(u8, u8)>("transfer slot", &key).to_short(), priority)
     }

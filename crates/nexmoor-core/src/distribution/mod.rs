@@ -6,6 +6,7 @@
 
 mod download;
 mod message;
+mod summary;
 
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -14,6 +15,7 @@ use alloc::vec::Vec;
 
 use self::download::{Download, WINDOW_SIZE};
 pub use self::message::TransferMessage;
+pub use self::summary::ManifestSummary;
 use crate::crypto::Verifier;
 use crate::link::Links;
 use crate::manifest::{MAX_CHUNK_BYTES, ManifestHeader, SignedManifest};
@@ -65,6 +67,10 @@ struct Peer {
     reported_progress: (u32, u32),
     budget_start: Instant,
     served_chunk_count: u32,
+    /// Whether it offered a validly signed manifest that has the running version and other content.
+    has_conflict: bool,
+    /// The summary of that manifest.
+    summary: Option<ManifestSummary>,
 }
 
 enum Phase {
@@ -93,6 +99,8 @@ pub(crate) struct Distribution {
     /// Ignores measured delays, so that all devices compute the same activation delay.
     timing: Timing,
     running: Arc<SignedManifest>,
+    /// The summary of `running`, from the first conflict on.
+    summary: Option<ManifestSummary>,
     update: Option<Update>,
     peers: Vec<Peer>,
     next_report: Instant,
@@ -107,6 +115,7 @@ impl Distribution {
             verifier: config.verifier.clone(),
             timing: Timing::new(&config.mesh),
             running: config.signed_manifest.clone(),
+            summary: None,
             update: None,
             peers: vec![Peer::default(); config.mesh.get_neighbors(config.node).len()],
             next_report: Instant(0),
@@ -154,7 +163,13 @@ impl Distribution {
 
     /// Forgets what a neighbor with a new session has reported. No neighbor can lack a mesh's first manifest.
     pub fn handle_connection(&mut self, peer: usize) {
-        self.peers[peer] = Peer { running_version: 0, progress: (0, 0), ..self.peers[peer] };
+        self.peers[peer] = Peer {
+            running_version: 0,
+            progress: (0, 0),
+            has_conflict: false,
+            summary: None,
+            ..self.peers[peer]
+        };
         if let Some(Update { phase: Phase::Downloading(download), .. }) = &mut self.update {
             download.expire_requests(peer);
         }
@@ -174,15 +189,42 @@ impl Distribution {
         }
     }
 
+    fn verify_header(&self, header: &ManifestHeader) -> bool {
+        header.verify(&self.mesh.get_manifest().operator_key, &*self.verifier)
+    }
+
+    pub fn list_conflicting_parts(&self, peer: usize) -> Vec<&'static str> {
+        match (self.summary, self.peers[peer]) {
+            (Some(summary), Peer { has_conflict: true, summary: Some(other), .. }) => {
+                summary.list_differences(&other)
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// Handles a neighbor's message. One that is stale or does not verify is ignored.
     pub fn handle_message(&mut self, now: Instant, peer: usize, message: TransferMessage) {
-        let newest = self.get_newest_header();
+        let (running, newest) = (*self.running.get_header(), self.get_newest_header());
         match message {
             TransferMessage::Offer(header)
-                if header.version > newest.version
-                    && header.verify(&self.mesh.get_manifest().operator_key, &*self.verifier) =>
+                if header.version > newest.version && self.verify_header(&header) =>
             {
                 self.start_update(now, header, Some(peer));
+            }
+            TransferMessage::Offer(header)
+                if header.version == running.version
+                    && header.root != running.root
+                    && !self.peers[peer].has_conflict
+                    && self.verify_header(&header) =>
+            {
+                self.peers[peer].has_conflict = true;
+                let summary = *self
+                    .summary
+                    .get_or_insert_with(|| ManifestSummary::from_manifest(self.mesh.get_manifest()));
+                self.outbox.push((peer, TransferMessage::Conflict { version: running.version, summary }));
+            }
+            TransferMessage::Conflict { version, summary } if version == running.version => {
+                self.peers[peer].summary = Some(summary);
             }
             TransferMessage::Progress { running_version, version, chunk_count } => {
                 let peer = &mut self.peers[peer];

@@ -115,6 +115,8 @@ struct Candidate {
 pub(super) struct Handshake {
     remote_key: [u8; 32],
     pub has_smaller_key: bool,
+    /// The number of initiations that have failed authentication since the last handshake frame that passed it.
+    pub rejected_initiation_count: u8,
     initiator: Option<Box<Initiator>>,
     candidates: VecDeque<Candidate>,
     /// Initiations that led to a session, and can only recur as duplicates or replays.
@@ -128,6 +130,7 @@ impl Handshake {
         Self {
             remote_key,
             has_smaller_key: identity.public_key < remote_key,
+            rejected_initiation_count: 0,
             initiator: None,
             candidates: VecDeque::new(),
             completed_initiations: Vec::new(),
@@ -180,7 +183,9 @@ impl Handshake {
         } else if let Some(candidate) = self.create_candidate(frame, identity) {
             self.candidates.truncate(MAX_CANDIDATES - 1);
             self.candidates.push_front(candidate);
+            self.rejected_initiation_count = 0;
         } else {
+            self.rejected_initiation_count = self.rejected_initiation_count.saturating_add(1);
             return;
         }
         self.bucket_full_time = self.bucket_full_time.max(now) + RESPONSE_INTERVAL;
@@ -207,6 +212,7 @@ impl Handshake {
     /// Returns the new session if `frame` answers the outstanding initiation.
     pub fn handle_response(&mut self, frame: &HandshakeFrame) -> Option<Session> {
         self.initiator.as_mut()?.state.read_message(&frame[1..], &mut []).ok()?;
+        self.rejected_initiation_count = 0;
         if !self.has_smaller_key {
             self.discard_candidates();
         }

@@ -95,6 +95,8 @@ pub struct LinkStatistics {
     pub max_frame_bytes: usize,
     /// The smoothed round-trip time, without airtime and acknowledgment delay.
     pub round_trip_time: Duration,
+    /// Whether the peer's latest 3 handshakes failed authentication. A single failure may be a bit error.
+    pub has_rejected_handshake: bool,
 }
 
 /// All links of one device, which share one transmitter. Calls with an unknown peer index have no effect.

@@ -66,6 +66,7 @@ impl Peer {
             backoff: Duration::ZERO,
             max_frame_bytes: pacer.get_max_frame_bytes(),
             round_trip_time: self.estimator.get_round_trip_time(),
+            has_rejected_handshake: self.handshake.rejected_initiation_count >= 3,
         }
     }
 

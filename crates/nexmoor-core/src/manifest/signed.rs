@@ -54,6 +54,22 @@ fn compute_header_digest(format_version: u8, version: u32, chunk_count: u32, roo
 }
 
 impl ManifestHeader {
+    /// An upper bound on the size of an encoded header.
+    pub const MAX_ENCODED_BYTES: usize = 256;
+
+    /// Decodes and verifies the header at the start of a signed manifest.
+    pub fn decode(bytes: &[u8], operator_key: &PublicKey) -> Result<Self, ManifestError> {
+        let format_version = bytes.first().ok_or(ManifestError::Malformed)?;
+        if !(1..=MANIFEST_FORMAT_VERSION).contains(format_version) {
+            return Err(ManifestError::UnsupportedFormat(*format_version));
+        }
+        let header = postcard::from_bytes::<Self>(bytes).map_err(|_| ManifestError::Malformed)?;
+        if !header.verify(operator_key, &SoftwareVerifier) {
+            return Err(ManifestError::BadSignature);
+        }
+        Ok(header)
+    }
+
     /// Returns whether `operator_key` signed this header.
     pub fn verify(&self, operator_key: &PublicKey, verifier: &dyn Verifier) -> bool {
         let digest = compute_header_digest(self.format_version, self.version, self.chunk_count, self.root);
@@ -130,15 +146,7 @@ impl SignedManifest {
 
     /// Verifies the output of [`Self::get_bytes`]. The content is not parsed.
     pub fn decode(bytes: Vec<u8>, operator_key: &PublicKey) -> Result<Self, ManifestError> {
-        let format_version = bytes.first().ok_or(ManifestError::Malformed)?;
-        if !(1..=MANIFEST_FORMAT_VERSION).contains(format_version) {
-            return Err(ManifestError::UnsupportedFormat(*format_version));
-        }
-        let header = postcard::from_bytes::<ManifestHeader>(&bytes).map_err(|_| ManifestError::Malformed)?;
-        if !header.verify(operator_key, &SoftwareVerifier) {
-            return Err(ManifestError::BadSignature);
-        }
-        Self::from_bytes(header, bytes)
+        Self::from_bytes(ManifestHeader::decode(&bytes, operator_key)?, bytes)
     }
 
     /// Verifies `chunks` against `header`, whose signature the caller has verified.

@@ -1,8 +1,7 @@
 use std::fs::{self, Permissions};
-use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 
-use crate::harness::{BINARY, TestAgent, TestMesh, read_response};
+use crate::harness::{BINARY, TestAgent, TestMesh};
 
 const TOKEN: &str = "0123456789abcdef0123";
 
@@ -69,21 +68,6 @@ fn oversized_bodies_and_headers_are_refused() {
 }
 
 #[test]
-fn stalled_connections_are_limited_and_time_out() {
-    let mesh = TestMesh::new(1);
-    let agent = mesh.start_agent(0);
-    let headers = "Host: localhost\r\nContent-Type: application/json\r\nContent-Length: 9";
-    let stalled_body = agent.send_text(&format!("POST /v1/input HTTP/1.1\r\n{headers}\r\n\r\n{{"));
-    let stalled_headers: Vec<_> = (1..256).map(|_| agent.send_text("GET /v1/st")).collect();
-    read_response(agent.send_text("")).assert_error(503, "too_many_connections");
-    read_response(stalled_body).assert_error(408, "body_timeout");
-    for mut stream in stalled_headers {
-        stream.read_to_end(&mut Vec::new()).unwrap();
-    }
-    assert_eq!(agent.send_request("GET /v1/status", "", "").status, 200);
-}
-
-#[test]
 fn a_key_that_other_users_can_read_is_reported() {
     let mesh = TestMesh::new(1);
     // Without a manifest, the agent exits after it has read its key.
@@ -93,4 +77,20 @@ fn a_key_that_other_users_can_read_is_reported() {
         let log = String::from_utf8(mesh.run_command("agent 0").stderr).unwrap();
         assert_eq!(log.contains("chmod 600"), is_warning_expected, "{log}");
     }
+}
+
+#[test]
+fn every_route_refuses_an_unknown_query_parameter() {
+    let mesh = TestMesh::new(1);
+    let agent = mesh.start_agent(0);
+    let document = agent.send_request("GET /v1/openapi.json?", "", "").parse_body();
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        for method in operations.as_object().unwrap().keys() {
+            let head = format!("{} {}?rounds=1", method.to_uppercase(), path.replace(['{', '}'], ""));
+            let response = agent.send_request(&head, "", "");
+            response.assert_error(400, "invalid_query");
+            assert_eq!(response.parse_body()["field"], "rounds");
+        }
+    }
+    agent.send_request("GET /v1/answers/mean?round=1", "", "").assert_error(400, "invalid_query");
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::net::UdpSocket;
 
 use nexmoor::agent::ClientError;
-use nexmoor::agent::types::ReadOptions;
+use nexmoor::agent::types::{Problem, ReadOptions};
 
 use crate::harness::{TestMesh, assert_settled};
 
@@ -107,4 +107,36 @@ async fn every_submission_during_a_switch_gets_a_receipt() {
     let clients = async { tokio::join!(submit_until_switch(), submit_until_switch(), submit_until_switch()) };
     tokio::time::timeout(crate::harness::TIMEOUT, clients).await.unwrap();
     assert_settled(&agents[0].wait_for_fresh_answer().await, 0.5, 1);
+}
+
+#[tokio::test]
+async fn a_different_manifest_of_the_same_version_is_diagnosed() {
+    let mesh = TestMesh::new(2);
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.copy_directory("plan", "fork");
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    edit_lines(&mesh, "links.csv", |line| !line.starts_with('0'), "0,1,0,2\n");
+    mesh.run_checked("plan . --out fork --set period=2h", 0, "Wrote fork");
+    let mut agents = vec![mesh.install_device("0", "device0")];
+    for (directory, expected_code, expected_text) in [
+        ("1", "neighbor_key_mismatch", "its keys differ"),
+        (
+            "fork/devices/1",
+            "neighbor_manifest_conflict",
+            "version 2, which differs in: links, workflow settings.",
+        ),
+    ] {
+        agents.truncate(1);
+        agents.push(mesh.start_device(directory));
+        for agent in &agents {
+            let is_expected = |problem: &Problem| {
+                problem.code == expected_code && problem.explanation.contains(expected_text)
+            };
+            let status = agent.wait_for_status(|status| status.problems.iter().any(is_expected)).await;
+            assert!(status.problems.iter().all(|problem| !problem.remedy.contains("radio")), "{status:#?}");
+        }
+    }
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 3).await;
+    agents[1].wait_for_status(|status| status.problems.is_empty()).await;
 }

@@ -229,6 +229,13 @@ impl TestAgent {
         value.expect(&metrics).parse().unwrap()
     }
 
+    /// Returns a field of the process's status, such as `VmRSS`.
+    pub fn read_memory_kib(&self, field: &str) -> u64 {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.process.0.id())).unwrap();
+        let line = status.lines().find(|line| line.starts_with(field)).expect(&status);
+        line.split_whitespace().nth(1).unwrap().parse().unwrap()
+    }
+
     pub fn post_json(&self, path: &str, body: &str) -> Response {
         self.send_request(&format!("POST {path}"), "Content-Type: application/json\r\n", body)
     }

@@ -7,6 +7,7 @@ mod directory;
 mod durability;
 mod fleet;
 mod harness;
+mod limits;
 mod pubsub;
 mod submissions;
 mod upgrade;

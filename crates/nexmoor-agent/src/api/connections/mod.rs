@@ -1,0 +1,147 @@
+//! Accepts HTTP connections, and bounds their number, their buffers and the time to send a header.
+//!
+//! At the limit, a new connection replaces one whose client has stopped reading. If there is none, it becomes a
+//! reserve connection, which serves one request on one of [`RESERVE_PATHS`]. A new reserve connection replaces an
+//! old one, so clients that hold connections cannot block a submission.
+
+mod stream;
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+
+use self::stream::MonitoredStream;
+use super::ApiError;
+use crate::handle::AgentHandle;
+
+pub(crate) const MAX_CONNECTION_COUNT: usize = 256;
+const RESERVE_CONNECTION_COUNT: usize = 64;
+/// `nexmoor set-parameter` reads the status before it submits.
+const RESERVE_PATHS: [&str; 3] = ["/v1/input", "/v1/parameters", "/v1/status"];
+/// How long a client must have read nothing before its connection may be replaced.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds a request's header, and what is queued for a slow reader in the process and in the kernel.
+const BUFFER_BYTES: usize = 16 * 1024;
+/// It also closes an idle connection.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_send_buffer_size(BUFFER_BYTES as u32)?;
+    socket.bind(address)?;
+    socket.listen(MAX_CONNECTION_COUNT as u32)
+}
+
+struct Connection {
+    task: JoinHandle<()>,
+    /// Since when the connection has waited for its client to read or, in the reserve, to send its request.
+    stall_time: watch::Receiver<Option<Instant>>,
+}
+
+/// Returns the start of the longest stall and the index of its connection.
+fn find_longest_stall(connections: &[Connection]) -> Option<(Instant, usize)> {
+    connections
+        .iter()
+        .zip(0..)
+        .filter_map(|(connection, index)| Some(((*connection.stall_time.borrow())?, index)))
+        .min()
+}
+
+/// Serves `router` until the agent stops and the requests in progress are answered.
+pub(crate) async fn serve_connections(listener: TcpListener, router: Router, mut handle: AgentHandle) {
+    let (mut connections, mut reserve) = (Vec::<Connection>::new(), Vec::<Connection>::new());
+    loop {
+        let accepted = tokio::select! {
+            biased;
+            () = handle.wait_for_shutdown() => break,
+            accepted = listener.accept() => accepted,
+        };
+        let Ok((stream, _)) = accepted else {
+            // An error such as EMFILE persists, so retrying at once would spin.
+            tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+            continue;
+        };
+        connections.retain(|connection| !connection.task.is_finished());
+        reserve.retain(|connection| !connection.task.is_finished());
+        if connections.len() == MAX_CONNECTION_COUNT
+            && let Some((stall_time, index)) = find_longest_stall(&connections)
+            && stall_time.elapsed() >= STALL_TIMEOUT
+        {
+            connections.remove(index).task.abort();
+        }
+        let is_reserve = connections.len() == MAX_CONNECTION_COUNT;
+        if is_reserve && reserve.len() == RESERVE_CONNECTION_COUNT {
+            reserve.remove(find_longest_stall(&reserve).map_or(0, |(_, index)| index)).task.abort();
+        }
+        let (sender, stall_time) = watch::channel(is_reserve.then(Instant::now));
+        let task = tokio::spawn(serve_connection(stream, sender, is_reserve, router.clone(), handle.clone()));
+        if is_reserve {
+            reserve.push(Connection { task, stall_time });
+            // Lets the connection read its request before a burst of later ones can replace it.
+            tokio::task::yield_now().await;
+        } else {
+            connections.push(Connection { task, stall_time });
+        }
+    }
+    drop(listener);
+    for connection in connections.into_iter().chain(reserve) {
+        let _ = connection.task.await;
+    }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    stall_time: watch::Sender<Option<Instant>>,
+    is_reserve: bool,
+    router: Router,
+    mut handle: AgentHandle,
+) {
+    let _ = stream.set_nodelay(true);
+    let (stream, router) =
+        (MonitoredStream { stream, stall_time: stall_time.clone() }, TowerToHyperService::new(router));
+    let service = service_fn(move |request: hyper::Request<hyper::body::Incoming>| {
+        stall_time.send_replace(None);
+        let is_admitted = !is_reserve || RESERVE_PATHS.contains(&request.uri().path());
+        let response = is_admitted.then(|| router.call(request));
+        async move {
+            match response {
+                Some(response) => response.await,
+                None => Ok(build_limit_error().into_response()),
+            }
+        }
+    });
+    let mut connection = std::pin::pin!(
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_TIMEOUT)
+            .max_buf_size(BUFFER_BYTES)
+            .keep_alive(!is_reserve)
+            .serve_connection(TokioIo::new(stream), service)
+    );
+    tokio::select! {
+        _ = connection.as_mut() => return,
+        () = handle.wait_for_shutdown() => connection.as_mut().graceful_shutdown(),
+    }
+    let _ = connection.await;
+}
+
+fn build_limit_error() -> ApiError {
+    let paths = RESERVE_PATHS.join(", ");
+    let message =
+        format!("the agent already has {MAX_CONNECTION_COUNT} connections, so it serves only {paths}");
+    ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "too_many_connections", message)
+}
