@@ -15,12 +15,13 @@ impl NodeId {
     }
 }
 
-/// Returns `nodes` in ascending order, without duplicates.
-pub(crate) fn collect_unique_nodes(nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
-    let mut nodes = Vec::from_iter(nodes);
-    nodes.sort_unstable();
-    nodes.dedup();
-    nodes
+/// Returns `ids` in ascending order, without duplicates.
+pub(crate) fn collect_unique_ids<T: Ord>(ids: impl IntoIterator<Item = T>) -> Vec<T> {
+    let mut ids = Vec::from_iter(ids);
+    ids.sort_unstable();
+    ids.dedup();
+    ids.shrink_to_fit();
+    ids
 }
 
 /// A zone's index in [`Manifest::zones`](crate::Manifest::zones).
@@ -57,10 +58,18 @@ pub struct Version {
     pub sequence: u64,
 }
 
+/// Keeps every incarnation above those of format version 1, which were Unix times in milliseconds.
+const MIN_GENERATION: u64 = 1 << 16;
+
 impl Version {
-    /// Returns whether this version leaves room for higher ones. Only corrupt firmware signs one that does not, and
-    /// recovery ignores it, since the repaired device could never exceed it.
-    pub fn has_headroom(self) -> bool {
-        self.incarnation <= u64::MAX / 2
+    /// Returns the first version of an incarnation above `previous`. Its high half counts the starts, and its low half
+    /// is `random`, so that two starts from copies of one disk differ.
+    pub(crate) fn create_successor(previous: u64, random: u32) -> Self {
+        let generation = ((previous >> u32::BITS) + 1).clamp(MIN_GENERATION, u32::MAX.into());
+        Self { incarnation: generation << u32::BITS | u64::from(random), sequence: 0 }
+    }
+
+    pub(crate) fn get_generation(self) -> u64 {
+        self.incarnation >> u32::BITS
     }
 }

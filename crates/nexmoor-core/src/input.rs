@@ -1,10 +1,13 @@
 //! Validation of inputs, and operator-signed parameters.
 
+use alloc::collections::BTreeSet;
 use alloc::string::String;
+use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{Digest, Signature, SigningKey, Verifier, sign_digest};
+use crate::wire::OperatorValues;
 use crate::{Mesh, NodeId};
 
 /// Why an input or a parameter was refused. The previous value stays.
@@ -19,9 +22,11 @@ pub enum InputError {
     ExceedsField { field: String, value: f64, other_field: String, other_value: f64 },
     #[error("the workflow has no parameter named {0}")]
     UnknownParameter(String),
-    #[error("parameter {0} is not signed by this mesh's operator key")]
+    #[error("{0} is not signed by this mesh's operator key")]
     BadSignature(String),
-    #[error("parameter {name} has version {version}; it must exceed the stored version {stored_version}")]
+    #[error("the names of the suspended devices exceed {} bytes", SignedSuspension::MAX_BYTES)]
+    SuspensionTooLarge,
+    #[error("{name} has version {version}; it must exceed the stored version {stored_version}")]
     StaleParameter { name: String, version: u64, stored_version: u64 },
 }
 
@@ -62,7 +67,7 @@ pub fn validate_input(mesh: &Mesh, node: NodeId, values: &[f64]) -> Result<(), I
 pub struct SignedParameter {
     /// The parameter's name in the workflow.
     pub name: String,
-    /// A round uses the highest version that any record carries.
+    /// A higher version replaces a lower one.
     pub version: u64,
     /// The value.
     pub value: f64,
@@ -90,5 +95,82 @@ impl SignedParameter {
             return Err(InputError::BadSignature(self.name.clone()));
         }
         Ok(index)
+    }
+}
+
+/// The complete list of suspended devices, with the operator's signature. It stays valid under later manifests.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SignedSuspension {
+    /// A higher version replaces a lower one.
+    pub version: u64,
+    /// The names of the devices. Those that the manifest lacks are ignored.
+    pub devices: Vec<String>,
+    /// The operator's signature.
+    pub signature: Signature,
+}
+
+impl SignedSuspension {
+    /// The most bytes of all names together.
+    pub const MAX_BYTES: usize = 50_000;
+
+    /// Signs a list of suspended devices.
+    pub fn sign(operator_key: &SigningKey, version: u64, devices: Vec<String>) -> Self {
+        let signature = sign_digest(operator_key, Digest::compute("suspension", &(version, &devices)));
+        Self { version, devices, signature }
+    }
+}
+
+/// A signed instruction of the operator. Every device stores the newest of each kind.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Order {
+    Parameter(SignedParameter),
+    Suspension(SignedSuspension),
+}
+
+impl Order {
+    /// Returns the name of a parameter, or `None` for the suspension list.
+    pub(crate) fn get_key(&self) -> Option<&str> {
+        if let Self::Parameter(parameter) = self { Some(&parameter.name) } else { None }
+    }
+
+    pub(crate) fn get_version(&self) -> u64 {
+        self.get_rank().0
+    }
+
+    /// Orders the values of one key. The content breaks ties, so all devices agree even on a reused version.
+    pub(crate) fn get_rank(&self) -> (u64, u64) {
+        match self {
+            Self::Parameter(parameter) => (parameter.version, parameter.value.to_bits()),
+            Self::Suspension(list) => (list.version, Digest::compute("suspended", &list.devices).to_short()),
+        }
+    }
+
+    /// Checks the content and the signature.
+    pub fn validate(&self, mesh: &Mesh, verifier: &dyn Verifier) -> Result<(), InputError> {
+        let SignedSuspension { version, devices, signature } = match self {
+            Self::Parameter(parameter) => return parameter.validate(mesh, verifier).map(drop),
+            Self::Suspension(list) => list,
+        };
+        if crate::crypto::encode_value(devices).len() > SignedSuspension::MAX_BYTES {
+            return Err(InputError::SuspensionTooLarge);
+        }
+        let digest = Digest::compute("suspension", &(version, devices));
+        let is_signed = mesh.get_manifest().verify_daily_signature(digest, signature, verifier);
+        is_signed.then_some(()).ok_or_else(|| InputError::BadSignature("the suspension list".into()))
+    }
+
+    /// Returns the values of validated `orders`.
+    pub(crate) fn collect_values(mesh: &Mesh, orders: &[Self]) -> OperatorValues {
+        let find_order = |key| orders.iter().find(|order| order.get_key() == key);
+        let get_value = |order: &Self| (order.get_version(), f64::from_bits(order.get_rank().1));
+        let fields = mesh.get_manifest().workflow.parameters.iter();
+        let parameters = fields.map(|field| find_order(Some(&field.name)).map(get_value)).collect();
+        let Some(order @ Self::Suspension(list)) = find_order(None) else {
+            return OperatorValues { parameters, ..OperatorValues::default() };
+        };
+        let names: BTreeSet<&str> = list.devices.iter().map(String::as_str).collect();
+        let is_listed = |node: &NodeId| names.contains(mesh.get_manifest().devices[node.to_index()].name.as_str());
+        OperatorValues { parameters, suspension: (order.get_rank(), mesh.get_nodes().filter(is_listed).collect()) }
     }
 }

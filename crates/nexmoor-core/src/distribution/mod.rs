@@ -276,7 +276,7 @@ impl Distribution {
             self.start_update(now, header, None);
         }
         let (chunk_count, byte_count) = manifest.measure_difference(&self.running);
-        let delay = self.timing.get_sweep_time() * DELAY_SWEEP_COUNT
+        let delay = self.timing.get_phase_timeout() * DELAY_SWEEP_COUNT
             + self.timing.get_hop_time(chunk_count)
             + self.mesh.get_manifest().radio.get_airtime(byte_count) * DELAY_AIRTIME_FACTOR;
         if let Some(update) = &mut self.update {

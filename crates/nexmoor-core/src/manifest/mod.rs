@@ -1,10 +1,11 @@
 //! The operator-signed description of a mesh: devices, links, zones and the workflow.
 
+mod configuration;
 mod extent;
-mod flood_order;
 mod format_v1;
 mod mesh;
 mod paths;
+mod placement;
 mod radio;
 mod signed;
 mod workflow;
@@ -16,9 +17,9 @@ use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::extent::Extent;
-pub(crate) use self::flood_order::FloodRole;
+pub use self::configuration::{Committee, Configuration, Term};
 pub use self::mesh::{Mesh, Neighbor};
-pub(crate) use self::paths::{Obstacles, Route, find_nearest_nodes, find_routes};
+pub use self::paths::PathSearch;
 pub use self::radio::{Medium, Radio};
 pub use self::signed::{MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES, ManifestHeader, SignedManifest};
 pub(crate) use self::signed::{compute_chunk_digest, list_children};

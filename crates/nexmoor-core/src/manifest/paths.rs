@@ -1,97 +1,70 @@
-//! Shortest paths on the manifest's graph.
-//!
-//! Faults are penalties, not removals, so every device stays reachable and a message without a better route
-//! waits on a failed link until that returns. Devices that apply the same penalties form no routing loop.
+//! The one shortest-path search on the manifest's graph.
 
 use alloc::collections::BinaryHeap;
 use alloc::vec;
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 
+use super::Neighbor;
 use crate::{Mesh, NodeId};
 
-const NODE_PENALTY: u64 = 1 << 36;
-const LINK_PENALTY: u64 = 1 << 48;
-
-/// The best path from a source to one device.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Route {
-    pub first_hop: NodeId,
-    /// The device before the last hop.
-    pub last_relay: NodeId,
-    pub hop_count: u32,
+/// Dijkstra's algorithm as an iterator over each device and its cost, nearest first.
+pub struct PathSearch<'a, F> {
+    mesh: &'a Mesh,
+    get_cost: F,
+    /// The complement of each cost, so that zeroed memory means "not reached".
+    complements: Vec<u64>,
+    parents: Vec<u32>,
+    queue: BinaryHeap<Reverse<(u64, NodeId)>>,
 }
 
-/// What paths should avoid.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Obstacles<'a> {
-    /// Devices that should not relay, ascending.
-    pub nodes: &'a [NodeId],
-    /// Directed links that should not be used. Their far ends should not relay either.
-    pub links: &'a [[NodeId; 2]],
-}
-
-/// Calls `visit` for each device in order of cost from `source`, until it returns false.
-pub(super) fn visit_routes(
-    mesh: &Mesh,
-    source: NodeId,
-    obstacles: Obstacles<'_>,
-    mut visit: impl FnMut(NodeId, Route) -> bool,
-) {
-    // Holds the complement of each cost, so that zeroed memory means "not reached".
-    let mut best = vec![0u64; mesh.get_node_count()];
-    best[source.to_index()] = u64::MAX;
-    let mut queue = BinaryHeap::from([Reverse((0u64, source, source, source, 0u32))]);
-    while let Some(Reverse((cost_us, node, first_hop, last_relay, hop_count))) = queue.pop() {
-        if !cost_us < best[node.to_index()] {
-            continue;
-        }
-        if !visit(node, Route { first_hop, last_relay, hop_count }) {
-            return;
-        }
-        let is_obstacle = obstacles.nodes.binary_search(&node).is_ok()
-            || obstacles.links.iter().any(|link| link[1] == node);
-        let departure_us = cost_us + if is_obstacle && node != source { NODE_PENALTY } else { 0 };
-        for neighbor in mesh.get_neighbors(node) {
-            let penalty = if obstacles.links.contains(&[node, neighbor.node]) { LINK_PENALTY } else { 0 };
-            let arrival_us = departure_us + u64::from(neighbor.cost_us) + penalty;
-            if !arrival_us > best[neighbor.node.to_index()] {
-                best[neighbor.node.to_index()] = !arrival_us;
-                let first_hop = if node == source { neighbor.node } else { first_hop };
-                queue.push(Reverse((arrival_us, neighbor.node, first_hop, node, hop_count + 1)));
-            }
-        }
+impl<'a> PathSearch<'a, fn(&Neighbor) -> Option<u64>> {
+    /// Searches from `source` with the manifest's costs, in microseconds.
+    pub fn from_source(mesh: &'a Mesh, source: NodeId) -> Self {
+        Self::new(mesh, [(source, 0)], |neighbor| Some(neighbor.cost_us.into()))
     }
 }
 
-/// Returns the route to each reachable target, nearest first.
-pub(crate) fn find_routes(
-    mesh: &Mesh,
-    source: NodeId,
-    targets: &[NodeId],
-    obstacles: Obstacles<'_>,
-) -> Vec<(NodeId, Route)> {
-    let mut routes = Vec::with_capacity(targets.len());
-    visit_routes(mesh, source, obstacles, |node, route| {
-        if targets.contains(&node) {
-            routes.push((node, route));
+impl<'a, F: FnMut(&Neighbor) -> Option<u64>> PathSearch<'a, F> {
+    /// Searches from `sources`, each with an initial cost. `get_cost` returns the cost of entering a neighbor, or
+    /// `None` to forbid that.
+    pub fn new(mesh: &'a Mesh, sources: impl IntoIterator<Item = (NodeId, u64)>, get_cost: F) -> Self {
+        let (complements, parents) = (vec![0; mesh.get_node_count()], vec![0; mesh.get_node_count()]);
+        let mut search = Self { mesh, get_cost, complements, parents, queue: BinaryHeap::new() };
+        sources.into_iter().for_each(|(source, cost)| search.relax_node(source, source, cost));
+        search
+    }
+
+    fn relax_node(&mut self, node: NodeId, parent: NodeId, cost: u64) {
+        if !cost > self.complements[node.to_index()] {
+            (self.complements[node.to_index()], self.parents[node.to_index()]) = (!cost, parent.0);
+            self.queue.push(Reverse((cost, node)));
         }
-        routes.len() < targets.len()
-    });
-    routes
+    }
+
+    /// Returns the path from a source to `node`, both included. The iterator must have returned `node`.
+    pub fn trace_path(&self, node: NodeId) -> Vec<NodeId> {
+        let get_parent = |node: &NodeId| Some(NodeId(self.parents[node.to_index()])).filter(|parent| parent != node);
+        let mut path: Vec<NodeId> = core::iter::successors(Some(node), get_parent).collect();
+        path.reverse();
+        path
+    }
 }
 
-/// Returns the `count` other devices that are nearest to `source`, without the `avoided` ones, which must ascend.
-pub(crate) fn find_nearest_nodes(
-    mesh: &Mesh,
-    source: NodeId,
-    avoided: &[NodeId],
-    count: usize,
-) -> Vec<NodeId> {
-    let mut nodes = Vec::with_capacity(count);
-    visit_routes(mesh, source, Obstacles { nodes: avoided, links: &[] }, |node, _| {
-        nodes.extend((node != source && avoided.binary_search(&node).is_err()).then_some(node));
-        nodes.len() < count
-    });
-    nodes
+impl<F: FnMut(&Neighbor) -> Option<u64>> Iterator for PathSearch<'_, F> {
+    type Item = (NodeId, u64);
+
+    fn next(&mut self) -> Option<(NodeId, u64)> {
+        loop {
+            let Reverse((cost, node)) = self.queue.pop()?;
+            if !cost == self.complements[node.to_index()] {
+                for neighbor in self.mesh.get_neighbors(node) {
+                    if let Some(link_cost) = (self.get_cost)(neighbor) {
+                        self.relax_node(neighbor.node, node, cost + link_cost);
+                    }
+                }
+                return Some((node, cost));
+            }
+        }
+    }
 }

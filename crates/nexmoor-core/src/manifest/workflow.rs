@@ -135,6 +135,9 @@ pub struct Policy {
     pub max_input_age: Option<Duration>,
     /// The fraction of devices that must be accounted for to settle without the others. At least 2/3.
     pub quorum: f64,
+    /// The replicas of each input in a mesh of more than 16 devices. With 0, an input is acknowledged after the local
+    /// write, and every round waits for every device.
+    pub input_replicas: u8,
     /// The labels of weak devices.
     pub weak_nodes: WeakNodePolicy,
     /// The signatures in a certificate.

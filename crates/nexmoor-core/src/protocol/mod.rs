@@ -1,281 +1,156 @@
-//! The protocol above the link: rounds, witnesses, iterations and labels.
-//!
-//! Handlers only store what arrives. [`Protocol::advance_state`] then does whatever has become possible or due, so
-//! the outcome does not depend on the order of arrival.
+//! Wires the layers together: dispatches what arrives, and then lets each layer do what is due.
 
-mod absence;
-mod certificates;
-mod delivery;
-mod details;
-mod envelopes;
-mod environment;
-mod escalation;
-mod freshness;
-mod handover;
-mod hosting;
-mod inbound;
-mod labels;
-mod lifecycle;
-mod neighbors;
-mod obsolescence;
-mod parameters;
-mod pipeline;
-mod pubsub;
-mod record_search;
-mod recovery;
-mod relay_audit;
-mod relay_budget;
-mod root_flood;
-mod round;
-mod route_probes;
-mod schedule;
-mod sites;
-mod store;
-mod stored_state;
-mod submissions;
-mod transitions;
-mod witness;
+mod flooding;
+mod inbox;
+mod participant;
+mod roles;
 
-use alloc::collections::VecDeque;
-use alloc::vec::Vec;
-
-use self::absence::Absence;
-pub(crate) use self::environment::{Environment, LinkCommand};
-use self::freshness::Freshness;
-use self::handover::Handover;
-use self::hosting::WarmStarts;
-use self::labels::{LabelView, Labels};
-use self::lifecycle::OwnRequest;
-use self::neighbors::{Neighbor, build_neighbors};
-use self::obsolescence::is_obsolete;
-use self::parameters::Parameters;
-use self::pubsub::Pubsub;
-use self::record_search::RecordSearch;
-use self::recovery::Recovery;
-use self::root_flood::RootFlood;
-use self::round::RoundState;
-use self::route_probes::RouteProbes;
-use self::schedule::Schedule;
-use self::store::Store;
-use self::stored_state::StoredState;
-use self::submissions::Submissions;
-use crate::crypto::Digest;
-use crate::interface::{AgentConfig, NeighborStatus, StartError, Status};
-use crate::routing::DuplicateFilter;
+use self::inbox::{Inbox, Pending};
+use self::participant::Participant;
+use self::roles::Roles;
+use crate::environment::Environment;
+use crate::interface::{Receipt, StartError};
+use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::storage::{Store, StoredState};
 use crate::time::Duration;
-use crate::timing::Timing;
-use crate::wire::{Certified, Envelope, Item, Message};
-use crate::{Answer, Event, Instant, Reason, Round};
+use crate::transport::Arrival;
+use crate::wire::{Item, Message};
+use crate::{AgentConfig, Event, Instant};
 
 pub(crate) struct Protocol {
-    pub environment: Environment,
-    /// When a neighbor last acknowledged a message.
-    pub last_contact: Instant,
-    neighbors: Vec<Neighbor>,
-    store: Store,
-    submissions: Submissions,
-    parameters: Parameters,
-    recovery: Recovery,
-    record_search: RecordSearch,
-    schedule: Schedule,
-    absence: Absence,
-    freshness: Freshness,
-    current: RoundState,
-    /// Collects the items of the next round that arrive before this device enters it.
-    next: Option<RoundState>,
-    /// Serves details and records of the round before to devices that lag.
-    previous: Option<RoundState>,
-    /// The best census of the round before the current one.
-    previous_census: Option<Certified>,
-    /// The number of rounds in a row that this device left unfinished.
-    unfinished_count: u32,
-    own_request: OwnRequest,
-    duplicates: DuplicateFilter,
-    /// When a neighbor last sent a repeated item.
-    last_repetition: Option<Instant>,
-    root_flood: RootFlood,
-    warm_starts: WarmStarts,
-    labels: Labels,
-    pubsub: Pubsub,
-    pub handover: Handover,
+    pub runtime: Runtime,
+    pub participant: Participant,
+    roles: Roles,
+    inbox: Inbox,
 }
 
 impl Protocol {
     pub fn new(config: &AgentConfig, now: Instant, unix_time: Duration) -> Result<Self, StartError> {
-        let mut environment = Environment {
-            mesh: config.mesh.clone(),
-            stages: config.stages.clone(),
-            node: config.node,
-            signing_key: config.keys.to_signing_key(),
-            verifier: config.verifier.clone(),
-            now,
-            timing: Timing::new(&config.mesh),
-            avoided: Vec::new(),
-            route_probes: RouteProbes::default(),
-            next_timeout: now,
-            link_commands: VecDeque::new(),
-            envelopes: VecDeque::new(),
-            events: VecDeque::new(),
-        };
-        let device = config.mesh.get_manifest().devices.get(config.node.to_index());
-        if device
-            .is_none_or(|device| device.signing_key != environment.signing_key.verifying_key().to_bytes())
-        {
-            return Err(StartError::WrongKey(
-                device.map(|device| device.name.as_str().into()).unwrap_or_default(),
-            ));
+        let device = &config.mesh.get_manifest().devices[config.node.to_index()];
+        if config.keys.to_signing_key().verifying_key().to_bytes() != device.signing_key {
+            return Err(StartError::WrongKey(device.name.as_str().into()));
         }
-        let decoded = config.stored_state.as_deref().map(StoredState::decode).transpose()?;
-        if matches!(decoded, Some(None)) {
-            environment.events.push_back(Event::StoredStateDamaged);
-        }
-        let state = decoded.flatten().unwrap_or_default().migrate_state(&environment)?;
-        let mut schedule = Schedule::default();
-        schedule.set_wall_clock(config.mesh.get_policy(), now, unix_time);
-        Ok(Self {
-            last_contact: now,
-            neighbors: build_neighbors(&config.mesh, config.node),
-            current: RoundState::new(&environment, state.round),
-            store: Store::new(state, unix_time),
-            submissions: Submissions::new(Digest::compute("boot nonce", &config.seed)),
-            parameters: Parameters::default(),
-            recovery: Recovery::new(now),
-            record_search: RecordSearch::default(),
-            schedule,
-            absence: Absence::default(),
-            freshness: Freshness::default(),
-            next: None,
-            previous: None,
-            previous_census: None,
-            unfinished_count: 0,
-            own_request: OwnRequest::default(),
-            duplicates: DuplicateFilter::default(),
-            last_repetition: None,
-            root_flood: RootFlood::default(),
-            warm_starts: WarmStarts::new(),
-            labels: Labels::default(),
-            pubsub: Pubsub::new(&config.seed),
-            handover: Handover::default(),
-            environment,
-        })
+        let mut environment = Environment::new(config, now, unix_time);
+        let state = config.stored_state.as_deref().map(StoredState::decode).transpose()?;
+        environment.events.extend(matches!(state, Some(None)).then_some(Event::StoredStateDamaged));
+        let store = Store::new(state.flatten().unwrap_or_default().migrate_state(&environment)?);
+        let mut runtime = Runtime::new(environment, store);
+        Ok(Self { participant: Participant::new(&mut runtime), roles: Roles::new(&runtime), inbox: Inbox::default(), runtime })
     }
 
-    /// Does everything that is possible or due, and sets the environment's next timeout.
-    pub fn advance_state(&mut self) {
-        loop {
-            self.environment.next_timeout = Instant::NEVER;
-            self.advance_handover();
-            self.advance_recovery();
-            self.advance_submissions();
-            self.advance_parameters();
-            self.root_flood.send_due_copies(&mut self.environment, &self.neighbors);
-            self.advance_pubsub();
-            self.advance_audits();
-            let mut has_changed = false;
-            if self.recovery.is_complete() {
-                self.advance_record_search();
-                self.advance_route_probes();
-                if self.current.round > self.environment.mesh.get_base_round() {
-                    let boot_nonce = self.submissions.get_boot_nonce();
-                    let Self { environment, absence, store, warm_starts, .. } = self;
-                    for certified in
-                        self.current.advance_round(environment, absence, store, warm_starts, boot_nonce)
-                    {
-                        self.handle_certified(&certified, None);
-                        has_changed = true;
-                    }
-                }
-                if !has_changed {
-                    // The answers of a round that has just finished are reported before the next one starts.
-                    self.update_labels();
-                    has_changed = self.advance_lifecycle();
-                }
-            } else {
-                self.update_labels();
-            }
-            while let Some(envelope) = self.environment.envelopes.pop_front() {
-                has_changed |= self.handle_envelope(None, envelope, 0);
-            }
-            if !has_changed {
-                return;
-            }
+    /// Handles a change of the link to the neighbor at `index`.
+    pub fn set_responsive(&mut self, index: usize, is_responsive: bool) {
+        let Runtime { environment, transport, .. } = &mut self.runtime;
+        transport.forwarder.neighbors.set_responsive(index, is_responsive);
+        transport.forwarder.update_links(environment);
+        environment.request_pass();
+        self.participant.hosting.resend_values(environment.mesh.get_neighbors(environment.node)[index].node);
+        if is_responsive {
+            flooding::send_hello(&mut self.runtime, index, true);
         }
     }
 
-    fn update_labels(&mut self) {
-        let staleness = self.get_staleness().or(self.may_be_behind().then_some(Reason::CatchingUp));
-        let is_catching_up = !self.recovery.is_complete();
-        let view = LabelView { state: &self.current, neighbors: &self.neighbors, is_catching_up, staleness };
-        self.labels.update_answers(&mut self.environment, &view);
-    }
-
-    pub fn set_wall_clock(&mut self, unix_time: Duration) {
-        self.schedule.poll_start(&mut self.environment);
-        self.schedule.set_wall_clock(self.environment.mesh.get_policy(), self.environment.now, unix_time);
-    }
-
-    /// Returns a value that changes whenever more envelopes may have become obsolete.
-    pub fn get_progress(&self) -> (Round, Instant) {
-        (self.current.round, self.current.progressed)
-    }
-
-    /// Returns whether an unsent message is no longer worth its airtime.
-    pub fn is_obsolete(&self, message: &Message) -> bool {
+    /// Handles a message from the neighbor at `index`. `None` stands for bytes that do not decode.
+    pub fn handle_message(&mut self, index: usize, message: Option<Message>) {
+        let Runtime { environment, transport, .. } = &mut self.runtime;
+        // Relaying changes no state, so it needs no pass.
+        if !matches!(message, Some(Message::Routed(_) | Message::Hello(_))) {
+            environment.request_pass();
+        }
+        let mut is_valid = true;
         match message {
-            // Relays keep a fetch for one more round, but its requester has no use for the reply.
-            Message::Routed(Envelope { item: Item::Fetch(fetch), .. })
-                if fetch.content.requester == self.environment.node =>
-            {
-                fetch.content.round < self.current.round
+            Some(Message::Hello(hello)) => flooding::handle_hello(&mut self.runtime, index, &hello),
+            Some(Message::Echo(echo)) => transport.forwarder.neighbors.handle_echo(environment, index, &echo),
+            Some(Message::LinkReport(report, trail)) => is_valid = transport.forwarder.links.handle_report(environment, index, report, &trail),
+            Some(Message::Order(order)) => is_valid = flooding::handle_order(&mut self.runtime, index, order),
+            Some(Message::Configuration(decision)) => {
+                flooding::handle_decision(&mut self.runtime, &mut self.roles.computations, &decision, Some(index));
             }
-            Message::Routed(envelope) => {
-                let mesh = &self.environment.mesh;
-                is_obsolete(mesh, self.current.round, &self.current.pipeline, envelope)
+            Some(Message::Iterate(iterate)) if iterate.publisher == environment.mesh.get_neighbors(environment.node)[index].node => {
+                self.participant.hosting.handle_iterate(environment.now, &iterate, false);
             }
-            _ => message.get_round().is_some_and(|round| round.get_next() < self.current.round),
+            Some(Message::Routed(envelope)) => match transport.forwarder.handle_envelope(environment, index, envelope) {
+                Ok(arrival) => arrival.into_iter().for_each(|arrival| self.accept_arrival(arrival)),
+                Err(_) => is_valid = false,
+            },
+            Some(Message::Iterate(_)) | None => is_valid = false,
+        }
+        if !is_valid {
+            self.runtime.transport.forwarder.neighbors.record_violation(&self.runtime.environment, index);
+            self.runtime.environment.request_pass();
         }
     }
 
-    pub fn get_answers(&self) -> &[Answer] {
-        &self.labels.answers
+    /// Queues an item. A request's signature is verified here, once.
+    fn accept_arrival(&mut self, arrival: Arrival) {
+        let environment = &mut self.runtime.environment;
+        if !matches!(&arrival.item, Item::Request(signed) if arrival.source != environment.node && !environment.verify_value(signed)) {
+            self.inbox.push_arrival(environment.now, arrival);
+            environment.request_pass();
+        }
     }
 
-    pub fn get_last_settled_answer(&self, stage_index: usize) -> Option<&Answer> {
-        self.labels.last_settled.get(stage_index)?.as_ref()
+    fn dispatch_item(&mut self, pending: &mut Pending) -> Verdict {
+        let (runtime, arrival) = (&mut self.runtime, &pending.arrival);
+        match &arrival.item {
+            Item::Request(signed) => {
+                let (author, statement, body) = (signed.content.author, signed.content.statement, &signed.content.body);
+                let mut header = RequestHeader { author, statement, arrival: pending.time, is_repetition: arrival.is_repetition, is_reported: pending.is_reported };
+                let verdict = self.participant.handle_request(runtime, &header, body).unwrap_or_else(|| self.roles.handle_request(runtime, &mut header, body));
+                pending.is_reported = header.is_reported;
+                return verdict;
+            }
+            Item::Vote(vote) => runtime.transport.handle_vote(&runtime.environment, vote, arrival.source == runtime.environment.node),
+            Item::Confirmation(confirmation) => runtime.transport.handle_confirmation(&runtime.environment, confirmation),
+            Item::Decision(decision) => return flooding::handle_decision(runtime, &mut self.roles.computations, decision, None),
+            item => return self.participant.handle_item(runtime, item).unwrap_or_else(|| self.roles.handle_item(runtime, arrival)),
+        }
+        Verdict::Done
     }
 
-    pub fn get_status(
-        &self,
-        now: Instant,
-        get_round_trip_time: impl Fn(usize) -> Duration,
-        pending_bytes: usize,
-    ) -> Status {
-        let census =
-            self.current.pipeline.basis.as_ref().map(|basis| &basis.root).or(self.previous_census.as_ref());
-        let neighbors = self.neighbors.iter().enumerate().map(|(index, neighbor)| NeighborStatus {
-            node: neighbor.node,
-            is_responsive: neighbor.is_responsive,
-            is_caught: neighbor.is_caught(self.current.round),
-            round_trip_time: get_round_trip_time(index),
-        });
-        Status {
-            round: self.current.round,
-            incarnation: self.store.state.incarnation,
-            is_catching_up: !self.recovery.is_complete(),
-            is_in_contact: self.is_in_contact(now),
-            input: self.store.state.input.as_ref().map(|input| input.values.clone()),
-            parameters: self
-                .store
-                .state
-                .parameters
-                .iter()
-                .map(|parameter| parameter.signed.clone())
-                .collect(),
-            suspects: census
-                .and_then(|root| root.get_census())
-                .map_or_else(Vec::new, |census| census.suspects.iter().collect()),
-            neighbors: neighbors.collect(),
-            pending_bytes,
+    pub fn handle_write_result(&mut self, is_durable: bool) {
+        let (runtime, participant) = (&mut self.runtime, &mut self.participant);
+        let Some(batch) = runtime.store.finish_write(is_durable) else { return };
+        let receipt = if is_durable { Receipt::Stored } else { Receipt::WriteFailed };
+        let tickets = [batch.input_ticket, batch.order_ticket].into_iter().flatten();
+        runtime.environment.events.extend(tickets.map(|ticket| Event::Submission { ticket, receipt }));
+        runtime.release_votes(is_durable);
+        runtime.environment.request_pass();
+        if let Some(ticket) = batch.input_ticket.filter(|_| is_durable) {
+            participant.client.handle_stored_reading(runtime, ticket);
+        }
+        if let Some(ticket) = batch.order_ticket.filter(|_| is_durable) {
+            batch.orders.into_iter().for_each(|order| flooding::spread_order(runtime, order, None));
+            participant.handle_stored_order(runtime, ticket);
+        }
+    }
+
+    /// Runs passes over all layers until none has anything more to do at the current time.
+    pub fn advance_state(&mut self) {
+        while self.runtime.environment.start_pass() {
+            let Runtime { environment, transport, .. } = &mut self.runtime;
+            environment.clock_correction_us = transport.forwarder.neighbors.compute_clock_correction_us(environment);
+            let mut has_deferred = false;
+            for mut pending in self.inbox.take_items(&self.runtime.environment) {
+                if self.dispatch_item(&mut pending) == Verdict::Deferred {
+                    self.inbox.defer_item(pending);
+                    has_deferred = true;
+                } else if has_deferred {
+                    self.runtime.environment.request_pass();
+                }
+            }
+            let runtime = &mut self.runtime;
+            for index in runtime.transport.forwarder.neighbors.poll_challenges(&mut runtime.environment) {
+                flooding::send_hello(runtime, index, false);
+            }
+            runtime.transport.forwarder.update_links(&mut runtime.environment);
+            self.roles.advance_roles(runtime);
+            let is_abstaining = self.roles.is_abstaining(runtime);
+            self.participant.advance_participant(runtime, &mut self.roles.computations, is_abstaining);
+            runtime.transport.finish_pass(&mut runtime.environment);
+            while let Some(arrival) = self.runtime.transport.poll_local_arrival() {
+                self.accept_arrival(arrival);
+            }
         }
     }
 }

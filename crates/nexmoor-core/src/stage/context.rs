@@ -15,11 +15,16 @@ pub struct Context<'a> {
     pub parameters: &'a [Option<f64>],
     /// The number of devices whose inputs count.
     pub contributor_count: u32,
-    /// The excluded and absent devices, ascending.
+    /// The excluded and suspended devices, ascending.
     pub inactive: &'a [NodeId],
 }
 
-impl Context<'_> {
+impl<'a> Context<'a> {
+    /// Returns the context of a pre-aggregation, which precedes the round's facts.
+    pub(crate) fn for_survey(mesh: &'a Mesh) -> Self {
+        Self { mesh, parameters: &[], contributor_count: 0, inactive: &[] }
+    }
+
     /// Returns the parameter at `index`, or a [`Reason::MissingParameter`] error.
     pub fn get_parameter(&self, index: usize) -> Result<f64, StageError> {
         self.parameters.get(index).copied().flatten().ok_or_else(|| {

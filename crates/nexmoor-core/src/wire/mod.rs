@@ -1,93 +1,61 @@
-//! The messages that neighbors exchange, and their verification.
-//!
-//! Everything that is relayed verifies by itself against the manifest, and an honest device verifies before it
-//! relays. A message that fails verification is therefore garbage from the neighbor that sent it. The link's
-//! handshake carries the version of this format.
+//! The messages that neighbors exchange. The link's handshake carries the version of this format.
 
-mod aggregate;
+mod certificate;
 mod column;
-mod detail;
+mod decision;
 mod envelope;
+mod iterate;
+mod neighbor;
 mod node_set;
-mod pubsub;
 mod record;
-mod roster;
-mod self_test;
+mod request;
+mod round;
 mod signed;
 
-use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::aggregate::find_independent_pair;
-pub use self::aggregate::{
-    Aggregate, Body, Census, Certified, Header, RoundProof, SignedAggregate, Vote, Witnesses, can_certify,
-};
+pub use self::certificate::{Certificate, Certified, Signatures, Statement, Threshold, Vote};
 pub use self::column::{decode_integers, encode_integers};
-pub use self::detail::{Detail, DetailReference, SignedDetail};
-pub use self::envelope::{
-    Acknowledgment, AuditMark, Commit, Destination, Envelope, Fetch, Item, Probe, Value, ValueAddress,
-};
+pub use self::decision::{Attestation, Ballot, Endorsement, Justification, OperatorValues, Proposal, UsedCycles};
+pub use self::envelope::{Confirmation, Envelope, Item};
+pub use self::iterate::{Commit, Iterate};
+pub use self::neighbor::{Echo, Hello, LinkReport, compute_known_answer};
 pub use self::node_set::NodeSet;
-pub use self::pubsub::{
-    Boot, BootProof, LeaseDecision, LeaseReply, LeaseRequest, Publication, PublicationReply, PubsubBody,
-    PubsubMessage, Stamp,
+pub use self::record::{Input, Presence, Reading, Record, WriteReceipt};
+pub use self::request::{Handover, Request, RequestBody, TableRequest};
+pub use self::round::{
+    Aggregate, Basis, CellOutcome, Collection, Conclusion, Membership, Outcome, OutcomePart, Phase, RoundHeader,
+    StageState, Summary, Surveys,
 };
-pub use self::record::{InputCopy, ParameterOffer, Record, StartRequest, StoredInput};
-pub use self::roster::Roster;
-pub(crate) use self::roster::{Entry, Standing};
-pub use self::self_test::{SelfTest, TestStatement};
+pub(crate) use self::signed::verify_device;
 pub use self::signed::{Signable, Signed};
-use crate::crypto::{Digest, decode_value, encode_value};
-use crate::input::SignedParameter;
-use crate::{Mesh, Round};
+use crate::Mesh;
+use crate::crypto::{decode_value, encode_value};
+use crate::input::Order;
 
-/// What a device tells a neighbor at the start of every link session, so that a restarted one can catch up.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Hello {
-    /// The sender's round. It counts only up to one round beyond `proof`.
-    pub round: Round,
-    /// Whether the sender has restarted too, and may not know the round or the receiver's record.
-    pub is_catching_up: bool,
-    /// Whether the sender has waited in vain for the receiver's hello.
-    pub requests_reply: bool,
-    /// The latest round in which the sender has seen a certificate.
-    pub proof: Option<RoundProof>,
-    /// The receiver's latest input that the sender holds.
-    pub input: Option<InputCopy>,
-    /// The receiver's latest record that the sender holds.
-    pub record: Option<Arc<Signed<Record>>>,
-    /// The receiver's latest boot as a publisher that the sender knows of.
-    pub boot: Option<BootProof>,
-}
+/// An unpredictable value, which shows that a statement was made after it.
+pub type Nonce = [u8; 8];
 
 /// One message on a link.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
-    /// The start of a session.
-    Hello(Box<Hello>),
-    /// A backup of the sender's input.
-    InputCopy(InputCopy),
-    /// A backup of the sender's record. It also shows that the sender has entered the record's round.
-    RecordCopy(Arc<Signed<Record>>),
-    /// A known-answer test of the sender's arithmetic.
-    SelfTest(SelfTest),
-    /// A request for an early round. Flooded.
-    Start(Signed<StartRequest>),
-    /// An operator's parameter. Flooded.
-    Parameter(SignedParameter),
-    /// The certified result of a sweep. Flooded.
-    Root(Arc<SignedAggregate>),
-    /// The sender holds the root with this short digest of its header and content.
-    Confirmation([u8; 8]),
-    /// The sender's value in an iteration between neighbors.
-    Value(Value),
-    /// An item on its way to other devices.
+    /// A test of the receiver.
+    Hello(Hello),
+    /// The reply to a hello.
+    Echo(Echo),
+    /// A report, with the [`Envelope::trail`] along which to pass it on.
+    LinkReport(Arc<Signed<LinkReport>>, Vec<u8>),
+    /// An operator's parameter or suspension list. Flooded.
+    Order(Order),
+    /// A decision that changes the configuration. Flooded.
+    Configuration(Arc<Certificate<Ballot>>),
+    /// The sender's value in an iteration. The link authenticates it.
+    Iterate(Iterate),
+    /// An item on its way to one or more devices.
     Routed(Envelope),
-    /// A backup of the incarnation that the sender publishes in.
-    Boot(BootProof),
 }
 
 /// Why bytes are not a message.
@@ -114,35 +82,5 @@ impl Message {
     pub fn decode(mesh: &Mesh, bytes: &[u8]) -> Result<Self, DecodeError> {
         let content = bytes.strip_prefix(&get_manifest_tag(mesh)).ok_or(DecodeError::OtherManifest)?;
         decode_value(content).ok_or(DecodeError::Malformed)
-    }
-
-    /// Returns the round that the message belongs to, if any.
-    pub fn get_round(&self) -> Option<Round> {
-        match self {
-            Self::RecordCopy(record) => Some(record.content.round),
-            Self::Start(request) => Some(request.content.round),
-            Self::Root(root) => Some(root.aggregate.header.round),
-            Self::Value(value) => Some(value.round),
-            Self::Routed(envelope) => envelope.item.get_round(),
-            _ => None,
-        }
-    }
-
-    /// Returns the link slot of the message. A newer message replaces an unsent one in the same slot.
-    pub fn get_slot_key(&self) -> u64 {
-        let digest = match self {
-            Self::Hello(_) => return 0,
-            Self::InputCopy(_) => return 1,
-            Self::RecordCopy(_) => return 2,
-            Self::SelfTest(_) => return 3,
-            Self::Start(_) => return 4,
-            Self::Boot(_) => return 16,
-            Self::Parameter(parameter) => Digest::compute("parameter slot", &parameter.name),
-            Self::Root(root) => root.aggregate.header.query,
-            Self::Confirmation(root) => Digest::compute("confirmation slot", root),
-            Self::Value(value) => Digest::compute("value slot", &value.stream),
-            Self::Routed(envelope) => envelope.get_slot(),
-        };
-        digest.to_short()
     }
 }

@@ -9,7 +9,7 @@ use crate::{Mesh, NodeId};
 
 /// Ascending ids as varints. Each run is twice its gap from the previous run; if that number is odd, the run's
 /// length follows, and otherwise the length is 1.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NodeSet(Vec<u32>);
 
 impl NodeSet {

@@ -46,7 +46,7 @@ impl<T: Signable> Signed<T> {
     }
 }
 
-pub(super) fn verify_device(
+pub(crate) fn verify_device(
     mesh: &Mesh,
     verifier: &dyn Verifier,
     signer: NodeId,

@@ -7,14 +7,11 @@ use alloc::vec::Vec;
 use super::{Mesh, Neighbor, ZoneIndex};
 use crate::crypto::Digest;
 use crate::manifest::extent::Extent;
-use crate::manifest::flood_order::FloodOrder;
-use crate::manifest::{Link, MAX_NEIGHBOR_COUNT, MAX_SITE_SIZE, Manifest, ManifestError, Policy, Zone};
+use crate::wire::Proposal;
+use alloc::sync::Arc;
+use crate::manifest::{Configuration, Link, MAX_NEIGHBOR_COUNT, MAX_SITE_SIZE, Manifest, ManifestError, Policy, Zone};
 use crate::time::Duration;
 use crate::{NodeId, ZoneId};
-
-/// Larger meshes have so many planned sites that a quorum rarely lacks one, and their outages would pay for
-/// the traffic to spare sites.
-const MAX_SPARE_SITE_NODE_COUNT: usize = 64;
 
 fn require(condition: bool, describe: impl FnOnce() -> alloc::string::String) -> Result<(), ManifestError> {
     if condition { Ok(()) } else { Err(ManifestError::Invalid(describe())) }
@@ -30,18 +27,19 @@ impl Mesh {
             zones: vec![ZoneIndex::default(); manifest.zones.len()],
             nodes_by_zone: Vec::new(),
             extent: Extent::default(),
-            flood_order: FloodOrder::default(),
+            first_configuration: Arc::default(),
+initial_proposal: Arc::default(),
             cells: vec![ZoneId::ROOT; manifest.devices.len()],
-            spare_sites: Vec::new(),
+            regions: Vec::new(),
             manifest,
         };
         mesh.validate_workflow()?;
         mesh.index_links()?;
         mesh.index_zones()?;
-        if mesh.get_node_count() <= MAX_SPARE_SITE_NODE_COUNT {
-            mesh.spare_sites = mesh.get_nodes().map(|hub| mesh.list_nearest_nodes(hub)).collect();
-        }
-        (mesh.extent, mesh.flood_order) = (Extent::from_mesh(&mesh), FloodOrder::from_mesh(&mesh));
+        mesh.regions = crate::ids::collect_unique_ids(mesh.get_nodes().map(|node| mesh.get_node_region(node)));
+        mesh.extent = Extent::from_mesh(&mesh);
+        mesh.first_configuration = Arc::new(Configuration::plan_committees(&mesh));
+        mesh.initial_proposal = Arc::new(Proposal::create_initial(&mesh));
         Ok(mesh)
     }
 
@@ -141,18 +139,5 @@ impl Mesh {
         require(visited_count == zones.len() && nodes.into_iter().eq(self.get_nodes()), || {
             "the zones must form one tree that holds every device once".into()
         })
-    }
-
-    /// Returns the `MAX_SITE_SIZE` devices that are the fewest hops from `hub`, starting with `hub`.
-    fn list_nearest_nodes(&self, hub: NodeId) -> Vec<NodeId> {
-        let mut nodes = vec![hub];
-        for index in 0..MAX_SITE_SIZE {
-            for neighbor in nodes.get(index).map_or(&[][..], |node| self.get_neighbors(*node)) {
-                if nodes.len() < MAX_SITE_SIZE && !nodes.contains(&neighbor.node) {
-                    nodes.push(neighbor.node);
-                }
-            }
-        }
-        nodes
     }
 }

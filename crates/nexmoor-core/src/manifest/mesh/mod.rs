@@ -8,8 +8,9 @@ use alloc::vec::Vec;
 use core::ops::Range;
 
 use super::extent::Extent;
-use super::flood_order::FloodOrder;
-use super::{Manifest, Policy, Zone};
+use crate::wire::Proposal;
+use alloc::sync::Arc;
+use super::{Configuration, Manifest, Policy, Zone};
 use crate::crypto::{Digest, PublicKey};
 use crate::{NodeId, Round, ZoneId};
 
@@ -44,10 +45,11 @@ pub struct Mesh {
     zones: Vec<ZoneIndex>,
     nodes_by_zone: Vec<NodeId>,
     cells: Vec<ZoneId>,
-    /// The spare site around each device. Empty in a large mesh.
-    spare_sites: Vec<Vec<NodeId>>,
+    /// The zones whose inputs one committee holds, ascending.
+    regions: Vec<ZoneId>,
     extent: Extent,
-    flood_order: FloodOrder,
+    first_configuration: Arc<Configuration>,
+    initial_proposal: Arc<Proposal>,
 }
 
 impl Mesh {
@@ -70,8 +72,13 @@ impl Mesh {
         self.extent
     }
 
-    pub(crate) fn get_flood_order(&self) -> &FloodOrder {
-        &self.flood_order
+    /// Returns the committees of the first round.
+    pub fn get_first_configuration(&self) -> &Arc<Configuration> {
+        &self.first_configuration
+    }
+
+    pub(crate) fn get_initial_proposal(&self) -> &Arc<Proposal> {
+        &self.initial_proposal
     }
 
     /// Returns the workflow's policy.
@@ -130,28 +137,24 @@ impl Mesh {
         &self.manifest.zones[zone.to_index()]
     }
 
-    /// Returns the ids of all sites. A planned site has its zone's id. The ids after the last zone's belong to
-    /// spare sites, and are valid only for `get_witnesses`.
-    pub(crate) fn get_sites(&self) -> impl Iterator<Item = ZoneId> + use<> {
-        (0..(self.zones.len() + self.spare_sites.len()) as u32).map(ZoneId)
+    /// Returns the index of `neighbor` among the neighbors of `node`.
+    pub fn find_neighbor_index(&self, node: NodeId, neighbor: NodeId) -> Option<usize> {
+        self.get_neighbors(node).iter().position(|other| other.node == neighbor)
     }
 
-    /// Returns whether `site` is the id of a planned or spare site.
-    pub(crate) fn has_site(&self, site: ZoneId) -> bool {
-        site.to_index() < self.zones.len() + self.spare_sites.len()
+    /// Returns the device around which the committee of `zone` is placed.
+    pub fn get_anchor(&self, zone: ZoneId) -> NodeId {
+        self.get_zone(zone).site[0]
     }
 
-    /// Returns the id of the spare site around `hub`, if this mesh has spare sites.
-    pub(crate) fn get_spare_site(&self, hub: NodeId) -> Option<ZoneId> {
-        Some(ZoneId(self.zones.len() as u32 + hub.0)).filter(|site| self.has_site(*site))
+    /// Returns the zones whose inputs one committee holds, ascending. A cell outside [`Self::get_region`] is one too.
+    pub fn get_regions(&self) -> &[ZoneId] {
+        &self.regions
     }
 
-    /// Returns the witnesses of a planned or spare site.
-    pub(crate) fn get_witnesses(&self, site: ZoneId) -> &[NodeId] {
-        match site.to_index().checked_sub(self.zones.len()) {
-            Some(spare_index) => &self.spare_sites[spare_index],
-            None => &self.get_zone(site).site,
-        }
+    /// Returns the one of [`Self::get_regions`] that holds `node`.
+    pub fn get_node_region(&self, node: NodeId) -> ZoneId {
+        self.get_region(self.get_cell(node)).unwrap_or(self.get_cell(node))
     }
 
     /// Returns the parent of `zone`, or `None` for the root.

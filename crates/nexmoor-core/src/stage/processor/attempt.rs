@@ -71,7 +71,7 @@ impl Attempt {
     /// Returns the attempt after a check whose bound was `excess` times the target, or `None` if no time is left.
     pub fn get_next(mut self, mesh: &Mesh, excess: f64, total: Option<Residual>) -> Option<Self> {
         let schedule = &mut self.schedule;
-        let check_hops = convert_to_hops(mesh, Timing::new(mesh).get_sweep_time() * 2);
+        let check_hops = convert_to_hops(mesh, Timing::new(mesh).get_phase_timeout() * 2);
         let mut spent_hops = check_hops
             + if schedule.is_timed_out { schedule.timeout_hops } else { schedule.timeout_hops / 2 };
         if total.is_none() {

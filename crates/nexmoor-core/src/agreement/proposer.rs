@@ -1,0 +1,75 @@
+//! Leads the council through both phases for one round. No safety property rests on it.
+
+use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
+
+use super::acceptor::{MAX_VIEW_STEP, verify_lock};
+use crate::NodeId;
+use crate::runtime::Runtime;
+use crate::transport::Topic;
+use crate::wire::{Ballot, Certificate, Certified, Justification, RequestBody, Threshold};
+
+#[derive(Default)]
+pub(crate) struct Proposer {
+    /// The proposer uses the first view of its own from this one on.
+    min_view: u64,
+    candidate: Option<Justification>,
+    /// The view of each member that has refused the current one.
+    refusals: BTreeMap<NodeId, u64>,
+}
+
+impl Proposer {
+    pub fn get_candidate(&self) -> Option<&Justification> {
+        self.candidate.as_ref()
+    }
+
+    /// Proposes `candidate`, unless a quorum has prepared the current candidate more recently.
+    pub fn set_candidate(&mut self, candidate: Justification) {
+        if let Some(current) = &self.candidate {
+            if current.get_lock_view().is_some() && current.get_lock_view() >= candidate.get_lock_view() {
+                return;
+            }
+            self.min_view += 1;
+        }
+        self.min_view = self.min_view.max(candidate.get_lock_view().map_or(0, |view| view + 1));
+        self.candidate = Some(candidate);
+    }
+
+    pub fn handle_refusal(&mut self, runtime: &Runtime, member: NodeId, view: u64, lock: Option<&Arc<Certificate<Ballot>>>) {
+        let Some(candidate) = self.candidate.as_ref().filter(|_| runtime.get_configuration().council.contains(member)) else {
+            return;
+        };
+        self.refusals.insert(member, view);
+        if let Some(lock) = lock.filter(|lock| Some(lock.content.view) > candidate.get_lock_view())
+            && lock.content.proposal.round == candidate.get_proposal().round
+            && verify_lock(runtime, lock)
+        {
+            self.set_candidate(Justification::Locked(lock.clone()));
+        }
+    }
+
+    /// Returns the decision once the council has made it.
+    pub fn poll_decision(&mut self, runtime: &mut Runtime) -> Option<Certified<Ballot>> {
+        let (configuration, justification) = (runtime.get_configuration(), self.candidate.as_ref()?);
+        self.refusals.retain(|_, view| *view >= self.min_view);
+        let mut has_timed_out = |topic| runtime.transport.get_slot(topic).is_some_and(|slot| !slot.is_finished() && slot.get_timeout_count() > 0);
+        let is_blocked = self.refusals.len() > configuration.council.get_spare_count() || has_timed_out(Topic::Prepare) || has_timed_out(Topic::Commit);
+        if let Some(view) = self.refusals.values().max().filter(|_| is_blocked) {
+            self.min_view = (*view).min(self.min_view + MAX_VIEW_STEP / 2) + 1;
+            self.refusals.clear();
+        }
+        let proposers = configuration.list_proposers();
+        let is_own = |view: &u64| proposers[(view % proposers.len() as u64) as usize] == runtime.environment.node;
+        let view = (self.min_view..).take(proposers.len()).find(is_own)?;
+        self.min_view = view;
+        let (threshold, proposal) = (Threshold::for_quorum(&configuration.council), justification.get_proposal().clone());
+        let ballot = Ballot { is_commit: false, view, proposal };
+        let lock = runtime.poll_certificate(Topic::Prepare, threshold.clone(), &ballot, |chain| {
+            (RequestBody::Prepare { view, justification: justification.clone() }, chain.list_items())
+        })?;
+        self.candidate = Some(Justification::Locked(lock.to_certificate()));
+        runtime.poll_certificate(Topic::Commit, threshold, &Ballot { is_commit: true, ..ballot }, |chain| {
+            (RequestBody::Commit(lock.to_certificate()), chain.list_items())
+        })
+    }
+}

@@ -1,0 +1,126 @@
+//! What every layer shares: the device's identity, the time, the timer, and the queues of outputs.
+
+use alloc::collections::VecDeque;
+use alloc::sync::Arc;
+
+use crate::crypto::{Digest, Signature, SigningKey, Verifier, sign_digest};
+use crate::stage::Algorithm;
+use crate::time::Duration;
+use crate::timing::Timing;
+use crate::wire::{Certificate, Certified, Message, Signable, Signed, Statement, Threshold};
+use crate::{AgentConfig, Event, Instant, Mesh, NodeId};
+
+/// A position in the schedule.
+#[derive(Clone, Copy)]
+pub(crate) struct CyclePosition {
+    /// The number of periods since the schedule's origin.
+    pub cycle: u64,
+    /// The time since the start of that cycle.
+    pub elapsed: Duration,
+    pub is_in_window: bool,
+}
+
+pub(crate) struct Environment {
+    pub mesh: Arc<Mesh>,
+    pub stages: Arc<[Arc<dyn Algorithm>]>,
+    pub node: NodeId,
+    pub verifier: Arc<dyn Verifier>,
+    pub timing: Timing,
+    pub now: Instant,
+    signing_key: SigningKey,
+    seed: ([u8; 32], u64),
+    /// The wall clock minus `now`, in microseconds.
+    clock_offset_us: i64,
+    /// What the neighbors' clocks add to the wall clock, in microseconds.
+    pub clock_correction_us: i64,
+    /// The earliest future time that was passed to [`Self::poll_deadline`] since the layers last ran.
+    pub next_deadline: Instant,
+    /// Messages for the links, each with the index of its neighbor.
+    pub outbox: VecDeque<(usize, Message)>,
+    pub events: VecDeque<Event>,
+}
+
+impl Environment {
+    pub fn new(config: &AgentConfig, now: Instant, unix_time: Duration) -> Self {
+        let mut environment = Self {
+            mesh: config.mesh.clone(),
+            stages: config.stages.clone(),
+            node: config.node,
+            verifier: config.verifier.clone(),
+            timing: Timing::new(&config.mesh),
+            now,
+            signing_key: config.keys.to_signing_key(),
+            seed: (config.seed, 0),
+            clock_offset_us: 0,
+            clock_correction_us: 0,
+            next_deadline: now,
+            outbox: VecDeque::new(),
+            events: VecDeque::new(),
+        };
+        environment.set_wall_clock(unix_time);
+        environment
+    }
+
+    /// Returns whether `deadline` has come, and otherwise arms the timer for it.
+    pub fn poll_deadline(&mut self, deadline: Instant) -> bool {
+        if deadline > self.now {
+            self.next_deadline = self.next_deadline.min(deadline);
+        }
+        deadline <= self.now
+    }
+
+    pub fn set_wall_clock(&mut self, unix_time: Duration) {
+        self.clock_offset_us = (unix_time.as_micros() as i64).wrapping_sub(self.now.0 as i64);
+    }
+
+    pub fn get_wall_clock(&self) -> Duration {
+        Duration::from_micros(self.now.0.saturating_add_signed(self.clock_offset_us))
+    }
+
+    /// Returns the Unix time that the schedule follows: the median of this device's clock and its neighbors'.
+    pub fn get_mesh_time(&self) -> Duration {
+        let offset_us = self.clock_offset_us.saturating_add(self.clock_correction_us);
+        Duration::from_micros(self.now.0.saturating_add_signed(offset_us))
+    }
+
+    pub fn get_cycle_position(&self) -> CyclePosition {
+        let policy = self.mesh.get_policy();
+        let (cycle, elapsed) = policy.locate_cycle(self.get_mesh_time());
+        CyclePosition { cycle, elapsed, is_in_window: elapsed < policy.input_window }
+    }
+
+    /// Returns the current cycle if its input window has ended.
+    pub fn get_due_cycle(&self) -> Option<u64> {
+        Some(self.get_cycle_position()).filter(|position| !position.is_in_window).map(|position| position.cycle)
+    }
+
+    pub fn generate_random<const N: usize>(&mut self) -> [u8; N] {
+        self.seed.1 += 1;
+        Digest::compute("random", &self.seed).to_prefix()
+    }
+
+    /// Returns a uniform sample from zero to `limit`.
+    pub fn generate_jitter(&mut self, limit: Duration) -> Duration {
+        limit / 256 * u32::from(self.generate_random::<1>()[0])
+    }
+
+    pub fn sign_digest(&self, digest: Digest) -> Signature {
+        sign_digest(&self.signing_key, digest)
+    }
+
+    pub fn sign_value<T: Signable>(&self, content: T) -> Signed<T> {
+        Signed { signature: self.sign_digest(content.get_digest(&self.mesh)), content }
+    }
+
+    pub fn verify_value<T: Signable>(&self, signed: &Signed<T>) -> bool {
+        signed.verify(&self.mesh, &*self.verifier)
+    }
+
+    pub fn verify_certificate<T: Statement>(
+        &self,
+        threshold: &Threshold,
+        certificate: &Arc<Certificate<T>>,
+    ) -> Option<Certified<T>> {
+        Certified::verify(&self.mesh, &*self.verifier, threshold, certificate)
+    }
+}

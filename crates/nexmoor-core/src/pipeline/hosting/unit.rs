@@ -1,0 +1,192 @@
+//! One running iteration at its host: when it updates, publishes and commits.
+//!
+//! A routed value can be overtaken, and an earlier boot of this device may have used its successor. So in a round that
+//! was decided before this boot, a unit uses a routed value only if that names this boot's incarnation.
+
+use alloc::boxed::Box;
+use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::inbox::{Inbox, Received};
+use super::placement::find_host;
+use crate::crypto::Digest;
+use crate::pipeline::evaluator::Evaluator;
+use crate::runtime::Runtime;
+use crate::stage::{Iteration, IterationPlan, Payload, Placement, Sample, StageError, sanitize_result};
+use crate::transport::{Audience, Publication, Topic};
+use crate::wire::{Commit, Item, Iterate, Message, Phase};
+use crate::{Instant, NodeId, Round, Version};
+
+/// What the units of one device share.
+#[derive(Default)]
+pub(super) struct HostState {
+    pub inbox: Inbox,
+    /// The version of the latest value.
+    pub version: Version,
+    /// The first round that no earlier boot has taken part in.
+    pub first_own_round: Round,
+    /// The latest commit of each stage and unit, for warm starts in later rounds.
+    pub commits: BTreeMap<(usize, u32), Payload>,
+}
+
+struct Peer {
+    unit: u32,
+    host: NodeId,
+    /// The low bits of the incarnation in its latest value.
+    incarnation: Option<u32>,
+    is_send_due: bool,
+    /// The latest value for it, if that was routed.
+    routed: Option<(Digest, Item)>,
+}
+
+pub(super) struct Unit {
+    pub round: Round,
+    stage_index: usize,
+    number: u32,
+    pub iteration: Result<Box<dyn Iteration>, StageError>,
+    peers: Vec<Peer>,
+    phase: Digest,
+    /// When to commit without convergence.
+    deadline: Instant,
+    commit: Option<Item>,
+    /// The latest value for each peer, or under `None` for all.
+    published: BTreeMap<Option<u32>, Payload>,
+    next_update: Instant,
+    is_update_pending: bool,
+    seen_serial: u64,
+}
+
+impl Unit {
+    pub fn new(round: Round, (stage_index, number): (usize, u32), iteration: Result<Box<dyn Iteration>, StageError>) -> Self {
+        Self {
+            round,
+            stage_index,
+            number,
+            iteration,
+            peers: Vec::new(),
+            phase: Digest::default(),
+            deadline: Instant::NEVER,
+            commit: None,
+            published: BTreeMap::new(),
+            next_update: Instant(0),
+            is_update_pending: true,
+            seen_serial: 0,
+        }
+    }
+
+    /// Sends the values for `host` again.
+    pub fn resend_values(&mut self, host: NodeId) {
+        self.peers.iter_mut().filter(|peer| peer.host == host).for_each(|peer| peer.is_send_due = true);
+    }
+
+    fn start_phase(&mut self, runtime: &Runtime, evaluator: &Evaluator, phase: &Phase, plan: &IterationPlan) {
+        let (environment, configuration) = (&runtime.environment, runtime.get_configuration());
+        let build_peer = |unit| {
+            let (host, _) = find_host(&environment.mesh, &configuration, evaluator, plan, unit)?;
+            Some(Peer { unit, host, incarnation: None, is_send_due: true, routed: None })
+        };
+        self.peers = self.iteration.iter().flat_map(|iteration| iteration.get_peers()).filter_map(build_peer).collect();
+        (self.deadline, self.commit) = (environment.now + environment.timing.get_timeout(plan.timeout_hops), None);
+        (self.phase, self.is_update_pending, self.next_update) = (phase.id, true, environment.now);
+    }
+
+    fn find_value<'a>(&self, inbox: &'a Inbox, peer: &Peer) -> Option<&'a Received> {
+        inbox.find_value(self.round, peer.host, self.stage_index, [peer.unit, self.number])
+    }
+
+    /// Runs one update if it is due, and returns whether the iteration has converged.
+    fn update_iteration(&mut self, runtime: &mut Runtime, host: &HostState, phase: &Phase, plan: &IterationPlan) -> bool {
+        let environment = &mut runtime.environment;
+        let is_usable = |held: &&Received| {
+            !held.is_routed || self.round >= host.first_own_round || held.iterate.receiver_incarnation == Some(host.version.incarnation as u32)
+        };
+        let freshest = self.peers.iter().filter_map(|peer| self.find_value(&host.inbox, peer).filter(is_usable));
+        let has_new_value = host.inbox.serial > self.seen_serial && freshest.clone().any(|held| held.serial > self.seen_serial);
+        if !((self.is_update_pending || has_new_value) && environment.poll_deadline(self.next_update)) {
+            return false;
+        }
+        let samples: Vec<Sample<'_>> = freshest
+            .map(|Received { iterate, arrival, serial, .. }| Sample {
+                peer: iterate.units[0],
+                publisher: iterate.publisher,
+                version: (iterate.round, iterate.version),
+                age: environment.now - *arrival,
+                is_new: *serial > self.seen_serial,
+                value: &iterate.payload,
+            })
+            .collect();
+        let Ok(iteration) = &mut self.iteration else { return false };
+        let update = sanitize_result(iteration.update(&phase.query, &samples), |update| update.publications.iter().all(|publication| publication.value.is_valid()));
+        let Ok(update) = update.map_err(|error| self.iteration = Err(error)) else { return false };
+        (self.is_update_pending, self.seen_serial) = (!update.publications.is_empty(), host.inbox.serial);
+        if self.is_update_pending || plan.placement == Placement::Device {
+            self.next_update = environment.now + environment.timing.get_hop_time(1);
+        }
+        if self.is_update_pending {
+            environment.poll_deadline(self.next_update);
+        }
+        for publication in update.publications {
+            self.peers.iter_mut().for_each(|peer| peer.is_send_due |= publication.peer.is_none_or(|unit| unit == peer.unit));
+            self.published.retain(|peer, _| publication.peer.is_some() && peer.is_some());
+            self.published.insert(publication.peer, publication.value);
+        }
+        update.is_converged
+    }
+
+    /// A value goes over the link to a neighbor, and is signed and routed to any other host.
+    fn send_values(&mut self, runtime: &mut Runtime, host: &mut HostState) {
+        let (round, stage_index, node) = (self.round, self.stage_index, runtime.environment.node);
+        for peer in &mut self.peers {
+            let units = [self.number, peer.unit];
+            let received = host.inbox.find_value(round, peer.host, stage_index, [peer.unit, self.number]);
+            let incarnation = received.map(|held| held.iterate.version.incarnation as u32);
+            let has_restarted = received.is_some_and(|held| held.iterate.has_restarted);
+            peer.is_send_due |= core::mem::replace(&mut peer.incarnation, incarnation) != incarnation && has_restarted;
+            if let Some(payload) = self.published.get(&Some(peer.unit)).or(self.published.get(&None)).filter(|_| core::mem::take(&mut peer.is_send_due)) {
+                host.version.sequence += 1;
+                let (version, payload, has_restarted) = (host.version, payload.clone(), round < host.first_own_round);
+                let iterate = Iterate { round, stage_index: stage_index as u16, units, publisher: node, version, has_restarted, receiver_incarnation: None, payload };
+                let mut neighbors = runtime.transport.forwarder.neighbors.as_slice().iter();
+                peer.routed = None;
+                if let Some(index) = neighbors.position(|neighbor| neighbor.node == peer.host && !neighbor.is_unresponsive) {
+                    runtime.environment.outbox.push_back((index, Message::Iterate(iterate)));
+                } else if peer.host == node {
+                    host.inbox.insert_value(runtime.environment.now, &iterate, false);
+                    runtime.environment.request_pass();
+                } else {
+                    let signed = runtime.environment.sign_value(Iterate { receiver_incarnation: incarnation, ..iterate });
+                    peer.routed = Some((Digest::compute("iterate topic", &version), Item::Iterate(Arc::new(signed))));
+                }
+            }
+            if let Some((id, item)) = &peer.routed {
+                let response_time = runtime.environment.timing.get_phase_timeout() / 2;
+                runtime.transport.publish_topic(Topic::Iterate(stage_index, units), *id, || Publication {
+                    response_time,
+                    ..Publication::new(Audience::Each, Vec::from([peer.host]), item.clone())
+                });
+            }
+        }
+    }
+
+    /// Does the work that is due.
+    pub fn advance_unit(&mut self, runtime: &mut Runtime, host: &mut HostState, evaluator: &Evaluator, phase: &Phase, plan: &IterationPlan) -> Option<()> {
+        if self.phase != phase.id {
+            self.start_phase(runtime, evaluator, phase, plan);
+        }
+        let is_converged = self.update_iteration(runtime, host, phase, plan);
+        if self.commit.is_none() && (is_converged || runtime.environment.poll_deadline(self.deadline)) {
+            let payload = Some(self.iteration.as_ref().ok()?.get_commit()).filter(Payload::is_valid)?;
+            host.commits.insert((self.stage_index, self.number), payload.clone());
+            let commit = Commit { phase: phase.id, unit: self.number, host: runtime.environment.node, payload };
+            self.commit = Some(Item::Commit(Arc::new(runtime.environment.sign_value(commit))));
+        }
+        self.send_values(runtime, host);
+        let (commit, mesh, configuration) = (self.commit.as_ref()?, &runtime.environment.mesh, runtime.get_configuration());
+        let (_, region) = find_host(mesh, &configuration, evaluator, plan, self.number)?;
+        let replicas = &configuration.find_term(mesh, region, self.round)?.committee.members;
+        let (topic, id) = (Topic::UnitCommit(self.stage_index, self.number), Commit::compute_publication_id(phase.id, self.number));
+        runtime.transport.publish_topic(topic, id, || Publication::new(Audience::Any, replicas.clone(), commit.clone()));
+        Some(())
+    }
+}

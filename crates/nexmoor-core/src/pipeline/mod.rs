@@ -1,0 +1,17 @@
+//! Runs the stages of a round: in the regions' committees, in a root committee, and at each device.
+//!
+//! Invariant: every certified value is a function of one decided basis, so a round has one result.
+
+mod computation;
+mod device;
+mod evaluator;
+mod hosting;
+mod reduction;
+mod region;
+mod root;
+
+pub(crate) use self::computation::Computations;
+pub(crate) use self::device::{Freshness, Labels, Outcomes};
+pub(crate) use self::hosting::Hosting;
+pub(crate) use self::region::RegionRole;
+pub(crate) use self::root::{RootLeader, RootMember};

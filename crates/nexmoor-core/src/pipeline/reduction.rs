@@ -1,0 +1,35 @@
+//! Reduces a subtree of zones: a region from its cells, or the mesh from its regions.
+
+use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use crate::ZoneId;
+use crate::crypto::Digest;
+use crate::stage::{Algorithm, Context, Payload, Query, Reduction, StageError, sanitize_result};
+
+/// The detail of each zone.
+pub(super) type Details = BTreeMap<ZoneId, Arc<Payload>>;
+
+pub(super) fn hash_detail(detail: &Payload) -> Digest {
+    Digest::compute("detail", detail)
+}
+
+/// Returns the upward value of `zone`, and adds the details beneath it to `details`. `reduce_leaf` returns the
+/// reduction of each zone at which the recursion stops.
+pub(super) fn reduce_tree(
+    (algorithm, context, query): (&dyn Algorithm, &Context<'_>, &Query),
+    zone: ZoneId,
+    reduce_leaf: &dyn Fn(ZoneId) -> Option<Result<Reduction, StageError>>,
+    details: &mut Details,
+) -> Result<Payload, StageError> {
+    let reduction = reduce_leaf(zone).unwrap_or_else(|| {
+        let children = context.mesh.get_zone(zone).children.iter();
+        let children: Vec<Payload> = children.map(|child| reduce_tree((algorithm, context, query), *child, reduce_leaf, details)).collect::<Result<_, _>>()?;
+        algorithm.reduce_zone(context, query, zone, &children.iter().map(Some).collect::<Vec<_>>())
+    });
+    let is_valid = |reduction: &Reduction| reduction.upward.is_valid() && reduction.detail.iter().all(Payload::is_valid);
+    let Reduction { upward, detail } = sanitize_result(reduction, is_valid)?;
+    details.extend(detail.map(|detail| (zone, Arc::new(detail))));
+    Ok(upward)
+}

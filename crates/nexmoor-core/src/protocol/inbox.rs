@@ -1,0 +1,49 @@
+//! The items that have arrived and not been handled.
+//!
+//! Links do not preserve order, so an item may overtake one that it depends on. It is then tried again whenever
+//! something else has happened, until it expires. Its sender repeats it if it still matters.
+
+use alloc::collections::VecDeque;
+
+use crate::Instant;
+use crate::crypto::encode_value;
+use crate::environment::Environment;
+use crate::transport::Arrival;
+
+const MAX_BYTES: usize = 256_000;
+
+pub(super) struct Pending {
+    pub arrival: Arrival,
+    pub time: Instant,
+    /// [`RequestHeader::is_reported`](crate::runtime::RequestHeader::is_reported).
+    pub is_reported: bool,
+    /// The size, once the item has been deferred.
+    byte_count: Option<usize>,
+}
+
+#[derive(Default)]
+pub(super) struct Inbox(VecDeque<Pending>);
+
+impl Inbox {
+    pub fn push_arrival(&mut self, now: Instant, arrival: Arrival) {
+        self.0.retain(|pending| pending.arrival.item != arrival.item || pending.arrival.source != arrival.source);
+        self.0.push_back(Pending { arrival, time: now, is_reported: false, byte_count: None });
+    }
+
+    /// Removes and returns the items that have not expired, oldest first.
+    pub fn take_items(&mut self, environment: &Environment) -> VecDeque<Pending> {
+        self.0.retain(|pending| environment.now < pending.time + environment.timing.get_local_timeout() * 3);
+        core::mem::take(&mut self.0)
+    }
+
+    /// Keeps an item for another try. Past the limit, the source with the most items loses its oldest.
+    pub fn defer_item(&mut self, mut pending: Pending) {
+        let is_new = pending.byte_count.is_none();
+        pending.byte_count.get_or_insert_with(|| encode_value(&pending.arrival.item).len() + size_of::<Pending>());
+        self.0.push_back(pending);
+        while is_new && self.0.iter().filter_map(|pending| pending.byte_count).sum::<usize>() > MAX_BYTES {
+            let count_items = |index: &usize| self.0.iter().filter(|other| other.arrival.source == self.0[*index].arrival.source).count();
+            self.0.remove((0..self.0.len()).rev().max_by_key(count_items).unwrap_or(0));
+        }
+    }
+}

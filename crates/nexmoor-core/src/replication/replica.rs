@@ -1,0 +1,254 @@
+//! A member of a region's committee: signs writes, reads and handovers of the table.
+//!
+//! The entries that a leader sends are staged apart from those of other leaders, and join the table only together with
+//! a vote. So a corrupt member cannot keep the replicas from agreeing by sending each a different record.
+
+use alloc::collections::{BTreeMap, VecDeque};
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::summary::{compute_summary, is_complete};
+use super::{Entry, Table};
+use crate::crypto::Digest;
+use crate::environment::Environment;
+use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::wire::{
+    Certificate, Collection, Handover, Item, NodeSet, Record, RequestBody, Signed, Statement, TableRequest, Threshold, WriteReceipt,
+};
+use crate::{Instant, NodeId, Round, ZoneId};
+
+/// The records in one message, which then fills about one frame.
+pub(super) const CHUNK_SIZE: usize = 7;
+/// The tables that are kept for each leader, of which a round may have decided on any.
+const SNAPSHOTS_PER_LEADER: usize = 3;
+
+/// Returns the entry of a record, if its device is in `region` and has signed it.
+pub(super) fn verify_record(environment: &Environment, region: ZoneId, signed: &Arc<Signed<Record>>) -> Option<Entry> {
+    let (mesh, Record { node, version, .. }) = (&environment.mesh, &signed.content);
+    // The limit grows with time, so a repaired device can exceed whatever its corrupt firmware has signed.
+    let max_generation = (environment.get_mesh_time().as_secs() / 2).max(1 << 24);
+    (mesh.has_node(*node) && mesh.is_in_zone(*node, region) && version.get_generation() <= max_generation && environment.verify_value(signed))
+        .then(|| Entry::from_record(mesh, signed.clone()))
+}
+
+/// Returns the first round of the current term of `region`, unless that term has taken over all inputs.
+pub(super) fn get_unestablished_round(runtime: &Runtime, region: ZoneId) -> Option<Round> {
+    let (mesh, configuration) = (&runtime.environment.mesh, runtime.get_configuration());
+    let [current, _, ..] = configuration.get_terms(mesh, region) else { return None };
+    let handover = runtime.get_member_state().handovers.get(&region);
+    Some(current.first_round).filter(|first_round| {
+        runtime.get_chain().get_latest_proposal(mesh).basis_round < *first_round
+            && handover.is_none_or(|handover| handover.content.first_round != *first_round)
+    })
+}
+
+pub(super) fn build_receipt(table: &Table, round: Round, nodes: &[NodeId]) -> WriteReceipt {
+    WriteReceipt { round, entries: nodes.iter().map(|node| table.get_entry(*node).compute_digest(*node).to_prefix()).collect() }
+}
+
+/// Returns the hash of an entry in an inventory. The salt keeps a corrupt device from making two entries collide.
+pub(super) fn hash_entry(table: &Table, salt: Digest, node: NodeId) -> [u8; 4] {
+    Digest::compute("inventory", &(salt, table.get_entry(node).compute_digest(node))).to_prefix()
+}
+
+/// Returns the entries of `nodes` in `table` as messages.
+pub(super) fn sign_entries(runtime: &mut Runtime, region: ZoneId, table: &Table, nodes: &[NodeId], is_reply: bool) -> Vec<Item> {
+    let sign_chunk = |nodes: &[NodeId]| {
+        let records = nodes.iter().flat_map(|node| table.get_entry(*node).list_records()).collect();
+        let request = TableRequest::Entries { nodes: nodes.iter().copied().collect(), records, is_reply };
+        runtime.sign_request(Digest::default(), RequestBody::Table(region, request))
+    };
+    nodes.chunks(CHUNK_SIZE).map(sign_chunk).collect()
+}
+
+/// Drops the entries of the regions in none of whose terms this device is a member.
+pub(crate) fn drop_unused_entries(runtime: &mut Runtime) {
+    let (mesh, node, configuration) = (runtime.environment.mesh.clone(), runtime.environment.node, runtime.get_configuration());
+    let is_served = |region: ZoneId| configuration.get_terms(&mesh, region).iter().any(|term| term.committee.contains(node));
+    let member = &mut runtime.store.modify_state().member;
+    member.table.take_entries(|node| !is_served(mesh.get_node_region(node)));
+    member.handovers.retain(|region, _| is_served(*region));
+    member.unread_regions.retain(|region| is_served(*region));
+}
+
+/// What one leader has sent.
+#[derive(Default)]
+struct Staging {
+    entries: Table,
+    last_arrival: Instant,
+    /// The tables that this replica has signed a read of, newest first.
+    snapshots: VecDeque<(Digest, Arc<Table>)>,
+}
+
+pub(crate) struct Replica {
+    region: ZoneId,
+    leaders: BTreeMap<NodeId, Staging>,
+    /// The leader whose request needs the whole table to stay as it is, and until when the others wait for it.
+    reservation: Option<(NodeId, Instant)>,
+    /// When this replica last signed for a new input.
+    last_input_time: Instant,
+}
+
+impl Replica {
+    pub fn new(region: ZoneId, now: Instant) -> Self {
+        Self { region, leaders: BTreeMap::new(), reservation: None, last_input_time: now }
+    }
+
+    pub fn get_last_input_time(&self) -> Instant {
+        self.last_input_time
+    }
+
+    /// Returns the table with `digest`, if this replica has read it or holds it now.
+    pub fn find_snapshot(&self, runtime: &Runtime, digest: Digest) -> Option<Arc<Table>> {
+        let mut snapshots = self.leaders.values().flat_map(|staging| &staging.snapshots);
+        snapshots.find(|(other, _)| *other == digest).map(|(_, table)| table.clone()).or_else(|| {
+            let (nodes, table) = (runtime.environment.mesh.get_zone_nodes(self.region), &runtime.get_member_state().table);
+            (table.compute_digest(nodes) == digest).then(|| Arc::new(table.select_entries(&Table::default(), nodes)))
+        })
+    }
+
+    /// Drops the snapshots, once a round has been decided.
+    pub fn drop_snapshots(&mut self) {
+        self.leaders.values_mut().for_each(|staging| staging.snapshots.truncate(1));
+    }
+
+    /// Stages a leader's entries, and returns to it those that are newer here.
+    pub fn handle_entries(&mut self, runtime: &mut Runtime, leader: NodeId, nodes: &[NodeId], records: &[Arc<Signed<Record>>]) {
+        let (staging, mut sent) = (self.leaders.entry(leader).or_default(), Table::default());
+        staging.last_arrival = runtime.environment.now;
+        for (signed, entry) in records.iter().filter_map(|signed| Some((signed, verify_record(&runtime.environment, self.region, signed)?))) {
+            sent.merge_entry(signed.content.node, &entry);
+            staging.entries.merge_entry(signed.content.node, &entry);
+        }
+        let table = &runtime.get_member_state().table;
+        let newer: Vec<NodeId> = nodes.iter().copied().filter(|node| sent.is_extended_by(*node, table.get_entry(*node))).collect();
+        let entries = table.select_entries(&sent, &newer);
+        sign_entries(runtime, self.region, &entries, &newer, true).iter().for_each(|item| runtime.send_reply(leader, item));
+    }
+
+    /// Votes if the entries of `nodes` give the statement that the leader expects, and otherwise shows it an inventory.
+    /// Returns those entries after a vote.
+    fn vote_on_entries(
+        &mut self,
+        runtime: &mut Runtime,
+        header: &mut RequestHeader,
+        nodes: Option<&[NodeId]>,
+        compute_statement: impl FnOnce(&Runtime, &Table) -> Option<Digest>,
+    ) -> Option<Table> {
+        let (mesh, timing) = (runtime.environment.mesh.clone(), runtime.environment.timing);
+        self.reservation.take_if(|(_, end)| *end <= runtime.environment.now);
+        if let Some((_, end)) = self.reservation.filter(|(leader, _)| *leader != header.author) {
+            runtime.environment.poll_deadline(end);
+            return None;
+        }
+        if nodes.is_none() {
+            self.reservation.get_or_insert((header.author, header.arrival + timing.get_local_timeout() / 2));
+        }
+        let (nodes, staging) = (nodes.unwrap_or(mesh.get_zone_nodes(self.region)), self.leaders.entry(header.author).or_default());
+        let entries = runtime.get_member_state().table.select_entries(&staging.entries, nodes);
+        let Some(statement) = compute_statement(runtime, &entries).filter(|statement| *statement == header.statement) else {
+            // The entries that precede the request may still be on their way.
+            if !header.is_reported && runtime.environment.poll_deadline(header.arrival.max(staging.last_arrival) + timing.get_timeout(4)) {
+                let nodes: NodeSet = nodes.iter().copied().collect();
+                let hashes = nodes.iter().map(|node| hash_entry(&entries, header.statement, node)).collect();
+                let inventory = runtime.sign_request(header.statement, RequestBody::Table(self.region, TableRequest::Inventory { nodes, hashes }));
+                runtime.send_reply(header.author, &inventory);
+                header.is_reported = true;
+            }
+            return None;
+        };
+        let staged = staging.entries.take_entries(|node| nodes.contains(&node));
+        for node in staged.list_nodes() {
+            runtime.store.modify_state().member.table.merge_entry(node, staged.get_entry(node));
+        }
+        runtime.send_durable_vote(header.author, statement);
+        Some(entries)
+    }
+
+    pub fn handle_write(&mut self, runtime: &mut Runtime, header: &mut RequestHeader, round: Round, nodes: &[NodeId], has_new_input: bool) -> Verdict {
+        let (mesh, configuration, next_round) = (runtime.environment.mesh.clone(), runtime.get_configuration(), runtime.get_next_round());
+        let term = &configuration.get_terms(&mesh, self.region)[0];
+        if round < next_round {
+            runtime.send_decisions(header.author);
+            return Verdict::Done;
+        }
+        if round > next_round || !runtime.can_vote_on_new_disk(&term.committee, term.first_round) {
+            return Verdict::Deferred;
+        }
+        if has_new_input {
+            self.last_input_time = self.last_input_time.max(header.arrival);
+            if !runtime.get_member_state().unread_regions.contains(&self.region) {
+                runtime.store.modify_state().member.unread_regions.insert(self.region);
+            }
+        }
+        let unestablished = get_unestablished_round(runtime, self.region);
+        let compute_statement = |_: &Runtime, entries: &Table| {
+            let are_complete = nodes.iter().all(|node| is_complete(entries.get_entry(*node), unestablished));
+            are_complete.then(|| build_receipt(entries, round, nodes).get_digest(&mesh))
+        };
+        self.vote_on_entries(runtime, header, Some(nodes), compute_statement).map_or(Verdict::Deferred, |_| Verdict::Done)
+    }
+
+    pub fn handle_read(&mut self, runtime: &mut Runtime, header: &mut RequestHeader, collection: &Collection, read_s: u64) -> Verdict {
+        let (mesh, configuration, region) = (runtime.environment.mesh.clone(), runtime.get_configuration(), self.region);
+        let (term, policy, time) = (&configuration.get_terms(&mesh, region)[0], mesh.get_policy(), runtime.environment.get_mesh_time());
+        if collection.round < runtime.get_next_round() {
+            runtime.send_decisions(header.author);
+            return Verdict::Done;
+        }
+        // The leader may neither read a cycle's inputs before its window has ended, nor expire inputs early.
+        let tolerance = runtime.environment.timing.get_local_timeout();
+        if collection.round > runtime.get_next_round()
+            || !runtime.can_vote(&term.committee, term.first_round)
+            || collection.binding_cycle.is_some_and(|cycle| time + tolerance < policy.get_window_end(cycle))
+            || policy.max_input_age.is_some_and(|age| time.as_secs().abs_diff(read_s) > (tolerance + age / 4).as_secs())
+        {
+            return Verdict::Deferred;
+        }
+        let compute_statement = |runtime: &Runtime, entries: &Table| {
+            let unestablished = get_unestablished_round(runtime, region);
+            Some(compute_summary(&runtime.environment, (region, entries), unestablished, collection, read_s).get_digest(&mesh))
+        };
+        let Some(entries) = self.vote_on_entries(runtime, header, None, compute_statement) else { return Verdict::Deferred };
+        let (digest, snapshots) = (entries.compute_digest(mesh.get_zone_nodes(region)), &mut self.leaders.entry(header.author).or_default().snapshots);
+        snapshots.retain(|(other, _)| *other != digest);
+        snapshots.truncate(SNAPSHOTS_PER_LEADER - 1);
+        snapshots.push_front((digest, Arc::new(entries)));
+        Verdict::Done
+    }
+
+    pub fn handle_handover(&mut self, runtime: &mut Runtime, header: &mut RequestHeader, handover: &Handover, earlier: &[Arc<Certificate<Handover>>]) -> Verdict {
+        let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
+        let (terms, nodes) = (configuration.get_terms(&mesh, self.region), mesh.get_zone_nodes(self.region));
+        let own_term = terms.iter().find(|term| term.get_id() == handover.signing_term);
+        if (handover.region, handover.first_round) != (self.region, terms[0].first_round)
+            || own_term.is_none_or(|term| !runtime.can_vote(&term.committee, term.first_round))
+        {
+            return Verdict::Deferred;
+        }
+        let is_current = handover.signing_term == terms[0].get_id();
+        let compute_statement = |runtime: &Runtime, entries: &Table| {
+            let is_handed_over_by = |term: &crate::manifest::Term| {
+                let (expected, threshold) = (Handover { signing_term: term.get_id(), ..*handover }, Threshold::for_quorum(&term.committee));
+                let certificate = earlier.iter().find(|certificate| certificate.content == expected);
+                certificate.is_some_and(|certificate| runtime.environment.verify_certificate(&threshold, certificate).is_some())
+            };
+            // A former replica without any entry of the region has nothing that the table could lack.
+            let is_covered = entries.compute_digest(nodes) == handover.table || (!is_current && entries.list_nodes().len() == 0);
+            (is_covered && (!is_current || terms[1..].iter().all(is_handed_over_by))).then(|| handover.get_digest(&mesh))
+        };
+        self.vote_on_entries(runtime, header, None, compute_statement).map_or(Verdict::Deferred, |_| Verdict::Done)
+    }
+
+    /// Stores the proof that a quorum of the current term has taken over all inputs.
+    pub fn handle_handover_certificate(&self, runtime: &mut Runtime, certificate: &Arc<Certificate<Handover>>) {
+        let (configuration, handover) = (runtime.get_configuration(), &certificate.content);
+        let term = &configuration.get_terms(&runtime.environment.mesh, self.region)[0];
+        if get_unestablished_round(runtime, self.region) == Some(handover.first_round)
+            && handover.signing_term == term.get_id()
+            && runtime.environment.verify_certificate(&Threshold::for_quorum(&term.committee), certificate).is_some()
+        {
+            runtime.store.modify_state().member.handovers.insert(self.region, certificate.clone());
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! The failed links that this device knows of.
+//!
+//! Only an end of a link can report it. A report travels back along the traffic that met the failure, and each device
+//! passes later versions to the neighbors that got an earlier one. So a failure is learned once, only where it matters.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::sync::Arc;
+use alloc::vec;
+use alloc::vec::Vec;
+use core::cell::OnceCell;
+
+use crate::environment::Environment;
+use crate::wire::{LinkReport, Message, NodeSet, Signed};
+use crate::{Instant, Mesh, NodeId};
+
+/// A report expires after this many periods, in case a relay has withheld its successor.
+const REPORT_LIFETIME_PERIODS: u32 = 12;
+const MAX_REPORT_COUNT: usize = 1024;
+
+struct HeldReport {
+    signed: Arc<Signed<LinkReport>>,
+    /// A bit for each neighbor that holds a version of it.
+    subscribers: u16,
+    expiry: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct LinkState {
+    reports: BTreeMap<NodeId, HeldReport>,
+    /// A bit for each failed link of this device. Its signed report may lag behind.
+    own_failed: u16,
+    /// The earliest time of the next unrequested version of that report, which damps a flapping link.
+    next_update: Instant,
+    failed_links: BTreeSet<u32>,
+    unreachable: OnceCell<NodeSet>,
+    /// Increases whenever `failed_links` changes.
+    revision: u64,
+}
+
+impl LinkState {
+    pub fn get_revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub fn is_failed(&self, link_index: u32) -> bool {
+        self.failed_links.contains(&link_index)
+    }
+
+    /// Returns whether a path without a failed link leads to `node`.
+    pub fn is_reachable(&self, environment: &Environment, node: NodeId) -> bool {
+        let compute_unreachable = || {
+            let mesh = &environment.mesh;
+            let is_reached = find_component(mesh, environment.node, |_, link_index| !self.is_failed(link_index));
+            mesh.get_nodes().filter(|node| !is_reached[node.to_index()]).collect()
+        };
+        self.failed_links.is_empty() || !self.unreachable.get_or_init(compute_unreachable).contains(node)
+    }
+
+    /// Returns the failed links that separate the unreachable `target` from this device.
+    pub fn list_cut_links(&self, environment: &Environment, target: NodeId) -> Vec<u32> {
+        let mut links = Vec::new();
+        find_component(&environment.mesh, target, |node, link_index| {
+            let is_reachable = self.is_reachable(environment, node);
+            links.extend(is_reachable.then_some(link_index));
+            !is_reachable
+        });
+        links
+    }
+
+    fn index_links(&mut self, environment: &Environment) {
+        let others = self.reports.iter().filter(|(node, _)| **node != environment.node);
+        let masks = others.map(|(node, held)| (*node, held.signed.content.failed));
+        let list_links = |(node, mask): (NodeId, u16)| {
+            let neighbors = environment.mesh.get_neighbors(node).iter().enumerate();
+            neighbors.filter(move |(index, _)| mask >> index & 1 == 1).map(|(_, neighbor)| neighbor.link_index)
+        };
+        let failed_links = masks.chain([(environment.node, self.own_failed)]).flat_map(list_links).collect();
+        if failed_links != self.failed_links {
+            (self.failed_links, self.unreachable) = (failed_links, OnceCell::new());
+            self.revision += 1;
+        }
+    }
+
+    /// Stores a newer report, and sends it to the subscribers that are not in `skipped`.
+    fn store_report(&mut self, environment: &mut Environment, signed: Arc<Signed<LinkReport>>, skipped: u16) {
+        let subscribers = self.reports.get(&signed.content.node).map_or(0, |held| held.subscribers);
+        for index in (0..u16::BITS as usize).filter(|index| (subscribers & !skipped) >> index & 1 == 1) {
+            environment.outbox.push_back((index, Message::LinkReport(signed.clone(), Vec::new())));
+        }
+        let expiry = environment.now + environment.mesh.get_policy().period * REPORT_LIFETIME_PERIODS;
+        self.reports.insert(signed.content.node, HeldReport { signed, subscribers, expiry });
+        if self.reports.len() > MAX_REPORT_COUNT
+            && let Some((&oldest, _)) = self.reports.iter().min_by_key(|(_, held)| held.expiry)
+        {
+            self.reports.remove(&oldest);
+        }
+        self.index_links(environment);
+    }
+
+    /// Signs this device's report, unless the held one is current.
+    fn update_own_report(&mut self, environment: &mut Environment) {
+        let held = self.reports.get(&environment.node).map(|held| &held.signed.content);
+        if held.is_none_or(|held| held.failed != self.own_failed) {
+            let next_version = held.map_or(0, |held| held.version.saturating_add(1));
+            let version = next_version.max(environment.get_wall_clock().as_secs());
+            let report = environment.sign_value(LinkReport { node: environment.node, version, failed: self.own_failed });
+            self.store_report(environment, Arc::new(report), 0);
+            self.next_update = environment.now + environment.timing.get_local_timeout();
+        }
+    }
+
+    /// Applies the current state of this device's links, and drops the expired reports.
+    pub fn advance_reports(&mut self, environment: &mut Environment, own_failed: u16) {
+        let (now, report_count) = (environment.now, self.reports.len());
+        self.reports.retain(|node, held| held.expiry > now || *node == environment.node);
+        if core::mem::replace(&mut self.own_failed, own_failed) != own_failed || self.reports.len() != report_count {
+            self.index_links(environment);
+        }
+        let is_outdated = |held: &HeldReport| held.signed.content.failed != own_failed;
+        if self.reports.get(&environment.node).is_some_and(is_outdated) && environment.poll_deadline(self.next_update) {
+            self.update_own_report(environment);
+        }
+    }
+
+    /// Sends the report of `node` one hop back along `trail`, unless that neighbor has it.
+    fn pass_report_back(&mut self, environment: &mut Environment, node: NodeId, trail: &[u8]) {
+        let neighbor_count = environment.mesh.get_neighbors(environment.node).len();
+        if let (Some(held), Some((&index, rest))) = (self.reports.get_mut(&node), trail.split_last())
+            && usize::from(index) < neighbor_count
+            && held.subscribers >> index & 1 == 0
+        {
+            held.subscribers |= 1 << index;
+            environment.outbox.push_back((index.into(), Message::LinkReport(held.signed.clone(), rest.into())));
+        }
+    }
+
+    /// Tells the devices along `trail` of a failed link.
+    pub fn report_link(&mut self, environment: &mut Environment, link_index: u32, trail: &[u8]) {
+        for node in environment.mesh.get_manifest().links[link_index as usize].nodes {
+            if node == environment.node && !trail.is_empty() {
+                self.update_own_report(environment);
+            }
+            self.pass_report_back(environment, node, trail);
+        }
+    }
+
+    /// Handles a report from the neighbor at `index`, and returns whether an honest device could have sent it.
+    pub fn handle_report(
+        &mut self,
+        environment: &mut Environment,
+        index: usize,
+        signed: Arc<Signed<LinkReport>>,
+        trail: &[u8],
+    ) -> bool {
+        let LinkReport { node, version, .. } = signed.content;
+        match self.reports.get(&node).map(|held| &held.signed) {
+            Some(held) if held.content.version == version => {}
+            Some(held) if held.content.version > version => {
+                environment.outbox.push_back((index, Message::LinkReport(held.clone(), Vec::new())));
+            }
+            _ if environment.verify_value(&signed) => self.store_report(environment, signed, 1 << index),
+            _ => return false,
+        }
+        self.reports.entry(node).and_modify(|held| held.subscribers |= 1 << index);
+        self.pass_report_back(environment, node, trail);
+        true
+    }
+
+    /// Restores the subscriptions of the neighbor at `index`, which may have restarted.
+    pub fn handle_connection(&self, environment: &mut Environment, index: usize) {
+        let shared = self.reports.values().filter(|held| held.subscribers >> index & 1 == 1);
+        for held in shared.filter(|held| held.signed.content.failed != 0) {
+            environment.outbox.push_back((index, Message::LinkReport(held.signed.clone(), Vec::new())));
+        }
+    }
+}
+
+/// Returns which devices a search from `source` reaches. `can_enter` takes a device and the link that leads to it.
+fn find_component(mesh: &Mesh, source: NodeId, mut can_enter: impl FnMut(NodeId, u32) -> bool) -> Vec<bool> {
+    let (mut is_reached, mut stack) = (vec![false; mesh.get_node_count()], vec![source]);
+    is_reached[source.to_index()] = true;
+    while let Some(node) = stack.pop() {
+        for neighbor in mesh.get_neighbors(node) {
+            if !is_reached[neighbor.node.to_index()] && can_enter(neighbor.node, neighbor.link_index) {
+                is_reached[neighbor.node.to_index()] = true;
+                stack.push(neighbor.node);
+            }
+        }
+    }
+    is_reached
+}

@@ -1,0 +1,140 @@
+//! Plans routes around failed links and around the relays of routes that went unanswered.
+//!
+//! A relay that acknowledges and drops cannot be identified, so every relay of an unanswered route gets a random
+//! penalty, and the relays of any envelope that arrives lose theirs. Failures are penalties too, not removals, so
+//! outdated knowledge never makes a device unreachable for good.
+
+use alloc::collections::{BTreeMap, VecDeque};
+use alloc::vec::Vec;
+
+use super::{LinkState, Route};
+use crate::environment::Environment;
+use crate::manifest::{Neighbor, PathSearch};
+use crate::{Instant, NodeId};
+
+const FAILED_LINK_COST: u64 = 1 << 40;
+/// The largest penalty from one unanswered route, in hops.
+const MAX_PENALTY_HOPS: u32 = 8;
+const MAX_PATH_COUNT: usize = 1024;
+const MAX_TREE_COUNT: usize = 4;
+
+struct KnownPath {
+    nodes: Vec<NodeId>,
+    expiry: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Router {
+    /// In microseconds, for entering each device.
+    penalties: BTreeMap<NodeId, u64>,
+    /// The path to each device: the reverse of its latest envelope's, or else the latest planned one.
+    paths: BTreeMap<NodeId, KnownPath>,
+    /// The trees of recent multicasts to committees, and the link state's revision for which they hold.
+    trees: (u64, VecDeque<(Vec<NodeId>, Route)>),
+}
+
+impl Router {
+    fn get_cost(&self, links: &LinkState, failed_links: &[u32], neighbor: &Neighbor) -> u64 {
+        let is_failed = links.is_failed(neighbor.link_index) || failed_links.contains(&neighbor.link_index);
+        let penalty = self.penalties.get(&neighbor.node).copied().unwrap_or(0);
+        u64::from(neighbor.cost_us) + penalty + u64::from(is_failed) * FAILED_LINK_COST
+    }
+
+    /// Returns the best path to each of `targets`, avoiding `failed_links` as well.
+    pub fn find_paths(
+        &self,
+        environment: &Environment,
+        links: &LinkState,
+        targets: &[NodeId],
+        failed_links: &[u32],
+    ) -> Vec<Vec<NodeId>> {
+        let targets = crate::ids::collect_unique_ids(targets.iter().copied());
+        if targets.is_empty() {
+            return Vec::new();
+        }
+        let get_cost = |neighbor: &Neighbor| Some(self.get_cost(links, failed_links, neighbor));
+        let mut search = PathSearch::new(&environment.mesh, [(environment.node, 0)], get_cost);
+        let reached: Vec<_> = search.by_ref().filter(|(node, _)| targets.binary_search(node).is_ok()).take(targets.len()).collect();
+        reached.into_iter().map(|(node, _)| search.trace_path(node)).collect()
+    }
+
+    fn store_path(&mut self, environment: &Environment, nodes: Vec<NodeId>) {
+        if let Some(target) = nodes.last().filter(|target| self.paths.len() < MAX_PATH_COUNT || self.paths.contains_key(target)) {
+            self.paths.insert(*target, KnownPath { expiry: environment.now + environment.mesh.get_policy().period / 2, nodes });
+        }
+    }
+
+    /// Records the reverse of the path on which an envelope has arrived.
+    pub fn learn_path(&mut self, environment: &Environment, path: Vec<NodeId>) {
+        path.iter().for_each(|node| drop(self.penalties.remove(node)));
+        self.store_path(environment, path);
+    }
+
+    /// Returns the union of the best paths to `targets`, which gives each the least delay.
+    pub fn plan_paths(&mut self, environment: &Environment, links: &LinkState, targets: &[NodeId]) -> Route {
+        let (mesh, mut route, mut unknown) = (&environment.mesh, Route::new(environment.node), Vec::new());
+        let is_working = |pair: &[NodeId]| {
+            mesh.get_neighbors(pair[0]).iter().any(|neighbor| neighbor.node == pair[1] && !links.is_failed(neighbor.link_index))
+        };
+        for target in targets {
+            match self.paths.get(target).filter(|path| path.expiry > environment.now && path.nodes.windows(2).all(is_working)) {
+                Some(path) => drop(route.add_path(mesh, &path.nodes)),
+                None => unknown.push(*target),
+            }
+        }
+        for path in self.find_paths(environment, links, &unknown, &[]) {
+            route.add_path(mesh, &path);
+            self.store_path(environment, path);
+        }
+        route
+    }
+
+    /// Returns a tree over the nearby `targets` with few transmissions, and few of them by any one device.
+    pub fn plan_tree(&mut self, environment: &Environment, links: &LinkState, targets: &[NodeId]) -> Route {
+        if self.trees.0 != links.get_revision() {
+            self.trees = (links.get_revision(), VecDeque::new());
+        }
+        if let Some((_, route)) = self.trees.1.iter().find(|(cached, _)| cached == targets) {
+            return route.clone();
+        }
+        let (mesh, hop_us) = (&environment.mesh, environment.timing.get_hop_time(1).as_micros() as u64);
+        let (mut route, mut remaining) = (Route::new(environment.node), targets.to_vec());
+        while !remaining.is_empty() {
+            let sources = route.get_hops().iter().enumerate().map(|(index, hop)| {
+                let depth = route.list_relays(hop.node).count() + index.min(1);
+                (hop.node, (depth + hop.children.len() * hop.children.len()) as u64 * hop_us / 2)
+            });
+            let get_cost = |neighbor: &Neighbor| {
+                let is_new = route.get_hops().iter().all(|hop| hop.node != neighbor.node);
+                is_new.then(|| self.get_cost(links, &[], neighbor))
+            };
+            let mut search = PathSearch::new(mesh, sources, get_cost);
+            let Some((target, _)) = search.find(|(node, _)| remaining.contains(node)) else { break };
+            let path = search.trace_path(target);
+            route.add_path(mesh, &path);
+            remaining.retain(|other| *other != target);
+        }
+        self.trees.1.truncate(MAX_TREE_COUNT - 1);
+        self.trees.1.push_front((targets.to_vec(), route.clone()));
+        route
+    }
+
+    /// Records that `target` has not answered what was sent along `route`.
+    pub fn penalize_relays(&mut self, environment: &mut Environment, route: &Route, target: NodeId) {
+        for relay in route.list_relays(target) {
+            let penalty = environment.generate_jitter(environment.timing.get_hop_time(MAX_PENALTY_HOPS));
+            *self.penalties.entry(relay).or_default() += penalty.as_micros() as u64;
+        }
+        self.paths.remove(&target);
+        self.trees.1.clear();
+    }
+
+    /// Lowers every penalty by a quarter, and drops the expired paths. Called once in each period.
+    pub fn decay_penalties(&mut self, environment: &Environment) {
+        let hop_us = environment.timing.get_hop_time(1).as_micros() as u64;
+        self.penalties.values_mut().for_each(|penalty| *penalty -= *penalty / 4);
+        self.penalties.retain(|_, penalty| *penalty > hop_us / 2);
+        self.paths.retain(|_, path| path.expiry > environment.now);
+        self.trees.1.clear();
+    }
+}

@@ -1,0 +1,124 @@
+//! Moves envelopes along their routes, and repairs a route that holds a failed link.
+
+use alloc::vec::Vec;
+
+use crate::environment::Environment;
+use crate::topology::{LinkState, Neighbors, Route, Router, decode_trail};
+use crate::wire::{Envelope, Item, Message};
+use crate::NodeId;
+
+/// An envelope that has met more failed links than this is dropped. By then its source has had their reports.
+const MAX_FAILED_LINK_COUNT: usize = 48;
+
+/// An item that has reached this device. Nothing about it has been verified.
+pub(crate) struct Arrival {
+    /// The device at the start of the envelope's trail, to which replies go.
+    pub source: NodeId,
+    pub is_repetition: bool,
+    pub item: Item,
+}
+
+/// The envelope's route or trail does not fit the mesh, which every honest sender checks.
+pub(crate) struct MalformedEnvelope;
+
+pub(crate) struct Forwarder {
+    pub neighbors: Neighbors,
+    pub links: LinkState,
+    pub router: Router,
+}
+
+impl Forwarder {
+    pub fn new(environment: &Environment) -> Self {
+        Self { neighbors: Neighbors::new(environment), links: LinkState::default(), router: Router::default() }
+    }
+
+    /// Applies the state of the neighbors to the link state.
+    pub fn update_links(&mut self, environment: &mut Environment) {
+        self.links.advance_reports(environment, self.neighbors.compute_mask(|neighbor| neighbor.is_failed()));
+    }
+
+    /// Relays an envelope from the neighbor at `index`, and returns its item if this device is a target.
+    pub fn handle_envelope(
+        &mut self,
+        environment: &mut Environment,
+        index: usize,
+        mut envelope: Envelope,
+    ) -> Result<Option<Arrival>, MalformedEnvelope> {
+        envelope.trail.push(index as u8);
+        if envelope.trail.len() > environment.timing.get_hop_budget() || envelope.failed_links.len() > MAX_FAILED_LINK_COUNT {
+            return Ok(None);
+        }
+        let route = Route::decode(&environment.mesh, environment.node, &envelope.route).ok_or(MalformedEnvelope)?;
+        let path = route.is_root_target().then(|| decode_trail(&environment.mesh, environment.node, &envelope.trail));
+        // Only the local queue may name this device as the source.
+        let arrival = path.flatten().filter(|path| path.len() > 1).map(|path| {
+            let source = path[path.len() - 1];
+            self.router.learn_path(environment, path);
+            Arrival { source, is_repetition: envelope.is_repetition, item: envelope.item.clone() }
+        });
+        self.forward_envelope(environment, route, envelope);
+        Ok(arrival)
+    }
+
+    /// Takes back an envelope that waited on the failed link to the neighbor at `index`.
+    pub fn reroute_envelope(&mut self, environment: &mut Environment, index: usize, mut envelope: Envelope) {
+        let neighbor = environment.mesh.get_neighbors(environment.node)[index];
+        let Some(branch) = Route::decode(&environment.mesh, neighbor.node, &envelope.route) else { return };
+        let mut targets = branch.list_targets();
+        targets.extend(branch.is_root_target().then_some(neighbor.node));
+        let route = self.repair_route(environment, targets, &[neighbor.link_index], &mut envelope);
+        self.send_branches(environment, &route, &envelope);
+    }
+
+    fn list_new_failures(&self, environment: &Environment, route: &Route, envelope: &Envelope) -> Vec<u32> {
+        let links = route.list_links(&environment.mesh);
+        links.filter(|link| self.links.is_failed(*link) && !envelope.failed_links.contains(link)).collect()
+    }
+
+    fn forward_envelope(&mut self, environment: &mut Environment, mut route: Route, mut envelope: Envelope) {
+        let failures = self.list_new_failures(environment, &route, &envelope);
+        if !failures.is_empty() {
+            route = self.repair_route(environment, route.list_targets(), &failures, &mut envelope);
+        }
+        self.send_branches(environment, &route, &envelope);
+    }
+
+    /// Reports `failures` to the source, and returns a new route. Only a repetition goes on to unreachable targets.
+    fn repair_route(
+        &mut self,
+        environment: &mut Environment,
+        mut targets: Vec<NodeId>,
+        failures: &[u32],
+        envelope: &mut Envelope,
+    ) -> Route {
+        let mut reported = failures.to_vec();
+        if let Some(target) = targets.iter().find(|target| !self.links.is_reachable(environment, **target)) {
+            reported.extend(self.links.list_cut_links(environment, *target));
+        }
+        reported.iter().for_each(|link| self.links.report_link(environment, *link, &envelope.trail));
+        targets.retain(|target| envelope.is_repetition || self.links.is_reachable(environment, *target));
+        envelope.failed_links.extend(failures);
+        let mut route = Route::new(environment.node);
+        for path in self.router.find_paths(environment, &self.links, &targets, &envelope.failed_links) {
+            route.add_path(&environment.mesh, &path);
+        }
+        envelope.failed_links.extend(self.list_new_failures(environment, &route, envelope));
+        route
+    }
+
+    fn send_branches(&mut self, environment: &mut Environment, route: &Route, envelope: &Envelope) {
+        for (index, route) in route.encode_branches() {
+            if !self.neighbors.as_slice()[index].is_unresponsive {
+                environment.outbox.push_back((index, Message::Routed(Envelope { route, ..envelope.clone() })));
+            }
+        }
+    }
+
+    /// Sends an item of this device along `route`, which accounts for the known failures.
+    pub fn send_item(&mut self, environment: &mut Environment, route: &Route, item: Item, is_repetition: bool) {
+        let mut envelope = Envelope { route: Vec::new(), trail: Vec::new(), failed_links: Vec::new(), is_repetition, item };
+        envelope.failed_links = self.list_new_failures(environment, route, &envelope);
+        envelope.failed_links.truncate(MAX_FAILED_LINK_COUNT / 2);
+        self.send_branches(environment, route, &envelope);
+    }
+}

@@ -1,0 +1,68 @@
+//! What a layer publishes under a topic.
+
+use alloc::vec::Vec;
+
+use crate::time::Duration;
+use crate::wire::{Item, Threshold};
+use crate::{NodeId, Round, ZoneId};
+
+/// The key of one of this device's publications. A newer value replaces the older one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Topic {
+    Record,
+    Nonce,
+    FetchOutcome,
+    /// By the first nonce.
+    Attestation([u8; 8]),
+    Write(ZoneId),
+    Read(ZoneId),
+    /// By the id of the term.
+    Handover(ZoneId, u64),
+    Poll(ZoneId),
+    Start,
+    Probe(Option<ZoneId>),
+    Collect(ZoneId),
+    Endorse,
+    Prepare,
+    Commit,
+    Advance(Round, ZoneId),
+    /// By the index of the stage.
+    Reduce(Round, ZoneId, usize),
+    Conclude(Round, usize),
+    Release(Round, ZoneId),
+    /// By the index of the stage, and the publishing and receiving units.
+    Iterate(usize, [u32; 2]),
+    UnitCommit(usize, u32),
+}
+
+/// Who should get an item.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Audience {
+    /// All recipients, which are near each other.
+    Committee,
+    /// All recipients, each on its own best path.
+    Each,
+    /// The first recipient that is reachable and answers.
+    Any,
+}
+
+/// The value of a topic.
+pub(crate) struct Publication {
+    pub audience: Audience,
+    pub recipients: Vec<NodeId>,
+    /// Sent at once, except those that the topic's previous value had.
+    pub items: Vec<Item>,
+    /// What the recipients normally have already. It is sent only with a repetition.
+    pub prerequisites: Vec<Item>,
+    /// If set, the recipients' votes on the publication's id are collected until they meet it.
+    pub threshold: Option<Threshold>,
+    /// How long a recipient may take to answer, apart from the way there and back.
+    pub response_time: Duration,
+}
+
+impl Publication {
+    pub fn new(audience: Audience, recipients: Vec<NodeId>, item: Item) -> Self {
+        let items = Vec::from([item]);
+        Self { audience, recipients, items, prerequisites: Vec::new(), threshold: None, response_time: Duration::ZERO }
+    }
+}

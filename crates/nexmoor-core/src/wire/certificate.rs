@@ -1,0 +1,154 @@
+//! Statements that several members of one committee have signed.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::ops::Deref;
+
+use serde::{Deserialize, Serialize};
+
+use super::signed::verify_device;
+use crate::crypto::{Digest, Signature, Verifier};
+use crate::manifest::Committee;
+use crate::{Mesh, NodeId};
+
+/// A value that committee members sign under one manifest.
+pub trait Statement: Serialize {
+    /// Separates this type's signatures from those of all others.
+    const DOMAIN: &'static str;
+
+    /// Returns the digest that is signed.
+    fn get_digest(&self, mesh: &Mesh) -> Digest {
+        Digest::compute(Self::DOMAIN, &(mesh.get_digest(), self))
+    }
+}
+
+/// One member's signature on a statement, sent to the device that asked for it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vote {
+    /// The prefix of the statement's digest.
+    pub statement: [u8; 4],
+    /// The member.
+    pub signer: NodeId,
+    /// Its signature on the whole digest.
+    pub signature: Signature,
+}
+
+/// Whose signatures make a certificate.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Threshold {
+    /// The only devices whose signatures count.
+    pub members: Vec<NodeId>,
+    /// The least number of signers.
+    pub count: usize,
+    /// Whether two signers must have a common neighbor. One of them is then honest, unless that neighbor has two
+    /// corrupt neighbors.
+    pub needs_common_neighbor: bool,
+}
+
+/// Returns the indexes of two of `signers` that have a common neighbor.
+fn find_pair(mesh: &Mesh, signers: &[NodeId]) -> Option<[usize; 2]> {
+    let mut pairs = (0..signers.len()).flat_map(|second| (0..second).map(move |first| [first, second]));
+    pairs.find(|[first, second]| {
+        let neighbors = mesh.get_neighbors(signers[*first]);
+        neighbors.iter().any(|neighbor| mesh.are_neighbors(neighbor.node, signers[*second]))
+    })
+}
+
+impl Threshold {
+    /// For a statement about stored state: any two such sets of signers intersect.
+    pub fn for_quorum(committee: &Committee) -> Self {
+        Self { members: committee.members.clone(), count: committee.quorum.into(), needs_common_neighbor: false }
+    }
+
+    /// For a value that is computed from stored state.
+    pub fn for_computing_quorum(committee: &Committee) -> Self {
+        Self { needs_common_neighbor: true, ..Self::for_quorum(committee) }
+    }
+
+    /// For a region's value that is a pure function of certified values.
+    pub fn for_region_value(mesh: &Mesh, committee: &Committee) -> Self {
+        Self { count: mesh.get_policy().witness_count.min(committee.quorum).into(), ..Self::for_computing_quorum(committee) }
+    }
+
+    /// For a mesh-wide value that is a pure function of certified values.
+    pub fn for_root_value(mesh: &Mesh, committee: &Committee) -> Self {
+        Self { count: (mesh.get_policy().witness_count + 1).min(committee.quorum).into(), ..Self::for_computing_quorum(committee) }
+    }
+
+    /// Returns whether the distinct devices `signers` are enough. Nobody has a common neighbor in a mesh of two.
+    pub fn is_met(&self, mesh: &Mesh, signers: &[NodeId]) -> bool {
+        signers.len() >= self.count
+            && signers.iter().all(|signer| self.members.contains(signer))
+            && (!self.needs_common_neighbor || mesh.get_node_count() <= 2 || find_pair(mesh, signers).is_some())
+    }
+
+    /// Returns the fewest of the verified `votes` that meet the threshold, ascending by signer.
+    pub(crate) fn select_signatures(&self, mesh: &Mesh, votes: &[(NodeId, Signature)]) -> Option<Signatures> {
+        let signers: Vec<NodeId> = votes.iter().map(|(signer, _)| *signer).collect();
+        self.is_met(mesh, &signers).then_some(())?;
+        let pair = find_pair(mesh, &signers).unwrap_or_default();
+        let mut indexes: Vec<usize> = (0..votes.len()).collect();
+        indexes.sort_by_key(|index| !pair.contains(index));
+        indexes.truncate(self.count);
+        indexes.sort_by_key(|index| signers[*index]);
+        Some(indexes.into_iter().map(|index| votes[index]).collect())
+    }
+}
+
+/// The signatures of a certificate, ascending by signer.
+pub type Signatures = Vec<(NodeId, Signature)>;
+
+/// A statement with signatures that have not been verified.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Certificate<T> {
+    /// The statement.
+    pub content: T,
+    /// The signatures on its digest.
+    pub signatures: Signatures,
+}
+
+/// A statement whose certificate has been verified, or was assembled from verified votes.
+#[derive(Debug, PartialEq)]
+pub struct Certified<T>(Arc<Certificate<T>>);
+
+impl<T: Statement> Certified<T> {
+    /// Verifies that the signatures of `certificate` meet `threshold`.
+    pub fn verify(
+        mesh: &Mesh,
+        verifier: &dyn Verifier,
+        threshold: &Threshold,
+        certificate: &Arc<Certificate<T>>,
+    ) -> Option<Self> {
+        let signers: Vec<NodeId> = certificate.signatures.iter().map(|(signer, _)| *signer).collect();
+        (signers.is_sorted_by(|a, b| a < b) && threshold.is_met(mesh, &signers)).then_some(())?;
+        let digest = certificate.content.get_digest(mesh);
+        let mut signatures = certificate.signatures.iter();
+        signatures
+            .all(|(signer, signature)| verify_device(mesh, verifier, *signer, digest, signature))
+            .then(|| Self(certificate.clone()))
+    }
+
+    /// Joins `content` with signatures that the transport has verified against its digest.
+    pub(crate) fn from_votes(content: T, signatures: Signatures) -> Self {
+        Self(Arc::new(Certificate { content, signatures }))
+    }
+
+    /// Returns the form that is sent and stored.
+    pub fn to_certificate(&self) -> Arc<Certificate<T>> {
+        self.0.clone()
+    }
+}
+
+impl<T> Clone for Certified<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<T> Deref for Certified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0.content
+    }
+}

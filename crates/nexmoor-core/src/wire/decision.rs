@@ -1,0 +1,192 @@
+//! What the council decides and attests.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Certificate, NodeSet, Nonce, Statement};
+use crate::crypto::Digest;
+use crate::manifest::Configuration;
+use crate::{Mesh, Round};
+
+/// The most separate ranges in [`UsedCycles`].
+const MAX_RANGE_COUNT: usize = 3;
+
+/// A superset of the cycles that have had a binding round, as ascending inclusive ranges. Unlike a maximum, it
+/// leaves the cycles in between usable after the clocks have jumped ahead and back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UsedCycles(Vec<[u64; 2]>);
+
+impl UsedCycles {
+    /// Returns whether `cycle` may have had a binding round.
+    pub fn contains(&self, cycle: u64) -> bool {
+        self.0.iter().any(|[first, last]| (*first..=*last).contains(&cycle))
+    }
+
+    /// Returns the set with `cycle`, if any. Past the limit, the smallest gap is filled.
+    pub fn add_cycle(&self, cycle: Option<u64>) -> Self {
+        let mut ranges = self.0.clone();
+        ranges.extend(cycle.filter(|cycle| !self.contains(*cycle)).map(|cycle| [cycle; 2]));
+        ranges.sort_unstable();
+        while let Some((gap, index)) =
+            (1..ranges.len()).map(|index| (ranges[index][0].saturating_sub(ranges[index - 1][1]), index)).min()
+            && (gap <= 1 || ranges.len() > MAX_RANGE_COUNT)
+        {
+            ranges[index - 1][1] = ranges.remove(index)[1];
+        }
+        Self(ranges)
+    }
+}
+
+/// The operator's parameters and suspensions, without their signatures.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OperatorValues {
+    /// The version and value of each workflow parameter that has been set.
+    pub parameters: Vec<Option<(u64, f64)>>,
+    /// The version and the hash of the suspension list, and its devices.
+    pub suspension: ((u64, u64), NodeSet),
+}
+
+impl OperatorValues {
+    /// Returns the hash of the values and their versions.
+    pub fn get_digest(&self) -> Digest {
+        Digest::compute("operator values", self)
+    }
+
+    /// Returns the newer of each value. The content breaks ties, so all devices agree even on a reused version.
+    pub fn merge_values(&self, other: &Self) -> Self {
+        let get_newer = |index: usize| {
+            let candidates = [self, other].into_iter().filter_map(|values| *values.parameters.get(index)?);
+            candidates.max_by_key(|(version, value)| (*version, value.to_bits()))
+        };
+        Self {
+            parameters: (0..self.parameters.len().max(other.parameters.len())).map(get_newer).collect(),
+            suspension: core::cmp::max(&self.suspension, &other.suspension).clone(),
+        }
+    }
+}
+
+/// One entry of the mesh's log. It repeats all state that the next entry is checked against.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// Its position in the log.
+    pub round: Round,
+    /// The digest of the round's [`Basis`](super::Basis), or `None` if it only changes the configuration.
+    pub basis: Option<Digest>,
+    /// The cycle whose binding round this is.
+    pub binding_cycle: Option<u64>,
+    /// The configuration of the following rounds, if it changes.
+    pub configuration: Option<Arc<Configuration>>,
+    /// The latest round, this one included, that changed the configuration.
+    pub configuration_round: Round,
+    /// The latest round, this one included, that has a basis.
+    pub basis_round: Round,
+    /// The latest round, this one included, for which every device was asked for a record.
+    pub roll_call_round: Round,
+    /// The cycles that have had a binding round, this one included.
+    pub used_cycles: UsedCycles,
+    /// The values that the round uses.
+    pub operator_values: OperatorValues,
+}
+
+impl Statement for Proposal {
+    const DOMAIN: &'static str = "proposal";
+}
+
+/// Each signer, a member of a root committee, computed this proposal and basis from certified summaries.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Endorsement {
+    /// The digest of the [`Proposal`].
+    pub proposal: Digest,
+    /// [`Proposal::basis`], so that regions can start before the decision.
+    pub basis: Option<Digest>,
+}
+
+impl Statement for Endorsement {
+    const DOMAIN: &'static str = "endorsement";
+}
+
+/// The council's vote for a proposal in one view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ballot {
+    /// False in the prepare phase, whose certificate is a lock, and true in the commit phase, whose certificate is a
+    /// decision.
+    pub is_commit: bool,
+    /// The view.
+    pub view: u64,
+    /// The proposal.
+    pub proposal: Arc<Proposal>,
+}
+
+impl Statement for Ballot {
+    const DOMAIN: &'static str = "ballot";
+}
+
+/// Why a council member may prepare a proposal.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Justification {
+    /// A root committee computed it.
+    Endorsed(Arc<Proposal>, Arc<Certificate<Endorsement>>),
+    /// A quorum prepared it in an earlier view.
+    Locked(Arc<Certificate<Ballot>>),
+}
+
+impl Justification {
+    /// Returns the proposal.
+    pub fn get_proposal(&self) -> &Arc<Proposal> {
+        match self {
+            Self::Endorsed(proposal, _) => proposal,
+            Self::Locked(lock) => &lock.content.proposal,
+        }
+    }
+
+    /// Returns the view in which a quorum prepared the proposal.
+    pub fn get_lock_view(&self) -> Option<u64> {
+        if let Self::Locked(lock) = self { Some(lock.content.view) } else { None }
+    }
+}
+
+/// After the nonces were made, each signer had not yet voted in `round`, and held these operator values on its disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attestation {
+    /// The next round.
+    pub round: Round,
+    /// [`Attestation::hash_nonces`].
+    pub nonces: Digest,
+    /// The digest of the [`OperatorValues`], if the requester asked about them.
+    pub operator_values: Option<Digest>,
+}
+
+impl Attestation {
+    /// Returns the digest of a batch of nonces.
+    pub fn hash_nonces(nonces: &[Nonce]) -> Digest {
+        Digest::compute("nonces", nonces)
+    }
+}
+
+impl Statement for Attestation {
+    const DOMAIN: &'static str = "attestation";
+}
+
+impl Proposal {
+    /// Returns the entry that precedes the first round of `mesh`.
+    pub fn create_initial(mesh: &Mesh) -> Self {
+        let round = mesh.get_base_round();
+        Self { round, configuration_round: round, basis_round: round, roll_call_round: round, ..Self::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cycle_far_ahead_leaves_the_cycles_before_it_usable() {
+        let cycles = [10, 11, 13, 1000, 14, 17, 19].into_iter();
+        let used = cycles.clone().fold(UsedCycles::default(), |used, cycle| used.add_cycle(Some(cycle)));
+        assert!(cycles.into_iter().all(|cycle| used.contains(cycle)));
+        assert!(!(20..1000).any(|cycle| used.contains(cycle)));
+        assert_eq!(used.0.len(), MAX_RANGE_COUNT);
+    }
+}

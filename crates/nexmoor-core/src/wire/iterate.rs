@@ -1,0 +1,56 @@
+//! The values that the units of an iteration exchange and commit.
+
+use serde::{Deserialize, Serialize};
+
+use super::Signable;
+use crate::crypto::Digest;
+use crate::stage::Payload;
+use crate::{NodeId, Round, Version};
+
+/// One unit's latest value for one peer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Iterate {
+    /// The round.
+    pub round: Round,
+    /// The stage.
+    pub stage_index: u16,
+    /// The publishing unit and the receiving unit.
+    pub units: [u32; 2],
+    /// The device that hosts the publishing unit.
+    pub publisher: NodeId,
+    /// The version.
+    pub version: Version,
+    /// The low bits of the latest incarnation of the receiving host that the publisher has seen, on a routed value.
+    pub receiver_incarnation: Option<u32>,
+    /// The value.
+    pub payload: Payload,
+}
+
+impl Signable for Iterate {
+    const DOMAIN: &'static str = "iterate";
+
+    fn get_signer(&self) -> NodeId {
+        self.publisher
+    }
+}
+
+/// The value of one unit that a phase checks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    /// [`Phase::id`](super::Phase::id).
+    pub phase: Digest,
+    /// The unit.
+    pub unit: u32,
+    /// The device that hosts it.
+    pub host: NodeId,
+    /// The value.
+    pub payload: Payload,
+}
+
+impl Signable for Commit {
+    const DOMAIN: &'static str = "commit";
+
+    fn get_signer(&self) -> NodeId {
+        self.host
+    }
+}

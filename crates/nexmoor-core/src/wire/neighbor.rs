@@ -1,0 +1,54 @@
+//! The messages with which neighbors test each other, and the reports of the results.
+
+use serde::{Deserialize, Serialize};
+
+use super::Signable;
+use crate::{NodeId, Round};
+
+/// Runs the four basic operations, which IEEE 754 makes bit-exact. A wrong result exposes faulty arithmetic early; a
+/// right one earns no trust.
+pub fn compute_known_answer(operand: u8) -> f64 {
+    let operand = f64::from(operand);
+    (operand + 0.1) * 1.7 / (operand - 300.3)
+}
+
+/// Asks a neighbor for an [`Echo`], and for the flooded state that the sender lacks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The challenge.
+    pub nonce: [u8; 2],
+    /// The round that decided the sender's configuration.
+    pub configuration_round: Round,
+    /// A hash of the sender's operator values, if it may have missed some.
+    pub operator_values: Option<[u8; 4]>,
+}
+
+/// The reply to a [`Hello`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Echo {
+    /// The challenge.
+    pub nonce: [u8; 2],
+    /// [`compute_known_answer`] for its first byte.
+    pub known_answer: f64,
+    /// The sender's wall clock.
+    pub unix_ms: u64,
+}
+
+/// Which of its links a device does not use.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkReport {
+    /// The device.
+    pub node: NodeId,
+    /// A higher version replaces a lower one.
+    pub version: u64,
+    /// A bit for each failed link, in the order of the device's neighbors.
+    pub failed: u16,
+}
+
+impl Signable for LinkReport {
+    const DOMAIN: &'static str = "link report";
+
+    fn get_signer(&self) -> NodeId {
+        self.node
+    }
+}
