@@ -22,14 +22,13 @@ use tracing::{error, info};
 use crate::driver::Driver;
 use crate::server::bind_links;
 use crate::types::UpdateReport;
+use crate::verifier::SIGNATURE_CACHE_ENTRY_COUNT;
 use crate::{
     AgentOptions, CachingVerifier, DeviceDirectory, DeviceIdentity, FileError, ServerError, generate_secret,
 };
 
 /// The wait before a failed write of a received manifest is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
-/// A larger cache saves under 2% of the verifications at the busiest device.
-const SIGNATURE_CACHE_ENTRY_COUNT: usize = 256;
 
 /// A manifest that this release can run.
 pub(crate) struct RunnableManifest {

@@ -27,4 +27,4 @@ pub use self::device_directory::{
 pub use self::hooks::{Direction, Frame, Hooks, NoHooks};
 pub use self::server::{AgentOptions, ServerError, StartReport, run_agent};
 pub use self::types::DeviceName;
-pub use self::verifier::CachingVerifier;
+pub use self::verifier::{CachingVerifier, SIGNATURE_CACHE_ENTRY_COUNT};

@@ -6,6 +6,9 @@ use std::sync::{Mutex, PoisonError};
 
 use nexmoor_core::crypto::{Digest, PublicKey, Signature, SoftwareVerifier, Verifier};
 
+/// The size of an agent's cache.
+pub const SIGNATURE_CACHE_ENTRY_COUNT: usize = 256;
+
 /// A direct-mapped cache of valid signatures in front of another verifier.
 pub struct CachingVerifier<V = SoftwareVerifier> {
     verifier: V,

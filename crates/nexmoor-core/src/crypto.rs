@@ -10,6 +10,8 @@ use ed25519_dalek::{Signer, VerifyingKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::metering::{Work, record_work};
+
 const ENCODING_INVARIANT: &str = "encoding to memory fails only for sequences of unknown length";
 
 /// An Ed25519 or X25519 public key.
@@ -59,6 +61,7 @@ impl postcard::ser_flavors::Flavor for HashWriter<'_> {
     }
 
     fn finalize(self) -> postcard::Result<blake3::Hash> {
+        record_work(Work::HashedByte, self.hasher.count() as usize + self.length);
         Ok(self.hasher.update(&self.buffer[..self.length]).finalize())
     }
 }
@@ -106,6 +109,7 @@ pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 
 /// Signs `digest`.
 pub fn sign_digest(key: &SigningKey, digest: Digest) -> Signature {
+    record_work(Work::Ed25519Signature, 1);
     Signature::from_bytes(&key.sign(&digest.0).to_bytes())
 }
 
@@ -137,6 +141,7 @@ pub struct SoftwareVerifier;
 
 impl Verifier for SoftwareVerifier {
     fn verify_signature(&self, key: &PublicKey, digest: Digest, signature: &Signature) -> bool {
+        record_work(Work::Ed25519Verification, 1);
         let signature = ed25519_dalek::Signature::from_bytes(&signature.to_bytes());
         VerifyingKey::from_bytes(key).is_ok_and(|key| key.verify_strict(&digest.0, &signature).is_ok())
     }

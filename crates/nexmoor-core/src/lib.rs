@@ -5,7 +5,7 @@
 #![no_std]
 
 extern crate alloc;
-#[cfg(test)]
+#[cfg(any(test, feature = "metering"))]
 extern crate std;
 
 pub mod agent;
@@ -17,6 +17,7 @@ pub mod input;
 mod interface;
 pub mod link;
 pub mod manifest;
+pub mod metering;
 mod protocol;
 pub mod pubsub;
 pub mod robustness;

@@ -16,7 +16,7 @@ use crate::files::{
 };
 use crate::graph::Graph;
 use crate::workflow::{FileReference, parse_document};
-use crate::{IRRIGATION_WORKFLOW, LayoutSettings, PlanError, RADIO_PROFILES, WorkflowLines};
+use crate::{IRRIGATION_WORKFLOW, LayoutSettings, PlanError, RADIO_PROFILES, RadioSettings, WorkflowLines};
 
 /// The largest mesh that is planned.
 pub const MAX_DEVICE_COUNT: usize = 50_000;
@@ -50,6 +50,8 @@ pub struct Deployment {
     pub links: Vec<Link>,
     /// The radio that all devices use.
     pub radio: Radio,
+    /// The workflow's keys for the radio, which a scenario may change.
+    pub radio_settings: RadioSettings,
     /// The inputs, parameters, stages and policy.
     pub workflow: Workflow,
     /// Pairs of an input field's index and the key in [`DeviceSpec::columns`] that lowers its maximum.
@@ -63,8 +65,8 @@ pub struct Deployment {
 impl Deployment {
     /// Returns a deployment with the default layout.
     pub fn new(devices: Vec<DeviceSpec>, links: Vec<Link>, radio: Radio, workflow: Workflow) -> Self {
-        let (maximum_columns, layout, workflow_lines) = Default::default();
-        Self { devices, links, radio, workflow, maximum_columns, layout, workflow_lines }
+        let (radio_settings, maximum_columns, layout, workflow_lines) = Default::default();
+        Self { devices, links, radio, radio_settings, workflow, maximum_columns, layout, workflow_lines }
     }
 
     /// Returns a deployment of devices named `0`, `1` and so on, on the default radio. Every link has 20% loss
@@ -125,7 +127,8 @@ impl Deployment {
         Ok(Self {
             devices: topology.devices,
             links: topology.links,
-            radio: document.radio.unwrap_or(RADIO_PROFILES[0].1),
+            radio: document.radio.build_radio(),
+            radio_settings: document.radio,
             workflow: document.workflow,
             maximum_columns: document.maximum_columns,
             layout: document.layout,

@@ -21,7 +21,7 @@ pub use error::PlanError;
 pub use keys::KeySource;
 pub use layout::{LayoutSettings, RowPartition, partition_rows};
 pub use plan::{Plan, build_plan};
-pub use radio::{DEFAULT_RADIO_PROFILE, RADIO_PROFILES, get_radio_profile};
+pub use radio::{DEFAULT_RADIO_PROFILE, RADIO_PROFILES, RadioSettings, get_radio_profile};
 pub use report::{CutVertex, Prediction, Report, StageReport, SuggestedLink, format_list};
 pub use workflow::{
     IRRIGATION_WORKFLOW, StageBuilder, WorkflowBuilder, WorkflowError, WorkflowLines,

@@ -8,6 +8,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use nexmoor_core::metering::{Work, record_work};
 use nexmoor_core::stage::{
     Algorithm, Context, Estimate, Iteration, IterationStart, Member, Payload, Query, Reduction, Sample,
     StageError, Step, Survey, Update,
@@ -107,6 +108,22 @@ impl VersionMonitor {
     }
 }
 
+/// An estimate of a processor's floating-point operations for each real that it reads. Work that is not linear in
+/// the input is recorded by the processor itself.
+const OPERATIONS_PER_REAL: usize = 25;
+/// The reals of one device: its input and upstream values.
+const REALS_PER_MEMBER: usize = 8;
+
+/// Records the arithmetic of one call that reads `member_count` members and `payloads`.
+fn record_arithmetic<'a>(member_count: usize, payloads: impl IntoIterator<Item = &'a Payload>) {
+    let byte_count: usize = payloads.into_iter().map(Payload::get_byte_count).sum();
+    record_work(
+        Work::FloatOperation,
+        OPERATIONS_PER_REAL * (REALS_PER_MEMBER * member_count + byte_count.div_ceil(8)),
+    );
+}
+
+/// Reports a stage's iterations to the monitor, and its arithmetic to the CPU model.
 struct MonitoredAlgorithm {
     inner: Arc<dyn Algorithm>,
     stage_index: usize,
@@ -128,6 +145,7 @@ impl Algorithm for MonitoredAlgorithm {
     }
 
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError> {
+        record_arithmetic(0, survey);
         self.inner.begin(context, survey)
     }
 
@@ -139,6 +157,7 @@ impl Algorithm for MonitoredAlgorithm {
         members: &[Member<'_>],
         commits: &[Option<&Payload>],
     ) -> Result<Reduction, StageError> {
+        record_arithmetic(members.len(), commits.iter().flatten().copied());
         self.inner.reduce_cell(context, query, cell, members, commits)
     }
 
@@ -149,10 +168,12 @@ impl Algorithm for MonitoredAlgorithm {
         zone: ZoneId,
         children: &[Option<&Payload>],
     ) -> Result<Reduction, StageError> {
+        record_arithmetic(0, children.iter().flatten().copied());
         self.inner.reduce_zone(context, query, zone, children)
     }
 
     fn finish(&self, context: &Context<'_>, query: &Query, total: Payload) -> Result<Step, StageError> {
+        record_arithmetic(0, [&total]);
         self.inner.finish(context, query, total)
     }
 
@@ -163,6 +184,7 @@ impl Algorithm for MonitoredAlgorithm {
         cell: ZoneId,
         details: &[&Payload],
     ) -> Result<Payload, StageError> {
+        record_arithmetic(0, details.iter().copied());
         self.inner.evaluate_cell(context, result, cell, details)
     }
 
@@ -173,6 +195,7 @@ impl Algorithm for MonitoredAlgorithm {
         cell_result: &Payload,
         member: &Member<'_>,
     ) -> Result<Estimate, StageError> {
+        record_arithmetic(1, [result, cell_result]);
         self.inner.evaluate(context, result, cell_result, member)
     }
 
@@ -210,6 +233,7 @@ impl Iteration for MonitoredIteration {
 
     fn update(&mut self, query: &Query, samples: &[Sample<'_>]) -> Result<Update, StageError> {
         self.monitor.check_samples(self.stage_index, self.unit, self.serial, samples);
+        record_arithmetic(1, samples.iter().map(|sample| sample.value));
         self.inner.update(query, samples)
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
 use nexmoor_plan::files::{Column, Row, TableReader, read_text};
-use nexmoor_plan::{Deployment, PlanError, get_radio_profile};
+use nexmoor_plan::{Deployment, PlanError, RadioSettings};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -24,8 +24,10 @@ const MAX_JSON_BYTES: u64 = 16 << 20;
 /// One input that a device's client submits.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Reading {
-    /// The cycle in whose input window it is submitted.
+    /// The cycle.
     pub cycle: usize,
+    /// The time of submission, from time 0. `None` selects a time in the cycle's input window.
+    pub at_s: Option<f64>,
     /// The device.
     pub node: NodeId,
     /// The values, in the order of the workflow's input fields.
@@ -54,12 +56,6 @@ pub struct Scenario {
 struct Settings {
     cycle_duration_s: f64,
     input_window_s: f64,
-    radio_profile: Option<String>,
-    #[serde(default)]
-    medium: Medium,
-    #[serde(default)]
-    mac_retry_count: u8,
-    frame_overhead_bytes: Option<u16>,
     #[serde(default)]
     cpu_profile: CpuProfile,
     #[serde(flatten)]
@@ -84,6 +80,7 @@ impl Scenario {
         let indexes = 0..self.get_node_count() as u32;
         self.readings.extend(indexes.map(|index| Reading {
             cycle,
+            at_s: None,
             node: NodeId(index),
             values: get_values(index),
         }));
@@ -130,9 +127,8 @@ impl Scenario {
         let settings_path = directory.join("scenario.json");
         let settings_text = read_text(&settings_path, MAX_JSON_BYTES)?;
         let mut scenario = Self::new(Deployment::read_with_reader(directory, overrides, reader)?);
-        let keeps_radio = overrides.iter().any(|(key, _)| key.starts_with("radio"));
         scenario
-            .apply_settings(&settings_text, keeps_radio)
+            .apply_settings(&settings_text, overrides)
             .map_err(|message| PlanError::from_file(&settings_path, message))?;
         scenario.read_readings(reader, &directory.join("readings.csv"))?;
         let faults_path = directory.join("faults.json");
@@ -145,7 +141,7 @@ impl Scenario {
         Ok(scenario)
     }
 
-    fn apply_settings(&mut self, text: &str, keeps_radio: bool) -> Result<(), String> {
+    fn apply_settings(&mut self, text: &str, overrides: &[(String, String)]) -> Result<(), String> {
         let settings: Settings = serde_json::from_str(text).map_err(|error| error.to_string())?;
         let convert_seconds = |key, seconds| {
             let duration = Duration::try_from_secs_f64(seconds).ok().filter(|_| seconds <= 1e6);
@@ -155,12 +151,15 @@ impl Scenario {
         policy.period = convert_seconds("cycle_duration_s", settings.cycle_duration_s)?;
         policy.input_window = convert_seconds("input_window_s", settings.input_window_s)?;
         policy.schedule_offset = Duration::ZERO;
-        if let Some(name) = settings.radio_profile.filter(|_| !keeps_radio) {
-            self.deployment.radio = get_radio_profile(&name).map_err(|error| error.message)?;
+        let radio_settings = &mut self.deployment.radio_settings;
+        radio_settings.medium.get_or_insert(Medium::Ideal);
+        for (key, value) in &settings.other_keys {
+            if RadioSettings::KEYS.contains(&key.as_str()) && overrides.iter().all(|(other, _)| other != key)
+            {
+                radio_settings.set_value(key, value).map_err(|cause| format!("{key}: {cause}"))?;
+            }
         }
-        let radio = &mut self.deployment.radio;
-        (radio.medium, radio.mac_retry_count) = (settings.medium, settings.mac_retry_count);
-        radio.frame_overhead_bytes = settings.frame_overhead_bytes.unwrap_or(radio.frame_overhead_bytes);
+        self.deployment.radio = radio_settings.build_radio();
         self.cpu_profile = settings.cpu_profile;
         for field in &self.deployment.workflow.parameters {
             let name = &field.name;
@@ -184,7 +183,11 @@ impl Scenario {
             return Ok(());
         }
         let devices = self.deployment.index_devices();
-        let columns = [Column::new_number("cycle"), Column::new_name("node_id")];
+        let columns = [
+            Column::new_number("cycle"),
+            Column::new_name("node_id"),
+            Column::new_number("at_s").make_optional(),
+        ];
         let columns = columns.into_iter().chain(fields.iter().copied().map(Column::new_number));
         let table = reader.read_table(path, columns, &devices)?;
         let is_blank = |row: &Row| fields.iter().any(|field| row.get_optional_text(field).is_none());
@@ -198,7 +201,13 @@ impl Scenario {
             })?;
             let values =
                 fields.iter().map(|field| row.get_unchecked_number(field)).collect::<Result<_, _>>()?;
-            self.readings.push(Reading { cycle, node: row.get_device("node_id", &devices)?, values });
+            let at_s = row.get_optional_number("at_s")?;
+            if let Some(at_s) = at_s.filter(|at_s| !(0.0..=Fault::NEVER_S).contains(at_s)) {
+                return Err(
+                    row.build_error(format!("at_s is {at_s}; it must be from 0 to {}", Fault::NEVER_S))
+                );
+            }
+            self.readings.push(Reading { cycle, at_s, node: row.get_device("node_id", &devices)?, values });
             self.cycle_count = self.cycle_count.max(cycle + 1);
         }
         Ok(())
@@ -210,7 +219,7 @@ impl Scenario {
         if !workflow.policy.schedule_offset.is_zero() {
             return Err(PlanError::new("schedule_offset must be 0 in a scenario"));
         }
-        for Reading { cycle, node, values } in &self.readings {
+        for Reading { cycle, node, values, .. } in &self.readings {
             if node.to_index() >= node_count || values.len() != workflow.inputs.len() {
                 return Err(PlanError::new(format!(
                     "a reading of cycle {cycle} has node index {} and {} values; \

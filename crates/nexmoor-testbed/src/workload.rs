@@ -16,8 +16,8 @@ pub struct InputSubmission {
     pub at_s: f64,
     /// The values, as altered by any failing sensor.
     pub values: Vec<f64>,
-    /// Whether it is the device's last of its cycle. If it got no reply, the client submits it again after the
-    /// restart or pause, unless it has submitted a later input by then.
+    /// Whether it is the device's last of its cycle, or has its own time. If it got no reply, the client submits it
+    /// again after the restart or pause, unless it has submitted a later input by then.
     pub is_retried: bool,
 }
 
@@ -60,8 +60,8 @@ fn schedule_inputs(scenario: &Scenario, seed: u64) -> Vec<Vec<InputSubmission>> 
         for (index, row) in rows.iter().enumerate() {
             let fraction =
                 if rows.len() == 1 { generator.random() } else { (index as f64 + 0.5) / rows.len() as f64 };
-            let at_s =
-                row.cycle as f64 * scenario.get_cycle_duration_s() + fraction * scenario.get_input_window_s();
+            let cycle_start_s = row.cycle as f64 * scenario.get_cycle_duration_s();
+            let at_s = row.at_s.unwrap_or(cycle_start_s + fraction * scenario.get_input_window_s());
             let mut values = row.values.clone();
             for fault in faults_by_node[row.node.to_index()].iter().filter(|fault| fault.is_active(at_s)) {
                 if let FaultKind::FailingSensor(sensor) = &fault.kind
@@ -73,10 +73,11 @@ fn schedule_inputs(scenario: &Scenario, seed: u64) -> Vec<Vec<InputSubmission>> 
             inputs[row.node.to_index()].push(InputSubmission {
                 at_s,
                 values,
-                is_retried: index + 1 == rows.len(),
+                is_retried: index + 1 == rows.len() || row.at_s.is_some(),
             });
         }
     }
+    inputs.iter_mut().for_each(|list| list.sort_by(|first, second| first.at_s.total_cmp(&second.at_s)));
     inputs
 }
 

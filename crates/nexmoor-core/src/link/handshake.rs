@@ -15,9 +15,12 @@ use snow::{Builder, HandshakeState};
 
 use super::MIN_FRAME_BYTES;
 use super::session::Session;
+use crate::metering::{Work, record_work};
 use crate::time::{Duration, Instant};
 
 const NOISE_PROTOCOL: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
+/// The Diffie-Hellman operations to write or read either message of that pattern.
+const AGREEMENTS_PER_MESSAGE: usize = 2;
 /// Ends with different versions of the link's formats fail the handshake.
 const PROLOGUE: &[u8] = b"nexmoor link version 1";
 pub(super) const INITIATION_TAG: u8 = 0x80;
@@ -94,7 +97,15 @@ impl Identity {
     }
 }
 
+fn read_frame(state: &mut HandshakeState, frame: &HandshakeFrame) -> Option<()> {
+    record_work(Work::X25519Agreement, AGREEMENTS_PER_MESSAGE);
+    state.read_message(&frame[1..], &mut []).ok().map(drop)
+}
+
 fn write_frame(state: &mut HandshakeState, tag: u8) -> Option<HandshakeFrame> {
+    // The builder derives the static public key again, and the message has an ephemeral one.
+    record_work(Work::X25519PublicKey, 2);
+    record_work(Work::X25519Agreement, AGREEMENTS_PER_MESSAGE);
     let mut frame = [tag; MIN_FRAME_BYTES];
     state.write_message(&[], &mut frame[1..]).ok().map(|_| frame)
 }
@@ -193,7 +204,7 @@ impl Handshake {
 
     fn create_candidate(&self, initiation: &HandshakeFrame, identity: &mut Identity) -> Option<Candidate> {
         let mut state = identity.create_builder(&self.remote_key).and_then(Builder::build_responder).ok()?;
-        state.read_message(&initiation[1..], &mut []).ok()?;
+        read_frame(&mut state, initiation)?;
         let response = write_frame(&mut state, RESPONSE_TAG)?;
         let session = Session::new(state.into_stateless_transport_mode().ok()?);
         Some(Candidate { session, initiation: *initiation, response, is_response_due: true })
@@ -211,7 +222,7 @@ impl Handshake {
 
     /// Returns the new session if `frame` answers the outstanding initiation.
     pub fn handle_response(&mut self, frame: &HandshakeFrame) -> Option<Session> {
-        self.initiator.as_mut()?.state.read_message(&frame[1..], &mut []).ok()?;
+        read_frame(&mut self.initiator.as_mut()?.state, frame)?;
         self.rejected_initiation_count = 0;
         if !self.has_smaller_key {
             self.discard_candidates();

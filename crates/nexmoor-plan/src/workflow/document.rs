@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
 
-use nexmoor_core::manifest::{Policy, Radio, Setting, Workflow};
+use nexmoor_core::manifest::{Policy, Setting, Workflow};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use toml::{Table, Value};
@@ -12,7 +12,7 @@ use toml::{Table, Value};
 use super::options::{Options, convert_value};
 use super::{StageBuilder, WorkflowBuilder, WorkflowLines};
 use crate::files::count_lines;
-use crate::{LayoutSettings, PlanError};
+use crate::{LayoutSettings, PlanError, RadioSettings};
 
 /// A setting whose value is the content of a file.
 #[derive(Deserialize)]
@@ -29,7 +29,7 @@ type LoadFile<'a> = &'a dyn Fn(&str, FileReference) -> Result<Setting, PlanError
 /// The content of a workflow.toml.
 pub(crate) struct Document {
     pub(crate) workflow: Workflow,
-    pub(crate) radio: Option<Radio>,
+    pub(crate) radio: RadioSettings,
     pub(crate) layout: LayoutSettings,
     /// Pairs of an input field's index and the nodes.csv column that lowers its maximum.
     pub(crate) maximum_columns: Vec<(u16, String)>,

@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use nexmoor_core::manifest::{MAX_SITE_SIZE, Policy, Radio};
+use nexmoor_core::manifest::{MAX_SITE_SIZE, Policy};
 use serde::de::DeserializeOwned;
 use toml::Value;
 
 use crate::layout::{CELL_SIZE_RANGE, FAN_OUT_RANGE};
-use crate::{LayoutSettings, get_radio_profile};
+use crate::radio::convert_bounded;
+use crate::{LayoutSettings, RadioSettings};
 
 const KEYS: &str = "period, schedule_offset, input_window, min_round_interval, rounds_per_device, absence_timeout, \
     max_input_age, quorum, weak_nodes, witness_count, assume_no_corrupt_devices, tolerance, deadline, \
-    radio_profile, cell_size, zone_fan_out, region_size, [[input]], [[parameter]], [[stage]]";
+    cell_size, zone_fan_out, region_size, [[input]], [[parameter]], [[stage]]";
 /// Keeps sums and multiples of durations far from overflow in the agents.
 const MAX_DURATION: Duration = Duration::from_secs(366 * 86_400);
 
@@ -19,7 +20,7 @@ const MAX_DURATION: Duration = Duration::from_secs(366 * 86_400);
 #[derive(Default)]
 pub(crate) struct Options {
     pub(crate) policy: Policy,
-    pub(crate) radio: Option<Radio>,
+    pub(crate) radio: RadioSettings,
     pub(crate) layout: LayoutSettings,
 }
 
@@ -46,16 +47,6 @@ fn convert_optional_duration(value: &Value) -> Result<Option<Duration>, String> 
     convert_duration(value).map(Some).map_err(|cause| format!("{cause}, or \"never\""))
 }
 
-fn convert_bounded<T>(value: Value, range: std::ops::RangeInclusive<T>) -> Result<T, String>
-where
-    T: DeserializeOwned + PartialOrd + std::fmt::Display,
-{
-    match convert_value(value)? {
-        number if range.contains(&number) => Ok(number),
-        number => Err(format!("{number} is not from {} to {}", range.start(), range.end())),
-    }
-}
-
 impl Options {
     /// Sets the top-level `key`, or returns the cause.
     pub(super) fn set_value(&mut self, key: &str, value: Value) -> Result<(), String> {
@@ -75,13 +66,15 @@ impl Options {
             "assume_no_corrupt_devices" => policy.assume_no_corrupt_devices = convert_value(value)?,
             "tolerance" => policy.tolerance = convert_bounded(value, 1e-15..=1e-6)?,
             "deadline" => policy.deadline = convert_duration(&value)?,
-            "radio_profile" => {
-                let name: String = convert_value(value)?;
-                self.radio = Some(get_radio_profile(&name).map_err(|error| error.message)?);
-            }
+            _ if RadioSettings::KEYS.contains(&key) => self.radio.set_value(key, value)?,
             "cell_size" => self.layout.cell_size = convert_bounded(value, CELL_SIZE_RANGE)?,
             "zone_fan_out" => self.layout.fan_out = convert_bounded(value, FAN_OUT_RANGE)?,
-            _ => return Err(format!("unknown key; expected one of {KEYS}")),
+            _ => {
+                return Err(format!(
+                    "unknown key; expected one of {KEYS}, {}",
+                    RadioSettings::KEYS.join(", ")
+                ));
+            }
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use nexmoor_core::manifest::{Setting, SparseMatrix, WeakNodePolicy};
+use nexmoor_core::manifest::{Medium, Radio, Setting, SparseMatrix, WeakNodePolicy};
 use nexmoor_core::stage::Registry;
 use nexmoor_plan::{
     Deployment, KeySource, StageBuilder, WorkflowBuilder, build_irrigation_workflow, build_plan,
@@ -113,7 +113,7 @@ fn a_directory_supplies_radio_layout_and_processor_error_lines() {
     let deployment = Deployment::read_directory(directory.path(), &[]).unwrap();
     assert_eq!(
         (deployment.radio, deployment.layout.cell_size),
-        (get_radio_profile("digimesh_900").unwrap(), 5)
+        (Radio { medium: Medium::Shared, ..get_radio_profile("digimesh_900").unwrap() }, 5)
     );
     let error = build_plan(&deployment, &Registry::default(), KeySource::Seeded(1)).err().unwrap();
     assert_error(error, &["workflow.toml, line 26", "unknown processor p"]);

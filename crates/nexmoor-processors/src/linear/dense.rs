@@ -5,6 +5,8 @@
 use alloc::vec;
 use alloc::vec::Vec;
 
+use nexmoor_core::metering::{Work, record_work, run_unmetered};
+
 use super::encoding::get_max_magnitude;
 use super::real::Real;
 
@@ -35,6 +37,7 @@ pub(super) struct DenseFactors<T = f64> {
 }
 
 fn compute_dot_product<T: Real>(first: &[T], second: &[T]) -> T {
+    record_work(Work::FloatOperation, 2 * first.len().min(second.len()));
     first.iter().zip(second).fold(T::default(), |sum, (a, b)| sum + *a * *b)
 }
 
@@ -154,7 +157,8 @@ impl<T: Real> DenseFactors<T> {
         for column in self.pivot_count..self.get_size() {
             let mut values: Vec<T> =
                 (0..self.pivot_count).map(|row| self.get_upper_row(row)[column - row]).collect();
-            self.substitute_backward(&mut values);
+            // This is part of the factorization, which a device runs once and simulated devices share.
+            run_unmetered(|| self.substitute_backward(&mut values));
             row_sums.iter_mut().zip(values).for_each(|(sum, value)| *sum += value.get_magnitude());
         }
         get_max_magnitude(row_sums)

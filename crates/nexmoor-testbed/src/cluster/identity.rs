@@ -10,7 +10,8 @@ use crate::scenario::Scenario;
 
 /// Returns the hash of the scenario and of the options that define the run.
 pub(super) fn compute_identity(scenario: &Scenario, options: &ClusterOptions) -> String {
-    hash_run(scenario, options, &(scenario.deployment.radio, &scenario.deployment.workflow))
+    let reading_times_s: Vec<_> = scenario.readings.iter().map(|row| row.at_s).collect();
+    hash_run(scenario, options, &(scenario.deployment.radio, &scenario.deployment.workflow, reading_times_s))
 }
 
 /// Returns the hash as in format version 1 of `cluster.json`, which covers the fields of manifest format version 1.
@@ -36,11 +37,11 @@ pub(super) fn compute_identity_v1(
     hash_run(scenario, options, &(radio_fields, inputs, parameters, stages, policy_fields))
 }
 
-fn hash_run(scenario: &Scenario, options: &ClusterOptions, radio_and_workflow: &impl Serialize) -> String {
+fn hash_run(scenario: &Scenario, options: &ClusterOptions, versioned_fields: &impl Serialize) -> String {
     let deployment = &scenario.deployment;
     let names: Vec<_> = deployment.devices.iter().map(|device| &device.name).collect();
     let readings: Vec<_> = scenario.readings.iter().map(|row| (row.cycle, row.node, &row.values)).collect();
-    let mesh = (names, &deployment.links, radio_and_workflow);
+    let mesh = (names, &deployment.links, versioned_fields);
     let workload =
         (readings, &scenario.parameters, format_faults(&scenario.faults, &scenario.get_device_names()));
     let settings =

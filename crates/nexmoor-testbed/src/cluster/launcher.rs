@@ -28,7 +28,7 @@ use super::{
     ClusterError, ClusterHandle, ClusterOptions, ProcessState, describe_path, get_unix_time_s, process,
 };
 use crate::fault::{Fault, FaultKind, FirmwareMode, group_faults_by_node};
-use crate::history::{HistoryEvent, HistoryFormat};
+use crate::history::{HistoryEvent, HistoryFormat, RunEvent};
 use crate::scenario::Scenario;
 use crate::workload::Workload;
 
@@ -67,6 +67,18 @@ fn prepare_history(path: &Path, is_resumed: bool) -> io::Result<PathBuf> {
     remove_fragments(&path)?;
     File::open(path.parent().unwrap_or(&path))?.sync_all()?;
     Ok(path)
+}
+
+fn validate_hardware(scenario: &Scenario) -> Result<(), ClusterError> {
+    let conditions = RunEvent::from_scenario(scenario);
+    if conditions == RunEvent::default() {
+        return Ok(());
+    }
+    Err(ClusterError::Invalid(format!(
+        "the scenario has {conditions}, but a process cluster supports only {}; \
+         use `nexmoor simulate`, or change scenario.json",
+        RunEvent::default()
+    )))
 }
 
 fn build_devices(
@@ -113,6 +125,7 @@ impl Cluster {
         // A deployment with no cycles may have any schedule.
         if scenario.cycle_count > 0 {
             scenario.validate()?;
+            validate_hardware(scenario)?;
         }
         options.validate(node_count)?;
         process::raise_file_limit(
@@ -152,6 +165,13 @@ impl Cluster {
         cluster.wait_for_agents()?;
         if !cluster.is_resumed() {
             cluster.fix_epoch()?;
+            // Of several machines, the one with the first device writes the run's one event.
+            if cluster.shared.options.is_local(0, node_count) {
+                cluster
+                    .shared
+                    .history
+                    .append_event(&cluster.shared.format, &HistoryEvent::Run(RunEvent::default()))?;
+            }
         }
         Ok(cluster)
     }

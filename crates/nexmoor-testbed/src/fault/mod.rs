@@ -50,7 +50,7 @@ pub enum FaultKind {
     Duplicates { probability: f64, max_delay_ms: f64 },
     /// The agent is killed, and restarted at the end.
     Crash,
-    /// The agent is suspended, and resumed at the end.
+    /// The agent's process is stopped, and continued at the end.
     Pause,
     /// The agent is killed, and restarted with no stored state.
     WipeDisk,
@@ -64,6 +64,8 @@ pub enum FaultKind {
     ClockJump { offset_s: f64 },
     /// The wall clock restarts from 1970 at the start of the fault.
     ClockReset,
+    /// The operator suspends the devices, and resumes them at the end.
+    Suspend,
     /// The client submits a wrong value in one input field.
     FailingSensor(SensorFault),
     /// The device alters what it sends.
@@ -187,7 +189,7 @@ impl Fault {
 pub struct DeviceCondition {
     /// Whether the agent is killed.
     pub is_killed: bool,
-    /// Whether the agent is suspended.
+    /// Whether the agent's process is stopped.
     pub is_paused: bool,
     /// Whether writes fail.
     pub has_failing_writes: bool,

@@ -4,12 +4,13 @@ use nexmoor_core::NodeId;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use super::churn::{build_dusk_faults, build_field_faults};
 use super::topology::Network;
 use super::{GenerateOptions, Kind, round_value};
 use crate::fault::{Fault, FaultKind, FirmwareMode, SensorFault};
 use crate::random::Generator;
 
-/// Modes that still deliver a record. A silent device would be waited for until the absence timeout.
+/// The modes that alter values.
 pub(super) const FIRMWARE_MODES: [FirmwareMode; 7] = [
     FirmwareMode::Huge { magnitude: 1e30 },
     FirmwareMode::SubtleBias { relative_bias: 2e-5 },
@@ -20,6 +21,10 @@ pub(super) const FIRMWARE_MODES: [FirmwareMode; 7] = [
     FirmwareMode::Stuck,
 ];
 
+/// The modes that withhold messages, which only [`Kind::Field`] has.
+const WITHHOLDING_MODES: [FirmwareMode; 3] =
+    [FirmwareMode::DropRouted, FirmwareMode::Replay { age_s: 90.0 }, FirmwareMode::Silent];
+
 pub(super) fn build_faults(
     generator: &mut Generator,
     options: &GenerateOptions,
@@ -28,7 +33,11 @@ pub(super) fn build_faults(
 ) -> Vec<Fault> {
     let end_s = options.cycle_count as f64 * options.cycle_duration_s;
     let build_permanent_fault = |kind, nodes: &[u32]| Fault::new(kind, nodes.iter().copied(), 0.0, end_s);
-    let modes = FIRMWARE_MODES.into_iter().cycle().skip(generator.random_range(0..FIRMWARE_MODES.len()));
+    let mut modes = FIRMWARE_MODES.to_vec();
+    if options.kind == Kind::Field {
+        modes.extend(WITHHOLDING_MODES);
+    }
+    let modes = modes.iter().cloned().cycle().skip(generator.random_range(0..modes.len()));
     let build_firmware_fault =
         |(node, mode): (&usize, _)| build_permanent_fault(FaultKind::CorruptFirmware(mode), &[*node as u32]);
     let mut faults: Vec<_> = corrupt.iter().zip(modes).map(build_firmware_fault).collect();
@@ -58,6 +67,8 @@ pub(super) fn build_faults(
         // The first cycle of a longer run is calm, so that the disks have something to lose.
         Kind::Storm => (usize::from(options.cycle_count > 1)..options.cycle_count)
             .for_each(|cycle| faults.extend(build_storm(generator, options, network, cycle))),
+        Kind::Field => faults.extend(build_field_faults(generator, options, network)),
+        Kind::Dusk => faults.extend(build_dusk_faults(generator, options)),
         _ => {}
     }
     faults.retain(|fault| fault.get_affected_nodes().next().is_some());

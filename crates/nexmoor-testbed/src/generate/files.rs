@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use nexmoor_core::NodeId;
-use nexmoor_core::manifest::{Setting, SparseMatrix};
+use nexmoor_core::manifest::{Radio, Setting, SparseMatrix};
 use nexmoor_plan::{PlanError, RADIO_PROFILES};
 
 use crate::fault::format_faults;
@@ -32,8 +32,10 @@ pub fn write_scenario(scenario: &Scenario, directory: &Path, overwrites: bool) -
 fn format_files(scenario: &Scenario) -> Result<[(&'static str, Vec<u8>); 7], PlanError> {
     let deployment = &scenario.deployment;
     let find_setting = |key| deployment.workflow.stages.iter().find_map(|stage| stage.settings.get(key));
-    let profile = RADIO_PROFILES.iter().find(|(_, radio)| *radio == deployment.radio);
-    let (Some(Setting::Matrix(aquifer)), Some(Setting::Vector(recharge)), Some((radio_profile, _))) =
+    let profile = RADIO_PROFILES
+        .iter()
+        .find(|profile| Radio { medium: deployment.radio.medium, ..profile.1 } == deployment.radio);
+    let (Some(Setting::Matrix(aquifer)), Some(Setting::Vector(recharge)), Some((radio_profile, ..))) =
         (find_setting("matrix"), find_setting("constant"), profile)
     else {
         return Err(PlanError::new(
@@ -46,17 +48,25 @@ fn format_files(scenario: &Scenario) -> Result<[(&'static str, Vec<u8>); 7], Pla
     let recharges = deployment.devices.iter().map(|device| &device.name).zip(recharge.iter());
     let readings =
         scenario.readings.iter().map(|reading| (reading.cycle, get_name(reading.node), &reading.values));
+    let header = "cycle,node_id,moisture,priority,min_m3,max_m3";
+    let times_s = scenario.readings.iter().map(|reading| reading.at_s);
+    let readings_table = match times_s.clone().any(|at_s| at_s.is_some()) {
+        true => format_table(&format!("{header},at_s"), readings.zip(times_s))?,
+        false => format_table(header, readings)?,
+    };
     let settings = serde_json::json!({
         "cycle_duration_s": scenario.get_cycle_duration_s(),
         "input_window_s": scenario.get_input_window_s(),
         "radio_profile": radio_profile,
+        "medium": deployment.radio.medium,
+        "cpu_profile": scenario.cpu_profile,
         "quota_m3": scenario.parameters.get("quota_m3"),
     });
     Ok([
         ("nodes.csv", format_table("node_id,farm,x_m,y_m", nodes)?),
         ("links.csv", format_table("node_a,node_b,loss,delay_ms", links)?),
         ("recharge.csv", format_table("node_id,recharge", recharges)?),
-        ("readings.csv", format_table("cycle,node_id,moisture,priority,min_m3,max_m3", readings)?),
+        ("readings.csv", readings_table),
         ("aquifer.mtx", format_matrix(aquifer).into()),
         ("faults.json", format_faults(&scenario.faults, &scenario.get_device_names()).into()),
         ("scenario.json", format!("{settings:#}\n").into()),

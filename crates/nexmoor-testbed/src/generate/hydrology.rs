@@ -9,6 +9,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::layout::{NearestIndex, Position};
+use super::options::REPORT_INTERVAL_S;
 use super::topology::Network;
 use super::{GenerateOptions, Kind, Topology, round_value, sample_factor, sample_normal};
 use crate::random::Generator;
@@ -80,6 +81,27 @@ pub(super) fn build_aquifer(
     (matrix, positions.iter().map(sample_recharge).collect())
 }
 
+/// The periodic reports of one streaming sensor.
+struct ReportSchedule {
+    next_s: f64,
+    interval_s: f64,
+}
+
+impl ReportSchedule {
+    /// The first report comes within the shortest interval, so that every device has an input in the first round.
+    fn sample(generator: &mut Generator) -> Self {
+        let next_s = round_value(generator.random_range(0.0..REPORT_INTERVAL_S.start), 3);
+        Self { next_s, interval_s: generator.random_range(REPORT_INTERVAL_S) }
+    }
+
+    fn take_times_before(&mut self, end_s: f64) -> impl Iterator<Item = f64> {
+        std::iter::from_fn(move || {
+            let following_s = round_value(self.next_s + self.interval_s, 3);
+            (self.next_s < end_s).then(|| std::mem::replace(&mut self.next_s, following_s))
+        })
+    }
+}
+
 /// Returns the readings, and for each cycle a quota that is feasible and below the total demand.
 pub(super) fn sample_readings(
     generator: &mut Generator,
@@ -105,16 +127,26 @@ pub(super) fn sample_readings(
         .max(1);
     let minimum_sum: f64 = inputs.iter().map(|input| input[2]).sum();
     let maximum_sum: f64 = inputs.iter().map(|input| input[3]).sum();
+    let schedule_count = if options.kind == Kind::Streaming { inputs.len() } else { 0 };
+    let mut schedules: Vec<_> = (0..schedule_count).map(|_| ReportSchedule::sample(generator)).collect();
     let (mut readings, mut quotas_m3) = (Vec::new(), Vec::new());
     for cycle in 0..options.cycle_count {
         for (node, input) in inputs.iter_mut().enumerate() {
             // The soil dries slowly, and is irrigated more often the drier it is.
             let irrigation = if generator.random_bool((0.45 - input[0]).max(0.0)) { 0.012 } else { 0.0 };
             input[0] = (input[0] * 0.993 + irrigation + 0.003 * sample_normal(generator)).clamp(0.05, 0.55);
-            for _ in 0..if burst_nodes.contains(&node) { burst_row_count } else { 1 } {
+            let times_s = match schedules.get_mut(node) {
+                Some(schedule) => schedule
+                    .take_times_before((cycle + 1) as f64 * options.cycle_duration_s)
+                    .map(Some)
+                    .collect(),
+                None => vec![None; if burst_nodes.contains(&node) { burst_row_count } else { 1 }],
+            };
+            for at_s in times_s {
                 let moisture = round_value(input[0] + 0.002 * sample_normal(generator), 4);
                 readings.push(Reading {
                     cycle,
+                    at_s,
                     node: NodeId(node as u32),
                     values: vec![moisture, input[1], input[2], input[3]],
                 });

@@ -7,6 +7,7 @@
 //! assert_eq!(generate_scenario(&options).unwrap().deployment.links.len(), 11);
 //! ```
 
+mod churn;
 mod faults;
 mod files;
 mod hydrology;
@@ -18,7 +19,7 @@ mod topology;
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
-use nexmoor_core::manifest::Link;
+use nexmoor_core::manifest::{Link, Radio};
 use nexmoor_plan::{Deployment, DeviceSpec, PlanError, build_irrigation_workflow, get_radio_profile};
 use rand::Rng;
 use rand_distr::StandardNormal;
@@ -57,11 +58,16 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario, PlanErro
     workflow.policy.period = Duration::from_secs_f64(options.cycle_duration_s);
     workflow.policy.input_window = Duration::from_secs_f64(options.input_window_s);
     let links = build_links(&mut create_stream("links"), options, &network);
-    let deployment =
-        Deployment::new(build_devices(&network), links, get_radio_profile(&options.radio_profile)?, workflow);
+    let radio = Radio { medium: options.medium, ..get_radio_profile(&options.radio_profile)? };
+    let deployment = Deployment::new(build_devices(&network), links, radio, workflow);
     let (readings, quotas_m3) = hydrology::sample_readings(&mut create_stream("readings"), options, &network);
     let faults = faults::build_faults(&mut create_stream("faults"), options, &network, &corrupt);
-    Ok(Scenario { readings, faults, ..Scenario::new(deployment).set_parameter("quota_m3", &quotas_m3) })
+    Ok(Scenario {
+        readings,
+        faults,
+        cpu_profile: options.cpu_profile,
+        ..Scenario::new(deployment).set_parameter("quota_m3", &quotas_m3)
+    })
 }
 
 /// Returns permanent firmware faults on up to `count` devices of `deployment`. No device gets two corrupt

@@ -1,12 +1,16 @@
 //! The generator's options. A kind supplies the default of every option that is `None`.
 
 use clap::ValueEnum;
+use nexmoor_core::manifest::Medium;
 use nexmoor_plan::DEFAULT_RADIO_PROFILE;
 
+use crate::cpu::CpuProfile;
 use crate::random::create_generator;
 
 const MAX_NODE_COUNT: usize = 100_000;
 const MAX_READING_COUNT: usize = 20_000_000;
+/// The intervals at which sensors report in [`Kind::Streaming`].
+pub(super) const REPORT_INTERVAL_S: std::ops::Range<f64> = 10.0..60.0;
 
 /// The faults and the aquifer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -25,6 +29,19 @@ pub enum Kind {
     Outage,
     /// Valley, on a 3-robust honest mesh
     Robust,
+    /// An ordinary hour: calm, and 2% corrupt devices anywhere, failing devices and links, and a farm cut off
+    Field,
+    /// Calm, while 15% of the devices lose power one by one and later return
+    Dusk,
+    /// Valley, with sensors that report every 10 to 60 s, unsynchronized
+    Streaming,
+}
+
+impl Kind {
+    /// Returns the number of cycles that applies when none is given.
+    pub fn get_default_cycle_count(self) -> usize {
+        if matches!(self, Self::Field | Self::Dusk) { 12 } else { 3 }
+    }
 }
 
 /// The radio links.
@@ -77,6 +94,10 @@ pub struct GenerateOptions {
     pub input_window_s: f64,
     /// The name of the radio profile.
     pub radio_profile: String,
+    /// The medium.
+    pub medium: Medium,
+    /// The devices' processor.
+    pub cpu_profile: CpuProfile,
     /// The mean loss of a link.
     pub loss: Option<f64>,
     /// The mean one-way delay of a link.
@@ -90,17 +111,19 @@ pub struct GenerateOptions {
 }
 
 impl GenerateOptions {
-    /// Returns the options for three cycles of five minutes on the default radio.
+    /// Returns the options for cycles of five minutes on the default radio.
     pub fn new(kind: Kind, node_count: usize, seed: u64) -> Self {
         Self {
             kind,
             node_count,
             seed,
             topology: None,
-            cycle_count: 3,
+            cycle_count: kind.get_default_cycle_count(),
             cycle_duration_s: 300.0,
             input_window_s: 20.0,
             radio_profile: DEFAULT_RADIO_PROFILE.into(),
+            medium: Medium::Ideal,
+            cpu_profile: CpuProfile::None,
             loss: None,
             delay_ms: None,
             corrupt_fraction: None,
@@ -110,8 +133,12 @@ impl GenerateOptions {
     }
 
     pub(super) fn validate(&self) -> Result<(), String> {
-        let max_cycle_count =
-            (MAX_READING_COUNT / self.node_count.max(1)).min(crate::scenario::MAX_CYCLE_COUNT);
+        let readings_per_cycle = match self.kind {
+            Kind::Streaming => (self.cycle_duration_s / REPORT_INTERVAL_S.start).max(1.0) as usize,
+            _ => 1,
+        };
+        let max_cycle_count = (MAX_READING_COUNT / self.node_count.max(1) / readings_per_cycle)
+            .min(crate::scenario::MAX_CYCLE_COUNT);
         let limits = [
             ("the device count", self.node_count as f64, 1.0, MAX_NODE_COUNT as f64),
             ("the cycle count", self.cycle_count as f64, 1.0, max_cycle_count as f64),
@@ -134,7 +161,7 @@ impl GenerateOptions {
     }
 
     pub(super) fn get_placement(&self) -> Placement {
-        self.placement.unwrap_or(if self.kind == Kind::Outage {
+        self.placement.unwrap_or(if matches!(self.kind, Kind::Outage | Kind::Field) {
             Placement::Uniform
         } else {
             Placement::Isolated
@@ -159,7 +186,8 @@ impl GenerateOptions {
 
     pub(super) fn get_corrupt_count(&self) -> usize {
         // Below 4 devices, one corrupt device leaves too few honest witnesses.
-        let is_clean = matches!(self.kind, Kind::Ideal | Kind::Calm | Kind::Storm) || self.node_count < 4;
+        let is_clean =
+            matches!(self.kind, Kind::Ideal | Kind::Calm | Kind::Storm | Kind::Dusk) || self.node_count < 4;
         let fraction = self.corrupt_fraction.unwrap_or(if is_clean { 0.0 } else { 0.02 });
         ((fraction * self.node_count as f64).round() as usize)
             .max((fraction > 0.0).into())

@@ -2,13 +2,16 @@
 
 mod file;
 
+use std::fmt;
 use std::sync::Arc;
 
 use nexmoor_core::manifest::Medium;
 use nexmoor_core::{Answer, NodeId, Reason, Round};
+use serde_json::json;
 
 pub use self::file::{HistoryError, HistoryFormat};
 use crate::cpu::CpuProfile;
+use crate::scenario::Scenario;
 
 /// One line of a history.
 #[derive(Clone, Debug, PartialEq)]
@@ -32,6 +35,19 @@ pub struct RunEvent {
     pub medium: Medium,
     /// The processor.
     pub cpu_profile: CpuProfile,
+}
+
+impl RunEvent {
+    /// Returns the conditions that `scenario` asks for.
+    pub fn from_scenario(scenario: &Scenario) -> Self {
+        Self { medium: scenario.deployment.radio.medium, cpu_profile: scenario.cpu_profile }
+    }
+}
+
+impl fmt::Display for RunEvent {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "medium {} and cpu_profile {}", json!(self.medium), json!(self.cpu_profile))
+    }
 }
 
 /// One submission of an input, as the client saw it.

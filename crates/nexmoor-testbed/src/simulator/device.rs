@@ -5,6 +5,7 @@
 use std::sync::{Arc, Mutex};
 
 use nexmoor_core::input::{InputError, SignedParameter};
+use nexmoor_core::metering::take_work;
 use nexmoor_core::{Agent, Event, Instant, NodeId};
 
 use super::client::Client;
@@ -12,6 +13,7 @@ use super::disk::Disk;
 use super::fleet::{Fleet, Membership};
 use super::queue::{Action, EventKey, EventQueue};
 use super::{DeviceStatistics, Environment, MessageCounts, Violation};
+use crate::cpu::CpuProfile;
 use crate::fault::{DeviceCondition, Fault};
 use crate::history::{AnswerEvent, HistoryEvent, InputEvent, ParameterEvent, SealEvent};
 use crate::monitor::VersionMonitor;
@@ -20,7 +22,7 @@ use crate::random::create_generator;
 use crate::time::{Microseconds, to_microseconds, to_seconds};
 use crate::workload::InputSubmission;
 
-/// The frames that a stalled radio or a paused agent's socket can hold.
+/// The frames that a stalled radio, or a paused or busy agent's socket can hold.
 const MAX_HELD_FRAME_COUNT: usize = 256;
 /// More calls than this without progress in time are a busy loop.
 const MAX_REPEAT_COUNT: u32 = 10_000;
@@ -41,6 +43,9 @@ pub(super) struct Device {
     pub environment: Arc<Environment>,
     pub node: NodeId,
     pub membership: Membership,
+    /// The time of the latest event.
+    event_time: Microseconds,
+    /// The agent's time, which is ahead of `event_time` until the processor has finished its work.
     pub now: Microseconds,
     pub queue: EventQueue,
     sequence: u64,
@@ -51,6 +56,8 @@ pub(super) struct Device {
     expired_timeout_count: u32,
     pub radio: DeviceRadio,
     pub held_frames: Vec<(NodeId, Vec<u8>)>,
+    /// The time of the latest scheduled [`Action::ReleaseFrames`].
+    release_time: Microseconds,
     pub disk: Disk,
     /// The result of a write that completed while the agent was paused.
     pub held_write_result: Option<bool>,
@@ -93,6 +100,7 @@ impl Device {
             disk: Disk::new(create_generator(seed, "disk", node.0.into())),
             environment,
             node,
+            event_time: now,
             now,
             queue: EventQueue::default(),
             sequence: 0,
@@ -102,6 +110,7 @@ impl Device {
             timeout: Microseconds::MAX,
             expired_timeout_count: 0,
             held_frames: Vec::new(),
+            release_time: now,
             held_write_result: None,
             client: Client::default(),
             faults: Vec::new(),
@@ -145,10 +154,27 @@ impl Device {
         }
     }
 
+    /// Advances to `time`, and discards the work that this thread did for others.
+    pub fn begin_event(&mut self, time: Microseconds) {
+        (self.event_time, self.now) = (time, self.now.max(time));
+        take_work();
+    }
+
+    /// Advances the agent's time by its work so far, and by the encryption or decryption of `frame`.
+    fn charge_work(&mut self, frame: Option<&[u8]>) {
+        let profile = self.environment.cpu_profile;
+        if profile != CpuProfile::None {
+            let cipher_time_s = frame.map_or(0.0, |frame| profile.compute_cipher_time_s(frame.len()));
+            let time_s = profile.compute_work_time_s(take_work()) + cipher_time_s;
+            self.statistics.cpu_time_s += time_s;
+            self.now += to_microseconds(time_s);
+        }
+    }
+
     fn handle_next_event(&mut self) {
-        self.now = self.get_next_time();
+        self.begin_event(self.get_next_time());
         self.statistics.event_count += 1;
-        if let Some((_, EventKey { source, .. }, action)) = self.queue.pop_before(self.now + 1) {
+        if let Some((_, EventKey { source, .. }, action)) = self.queue.pop_before(self.event_time + 1) {
             match action {
                 Action::ReceiveFrame(frame) => self.receive_frame(source, frame),
                 Action::ReleaseFrames => self.release_frames(),
@@ -164,24 +190,28 @@ impl Device {
     }
 
     fn receive_frame(&mut self, sender: NodeId, frame: Vec<u8>) {
-        let release_time = to_microseconds(self.radio.get_release_time(to_seconds(self.now)));
         if self.agent.is_some() && self.held_frames.len() < MAX_HELD_FRAME_COUNT {
             self.held_frames.push((sender, frame));
         }
-        if release_time > self.now {
-            self.schedule_action(release_time, Action::ReleaseFrames);
-        } else {
-            self.release_frames();
-        }
+        self.release_frames();
     }
 
+    /// Hands the held frames to the agent as soon as the radio and the processor allow it.
     pub fn release_frames(&mut self) {
-        if self.condition.is_paused {
+        if self.condition.is_paused || self.held_frames.is_empty() {
+            return;
+        }
+        let release_time = to_microseconds(self.radio.get_release_time(to_seconds(self.now)));
+        if release_time > self.event_time {
+            if std::mem::replace(&mut self.release_time, release_time) != release_time {
+                self.schedule_action(release_time, Action::ReleaseFrames);
+            }
             return;
         }
         let mut frames = std::mem::take(&mut self.held_frames);
         for (sender, frame) in frames.drain(..) {
             let Some(sender) = self.membership.running.get_node(sender) else { continue };
+            self.charge_work(Some(&frame));
             self.update_agent(|agent, now| agent.handle_frame(now, sender, &frame));
             self.check_delivery();
         }
@@ -267,10 +297,12 @@ impl Device {
     }
 
     pub fn drain_agent(&mut self) {
+        self.charge_work(None);
         let mut frame_count = 0;
         while let Some((receiver, frame)) =
             self.get_running_agent().and_then(|(agent, now)| agent.poll_frame(now))
         {
+            self.charge_work(Some(&frame));
             self.send_frame(self.membership.running.get_device(receiver), frame);
             frame_count += 1;
             if frame_count == MAX_REPEAT_COUNT {
@@ -289,6 +321,7 @@ impl Device {
             |publisher| self.environment.get_fault_summary(self.membership.running.get_device(publisher));
         let violations = self.monitor.take_violations(get_faults);
         violations.into_iter().for_each(|message| self.report_violation(message));
+        self.charge_work(None);
         self.update_timeout();
         self.advance_update();
     }

@@ -33,7 +33,7 @@ impl Simulation {
     /// Returns the status of the agent of `node`, or `None` while it is killed.
     pub fn get_status(&self, node: NodeId) -> Option<nexmoor_core::agent::Status> {
         let device = self.scheduler.get_device(node);
-        Some(device.agent.as_ref()?.get_status(Instant((self.now - device.boot_time) as u64)))
+        Some(device.agent.as_ref()?.get_status(Instant((self.now.max(device.now) - device.boot_time) as u64)))
     }
 
     /// Returns the current value of a stage at `node`, if it is settled.

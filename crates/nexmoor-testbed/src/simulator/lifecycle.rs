@@ -69,9 +69,7 @@ impl Device {
             if let Some(is_durable) = self.held_write_result.take() {
                 self.update_agent(|agent, now| agent.handle_write_result(now, is_durable));
             }
-            if self.radio.get_release_time(now_s) <= now_s {
-                self.release_frames();
-            }
+            self.release_frames();
             // The history records a refusal.
             let _ = self.client.take_retry().map(|submission| self.submit_input(submission));
         }
@@ -128,7 +126,7 @@ impl Device {
             keys: plan.device_keys[node.to_index()].clone(),
             stored_state: self.disk.stored_state.clone(),
             seed: create_generator(environment.options.seed, "boot", boot_index).random(),
-            verifier: environment.verifier.clone(),
+            verifier: environment.verifier.create_device_verifier(environment.cpu_profile),
         })
     }
 

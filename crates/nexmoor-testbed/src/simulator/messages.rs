@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use nexmoor_core::agent::OutboundFilter;
+use nexmoor_core::metering::run_unmetered;
 use nexmoor_core::wire::{Item, Message};
 use nexmoor_core::{Instant, Mesh, NodeId};
 use serde::Serialize;
@@ -60,7 +61,7 @@ fn describe_kind(message: &Message) -> String {
 impl OutboundFilter for DeviceFilter {
     fn filter_message(&mut self, now: Instant, neighbor: NodeId, message: Message) -> Vec<Message> {
         let messages = match &mut self.firmware {
-            Some(firmware) => firmware.filter_message(now, neighbor, message),
+            Some(firmware) => run_unmetered(|| firmware.filter_message(now, neighbor, message)),
             None => vec![message],
         };
         if let Some(counts) = &self.counts {

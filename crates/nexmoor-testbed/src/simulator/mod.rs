@@ -22,12 +22,11 @@ mod messages;
 mod queue;
 mod scheduler;
 mod summary;
+mod verifier;
 
 use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
 
-use nexmoor_agent::CachingVerifier;
-use nexmoor_core::crypto::SoftwareVerifier;
 use nexmoor_core::input::{InputError, SignedParameter};
 use nexmoor_core::stage::Registry;
 use nexmoor_core::{Agent, Instant, NodeId};
@@ -40,6 +39,8 @@ pub use self::messages::{MessageCount, MessageCounts};
 use self::queue::Action;
 use self::scheduler::Scheduler;
 pub use self::summary::{CycleSummary, Percentiles, StageSummary};
+use self::verifier::SharedVerifier;
+use crate::cpu::CpuProfile;
 use crate::fault::{Fault, group_faults_by_node};
 use crate::history::{HistoryEvent, RunEvent, TrafficEvent};
 use crate::monitor::FaultSummary;
@@ -112,6 +113,8 @@ pub struct DeviceStatistics {
     pub half_duplex_loss_count: u64,
     /// Its attempts for which carrier sense never found the channel idle.
     pub channel_access_failure_count: u64,
+    /// The time for which its processor was busy.
+    pub cpu_time_s: f64,
     /// The writes that it started.
     pub write_count: u64,
     /// The new values whose versions were checked.
@@ -126,8 +129,8 @@ struct Environment {
     plan: Arc<Plan>,
     fleets: Fleets,
     options: SimulationOptions,
-    /// Shared by all devices, so that each signature is checked about once.
-    verifier: Arc<CachingVerifier>,
+    verifier: SharedVerifier,
+    cpu_profile: CpuProfile,
     /// The Unix time of time 0.
     epoch: Duration,
     /// The shortest time from sending a frame to its arrival.
@@ -189,7 +192,8 @@ impl Simulation {
         let plan = Arc::new(plan);
         let environment = Arc::new(Environment {
             fleets: Fleets::new(plan.clone()),
-            verifier: Arc::new(CachingVerifier::new(SoftwareVerifier, 128 * plan.mesh.get_node_count())),
+            verifier: SharedVerifier::new(plan.mesh.get_node_count()),
+            cpu_profile: scenario.cpu_profile,
             plan,
             options,
             epoch,
@@ -220,8 +224,7 @@ impl Simulation {
             devices[submission.node.to_index()].schedule_action(time, action);
         }
         let (mut scheduler, end_s) = (Scheduler::new(devices, lookahead, channel), scenario.get_end_s());
-        let run = RunEvent { medium: scenario.deployment.radio.medium, cpu_profile: scenario.cpu_profile };
-        scheduler.output.history.push(HistoryEvent::Run(run));
+        scheduler.output.history.push(HistoryEvent::Run(RunEvent::from_scenario(scenario)));
         let mut simulation = Self {
             environment,
             scheduler,

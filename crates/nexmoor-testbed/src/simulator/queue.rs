@@ -12,7 +12,7 @@ use crate::workload::InputSubmission;
 pub(super) enum Action {
     /// A frame from the event's source reaches the radio.
     ReceiveFrame(Vec<u8>),
-    /// The radio hands the frames that it held during a stall to the agent.
+    /// A stall or the processor's work ends, and the agent gets the frames that arrived meanwhile.
     ReleaseFrames,
     /// The disk completes the write of the agent with this boot number.
     CompleteWrite(u32),

@@ -74,7 +74,7 @@ impl Scheduler {
         update: impl FnOnce(&mut Device) -> T,
     ) -> T {
         let device = self.get_device_mut(node);
-        device.now = now;
+        device.begin_event(now);
         let result = update(device);
         self.collect_output(node);
         result

@@ -1,7 +1,9 @@
 //! The simulator's own behavior: determinism, the process and disk faults, and the client.
 
+use nexmoor_core::crypto::{Digest, SigningKey, sign_digest};
 use nexmoor_core::manifest::{Medium, Radio};
 use nexmoor_core::{Event, NodeId};
+use nexmoor_testbed::cpu::CpuProfile;
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
 use nexmoor_testbed::history::HistoryEvent;
@@ -22,9 +24,14 @@ fn get_submissions(simulation: &Simulation, node: NodeId) -> Vec<(f64, bool)> {
     simulation.get_history().iter().filter_map(get_submission).collect()
 }
 
-fn assert_determinism(medium: Medium, mac_retry_count: u8) {
+fn assert_determinism(medium: Medium, mac_retry_count: u8, cpu_profile: CpuProfile) {
     let overrides = vec![("groundwater.method".into(), "jacobi".into())];
-    let options = GenerateOptions { cycle_count: 1, overrides, ..GenerateOptions::new(Kind::Valley, 100, 1) };
+    let options = GenerateOptions {
+        cycle_count: 1,
+        overrides,
+        cpu_profile,
+        ..GenerateOptions::new(Kind::Valley, 100, 1)
+    };
     let mut scenario = generate_scenario(&options).unwrap();
     scenario.deployment.radio = Radio { medium, mac_retry_count, ..scenario.deployment.radio };
     let run_simulation = |seed, thread_count, step_s| {
@@ -52,9 +59,33 @@ fn assert_determinism(medium: Medium, mac_retry_count: u8) {
 
 #[test]
 fn a_run_depends_on_the_seed_and_not_on_threads_or_steps() {
-    assert_determinism(Medium::Ideal, 0);
-    assert_determinism(Medium::Hopping, 3);
-    assert_determinism(Medium::Shared, 0);
+    assert_determinism(Medium::Ideal, 0, CpuProfile::CortexA);
+    assert_determinism(Medium::Hopping, 3, CpuProfile::CortexM4);
+    assert_determinism(Medium::Shared, 0, CpuProfile::None);
+}
+
+#[test]
+fn a_device_does_one_thing_at_a_time_at_the_speed_of_its_processor() {
+    for (cpu_profile, expected_s) in
+        [(CpuProfile::None, 0.0), (CpuProfile::CortexA, 0.1), (CpuProfile::CortexM4, 0.9)]
+    {
+        let mut scenario = create_ring(6);
+        scenario.cpu_profile = cpu_profile;
+        let (mut simulation, node) = (Simulation::new(&scenario, 1).unwrap(), NodeId(0));
+        // Four handshakes take 16 key agreements, each of which costs about three signatures.
+        assert!(simulation.get_statistics(node).cpu_time_s >= 0.45 * expected_s);
+        simulation.run_until(40.0);
+        let key = SigningKey::from_bytes(&[1; 32]);
+        simulation
+            .update_agent(node, |_, _| [Digest::default(); 100].map(|digest| sign_digest(&key, digest)));
+        simulation.submit_input(node, &[1.0]).unwrap();
+        simulation.run_to_end();
+        let (submit_s, is_acknowledged) = get_submissions(&simulation, node)[0];
+        assert!(
+            is_acknowledged && (submit_s - 40.0 - expected_s).abs() < 0.01,
+            "{cpu_profile:?}: {submit_s}"
+        );
+    }
 }
 
 #[test]

@@ -12,6 +12,7 @@ fn rows_are_spread_over_the_window_in_file_order_and_only_the_last_is_retried() 
     let mut scenario = create_ring(5).add_readings(1, |_| vec![9.0]);
     scenario.readings.extend([4.0, 3.0, 2.0, 1.0, 0.0].map(|value| Reading {
         cycle: 0,
+        at_s: None,
         node: NodeId(2),
         values: vec![value],
     }));
@@ -25,6 +26,21 @@ fn rows_are_spread_over_the_window_in_file_order_and_only_the_last_is_retried() 
     assert!(inputs.iter().all(|inputs| (60.0..65.0).contains(&inputs.last().unwrap().at_s)));
     assert_eq!(inputs, Workload::new(&scenario, 1).inputs);
     assert_ne!(inputs, Workload::new(&scenario, 2).inputs);
+}
+
+#[test]
+fn readings_with_times_are_submitted_at_those_times_in_ascending_order() {
+    let mut scenario = create_ring(5);
+    scenario.readings.extend([41.5, 12.0].map(|at_s| Reading {
+        cycle: 0,
+        at_s: Some(at_s),
+        node: NodeId(2),
+        values: vec![at_s],
+    }));
+    let inputs = Workload::new(&scenario, 1).inputs;
+    let rows: Vec<_> =
+        inputs[2].iter().map(|input| (input.at_s, input.values[0], input.is_retried)).collect();
+    assert_eq!(rows, [(12.0, 12.0, true), (41.5, 41.5, true)]);
 }
 
 #[test]

@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use clap::ValueEnum;
+use nexmoor_core::manifest::Medium;
 use nexmoor_testbed::check::build_solver;
+use nexmoor_testbed::cpu::CpuProfile;
+use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{
     GenerateOptions, Kind, Placement, Topology, generate_scenario, write_scenario,
 };
@@ -118,6 +121,43 @@ fn files_round_trip_and_are_not_overwritten_by_default() {
         (scenario.readings, scenario.parameters, scenario.faults)
     );
     assert_ne!(other.deployment.links, scenario.deployment.links);
+}
+
+#[test]
+fn streaming_sensors_report_periodically_and_keep_their_times_and_hardware_in_files() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = GenerateOptions {
+        medium: Medium::Shared,
+        cpu_profile: CpuProfile::CortexM4,
+        ..GenerateOptions::new(Kind::Streaming, 40, 7)
+    };
+    let scenario = generate_scenario(&options).unwrap();
+    write_scenario(&scenario, directory.path(), false).unwrap();
+    let reread = Scenario::read_directory(directory.path(), &[]).unwrap();
+    assert_eq!((reread.deployment.radio.medium, reread.cpu_profile), (options.medium, options.cpu_profile));
+    assert_eq!(reread.readings, scenario.readings);
+    for index in 0..40 {
+        let times_s: Vec<_> =
+            reread.readings.iter().filter(|row| row.node.0 == index).map(|row| row.at_s.unwrap()).collect();
+        assert!(times_s[0] <= 10.0 && times_s[times_s.len() - 1] >= 840.0, "{times_s:?}");
+        assert!(times_s.windows(2).all(|pair| (9.99..60.01).contains(&(pair[1] - pair[0]))), "{times_s:?}");
+    }
+}
+
+#[test]
+fn field_and_dusk_have_their_failure_rates() {
+    let [field, dusk] = [Kind::Field, Kind::Dusk]
+        .map(|kind| generate_scenario(&GenerateOptions::new(kind, 2000, 1)).unwrap());
+    let count_faults = |scenario: &Scenario, is_matching: fn(&&Fault) -> bool| {
+        scenario.faults.iter().filter(is_matching).count()
+    };
+    assert_eq!(count_faults(&field, |fault| fault.kind.is_kill()), 24);
+    assert_eq!(count_faults(&field, |fault| matches!(fault.kind, FaultKind::Partition { .. })), 1);
+    let dead_direction_count =
+        count_faults(&field, |fault| fault.kind == FaultKind::OneWayLink && fault.at_s == 0.0);
+    assert_eq!(dead_direction_count, field.deployment.links.len() / 20 * 2);
+    assert_eq!(count_faults(&dusk, |fault| fault.kind.is_kill() && fault.is_active(2000.0)), 300);
+    assert_eq!(find_main_mesh(&dusk, 0.0, 299.0).len() + find_main_mesh(&dusk, 3300.0, 3600.0).len(), 4000);
 }
 
 #[test]

@@ -7,6 +7,8 @@ use alloc::collections::BTreeSet;
 use alloc::vec;
 use alloc::vec::Vec;
 
+use nexmoor_core::metering::{Work, record_work};
+
 use crate::linear::direct::factors::index_labels;
 use crate::linear::system::System;
 
@@ -103,6 +105,7 @@ impl Equations {
             }
             pivots.push(Pivot { position: position as u32, value, coupling_count: pivot_row.0.len() as u32 });
         }
+        record_work(Work::FloatOperation, 2 * operation_count);
         couplings.shrink_to_fit();
         given_entries.shrink_to_fit();
         Some(Self { pivots, couplings, given_entries })
@@ -125,6 +128,10 @@ impl Equations {
         convert_entry: impl Fn(f64) -> f64,
         convert_pivot: impl Fn(f64) -> f64,
     ) {
+        record_work(
+            Work::FloatOperation,
+            2 * (self.given_entries.len() + self.pivots.len()) + 4 * self.couplings.len(),
+        );
         for (row, column, entry) in &self.given_entries {
             values[*row] -= convert_entry(*entry) * values[*column];
         }

@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use clap::builder::PossibleValuesParser;
+use nexmoor_core::manifest::Medium;
 use nexmoor_plan::{DEFAULT_RADIO_PROFILE, RADIO_PROFILES};
+use nexmoor_testbed::cpu::CpuProfile;
 use nexmoor_testbed::generate::{
     GenerateOptions, Kind, Placement, Topology, generate_scenario, write_scenario,
 };
@@ -30,9 +32,9 @@ pub(super) struct Arguments {
     /// The radio links [default: farms, or robust for that kind]
     #[arg(long)]
     topology: Option<Topology>,
-    /// The number of cycles
-    #[arg(long, default_value_t = 3)]
-    cycles: usize,
+    /// The number of cycles [default: 3, or 12 for field and dusk]
+    #[arg(long)]
+    cycles: Option<usize>,
     /// The length of a cycle; shorten it for runs in real time
     #[arg(long, default_value_t = 300.0)]
     cycle_s: f64,
@@ -43,16 +45,22 @@ pub(super) struct Arguments {
     #[arg(long, default_value = DEFAULT_RADIO_PROFILE)]
     #[arg(value_parser = PossibleValuesParser::new(RADIO_PROFILES.map(|profile| profile.0)))]
     radio: String,
+    /// How frames interfere: ideal (not at all), hopping (a channel for each receiver) or shared (one channel)
+    #[arg(long, default_value = "ideal")]
+    medium: Medium,
+    /// The devices' processor
+    #[arg(long, default_value = "none")]
+    cpu: CpuProfile,
     /// The mean fraction of lost frames [default: 0.2, or 0 for ideal]
     #[arg(long)]
     loss: Option<f64>,
     /// The mean one-way delay of a link [default: 30, or 0 for ideal]
     #[arg(long)]
     delay_ms: Option<f64>,
-    /// The fraction of devices with corrupt firmware [default: 0.02, or 0 for ideal, calm and storm]
+    /// The fraction of devices with corrupt firmware [default: 0.02, or 0 for ideal, calm, storm and dusk]
     #[arg(long)]
     corrupt_fraction: Option<f64>,
-    /// Where the corrupt devices are [default: isolated, or uniform for outage]
+    /// Where the corrupt devices are [default: isolated, or uniform for outage and field]
     #[arg(long)]
     placement: Option<Placement>,
 }
@@ -60,7 +68,9 @@ pub(super) struct Arguments {
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
     let scenario = generate_scenario(&GenerateOptions {
         topology: arguments.topology,
-        cycle_count: arguments.cycles,
+        cycle_count: arguments.cycles.unwrap_or(arguments.kind.get_default_cycle_count()),
+        medium: arguments.medium,
+        cpu_profile: arguments.cpu,
         cycle_duration_s: arguments.cycle_s,
         input_window_s: arguments.input_window_s.unwrap_or((arguments.cycle_s / 4.0).min(20.0)),
         radio_profile: arguments.radio,

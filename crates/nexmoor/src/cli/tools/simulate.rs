@@ -64,6 +64,7 @@ struct RunReport {
     collision_count: u64,
     half_duplex_loss_count: u64,
     channel_access_failure_count: u64,
+    max_cpu_time_s: f64,
     max_pending_bytes: usize,
     violation_count: usize,
     violations: Vec<String>,
@@ -143,6 +144,7 @@ fn summarize_run(simulation: &Simulation) -> RunReport {
         report.collision_count += statistics.collision_count;
         report.half_duplex_loss_count += statistics.half_duplex_loss_count;
         report.channel_access_failure_count += statistics.channel_access_failure_count;
+        report.max_cpu_time_s = report.max_cpu_time_s.max(statistics.cpu_time_s);
         report.max_pending_bytes = report.max_pending_bytes.max(statistics.max_pending_bytes);
     }
     report
