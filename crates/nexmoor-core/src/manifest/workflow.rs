@@ -92,7 +92,7 @@ pub enum Setting {
     Matrix(Arc<SparseMatrix>),
 }
 
-/// A square matrix in compressed sparse row form, with ascending columns in each row.
+/// A matrix in compressed sparse row form, with ascending columns in each row.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SparseMatrix {
     /// The offset of each row in `columns` and `values`, followed by their length.
@@ -101,6 +101,34 @@ pub struct SparseMatrix {
     pub columns: Vec<u32>,
     /// The value of each entry.
     pub values: Vec<f64>,
+}
+
+impl SparseMatrix {
+    /// Builds a matrix from `(row, column, value)` entries at distinct positions, in any order.
+    pub fn from_entries(row_count: usize, mut entries: Vec<(u32, u32, f64)>) -> Self {
+        entries.sort_unstable_by_key(|entry| (entry.0, entry.1));
+        let find_offset = |row| entries.partition_point(|entry| entry.0 < row) as u32;
+        Self {
+            row_offsets: (0..=row_count as u32).map(find_offset).collect(),
+            columns: entries.iter().map(|entry| entry.1).collect(),
+            values: entries.iter().map(|entry| entry.2).collect(),
+        }
+    }
+
+    /// Returns the number of rows.
+    pub fn get_row_count(&self) -> usize {
+        self.row_offsets.len().saturating_sub(1)
+    }
+
+    /// Returns the indexes of the entries of `row` in `columns` and `values`.
+    pub fn get_row_range(&self, row: u32) -> core::ops::Range<usize> {
+        self.row_offsets[row as usize] as usize..self.row_offsets[row as usize + 1] as usize
+    }
+
+    /// Returns the column and value of each entry of `row`. It panics if `row` or its offsets are out of range.
+    pub fn get_row_entries(&self, row: u32) -> impl Iterator<Item = (u32, f64)> + Clone + '_ {
+        self.get_row_range(row).map(|index| (self.columns[index], self.values[index]))
+    }
 }
 
 /// How a device without a provably 3-robust region labels its answers.

@@ -13,8 +13,12 @@ mod jacobi;
 mod plan;
 mod prediction;
 mod real;
+mod singularity;
 mod solver;
+mod sparse;
 mod system;
+mod varying;
+mod wells;
 
 use alloc::string::String;
 use alloc::sync::Arc;
@@ -30,6 +34,7 @@ use self::plan::{MAX_OVERLAP, Plan, build_plan};
 use self::real::DoubleDouble;
 use self::solver::LinearSolve;
 use self::system::{System, get_level_count};
+use self::varying::check_varying_part;
 
 /// The setting in which the planner stores the encoded [`Plan`], one byte per element.
 const PLAN_KEY: &str = "planner_data";
@@ -54,6 +59,10 @@ struct Options {
     /// Whether a device answers with all rows of its cell. That exposes the rows of failed devices, but gives
     /// downstream stages the wrong shape, so it is off unless the whole solution is read from outside the mesh.
     is_cell_answer: bool,
+    /// Whether the matrix's entries are exact however few digits they have. That admits ill-conditioned matrices with
+    /// exact decimal entries. It is off because a rounded singular matrix then gives a meaningless solution; see
+    /// `journal/singular-within-precision.md`.
+    is_matrix_exact: bool,
 }
 
 struct LinearSolveFactory;
@@ -68,6 +77,7 @@ fn read_settings(mesh: &Mesh, spec: &StageSpec) -> Result<(Arc<System>, Options)
         overlap: settings.get_integer_in("overlap", 0..=MAX_OVERLAP)?,
         value_bytes: value_bytes.map(|byte_count| byte_count as u8),
         is_cell_answer: settings.get_choice("answer", &[("device", false), ("cell", true)])?.unwrap_or(false),
+        is_matrix_exact: settings.get_flag("assume_exact_matrix")?.unwrap_or(false),
     };
     if spec.settings.contains_key(PLAN_KEY) {
         settings.get_setting(PLAN_KEY);
@@ -79,6 +89,7 @@ fn read_settings(mesh: &Mesh, spec: &StageSpec) -> Result<(Arc<System>, Options)
 impl Factory for LinearSolveFactory {
     fn prepare(&self, mesh: &Mesh, spec: &mut StageSpec) -> Result<Vec<String>, SettingError> {
         let (system, options) = read_settings(mesh, spec)?;
+        check_varying_part(mesh, spec, &system)?;
         let (plan, report) = build_plan(mesh, spec, &system, &options)?;
         let bytes = encode_value(&(PLAN_FORMAT_VERSION, plan));
         spec.settings.insert(PLAN_KEY.into(), Setting::Vector(bytes.into_iter().map(f64::from).collect()));

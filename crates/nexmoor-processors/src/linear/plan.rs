@@ -22,6 +22,7 @@ use super::jacobi::JacobiPlan;
 use super::jacobi::subdomain::{Decomposition, Extent, Subdomain, build_subdomains};
 use super::prediction::{Cost, MAX_EXCHANGE_COUNT, Model};
 use super::real::DoubleDouble;
+use super::singularity::RoundedMatrix;
 use super::system::{System, get_level_count};
 use super::{Method, Options};
 
@@ -87,11 +88,16 @@ fn select_overlap(
     units: Decomposition,
     target: f64,
 ) -> Option<(Decomposition, Vec<Subdomain>)> {
-    let share_row_count = (MAX_SUBDOMAIN_SHARE * system.get_row_count() as f64) as usize;
-    let max_row_count = share_row_count.clamp(MAX_WHOLE_SYSTEM_ROW_COUNT, MAX_SUBDOMAIN_ROW_COUNT);
+    let share_row_count = (MAX_SUBDOMAIN_SHARE * f64::from(system.get_original_row_count())) as usize;
+    let max_row_count = share_row_count.max(MAX_WHOLE_SYSTEM_ROW_COUNT);
     let is_within_limits = |decomposition: &Decomposition| {
         let mut extents = units.get_units(mesh).map(|unit| Extent::new(mesh, system, *decomposition, unit));
-        extents.all(|extent| extent.solved_count <= max_row_count && extent.peers.len() <= MAX_PEER_COUNT)
+        extents.all(|extent| {
+            let solved_rows = extent.rows[..extent.solved_count].iter();
+            solved_rows.filter(|row| **row < system.get_original_row_count()).count() <= max_row_count
+                && extent.solved_count <= MAX_SUBDOMAIN_ROW_COUNT
+                && extent.peers.len() <= MAX_PEER_COUNT
+        })
     };
     let candidates: Vec<_> = (0..=MAX_OVERLAP).map(|overlap| Decomposition { overlap, ..units }).collect();
     let candidates = &candidates[..candidates.partition_point(is_within_limits).max(1)];
@@ -116,7 +122,9 @@ fn select_overlap(
 fn estimate_floor(system: &System, fronts: &[&Front]) -> (f64, f64) {
     let constants = system.get_rows().map(|row| system.get_constant(row) * system.get_row_scale(row));
     let solution = solve_centrally(fronts, constants.collect());
-    let floor = solution.iter().map(|value| 0.5 * value.abs()).fold(f64::INFINITY, f64::min);
+    let solution =
+        system.get_rows().filter(|row| system.is_solution_row(*row)).map(|row| solution[row as usize]);
+    let floor = solution.clone().map(|value| 0.5 * value.abs()).fold(f64::INFINITY, f64::min);
     match floor > RELATIVE_FLOOR * get_max_magnitude(solution) {
         true => (floor, if system.has_varying_part() { 10.0 } else { 1.0 }),
         false => (0.0, RELATIVE_FLOOR),
@@ -202,8 +210,11 @@ pub(super) fn build_plan(
 ) -> Result<(Plan, Vec<String>), SettingError> {
     let refuse_matrix = |message: String| SettingError::new(spec, "matrix", message);
     let (model, policy) = (Model::new(mesh), mesh.get_policy());
+    let rounded_matrix = RoundedMatrix::new(mesh, system, options.is_matrix_exact);
+    rounded_matrix.check_row_sums().map_err(refuse_matrix)?;
     let factors: Factors = Factors::new(mesh, system.clone(), MatrixKind::Original);
     let fronts = factors.get_all_fronts(mesh).map_err(|error| refuse_matrix(error.to_string()))?;
+    rounded_matrix.check_null_vectors(&fronts).map_err(refuse_matrix)?;
     let mut gains = compute_gains(mesh, system, &factors, &fronts).map_err(refuse_matrix)?;
     let norm_ratio = NORM_BOUND_RATIO * fronts[0].subtree_norm.min(gains.direct.scaled_input).max(1.0);
     // The ratio is larger for a rough right-hand side, which a trial sweep on the constant part detects.
@@ -228,7 +239,7 @@ pub(super) fn build_plan(
     let mut report = vec![format!(
         "direct: {} rows, {} in the top separator; condition number about {:.0e}; {} precision, \
          {value_bytes} bytes per value; {}",
-        system.get_row_count(),
+        system.get_original_row_count(),
         fronts[0].factors.pivot_count,
         gains.direct.scaled_input,
         if is_extended_precision { "extended" } else { "double" },

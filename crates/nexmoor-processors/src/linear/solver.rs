@@ -199,6 +199,12 @@ impl<T: Real> Algorithm for LinearSolve<T> {
             true => self.get_jacobi()?.solve_cell(mesh, cell, details)?,
             false => self.direct.solve_cell(mesh, cell, details)?,
         };
+        let answers = self
+            .system
+            .get_zone_rows(mesh, cell)
+            .zip(values)
+            .filter(|(row, _)| self.system.is_answer_row(*row));
+        let values: Vec<f64> = answers.map(|(_, value)| value).collect();
         let slack = accuracy.compute_slack(&values, mesh.get_policy().tolerance);
         Ok(encode_answers(values, if self.shortens_answers { ENCODING_SHARE * slack } else { 0.0 }))
     }
@@ -212,13 +218,15 @@ impl<T: Real> Algorithm for LinearSolve<T> {
     ) -> Result<Estimate, StageError> {
         let (mesh, cell) = (context.mesh, context.mesh.get_cell(member.node));
         let (is_jacobi, accuracy) = decode_result(result)?;
-        let (mut values, error) = decode_answers(cell_result, self.system.get_zone_rows(mesh, cell).count())
+        let list_answer_rows =
+            || self.system.get_zone_rows(mesh, cell).filter(|row| self.system.is_answer_row(*row));
+        let (mut values, error) = decode_answers(cell_result, list_answer_rows().count())
             .ok_or("the cell's result does not match its rows")?;
         let accuracy = accuracy.add_error(error).include_values(&values);
         let (method, absolute_error) = (if is_jacobi { "jacobi" } else { "direct" }, accuracy.absolute_error);
         if !self.options.is_cell_answer {
             let own_rows = self.system.get_device_rows(member.node);
-            let mut cell_rows = self.system.get_zone_rows(mesh, cell);
+            let mut cell_rows = list_answer_rows();
             values.retain(|_| cell_rows.next().is_some_and(|row| own_rows.binary_search(&row).is_ok()));
         }
         let relative_error =

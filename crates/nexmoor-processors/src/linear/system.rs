@@ -3,7 +3,6 @@
 //! A [`System`] is validated: every index in it is in range and every value is finite.
 
 use alloc::format;
-use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
@@ -11,6 +10,10 @@ use alloc::vec::Vec;
 use nexmoor_core::manifest::SparseMatrix;
 use nexmoor_core::stage::{Bounded, Member, Operand, SettingError, Settings, StageError};
 use nexmoor_core::{Mesh, NodeId, Reason, ZoneId};
+
+use super::sparse::{get_row_scale, validate_matrix};
+use super::varying::{check_value_count, read_varying};
+use super::wells::{RowRole, attach_wells, read_wells};
 
 /// Lists of indexes, stored contiguously.
 pub(super) struct IndexLists {
@@ -33,49 +36,19 @@ impl IndexLists {
     }
 }
 
-/// `matrix * x = constant + varying_scale * varying`.
+/// `matrix * x = constant + varying_scale * varying`, with the rows that [`attach_wells`] appends.
 pub(super) struct System {
     matrix: Arc<SparseMatrix>,
     constant: Option<Arc<[f64]>>,
     varying: Option<Operand>,
     varying_scale: f64,
+    original_row_count: u32,
+    /// Present if the stage has wells.
+    row_roles: Option<Vec<RowRole>>,
     row_cells: Vec<ZoneId>,
     device_rows: IndexLists,
     /// The off-diagonal pattern of the matrix plus its transpose.
     coupled_rows: IndexLists,
-}
-
-fn validate_matrix(matrix: &SparseMatrix) -> Result<usize, String> {
-    let SparseMatrix { row_offsets, columns, values } = matrix;
-    let row_count = row_offsets.len().saturating_sub(1);
-    let is_consistent = row_count > 0
-        && row_offsets.is_sorted()
-        && row_offsets[row_count] as usize == columns.len()
-        && columns.len() == values.len();
-    if !is_consistent {
-        return Err("the matrix is empty, or its row offsets do not match its entries".into());
-    }
-    let mut has_column = vec![false; row_count];
-    for (row, offsets) in (1..).zip(row_offsets.windows(2)) {
-        let range = offsets[0] as usize..offsets[1] as usize;
-        let (columns, values) = (&columns[range.clone()], &values[range]);
-        if !columns.is_sorted_by(|a, b| a < b)
-            || columns.last().is_some_and(|last| *last as usize >= row_count)
-        {
-            return Err(format!("the columns of row {row} must be ascending and at most {row_count}"));
-        }
-        if let Some(value) = values.iter().find(|value| !value.is_finite()) {
-            return Err(format!("row {row} holds {value}; expected finite numbers"));
-        }
-        if !values.iter().any(|value| value.is_normal()) {
-            return Err(format!("the matrix is singular: row {row} is zero"));
-        }
-        columns.iter().zip(values).for_each(|(column, value)| has_column[*column as usize] |= *value != 0.0);
-    }
-    match has_column.iter().position(|has_entry| !has_entry) {
-        Some(column) => Err(format!("the matrix is singular: column {} is zero", column + 1)),
-        None => Ok(row_count),
-    }
 }
 
 fn read_row_devices(settings: &mut Settings<'_>, row_count: usize) -> Result<Vec<NodeId>, SettingError> {
@@ -86,7 +59,7 @@ fn read_row_devices(settings: &mut Settings<'_>, row_count: usize) -> Result<Vec
         }
         let message = format!(
             "the matrix has {row_count} rows and the mesh has {device_count} devices; expected one row per \
-             device, or the setting row_devices"
+             device, or the node_id and row of each device in wells.csv, or the setting row_devices"
         );
         return Err(settings.build_error("matrix", message));
     };
@@ -101,31 +74,22 @@ fn read_row_devices(settings: &mut Settings<'_>, row_count: usize) -> Result<Vec
     Err(settings.build_error("row_devices", message))
 }
 
-fn read_varying(settings: &mut Settings<'_>) -> Result<Option<Operand>, SettingError> {
-    match (settings.get_operand("field")?, settings.get_spec().upstream.len()) {
-        (None, 1) => Ok(Some(Operand::from_upstream(0))),
-        (None, upstream_count @ 2..) => {
-            let message = format!("the stage has {upstream_count} upstream stages; name the one to read");
-            Err(settings.build_error("field", message))
-        }
-        (operand, _) => Ok(operand),
-    }
-}
-
 impl System {
     pub fn read(settings: &mut Settings<'_>) -> Result<Self, SettingError> {
         let mesh = settings.get_mesh();
-        let matrix = settings.require("matrix", Settings::get_matrix)?;
+        let mut matrix = settings.require("matrix", Settings::get_matrix)?;
         let row_count =
             validate_matrix(&matrix).map_err(|message| settings.build_error("matrix", message))?;
-        let row_devices = read_row_devices(settings, row_count)?;
+        let mut row_devices = read_row_devices(settings, row_count)?;
         let constant = settings.get_vector("constant")?;
         if let Some(constant) = constant.as_ref().filter(|constant| constant.len() != row_count) {
             let message = format!("found {} values; expected {row_count}, one per row", constant.len());
             return Err(settings.build_error("constant", message));
         }
-        let couplings = (0..row_count as u32).flat_map(|row| {
-            let entries = get_row_entries(&matrix, row).filter(move |entry| entry.0 != row && entry.1 != 0.0);
+        let wells = read_wells(settings, row_count)?;
+        let row_roles = wells.map(|wells| attach_wells(&wells, &mut matrix, &mut row_devices));
+        let couplings = (0..row_devices.len() as u32).flat_map(|row| {
+            let entries = matrix.get_row_entries(row).filter(move |entry| entry.0 != row && entry.1 != 0.0);
             entries.flat_map(move |(column, _)| [(row, column), (column, row)])
         });
         let ownerships = row_devices.iter().zip(0..).map(|(device, row)| (device.0, row));
@@ -135,7 +99,9 @@ impl System {
             varying_scale: settings.get_number("upstream_scale")?.unwrap_or(1.0),
             row_cells: row_devices.iter().map(|device| mesh.get_cell(*device)).collect(),
             device_rows: IndexLists::from_pairs(mesh.get_node_count(), ownerships),
-            coupled_rows: IndexLists::from_pairs(row_count, couplings),
+            coupled_rows: IndexLists::from_pairs(row_devices.len(), couplings),
+            original_row_count: row_count as u32,
+            row_roles,
             matrix,
         })
     }
@@ -148,29 +114,53 @@ impl System {
         0..self.get_row_count() as u32
     }
 
+    /// Returns the number of rows of the setting `matrix`, which precede the appended rows.
+    pub fn get_original_row_count(&self) -> u32 {
+        self.original_row_count
+    }
+
+    pub fn has_wells(&self) -> bool {
+        self.row_roles.is_some()
+    }
+
+    fn get_row_role(&self, row: u32) -> RowRole {
+        let default = RowRole { share: 1.0, is_answer: true, is_transfer: false };
+        self.row_roles.as_ref().map_or(default, |roles| roles[row as usize])
+    }
+
+    /// Returns whether the value of `row` is in the answer of the device that holds it.
+    pub fn is_answer_row(&self, row: u32) -> bool {
+        self.get_row_role(row).is_answer
+    }
+
+    /// Returns whether the value of `row` is an element of the original solution. No other value may set the floor
+    /// of a relative error.
+    pub fn is_solution_row(&self, row: u32) -> bool {
+        !self.get_row_role(row).is_transfer
+    }
+
     pub fn has_varying_part(&self) -> bool {
         self.varying.is_some()
     }
 
     /// Returns the column and value of each stored entry of `row`.
     pub fn get_entries(&self, row: u32) -> impl Iterator<Item = (u32, f64)> + '_ {
-        get_row_entries(&self.matrix, row)
+        self.matrix.get_row_entries(row)
     }
 
     pub fn get_entry(&self, row: u32, column: u32) -> f64 {
-        let range = get_row_range(&self.matrix, row);
+        let range = self.matrix.get_row_range(row);
         let position = self.matrix.columns[range.clone()].binary_search(&column);
         position.map_or(0.0, |position| self.matrix.values[range.start + position])
     }
 
-    /// Returns the power of two that brings the largest entry of `row` into [1, 2). Scaling by it is exact.
+    /// See [`get_row_scale`].
     pub fn get_row_scale(&self, row: u32) -> f64 {
-        let largest = self.get_entries(row).map(|entry| entry.1.abs()).fold(0.0, f64::max);
-        libm::scalbn(1.0, -libm::ilogb(largest))
+        get_row_scale(&self.matrix, row)
     }
 
     pub fn get_constant(&self, row: u32) -> f64 {
-        self.constant.as_ref().map_or(0.0, |constant| constant[row as usize])
+        self.constant.as_ref().and_then(|constant| constant.get(row as usize).copied()).unwrap_or(0.0)
     }
 
     /// Returns the other rows that share an entry with `row`, in either direction.
@@ -204,38 +194,25 @@ impl System {
             let rows = self.get_device_rows(*node);
             let member = members.iter().find(|member| member.node == *node && member.input.is_some());
             let varying = match (&self.varying, member) {
-                (Some(operand), Some(member)) if !rows.is_empty() => operand.read_vector(member)?,
+                (Some(operand), Some(member)) => {
+                    let varying = operand.read_vector(member)?;
+                    check_value_count(mesh, self, *node, varying.len())
+                        .map_err(|message| StageError::new(Reason::ProcessorError, message))?;
+                    varying
+                }
                 _ => vec![Bounded::default()],
             };
-            if varying.len() != 1 && varying.len() != rows.len() {
-                let message = format!(
-                    "the varying part has {} elements at a device with {} rows; expected 1, or one per row",
-                    varying.len(),
-                    rows.len()
-                );
-                return Err(StageError::new(Reason::ProcessorError, message));
-            }
             right_hand_side.extend(rows.iter().zip(varying.iter().cycle()).map(|(row, varying)| {
-                let term = self.varying_scale * varying.value;
+                let scale = self.varying_scale * self.get_row_role(*row).share;
+                let term = scale * varying.value;
                 let value = self.get_constant(*row) + term;
                 let rounding_error =
                     if term == 0.0 { 0.0 } else { f64::EPSILON * (term.abs() + value.abs()) };
-                Bounded {
-                    value,
-                    absolute_error: self.varying_scale.abs() * varying.absolute_error + rounding_error,
-                }
+                Bounded { value, absolute_error: scale.abs() * varying.absolute_error + rounding_error }
             }));
         }
         Ok(right_hand_side)
     }
-}
-
-fn get_row_range(matrix: &SparseMatrix, row: u32) -> core::ops::Range<usize> {
-    matrix.row_offsets[row as usize] as usize..matrix.row_offsets[row as usize + 1] as usize
-}
-
-fn get_row_entries(matrix: &SparseMatrix, row: u32) -> impl Iterator<Item = (u32, f64)> + '_ {
-    get_row_range(matrix, row).map(|index| (matrix.columns[index], matrix.values[index]))
 }
 
 /// Returns every zone, parents first.

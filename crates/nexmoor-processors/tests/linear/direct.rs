@@ -105,15 +105,6 @@ fn only_vectors_that_leave_a_region_are_quantized() {
 }
 
 #[test]
-fn devices_own_any_number_of_rows() {
-    for (side, method) in [(1, "direct"), (7, "direct"), (1, "jacobi"), (7, "jacobi")] {
-        let mut problem = Problem { side, ..Problem::build_aquifer(14, method) };
-        problem.row_devices = (0..196).map(|row| row / 7 % (side * side)).collect();
-        assert_settles(problem, method);
-    }
-}
-
-#[test]
 fn the_cell_answer_holds_the_rows_of_excluded_devices() {
     let mut problem =
         Problem::build_aquifer(6, "direct").with_setting("answer", Setting::Text("cell".into()));

@@ -219,11 +219,10 @@ impl Driver {
         let exact = self.problem.solve_exactly();
         let floor = 1e-3 * exact.iter().fold(0.0_f64, |largest, value| largest.max(value.abs()));
         for (node, estimate) in self.run_round(tamper).expect("the stage did not end") {
-            let rows =
-                exact.iter().zip(&self.problem.row_devices).filter(|(_, device)| **device == node.to_index());
-            assert_eq!((estimate.method, estimate.values.len()), (method, rows.clone().count()));
+            let wells = self.problem.get_wells(node.to_index());
+            assert_eq!((estimate.method, estimate.values.len()), (method, wells.len()));
             assert!(estimate.relative_error <= 1e-6, "{node:?}: {estimate:?}");
-            for ((expected, _), actual) in rows.zip(&estimate.values) {
+            for (expected, actual) in wells.keys().map(|row| exact[*row]).zip(&estimate.values) {
                 let error = (actual - expected).abs();
                 assert!(
                     error <= estimate.absolute_error,
@@ -240,6 +239,12 @@ impl Driver {
 
 pub fn keep_payload(_unit: ZoneId, _is_commit: bool, payload: Payload) -> Option<Payload> {
     Some(payload)
+}
+
+#[track_caller]
+pub fn assert_refused(problem: Problem, key: &str, cause: &str) {
+    let error = Driver::new(problem).err().expect("the problem was accepted");
+    assert!(error.key == key && error.message.contains(cause), "{error}");
 }
 
 /// Plans `problem` and asserts that one round without corrupt hosts settles by `method`.

@@ -5,3 +5,5 @@ mod driver;
 mod jacobi;
 mod planning;
 mod problem;
+mod singularity;
+mod wells;

@@ -2,13 +2,8 @@
 
 use nexmoor_core::manifest::Setting;
 
-use crate::driver::{Driver, assert_settles};
+use crate::driver::{Driver, assert_refused, assert_settles};
 use crate::problem::{Matrix, Problem};
-
-fn assert_refused(problem: Problem, key: &str, cause: &str) {
-    let error = Driver::new(problem).err().expect("the problem was accepted");
-    assert!(error.key == key && error.message.contains(cause), "{error}");
-}
 
 #[test]
 fn auto_chooses_direct_where_jacobi_is_slow_or_may_diverge() {
@@ -57,6 +52,8 @@ fn invalid_settings_are_refused() {
 
 #[test]
 fn a_front_past_the_limit_is_refused() {
-    let problem = Problem { side: 1, row_devices: vec![0; 2500], ..Problem::build_aquifer(50, "auto") };
+    let wells = Some(Matrix(vec![[(0, 1.0)].into()]));
+    let problem =
+        Problem { side: 1, wells, row_devices: vec![0; 2500], ..Problem::build_aquifer(50, "auto") };
     assert_refused(problem, "matrix", "more than 1800 rows");
 }

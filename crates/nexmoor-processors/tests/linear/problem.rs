@@ -174,6 +174,8 @@ pub struct Problem {
     pub constant: Vec<f64>,
     pub sources: Vec<Option<f64>>,
     pub row_devices: Vec<usize>,
+    /// The share of each device's source at each row. Without it, a device's well is the row that it holds.
+    pub wells: Option<Matrix>,
     pub settings: BTreeMap<String, Setting>,
 }
 
@@ -188,6 +190,7 @@ impl Problem {
             constant: random.draw_vector(size, -1.0..1.0),
             sources: random.draw_vector(size, -1.0..1.0).into_iter().map(Some).collect(),
             row_devices: (0..size).collect(),
+            wells: None,
             settings: [("method".into(), Setting::Text(method.into()))].into(),
             matrix,
         }
@@ -215,14 +218,26 @@ impl Problem {
                 Setting::Vector(self.row_devices.iter().map(|device| *device as f64).collect()),
             ),
         ]);
+        settings.extend(self.wells.iter().map(|wells| ("wells".into(), wells.to_setting())));
         settings.extend(self.settings.clone());
         StageSpec { name: "x".into(), processor: "linear_solve".into(), upstream: Vec::new(), settings }
     }
 
+    /// Returns the share of `device` at each of its wells' rows.
+    pub fn get_wells(&self, device: usize) -> BTreeMap<usize, f64> {
+        let rows = (0..self.row_devices.len()).filter(|row| self.row_devices[*row] == device);
+        self.wells
+            .as_ref()
+            .map_or_else(|| rows.map(|row| (row, 1.0)).collect(), |wells| wells.0[device].clone())
+    }
+
     pub fn solve_exactly(&self) -> Vec<f64> {
-        let sources = self.row_devices.iter().map(|device| self.sources[*device].unwrap_or(0.0));
-        self.matrix.solve(
-            &sources.zip(&self.constant).map(|(source, constant)| source + constant).collect::<Vec<_>>(),
-        )
+        let mut right_hand_side = self.constant.clone();
+        for (device, source) in self.sources.iter().enumerate() {
+            for (row, share) in self.get_wells(device) {
+                right_hand_side[row] += share * source.unwrap_or(0.0);
+            }
+        }
+        self.matrix.solve(&right_hand_side)
     }
 }

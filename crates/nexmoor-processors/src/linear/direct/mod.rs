@@ -114,7 +114,9 @@ impl<T: Real> Direct<T> {
         for (row, element) in self.system.get_zone_rows(mesh, cell).zip(&right_hand_side) {
             values[positions[&row]] = element.value * self.system.get_row_scale(row);
             let row_norm: f64 = self.system.get_entries(row).map(|entry| entry.1.abs()).sum();
-            lower_bound = lower_bound.max(element.value.abs() / row_norm);
+            if self.system.get_entries(row).all(|entry| self.system.is_solution_row(entry.0)) {
+                lower_bound = lower_bound.max(element.value.abs() / row_norm);
+            }
         }
         let summary = Summary {
             input_error: Magnitude::round_up(get_max_magnitude(
@@ -222,11 +224,17 @@ impl<T: Real> Direct<T> {
             quantize(&mut values[pivot_count..], boundary_rows, mesh.get_parent(zone).unwrap_or(zone));
         values.truncate(pivot_count);
         front.factors.substitute_backward(&mut values);
-        let largest = get_max_magnitude(values.into_iter().map(T::to_f64));
+        let largest = get_max_magnitude(values.iter().map(|value| value.to_f64()));
         summary.upper_bound =
             Magnitude::round_up(summary.upper_bound.to_value() + front.subtree_norm * largest);
-        summary.lower_bound =
-            summary.lower_bound.max(Magnitude::round_down(largest / (1.0 + front.extension_norm)));
+        let (pivot_columns, boundary_columns) = front.factors.columns.split_at(pivot_count);
+        if boundary_columns.iter().all(|column| self.system.is_solution_row(*column)) {
+            let solved =
+                values.iter().zip(pivot_columns).filter(|(_, column)| self.system.is_solution_row(**column));
+            let largest = get_max_magnitude(solved.map(|(value, _)| value.to_f64()));
+            summary.lower_bound =
+                summary.lower_bound.max(Magnitude::round_down(largest / (1.0 + front.extension_norm)));
+        }
         Reduction { upward: upward.into_payload(&summary), detail: Some(detail.into_payload(&())) }
     }
 

@@ -119,14 +119,16 @@ impl Jacobi {
         };
         let rounding_error = get_max_magnitude(sums.iter().map(get_rounding_error));
         let is_valid = committed.len() == right_hand_side.len() && rounding_error <= MAX_MAGNITUDE;
-        let magnitudes = committed.iter().map(|value| Magnitude::round_down(*value));
+        let solved =
+            system.get_zone_rows(mesh, cell).zip(&committed).filter(|(row, _)| system.is_solution_row(*row));
+        let magnitudes: Vec<_> = solved.map(|(_, value)| Magnitude::round_down(*value)).collect();
         let summary = Summary {
             residual: if is_valid { Magnitude::default() } else { Magnitude::INFINITY },
             term_error: Magnitude::round_up(rounding_error),
             input_error: Magnitude::round_up(input_error),
             largest_input: Magnitude::round_up(largest_input),
-            largest_value: magnitudes.clone().max().unwrap_or_default(),
-            smallest_value: magnitudes.min().unwrap_or(Magnitude::INFINITY),
+            largest_value: magnitudes.iter().copied().max().unwrap_or_default(),
+            smallest_value: magnitudes.into_iter().min().unwrap_or(Magnitude::INFINITY),
             has_timeout: !committed.is_empty() && !is_converged,
             failed_units: if is_valid { Vec::new() } else { [(Magnitude::INFINITY, unit)].into() },
         };

@@ -75,6 +75,9 @@ impl Extent {
                 );
             }
         }
+        // A well's appended row needs no further ghost. As a ghost itself, it would keep an exchange from contracting.
+        rows[solved_count..].sort_by_key(|row| *row < system.get_original_row_count());
+        solved_count += rows[solved_count..].partition_point(|row| *row >= system.get_original_row_count());
         let owners: Vec<ZoneId> = rows.iter().map(get_owner).collect();
         let mut shared_rows = BTreeSet::<u32>::new();
         for (row, owner) in rows[..solved_count].iter().zip(&owners) {
