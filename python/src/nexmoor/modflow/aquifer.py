@@ -1,0 +1,102 @@
+"""An imported aquifer, its files, and its error against MODFLOW."""
+
+from collections.abc import Hashable, Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import numpy
+import scipy
+from numpy.typing import NDArray
+
+from ..deployment import Deployment, format_array, format_table
+from .model import FlowModel
+
+if TYPE_CHECKING:
+    import networkx
+
+
+class WellRow(NamedTuple):
+    """One line of wells.csv, except that `row` counts from 0."""
+
+    device: Hashable
+    row: int
+    share: float
+
+
+@dataclass(frozen=True)
+class Source:
+    """Relates an aquifer's rows and units to its model."""
+
+    model: FlowModel
+    nodes: NDArray[numpy.int_]
+    replaced_pumping_m3: NDArray[numpy.float64]
+    unit_length_m: float
+    unit_flow_m3: float
+
+    def compute_heads_m(self, withdrawals_m3: NDArray[numpy.float64]) -> NDArray[numpy.float64]:
+        """Returns MODFLOW's head at each row, or infinity where the cell has gone dry."""
+        inflows = (self.replaced_pumping_m3 - withdrawals_m3) / self.unit_flow_m3
+        equations = self.model.compute_equations(
+            {int(node): float(inflow) for node, inflow in zip(self.nodes, inflows, strict=True) if inflow}
+        )
+        heads = dict(zip(equations.nodes, equations.heads, strict=True))
+        return numpy.array([self.unit_length_m * heads.get(node, numpy.inf) for node in self.nodes])
+
+
+@dataclass(frozen=True)
+class Aquifer:
+    """`matrix @ heads = recharge - withdrawals`, with heads in meters and flows in cubic meters per cycle."""
+
+    matrix: Any
+    recharge: NDArray[numpy.float64] = field(repr=False)
+    cells: list[tuple[int, ...]] = field(repr=False)
+    """flopy's cell id of each row."""
+    wells: list[WellRow] = field(repr=False)
+    _source: Source = field(repr=False)
+
+    @property
+    def replaced_pumping_m3(self) -> dict[tuple[int, ...], float]:
+        """The model's own extraction per cycle in each cell where the devices' allocations replace it."""
+        volumes = zip(self.cells, self._source.replaced_pumping_m3, strict=True)
+        return {cell: float(volume) for cell, volume in volumes if volume}
+
+    def _compute_withdrawals_m3(self, allocations_m3: Mapping[Any, float]) -> NDArray[numpy.float64]:
+        if unknown_devices := allocations_m3.keys() - {well.device for well in self.wells}:
+            raise ValueError(f"allocations_m3 names the device {unknown_devices.pop()!r}, which has no well")
+        withdrawals = numpy.zeros(len(self.cells))
+        for well in self.wells:
+            withdrawals[well.row] += well.share * allocations_m3.get(well.device, 0.0)
+        return withdrawals
+
+    def compute_heads_m(self, allocations_m3: Mapping[Any, float]) -> NDArray[numpy.float64]:
+        """Returns the head at each row, as the mesh computes it from each device's allocation per cycle."""
+        inflows = self.recharge - self._compute_withdrawals_m3(allocations_m3)
+        return numpy.asarray(scipy.sparse.linalg.spsolve(self.matrix, inflows))
+
+    def measure_error_m(self, allocations_m3: Mapping[Any, float]) -> float:
+        """Runs MODFLOW with these allocations, and returns the largest difference from `compute_heads_m`."""
+        expected = self._source.compute_heads_m(self._compute_withdrawals_m3(allocations_m3))
+        return float(numpy.abs(self.compute_heads_m(allocations_m3) - expected).max())
+
+    def format_files(self) -> dict[str, bytes]:
+        """Returns the content of aquifer.mtx, recharge.csv and wells.csv."""
+        recharges = ({"row": row, "recharge": float(value)} for row, value in enumerate(self.recharge, 1))
+        wells = ({"node_id": well.device, "row": well.row + 1, "share": well.share} for well in self.wells)
+        return {
+            "aquifer.mtx": format_array(self.matrix),
+            "recharge.csv": format_table(["row", "recharge"], recharges),
+            "wells.csv": format_table(["node_id", "row", "share"], wells),
+        }
+
+    def write_directory(self, directory: str | Path) -> None:
+        """Writes the files of `format_files`, which `nexmoor plan` reads beside nodes.csv and links.csv."""
+        Path(directory).mkdir(parents=True, exist_ok=True)
+        for name, content in self.format_files().items():
+            Path(directory, name).write_bytes(content)
+
+    def to_deployment(
+        self, graph: "networkx.Graph[Any]", *, settings: Mapping[str, str | float] | None = None
+    ) -> Deployment:
+        """Returns the irrigation workflow on this aquifer, for the devices and links of `graph`."""
+        return Deployment(graph, self.format_files(), settings or {})

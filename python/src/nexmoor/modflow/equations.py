@@ -1,0 +1,69 @@
+"""The equations that MODFLOW solves in one time step, as its shared library formulates them."""
+
+import shutil
+import subprocess
+import sys
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy
+import scipy
+from numpy.typing import NDArray
+
+from .errors import ModflowError
+
+MAX_REPORTED_CHARACTERS = 1000
+
+
+@dataclass(frozen=True)
+class Equations:
+    """`matrix @ heads = inflows` in the model's units, without inactive, dry and constant-head cells."""
+
+    matrix: Any
+    inflows: NDArray[numpy.float64]
+    heads: NDArray[numpy.float64]
+    pumping_rates: NDArray[numpy.float64]
+    """The extraction by WEL packages, which `inflows` includes."""
+    nodes: NDArray[numpy.int_]
+    """The node number of each row, from 0 and ascending."""
+
+
+def find_library(library: str | Path | None) -> Path:
+    """Returns `library`, or else the libmf6 that was installed with the `mf6` on the PATH."""
+    if library is not None:
+        return Path(library).resolve()
+    if executable := shutil.which("mf6"):
+        directory = Path(executable).resolve().parent
+        for path in (directory / "libmf6.so", directory.parent / "lib" / "libmf6.so"):
+            if path.exists():
+                return path
+    raise ModflowError("libmf6.so was not found; put MODFLOW's mf6 on the PATH, or pass the path as library")
+
+
+def compute_equations(
+    directory: Path, library: Path, model_name: str, stress_period: int, well_packages: Iterable[str]
+) -> Equations:
+    """Runs the simulation in `directory` until the first time step of `stress_period` is solved."""
+    output_path = directory / "equations.npz"
+    arguments = [library, model_name.upper(), stress_period, output_path, *map(str.upper, well_packages)]
+    process = subprocess.run(
+        [sys.executable, "-P", str(Path(__file__).with_name("worker.py")), *map(str, arguments)],
+        cwd=directory,
+        capture_output=True,
+        errors="replace",
+        check=False,
+    )
+    if process.returncode != 0 or not output_path.exists():
+        logs = [path.read_text(errors="replace") for path in directory.glob("mfsim.stdout")]
+        output = "".join([*logs, process.stdout, process.stderr]).strip()[-MAX_REPORTED_CHARACTERS:]
+        raise ModflowError(f"MODFLOW exited with {process.returncode}; its output ends with:\n{output}")
+    with numpy.load(output_path) as arrays:
+        # MODFLOW's diagonal is negative, and its right-hand side is the outflow.
+        matrix = -scipy.sparse.csr_array((arrays["values"], arrays["columns"], arrays["row_offsets"]))
+        is_unknown, heads = arrays["is_unknown"], arrays["heads"]
+        matrix.eliminate_zeros()
+        inflows = -arrays["right_hand_side"] - matrix[:, ~is_unknown] @ heads[~is_unknown]
+        vectors = (inflows, heads, arrays["pumping_rates"], arrays["nodes"])
+        return Equations(matrix[is_unknown][:, is_unknown], *(vector[is_unknown] for vector in vectors))

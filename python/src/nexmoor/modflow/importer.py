@@ -1,0 +1,111 @@
+"""Converts a model's equations to the units, signs and wells of the irrigation workflow."""
+
+import math
+from collections import defaultdict
+from collections.abc import Hashable, Iterable
+from pathlib import Path
+from typing import Any
+
+import numpy
+import scipy
+from numpy.typing import NDArray
+
+from .aquifer import Aquifer, Source, WellRow
+from .equations import find_library
+from .errors import ModflowError
+from .model import FlowModel, Well
+
+MAX_ROWS_PER_DEVICE = 64
+"""A larger model is condensed by default, since the planner factors the rows of up to 24 devices densely."""
+
+
+def locate_wells(model: FlowModel, nodes: NDArray[numpy.int_], wells: Iterable[Well]) -> list[WellRow]:
+    """Returns each device's share at each row. `nodes` holds the node number of each row."""
+    rows = {int(node): row for row, node in enumerate(nodes)}
+    shares: dict[tuple[Hashable, int], float] = defaultdict(float)
+    for well in wells:
+        node = model.find_node(well)
+        if node not in rows:
+            raise ModflowError(
+                f"{well} is in cell {model.get_cell(node)}, which is inactive, dry or constant-head"
+            )
+        shares[well.device, rows[node]] += well.share
+    if not shares:
+        raise ModflowError("wells is empty; expected a well for each device")
+    return [WellRow(device, row, share) for (device, row), share in shares.items()]
+
+
+def check_shares(wells: Iterable[WellRow]) -> None:
+    shares_by_device = defaultdict(list)
+    for well in wells:
+        shares_by_device[well.device].append(well.share)
+    for device, shares in shares_by_device.items():
+        if min(shares) < 0 or not (sum(shares) == 0 or math.isclose(sum(shares), 1)):
+            raise ModflowError(
+                f"the shares of device {device!r} are {shares}; expected non-negative shares that add up to 1 or 0"
+            )
+
+
+def condense_system(
+    matrix: Any, inflows: NDArray[numpy.float64], kept_rows: NDArray[numpy.int_]
+) -> tuple[Any, NDArray[numpy.float64]]:
+    """Eliminates all rows but `kept_rows`, whose solution is unchanged (a Schur complement)."""
+    other_rows = numpy.setdiff1d(numpy.arange(len(inflows)), kept_rows)
+    factors = scipy.sparse.linalg.splu(matrix[other_rows][:, other_rows].tocsc())
+    coupling, columns = matrix[kept_rows][:, other_rows], matrix[other_rows][:, kept_rows].tocsc()
+    complement = matrix[kept_rows][:, kept_rows].toarray()
+    for index in range(len(kept_rows)):
+        complement[:, [index]] -= coupling @ factors.solve(columns[:, [index]].toarray())
+    return scipy.sparse.csr_array(complement), inflows[kept_rows] - coupling @ factors.solve(
+        inflows[other_rows]
+    )
+
+
+def import_model(
+    simulation_directory: str | Path,
+    wells: Iterable[Well],
+    *,
+    stress_period: int = 0,
+    period_s: float = 300.0,
+    length_unit: str | None = None,
+    time_unit: str | None = None,
+    replace_wells: bool = True,
+    condense: bool | None = None,
+    library: str | Path | None = None,
+) -> Aquifer:
+    """Imports the first time step of `stress_period`, from 0, linearized at MODFLOW's solution.
+
+    `period_s` is the workflow's cycle length, in which each allocation is pumped. `length_unit` and `time_unit`
+    are for a model that declares none. With `replace_wells`, the allocations replace the model's own extraction
+    in the cells where devices pump, and otherwise add to it. `condense` keeps only the rows of the wells' cells;
+    by default, a model is condensed if it is large and that makes it smaller. `library` is the path of libmf6.
+    """
+    if not 0 < period_s < math.inf:
+        raise ModflowError(f"period_s is {period_s}; expected a finite number above 0")
+    model = FlowModel(Path(simulation_directory), find_library(library), stress_period)
+    unit_length_m = model.get_unit_length_m(length_unit)
+    unit_flow_m3 = unit_length_m**3 * period_s / model.get_unit_time_s(time_unit)
+    equations = model.compute_equations({})
+    well_rows = locate_wells(model, equations.nodes, wells)
+    check_shares(well_rows)
+
+    rows = numpy.arange(len(equations.nodes))
+    is_replaced = numpy.isin(rows, [well.row for well in well_rows if replace_wells and well.share > 0])
+    replaced_pumping_m3 = unit_flow_m3 * equations.pumping_rates * is_replaced
+    matrix = unit_flow_m3 / unit_length_m * equations.matrix
+    recharge = unit_flow_m3 * equations.inflows + replaced_pumping_m3
+
+    kept_rows = numpy.unique([well.row for well in well_rows])
+    if condense is None:
+        device_count = len({well.device for well in well_rows})
+        condense = len(rows) > MAX_ROWS_PER_DEVICE * device_count and len(kept_rows) ** 2 < matrix.nnz
+    if condense and len(kept_rows) < len(rows):
+        matrix, recharge = condense_system(matrix, recharge, kept_rows)
+        rows = kept_rows
+    return Aquifer(
+        matrix,
+        recharge,
+        [model.get_cell(node) for node in equations.nodes[rows]],
+        [well._replace(row=int(rows.searchsorted(well.row))) for well in well_rows],
+        Source(model, equations.nodes[rows], replaced_pumping_m3[rows], unit_length_m, unit_flow_m3),
+    )

@@ -1,0 +1,118 @@
+import os
+import shutil
+from dataclasses import replace
+
+import numpy
+import pytest
+from modflow_valley import GRAPH, REFERENCE_M3, Valley
+
+import nexmoor
+from nexmoor.modflow import ModflowError, Well, import_model
+
+pytestmark = pytest.mark.skipif(
+    not shutil.which("mf6") and not os.environ.get("CI"),
+    reason="mf6 is not on the PATH; install modflow6 from conda-forge",
+)
+
+ALLOCATIONS_M3 = {device: 0.25 * (device % 7) for device in GRAPH}
+INPUTS = {
+    device: {"moisture": 0.2 + device % 7 / 50, "priority": 1, "min_m3": 0, "max_m3": 2} for device in GRAPH
+}
+
+
+def import_valley(valley, directory, **options):
+    wells = valley.list_wells(valley.write_model(directory / "model"))
+    return import_model(directory / "model", wells, stress_period=int(valley.is_transient), **options)
+
+
+def compute_error_m(valley, aquifer, directory, allocations_m3):
+    expected = valley.compute_heads_m(directory / "reference", allocations_m3)
+    return abs(aquifer.compute_heads_m(allocations_m3) - [expected[cell] for cell in aquifer.cells]).max()
+
+
+@pytest.mark.parametrize(
+    ("layer_count", "method", "condense"), [(1, "direct", False), (2, "jacobi", False), (1, "auto", True)]
+)
+def test_a_mesh_settles_within_a_millimeter_of_modflow(tmp_path, layer_count, method, condense):
+    valley = Valley(layer_count=layer_count)
+    aquifer = import_valley(valley, tmp_path, condense=condense)
+    assert len(aquifer.cells) == (29 if condense else 705 * layer_count - 10)
+    deployment = aquifer.to_deployment(GRAPH, settings={"groundwater.method": method})
+    answers = nexmoor.simulate(deployment, INPUTS, {"quota_m3": 25}).answers
+    assert all(answer.is_settled for answer in answers["groundwater"].values())
+    allocations_m3 = {device: answer.value for device, answer in answers["allocation"].items()}
+    assert sum(allocations_m3.values()) == pytest.approx(25)
+    heads_m = valley.compute_heads_m(tmp_path / "reference", allocations_m3)
+    actual = numpy.hstack([answers["groundwater"][device].value for device in GRAPH])
+    assert actual == pytest.approx([heads_m[cell] for _, cell, _ in valley.list_screens()], abs=1e-4)
+
+
+@pytest.mark.parametrize(
+    "valley",
+    [
+        Valley(layer_count=2, length_unit=("feet", 0.3048), time_unit=("days", 86400.0)),
+        Valley(has_vertex_grid=True),
+        Valley(has_xt3d=True),
+        Valley(is_transient=True),
+    ],
+)
+def test_a_confined_model_matches_modflow_in_every_cell(tmp_path, valley):
+    aquifer = import_valley(valley, tmp_path)
+    assert sum(aquifer.replaced_pumping_m3.values()) == pytest.approx(sum(REFERENCE_M3.values()))
+    assert compute_error_m(valley, aquifer, tmp_path, ALLOCATIONS_M3) < 1e-5
+    assert aquifer.measure_error_m(ALLOCATIONS_M3) < 1e-5
+
+
+def test_allocations_may_add_to_the_pumping_of_the_model_in_another_period(tmp_path):
+    aquifer = import_valley(Valley(), tmp_path, replace_wells=False, period_s=600)
+    expected = Valley().compute_heads_m(tmp_path / "reference", dict.fromkeys(GRAPH, 0.5 + 1.0 / 2))
+    actual = aquifer.compute_heads_m(dict.fromkeys(GRAPH, 1.0))
+    assert actual == pytest.approx([expected[cell] for cell in aquifer.cells], abs=1e-5)
+
+
+@pytest.mark.parametrize(("has_newton", "expected_ratio"), [(False, 2), (True, 4)])
+def test_the_linearization_error_of_an_unconfined_model_has_the_stated_order(
+    tmp_path, has_newton, expected_ratio
+):
+    valley = Valley(is_confined=False, has_newton=has_newton)
+    aquifer = import_valley(valley, tmp_path)
+    assert compute_error_m(valley, aquifer, tmp_path, REFERENCE_M3) < 1e-5
+    near_m3, far_m3 = dict.fromkeys(GRAPH, 0.51), dict.fromkeys(GRAPH, 0.52)
+    far_error_m = aquifer.measure_error_m(far_m3)
+    assert far_error_m == pytest.approx(compute_error_m(valley, aquifer, tmp_path, far_m3), abs=1e-5)
+    assert far_error_m / aquifer.measure_error_m(near_m3) == pytest.approx(expected_ratio, rel=0.1)
+
+
+def test_the_files_of_the_model_are_unchanged(tmp_path):
+    model = Valley().write_model(tmp_path)
+    model.oc.head_filerecord = str(tmp_path / "model.hds")
+    model.oc.write()
+    (tmp_path / "model.hds").write_text("earlier results")
+
+    def read_files():
+        return {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+
+    expected = read_files()
+    import_model(tmp_path, Valley().list_wells(model)).measure_error_m(ALLOCATIONS_M3)
+    assert read_files() == expected
+
+
+def test_invalid_input_is_refused_with_the_cause(tmp_path):
+    valley = Valley(length_unit=(None, 1.0))
+    model = valley.write_model(tmp_path)
+    well, grid = valley.list_wells(model)[0], model.modelgrid
+    for wells, options, cause in [
+        ([well], {"length_unit": None}, "declares no length_unit"),
+        ([well], {"time_unit": "days"}, "declares 'seconds'"),
+        ([well], {"stress_period": 1}, "expected 0 to 0"),
+        ([Well("V-1", 0, 0)], {}, "V-1.* is outside the grid"),
+        ([Well("V-1", grid.xcellcenters[10, 3], grid.ycellcenters[10, 3])], {}, r"\(0, 10, 3\).* inactive"),
+        ([replace(well, layer=1)], {}, "must be from 0 to 0"),
+        ([well, well], {}, "add up to 1 or 0"),
+    ]:
+        with pytest.raises(ModflowError, match=cause):
+            import_model(tmp_path, wells, **{"length_unit": "meters"} | options)
+    model.npf.k = -1.0
+    model.npf.write()
+    with pytest.raises(ModflowError, match=r"(?i)hydraulic property K is <= 0"):
+        import_model(tmp_path, [well], length_unit="meters")
