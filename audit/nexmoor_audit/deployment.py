@@ -160,6 +160,7 @@ processor = "linear_solve"
 upstream = ["allocation"]
 matrix = {{ matrix_file = "aquifer.mtx" }}
 constant = {{ vector_file = "recharge.csv", column = "recharge" }}
+wells = false
 upstream_scale = -1
 method = "{plan.solver_method}"
 """

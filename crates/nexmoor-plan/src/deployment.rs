@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use nexmoor_core::NodeId;
-use nexmoor_core::manifest::{Link, Radio, Setting, Workflow};
+use nexmoor_core::manifest::{Link, Manifest, Radio, Setting, Workflow};
 
 use crate::address::check_addresses;
 use crate::files::{
@@ -15,7 +15,7 @@ use crate::files::{
     read_vector,
 };
 use crate::graph::Graph;
-use crate::workflow::{FileReference, parse_document};
+use crate::workflow::{DerivedFile, FileReference, SystemReader, parse_document};
 use crate::{IRRIGATION_WORKFLOW, LayoutSettings, PlanError, RADIO_PROFILES, RadioSettings, WorkflowLines};
 
 /// The largest mesh that is planned.
@@ -100,6 +100,17 @@ impl Deployment {
         overrides: &[(String, String)],
         reader: &TableReader,
     ) -> Result<Self, PlanError> {
+        Ok(Self::read_successor(directory, overrides, reader, None)?.0)
+    }
+
+    /// Like [`Self::read_with_reader`], but the devices of the `previous` plan keep their matrix rows. If that takes a
+    /// wells.csv which `directory` lacks, the file is returned too.
+    pub fn read_successor(
+        directory: &Path,
+        overrides: &[(String, String)],
+        reader: &TableReader,
+        previous: Option<&Manifest>,
+    ) -> Result<(Self, Option<DerivedFile>), PlanError> {
         let mut topology = Topology::read_directory(directory, reader)?;
         let data_files = RefCell::new(BTreeMap::new());
         let value_count = Cell::new(0);
@@ -121,10 +132,12 @@ impl Deployment {
         let mut document =
             parse_document(&text, workflow_path.as_deref(), IRRIGATION_WORKFLOW, overrides, &load_file)?;
         document.lines.data_files = data_files.take();
+        let derived_file = SystemReader { directory, reader, devices: &topology.device_index, previous }
+            .read_systems(&mut document)?;
         for (field_index, column) in &document.maximum_columns {
             topology.read_limit_column(column, &document.workflow.inputs[usize::from(*field_index)])?;
         }
-        Ok(Self {
+        let deployment = Self {
             devices: topology.devices,
             links: topology.links,
             radio: document.radio.build_radio(),
@@ -133,7 +146,8 @@ impl Deployment {
             maximum_columns: document.maximum_columns,
             layout: document.layout,
             workflow_lines: document.lines,
-        })
+        };
+        Ok((deployment, derived_file))
     }
 
     /// Returns a map from device names to ids.
@@ -178,7 +192,7 @@ pub(crate) fn find_disconnected_device(names: &[impl Display], links: &[Link]) -
 }
 
 /// Returns the path of the file `name`, or of `name.gz` if only that exists.
-fn find_data_file(directory: &Path, name: &str) -> PathBuf {
+pub(crate) fn find_data_file(directory: &Path, name: &str) -> PathBuf {
     let (path, compressed_path) = (directory.join(name), directory.join(format!("{name}.gz")));
     if !path.exists() && compressed_path.exists() { compressed_path } else { path }
 }

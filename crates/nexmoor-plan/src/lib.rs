@@ -24,6 +24,6 @@ pub use plan::{Plan, build_plan};
 pub use radio::{DEFAULT_RADIO_PROFILE, RADIO_PROFILES, RadioSettings, get_radio_profile};
 pub use report::{CutVertex, Prediction, Report, StageReport, SuggestedLink, format_list};
 pub use workflow::{
-    IRRIGATION_WORKFLOW, StageBuilder, WorkflowBuilder, WorkflowError, WorkflowLines,
+    DerivedFile, IRRIGATION_WORKFLOW, StageBuilder, WorkflowBuilder, WorkflowError, WorkflowLines,
     build_irrigation_workflow, parse_duration, parse_override, parse_workflow,
 };

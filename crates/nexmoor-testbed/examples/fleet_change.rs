@@ -14,35 +14,26 @@ use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 /// The update is submitted after the first round has settled.
 const SUBMIT_S: f64 = 60.0;
 
-fn remove_row_and_column(matrix: &SparseMatrix, index: u32) -> SparseMatrix {
-    let mut result = SparseMatrix { row_offsets: vec![0], ..SparseMatrix::default() };
-    for (_, offsets) in (0..).zip(matrix.row_offsets.windows(2)).filter(|(row, _)| *row != index) {
-        for entry in
-            (offsets[0] as usize..offsets[1] as usize).filter(|entry| matrix.columns[*entry] != index)
-        {
-            result.columns.push(matrix.columns[entry] - u32::from(matrix.columns[entry] > index));
-            result.values.push(matrix.values[entry]);
-        }
-        result.row_offsets.push(result.columns.len() as u32);
-    }
-    result
-}
-
+/// Retires a device as `nexmoor plan` does: the others get wells at their rows, and a coupled one holds its row.
 fn remove_device(deployment: &mut Deployment, index: u32) {
     deployment.devices.remove(index as usize);
     deployment.links.retain(|link| !link.nodes.contains(&NodeId(index)));
     for node in deployment.links.iter_mut().flat_map(|link| &mut link.nodes) {
         node.0 -= u32::from(node.0 > index);
     }
-    for setting in deployment.workflow.stages[2].settings.values_mut() {
-        match setting {
-            Setting::Matrix(matrix) => *matrix = Arc::new(remove_row_and_column(matrix, index)),
-            Setting::Vector(values) => {
-                *values = [&values[..index as usize], &values[index as usize + 1..]].concat().into();
-            }
-            _ => {}
-        }
-    }
+    let (device_count, settings) =
+        (deployment.devices.len() as u32, &mut deployment.workflow.stages[2].settings);
+    let Some(Setting::Matrix(matrix)) = settings.get("matrix") else { return };
+    let coupled_row =
+        matrix.get_row_entries(index).map(|entry| entry.0).find(|row| *row != index).unwrap_or(0);
+    let rows = (0..=device_count).map(|row| if row == index { coupled_row } else { row });
+    let row_devices = rows.map(|row| f64::from(row - u32::from(row > index))).collect();
+    let wells = (0..device_count).map(|device| (device, device + u32::from(device >= index), 1.0)).collect();
+    settings.insert("row_devices".into(), Setting::Vector(row_devices));
+    settings.insert(
+        "wells".into(),
+        Setting::Matrix(Arc::new(SparseMatrix::from_entries(device_count as usize, wells))),
+    );
 }
 
 /// Applies `change`, and returns the names of the replaced devices.

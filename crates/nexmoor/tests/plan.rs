@@ -130,14 +130,15 @@ fn the_next_plan_keeps_keys_and_addresses_and_archives_the_rest() {
 }
 
 #[test]
-fn reordering_devices_without_the_matrix_is_reported() {
+fn reordering_devices_without_wells_or_the_matrix_is_reported() {
     let project = Project::new(&["1", "2"]);
     let write_diagonal = |first: u32, second: u32| {
         let banner = "%%MatrixMarket matrix coordinate real general";
         project.write_file("aquifer.mtx", &format!("{banner}\n2 2 2\n1 1 {first}\n2 2 {second}\n"));
     };
-    let list_stale_stages =
-        || project.run_plan(&["--dry-run"]).unwrap()["changes"]["stale_matrix_stages"].take();
+    let list_stale_stages = || {
+        project.run_plan(&["--dry-run", "--set", "groundwater.wells=false"]).unwrap()["changes"]["stale_matrix_stages"].take()
+    };
     write_diagonal(2, 3);
     project.run_plan(&[]).unwrap();
     assert_eq!(list_stale_stages(), json!([]));

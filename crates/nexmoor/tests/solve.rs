@@ -99,10 +99,12 @@ fn tiny_and_uncoupled_systems_are_solved() {
 fn invalid_input_is_refused_with_the_cause_and_keeps_the_output_file() {
     let directory = write_system();
     write_array(&directory, "singular.mtx", 2, &[1.0, 2.0, 2.0, 4.0]);
+    write_array(&directory, "rounded.mtx", 2, &[0.333_333_4, -0.333_333_3, -0.333_333_3, 0.333_333_3]);
     write_array(&directory, "short.mtx", 1, &[1.0, 2.0]);
     fs::write(directory.path().join("x.mtx"), "earlier").unwrap();
     for (arguments, cause) in [
         ("singular.mtx short.mtx --simulate --out x.mtx", "singular: column"),
+        ("rounded.mtx short.mtx --simulate --out x.mtx", "singular within the 7 significant digits"),
         ("A.mtx short.mtx --out x.mtx", "short.mtx has 2 values, but A.mtx has 196 rows"),
         ("A.mtx b.mtx --devices 197", "only 196 rows"),
         ("A.mtx b.mtx --loss 20", "--loss is 20"),

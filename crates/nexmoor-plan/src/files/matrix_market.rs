@@ -171,12 +171,7 @@ pub fn read_matrix(path: &Path) -> Result<SparseMatrix, PlanError> {
         let message = format!("the size is {row_count} x {column_count}; the matrix must be square");
         return Err(PlanError::from_line(path, size_line, message));
     }
-    let find_offset = |row| entries.partition_point(|entry| entry.0 < row) as u32;
-    Ok(SparseMatrix {
-        row_offsets: (0..=row_count as u32).map(find_offset).collect(),
-        columns: entries.iter().map(|entry| entry.1).collect(),
-        values: entries.iter().map(|entry| entry.2).collect(),
-    })
+    Ok(SparseMatrix::from_entries(row_count, entries))
 }
 
 /// Reads a matrix with one column or one row as a dense vector.

@@ -35,6 +35,10 @@ impl DeviceIndex {
         Self { nodes: names.iter().cloned().zip((0..).map(NodeId)).collect(), names }
     }
 
+    pub(crate) fn get_names(&self) -> &[String] {
+        &self.names
+    }
+
     /// Returns the id of the device called `name`.
     pub fn get_node(&self, name: &str) -> Option<NodeId> {
         self.nodes.get(name).copied()

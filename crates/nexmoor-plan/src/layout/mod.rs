@@ -13,6 +13,7 @@ use nexmoor_core::Mesh;
 use nexmoor_core::manifest::{MAX_SITE_SIZE, Zone};
 
 pub(crate) use self::placement::{TEMPERATURE_HOP_COUNT, compute_soft_maximum};
+pub(crate) use self::rows::assign_rows;
 pub use self::rows::{RowPartition, partition_rows};
 pub(crate) use self::site::SITE_HOP_COUNT;
 use crate::PlanError;

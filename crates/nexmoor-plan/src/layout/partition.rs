@@ -32,13 +32,14 @@ fn list_couplings(stage: &StageSpec, node_count: usize) -> Vec<(usize, usize, u6
         (owner < node_count).then_some(owner)
     };
     let mut couplings = Vec::new();
-    for setting in stage.settings.values() {
+    for (key, setting) in &stage.settings {
         let Setting::Matrix(matrix) = setting else { continue };
         for (row, offsets) in matrix.row_offsets.windows(2).enumerate() {
             let columns = matrix.columns.get(offsets[0] as usize..offsets[1] as usize).unwrap_or_default();
-            couplings.extend(
-                columns.iter().filter_map(|column| Some((get_owner(row)?, get_owner(*column as usize)?, 1))),
-            );
+            // The matrix of wells has one row for each device.
+            let device = if key == "wells" { (row < node_count).then_some(row) } else { get_owner(row) };
+            couplings
+                .extend(columns.iter().filter_map(|column| Some((device?, get_owner(*column as usize)?, 1))));
         }
     }
     couplings

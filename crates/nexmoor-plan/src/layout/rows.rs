@@ -1,4 +1,6 @@
-//! Spreads the rows of a sparse matrix over devices, and links the devices, for a mesh that exists only to solve it.
+//! Decides which device holds each row of a sparse matrix, in a given mesh or in one that exists only to solve it.
+
+use std::collections::{BTreeSet, VecDeque};
 
 use nexmoor_core::manifest::SparseMatrix;
 
@@ -15,6 +17,46 @@ pub struct RowPartition {
     pub row_devices: Vec<u32>,
     /// The links, each listed once. The mesh stays connected without any devices that are not adjacent in index.
     pub edges: Vec<(u32, u32)>,
+}
+
+fn build_coupling_graph(matrix: &SparseMatrix) -> Graph {
+    let list_edges =
+        |row| matrix.get_row_entries(row as u32).map(move |(column, _)| (row, column as usize, 1));
+    Graph::from_edges(matrix.get_row_count(), (0..matrix.get_row_count()).flat_map(list_edges))
+}
+
+/// Returns the index of the device that holds each row of `matrix`. `wells` has the rows of each device's wells.
+///
+/// Each device's rows grow outward from its wells along the couplings, and the device with the fewest goes next.
+pub(crate) fn assign_rows(matrix: &SparseMatrix, wells: &SparseMatrix) -> Vec<u32> {
+    let (couplings, devices) = (build_coupling_graph(matrix), 0..wells.get_row_count());
+    let list_wells = |device| wells.get_row_entries(device as u32).map(|well| well.0 as usize).collect();
+    let mut frontiers: Vec<VecDeque<usize>> = devices.clone().map(list_wells).collect();
+    // Pairs of a row count and a device. An idle device has an empty frontier.
+    let (mut active, mut idle): (BTreeSet<_>, _) =
+        (devices.map(|device| (0, device)).collect(), BTreeSet::new());
+    let (mut row_devices, mut rows) = (vec![None; matrix.get_row_count()], 0..matrix.get_row_count());
+    loop {
+        while let Some((row_count, device)) = active.pop_first() {
+            let frontier = &mut frontiers[device];
+            if let Some(row) =
+                std::iter::from_fn(|| frontier.pop_front()).find(|row| row_devices[*row].is_none())
+            {
+                row_devices[row] = Some(device as u32);
+                frontier.extend(couplings.get_edges(row).iter().map(|edge| edge.0));
+                active.insert((row_count + 1, device));
+            } else {
+                idle.insert((row_count, device));
+            }
+        }
+        // A part of the matrix without any well.
+        let (Some(row), Some(entry)) = (rows.find(|row| row_devices[*row].is_none()), idle.pop_first())
+        else {
+            return row_devices.into_iter().flatten().collect();
+        };
+        frontiers[entry.1].push_back(row);
+        active.insert(entry);
+    }
 }
 
 /// Appends the rows of each of `device_count` devices to `parts`, by recursive bisection of the couplings.
@@ -43,13 +85,8 @@ fn split_rows(couplings: &Graph, rows: Vec<usize>, device_count: usize, parts: &
 
 /// Partitions the rows of `matrix` over `device_count` devices, limited to the range from 1 to the row count.
 pub fn partition_rows(matrix: &SparseMatrix, device_count: usize) -> RowPartition {
-    let row_count = matrix.row_offsets.len().saturating_sub(1);
-    let entries = matrix.row_offsets.windows(2).enumerate().flat_map(|(row, offsets)| {
-        matrix.columns[offsets[0] as usize..offsets[1] as usize]
-            .iter()
-            .map(move |column| (row, *column as usize, 1))
-    });
-    let (couplings, mut parts) = (Graph::from_edges(row_count, entries), Vec::new());
+    let (row_count, couplings, mut parts) =
+        (matrix.get_row_count(), build_coupling_graph(matrix), Vec::new());
     split_rows(&couplings, (0..row_count).collect(), device_count.min(row_count).max(1), &mut parts);
     let mut row_devices = vec![0; row_count];
     (0..).zip(&parts).for_each(|(device, rows)| rows.iter().for_each(|row| row_devices[*row] = device));

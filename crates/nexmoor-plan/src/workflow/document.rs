@@ -1,5 +1,6 @@
 //! Translates a workflow.toml and its overrides into calls of [`WorkflowBuilder`].
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use serde::de::DeserializeOwned;
 use toml::{Table, Value};
 
 use super::options::{Options, convert_value};
+use super::system::SystemFiles;
 use super::{StageBuilder, WorkflowBuilder, WorkflowLines};
 use crate::files::count_lines;
 use crate::{LayoutSettings, PlanError, RadioSettings};
@@ -34,6 +36,8 @@ pub(crate) struct Document {
     /// Pairs of an input field's index and the nodes.csv column that lowers its maximum.
     pub(crate) maximum_columns: Vec<(u16, String)>,
     pub(crate) lines: WorkflowLines,
+    /// The files of each `linear_solve` stage that are still to be read.
+    pub(super) systems: BTreeMap<String, SystemFiles>,
 }
 
 /// One `[[input]]`, `[[parameter]]` or `[[stage]]`, from which keys are removed as they are read.
@@ -108,6 +112,17 @@ impl<'a> Entry<'a> {
             }
             _ => return Err(self.build_error(key, &format!("{value} is not a valid setting"))),
         })
+    }
+
+    fn take_system_files(&mut self) -> Result<SystemFiles, PlanError> {
+        let mut files = SystemFiles { wells: self.take_optional("wells")?, constant: None };
+        if let Some(Ok(FileReference::Vector { vector_file, column: Some(column) })) =
+            self.table.get("constant").cloned().map(convert_value)
+        {
+            self.table.remove("constant");
+            files.constant = Some((vector_file, column));
+        }
+        Ok(files)
     }
 
     fn into_stage(mut self, load_file: LoadFile) -> Result<StageBuilder, PlanError> {
@@ -205,11 +220,15 @@ pub(crate) fn parse_document(
         builder = builder.add_parameter(&entry.name, range, default);
         entry.refuse_other_keys("default")?;
     }
-    for entry in stages {
+    let mut systems = BTreeMap::new();
+    for mut entry in stages {
+        if entry.table.get("processor").and_then(Value::as_str) == Some("linear_solve") {
+            systems.insert(entry.name.clone(), entry.take_system_files()?);
+        }
         builder = builder.add_stage(entry.into_stage(load_file)?);
     }
     let workflow = builder.build().map_err(|error| {
         lines.build_error(&format!("{}.{}.{}", error.section, error.name, error.key), &error)
     })?;
-    Ok(Document { workflow, radio: options.radio, layout: options.layout, maximum_columns, lines })
+    Ok(Document { workflow, radio: options.radio, layout: options.layout, maximum_columns, lines, systems })
 }

@@ -4,6 +4,7 @@ mod builder;
 mod document;
 mod lines;
 mod options;
+mod system;
 
 use std::sync::Arc;
 
@@ -13,6 +14,9 @@ pub use self::builder::{StageBuilder, WorkflowBuilder, WorkflowError};
 pub(crate) use self::document::{FileReference, parse_document};
 pub use self::lines::WorkflowLines;
 pub use self::options::parse_duration;
+pub use self::system::DerivedFile;
+pub(crate) use self::system::SystemReader;
+use self::system::WellsReference;
 use crate::PlanError;
 
 /// The built-in irrigation workflow, as the text of a workflow.toml.
@@ -20,9 +24,12 @@ pub const IRRIGATION_WORKFLOW: &str = include_str!("irrigation.toml");
 
 /// Parses the text of a workflow.toml that names no files.
 pub fn parse_workflow(text: &str) -> Result<Workflow, PlanError> {
-    let refuse_file =
-        |_: &str, _| Err(PlanError::new("a workflow that names a file must be read from a directory"));
-    Ok(parse_document(text, Some("workflow.toml".as_ref()), "", &[], &refuse_file)?.workflow)
+    let error = PlanError::new("a workflow that names a file must be read from a directory");
+    let document = parse_document(text, Some("workflow.toml".as_ref()), "", &[], &|_, _| Err(error.clone()))?;
+    let names_file = (document.systems.values()).any(|files| {
+        files.constant.is_some() || !matches!(files.wells, None | Some(WellsReference::Flag(false)))
+    });
+    if names_file { Err(error) } else { Ok(document.workflow) }
 }
 
 /// Returns the built-in irrigation workflow for an aquifer that is in memory. `overrides` are as in
@@ -37,7 +44,13 @@ pub fn build_irrigation_workflow(
         FileReference::Matrix { .. } => Ok(Setting::Matrix(aquifer.clone())),
         FileReference::Vector { .. } => Ok(Setting::Vector(recharge.into())),
     };
-    Ok(parse_document("", None, IRRIGATION_WORKFLOW, overrides, &load_file)?.workflow)
+    let mut document = parse_document("", None, IRRIGATION_WORKFLOW, overrides, &load_file)?;
+    for stage in
+        document.workflow.stages.iter_mut().filter(|stage| document.systems.contains_key(&stage.name))
+    {
+        stage.settings.entry("constant".into()).or_insert_with(|| Setting::Vector(recharge.into()));
+    }
+    Ok(document.workflow)
 }
 
 /// Splits a command line's `KEY=VALUE` override.

@@ -68,7 +68,7 @@ impl Default for CheckOptions {
 #[allow(missing_docs)]
 pub enum CheckError {
     #[error(
-        "the central solver covers only the built-in irrigation workflow with one aquifer row per device; only \
+        "the central solver covers only the built-in irrigation workflow with one well per device; only \
          its methods, input limits and policy may differ"
     )]
     UnsupportedWorkflow,

@@ -41,7 +41,11 @@ pub fn build_solver(workflow: &Workflow) -> Result<CentralSolver, CheckError> {
         (Some(Setting::Matrix(aquifer)), Some(Setting::Vector(recharge)))
             if is_irrigation && aquifer.row_offsets.len() == recharge.len() + 1 =>
         {
-            CentralSolver::new(aquifer, recharge.to_vec())
+            let solver = CentralSolver::new(aquifer, recharge.to_vec())?;
+            match get_setting(2, "wells") {
+                Some(Setting::Matrix(wells)) => solver.set_wells(wells),
+                _ => Ok(solver),
+            }
         }
         _ => Err(CheckError::UnsupportedWorkflow),
     }
@@ -51,7 +55,7 @@ impl<'a> Model<'a> {
     pub fn new(scenario: &'a Scenario) -> Result<Self, CheckError> {
         let (deployment, node_count) = (&scenario.deployment, scenario.get_node_count());
         let solver = build_solver(&deployment.workflow)?;
-        if solver.get_row_count() != node_count {
+        if solver.get_device_count() != node_count {
             return Err(CheckError::UnsupportedWorkflow);
         }
         let (mut graph, mut link_delays_us) = (Graph::new(node_count), vec![Vec::new(); node_count]);

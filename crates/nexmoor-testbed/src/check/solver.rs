@@ -44,6 +44,8 @@ pub struct CentralSolver {
     factors: Nmrc<f64>,
     column_order: Vec<usize>,
     recharge: Vec<f64>,
+    /// The row and the share of each device's well.
+    wells: Vec<(u32, f64)>,
 }
 
 impl CentralSolver {
@@ -64,12 +66,25 @@ impl CentralSolver {
         let factors = rsparse::lu(&matrix, &mut analysis, 0.1).map_err(|_| CheckError::SingularAquifer)?;
         let column_order =
             (0..size).map(|k| analysis.q.as_ref().map_or(k, |order| order[k] as usize)).collect();
-        Ok(Self { matrix, factors, column_order, recharge })
+        Ok(Self {
+            matrix,
+            factors,
+            column_order,
+            recharge,
+            wells: (0..size as u32).map(|row| (row, 1.0)).collect(),
+        })
+    }
+
+    /// Moves each device to the row of its well. A device with several wells has no scalar answer to check.
+    pub fn set_wells(mut self, wells: &SparseMatrix) -> Result<Self, CheckError> {
+        self.wells = wells.columns.iter().copied().zip(wells.values.iter().copied()).collect();
+        let has_one_well_each = wells.row_offsets.iter().copied().eq(0..=self.wells.len() as u32);
+        has_one_well_each.then_some(self).ok_or(CheckError::UnsupportedWorkflow)
     }
 
     /// Returns the number of devices.
-    pub fn get_row_count(&self) -> usize {
-        self.recharge.len()
+    pub fn get_device_count(&self) -> usize {
+        self.wells.len()
     }
 
     /// Solves all stages. `inputs` has one element per device, which is `None` unless the device contributes.
@@ -81,13 +96,20 @@ impl CentralSolver {
                 sum_accurately(inputs.iter().flatten().map(|input| input[0])) / contributor_count as f64;
             values.push(vec![mean; inputs.len()]);
             if let Some(allocations) = quota_m3.and_then(|quota_m3| allocate_quota(inputs, mean, quota_m3)) {
-                let right_side: Vec<_> = self.recharge.iter().zip(&allocations).map(|(r, x)| r - x).collect();
+                let mut right_side = self.recharge.clone();
+                for ((row, share), allocation) in self.wells.iter().zip(&allocations) {
+                    right_side[*row as usize] -= share * allocation;
+                }
                 values.extend([allocations, self.solve_heads(&right_side)]);
             }
         }
         let get_largest =
             |stage: &Vec<f64>| stage.iter().fold(0.0, |largest, value| value.abs().max(largest));
-        Solution { contributor_count, largest_magnitudes: values.iter().map(get_largest).collect(), values }
+        let largest_magnitudes = values.iter().map(get_largest).collect();
+        if let Some(heads) = values.get_mut(2) {
+            *heads = self.wells.iter().map(|(row, _)| heads[*row as usize]).collect();
+        }
+        Solution { contributor_count, largest_magnitudes, values }
     }
 
     fn solve_heads(&self, right_side: &[f64]) -> Vec<f64> {

@@ -2,8 +2,9 @@
 
 use std::path::Path;
 
+use nexmoor_core::Manifest;
 use nexmoor_plan::files::{Encoding, TableReader};
-use nexmoor_plan::{Deployment, PlanError};
+use nexmoor_plan::{Deployment, DerivedFile, PlanError};
 use nexmoor_testbed::scenario::Scenario;
 
 #[derive(clap::Args)]
@@ -21,10 +22,16 @@ fn print_notes(notes: &[String]) {
 }
 
 impl InputArguments {
-    /// Returns a deployment, and the notes on its files.
-    pub fn read_deployment(&self, directory: &Path) -> Result<(Deployment, Vec<String>), PlanError> {
+    /// Returns the result of [`Deployment::read_successor`], and the notes on the files.
+    pub fn read_deployment(
+        &self,
+        directory: &Path,
+        previous: Option<&Manifest>,
+    ) -> Result<(Deployment, Option<DerivedFile>, Vec<String>), PlanError> {
         let reader = TableReader::new(self.encoding);
-        Ok((Deployment::read_with_reader(directory, &self.overrides, &reader)?, reader.list_notes()))
+        let (deployment, derived_file) =
+            Deployment::read_successor(directory, &self.overrides, &reader, previous)?;
+        Ok((deployment, derived_file, reader.list_notes()))
     }
 
     /// Reads a scenario, and prints the notes on its files to standard error.
@@ -39,7 +46,7 @@ impl InputArguments {
         if directory.join("scenario.json").symlink_metadata().is_ok() {
             return self.read_scenario(directory);
         }
-        let (deployment, notes) = self.read_deployment(directory)?;
+        let (deployment, _, notes) = self.read_deployment(directory, None)?;
         print_notes(&notes);
         Ok(Scenario { cycle_count: 0, ..Scenario::new(deployment) })
     }

@@ -50,6 +50,9 @@ pub(super) struct Arguments {
     /// The method
     #[arg(long, default_value = "direct", value_parser = ["direct", "jacobi", "auto"])]
     method: String,
+    /// Take the entries of A as exact. Otherwise A is refused if it is singular within the rounding of their digits
+    #[arg(long)]
+    assume_exact_matrix: bool,
     /// The fraction of frames that each link loses, up to 0.5
     #[arg(long, default_value_t = 0.0, value_name = "FRACTION")]
     loss: f32,
@@ -173,6 +176,7 @@ fn build_scenario(
             "row_devices",
             Setting::Vector(partition.row_devices.iter().copied().map(f64::from).collect()),
         )
+        .set_setting("assume_exact_matrix", Setting::Flag(arguments.assume_exact_matrix))
         .set_text("method", &arguments.method)
         .set_text("answer", "cell");
     let policy = Policy {

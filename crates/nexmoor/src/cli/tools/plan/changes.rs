@@ -73,7 +73,7 @@ impl fmt::Display for FleetChanges {
     }
 }
 
-/// A matrix refers to devices by index, so reordering nodes.csv alone gives a valid but different system.
+/// Without wells, a matrix refers to devices by index, so reordering nodes.csv alone gives a valid but different system.
 fn list_stale_matrix_stages(previous: &Manifest, current: &Manifest) -> Vec<String> {
     let previous_indexes: HashMap<_, _> =
         previous.devices.iter().map(|device| &device.name).zip(0..).collect();
@@ -86,7 +86,8 @@ fn list_stale_matrix_stages(previous: &Manifest, current: &Manifest) -> Vec<Stri
             return false;
         };
         let is_unchanged = |key: &str| previous_stage.settings.get(key) == stage.settings.get(key);
-        is_unchanged("row_devices")
+        !stage.settings.contains_key("wells")
+            && is_unchanged("row_devices")
             && stage
                 .settings
                 .iter()

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use anyhow::{Context as _, ensure};
 use nexmoor_agent::DeviceName;
 use nexmoor_core::manifest::Device;
-use nexmoor_plan::{DeviceSpec, KeySource, Report, build_plan};
+use nexmoor_plan::{DerivedFile, DeviceSpec, KeySource, Report, build_plan};
 use serde::Serialize;
 
 use self::changes::FleetChanges;
@@ -45,6 +45,8 @@ struct Summary {
     report: Report<DeviceName>,
     /// What was ignored, converted or defaulted in the input files.
     input_notes: Vec<String>,
+    /// The path of the wells file that this plan adds to the input files, unless it is a dry run.
+    derived_wells_file: Option<String>,
     /// `None` for a mesh's first plan.
     changes: Option<FleetChanges>,
     /// `None` in a dry run.
@@ -59,6 +61,12 @@ impl Summary {
         }
         if let Some(changes) = &self.changes {
             text += &changes.to_string();
+        }
+        if let Some(path) = &self.derived_wells_file {
+            let verb = if self.output_directory.is_some() { "Wrote" } else { "Would write" };
+            text += &format!(
+                "{verb} {path}, which keeps each device at its matrix row. Keep it with the input files.\n"
+            );
         }
         text + &match &self.output_directory {
             Some(directory) if self.changes.is_some() => format!(
@@ -104,13 +112,14 @@ fn fill_addresses(
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
     let Arguments { input_directory, output_directory, input, replaced, base_port, dry_run } = arguments;
     let spinner = start_spinner("planning");
-    let (mut deployment, input_notes) = input.read_deployment(&input_directory)?;
     let output = output_directory.as_deref().map(OutputDirectory::open).transpose()?;
     let previous = output.as_ref().and_then(OutputDirectory::get_previous_plan);
     ensure!(
         previous.is_some() || replaced.is_empty(),
         "--replace needs an earlier plan in the directory that --out names"
     );
+    let (mut deployment, derived_wells, input_notes) =
+        input.read_deployment(&input_directory, previous.map(|(_, manifest)| manifest))?;
     let previous_devices = previous.map(|(_, manifest)| manifest.devices.as_slice());
     fill_addresses(&mut deployment.devices, previous_devices.unwrap_or_default(), base_port)?;
 
@@ -123,6 +132,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     let changes =
         previous.map(|(_, manifest)| FleetChanges::from_manifests(manifest, plan.mesh.get_manifest()));
     if let Some(output) = output.as_ref().filter(|_| !dry_run) {
+        derived_wells.iter().try_for_each(DerivedFile::write_file)?;
         let obsolete = changes.iter().flat_map(|changes| changes.replaced.iter().chain(&changes.retired));
         output
             .write_plan(&plan, obsolete)
@@ -131,6 +141,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     let summary = Summary {
         report: Report::build(&plan, DeviceName),
         input_notes,
+        derived_wells_file: derived_wells.map(|file| file.path.display().to_string()),
         changes,
         output_directory: output_directory.filter(|_| !dry_run).map(|path| path.display().to_string()),
     };

@@ -1,0 +1,131 @@
+//! The files of a `linear_solve` stage that refer to the rows of its matrix, and so are read after it.
+
+mod constant;
+mod succession;
+mod wells;
+
+use std::fs::File;
+use std::io::Write as _;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use nexmoor_core::manifest::{Manifest, Setting, StageSpec};
+use serde::Deserialize;
+
+use self::constant::read_constant;
+use self::succession::derive_wells;
+use self::wells::Wells;
+use super::WorkflowLines;
+use super::document::Document;
+use crate::PlanError;
+use crate::deployment::find_data_file;
+use crate::files::{DeviceIndex, TableReader};
+use crate::layout::assign_rows;
+
+const DEFAULT_WELLS_FILE: &str = "wells.csv";
+
+/// The value of the setting `wells`. `true` requires the default file.
+#[derive(Deserialize)]
+#[serde(untagged, deny_unknown_fields, expecting = "expected { wells_file = \"...\" }, true or false")]
+pub(super) enum WellsReference {
+    Flag(bool),
+    File { wells_file: String },
+}
+
+/// The settings of one stage that [`SystemReader`] resolves.
+pub(super) struct SystemFiles {
+    pub(super) wells: Option<WellsReference>,
+    /// The file name and the column of a `constant` in a CSV file.
+    pub(super) constant: Option<(String, String)>,
+}
+
+/// An input file that was derived from the previous plan. Later plans need it, so it must be saved with this one.
+#[derive(Clone, Debug)]
+pub struct DerivedFile {
+    /// Where to save it. No file exists there.
+    pub path: PathBuf,
+    bytes: Vec<u8>,
+}
+
+impl DerivedFile {
+    /// Creates the file durably. It replaces no other file.
+    pub fn write_file(&self) -> Result<(), PlanError> {
+        File::create_new(&self.path)
+            .and_then(|mut file| file.write_all(&self.bytes).and_then(|()| file.sync_all()))
+            .map_err(|error| {
+                PlanError::from_file(&self.path, format!("cannot save the devices' matrix rows: {error}"))
+            })
+    }
+}
+
+pub(crate) struct SystemReader<'a> {
+    pub(crate) directory: &'a Path,
+    pub(crate) reader: &'a TableReader,
+    pub(crate) devices: &'a DeviceIndex,
+    pub(crate) previous: Option<&'a Manifest>,
+}
+
+impl SystemReader<'_> {
+    /// Adds the settings `wells`, `row_devices` and `constant` to the stages of `document`.
+    pub(crate) fn read_systems(&self, document: &mut Document) -> Result<Option<DerivedFile>, PlanError> {
+        let mut derived_file = None;
+        for spec in &mut document.workflow.stages {
+            if let Some(files) = document.systems.get(&spec.name) {
+                derived_file = derived_file.or(self.read_system(spec, files, &mut document.lines)?);
+            }
+        }
+        Ok(derived_file)
+    }
+
+    fn read_system(
+        &self,
+        spec: &mut StageSpec,
+        files: &SystemFiles,
+        lines: &mut WorkflowLines,
+    ) -> Result<Option<DerivedFile>, PlanError> {
+        // The processor refuses a stage without a matrix.
+        let Some(Setting::Matrix(matrix)) = spec.settings.get("matrix").cloned() else { return Ok(None) };
+        let (row_count, device_count) = (matrix.get_row_count(), self.devices.get_names().len());
+        let path = match &files.wells {
+            Some(WellsReference::File { wells_file }) => find_data_file(self.directory, wells_file),
+            _ => find_data_file(self.directory, DEFAULT_WELLS_FILE),
+        };
+        let refuse = |cause: String| PlanError::from_file(&path, cause);
+        let is_implicit = files.wells.is_none() && path.symlink_metadata().is_err();
+        let wells = match (&files.wells, is_implicit, self.previous) {
+            (Some(WellsReference::Flag(false)), ..) | (_, true, None) => None,
+            (_, true, Some(previous)) => derive_wells(previous, spec, self.devices).map_err(refuse)?,
+            (_, false, _) => Some(Wells::read_file(self.reader, &path, self.devices, row_count)?),
+        };
+        if let Some(wells) = &wells {
+            let shares = wells.to_matrix(self.devices.get_names()).map_err(|name| {
+                refuse(match is_implicit {
+                    true => format!(
+                        "device {name} is new, and others were retired or reordered, so its row is ambiguous; plan \
+                         without it first, which writes this file, and then add its well"
+                    ),
+                    false => format!("device {name} has no well; add a line, with a share of 0 if it does not pump"),
+                })
+            })?;
+            spec.settings.entry("row_devices".into()).or_insert_with(|| {
+                Setting::Vector(assign_rows(&matrix, &shares).into_iter().map(f64::from).collect())
+            });
+            spec.settings.insert("wells".into(), Setting::Matrix(Arc::new(shares)));
+        } else if is_implicit && row_count != device_count && !spec.settings.contains_key("row_devices") {
+            let message = format!(
+                "the matrix has {row_count} rows and nodes.csv has {device_count} devices; list each node_id and its \
+                 row in {DEFAULT_WELLS_FILE}, or, after a retirement, plan with the previous plan as --out"
+            );
+            return Err(lines.build_error(&format!("stage.{}.matrix", spec.name), message));
+        }
+        if let Some((name, column)) = &files.constant {
+            let path = find_data_file(self.directory, name);
+            let values = read_constant(self.reader, &path, column, self.devices, wells.as_ref(), row_count)?;
+            spec.settings.insert("constant".into(), Setting::Vector(values.into()));
+            lines.data_files.insert(format!("stage.{}.constant", spec.name), path);
+        }
+        let Some(wells) = wells.filter(|_| is_implicit) else { return Ok(None) };
+        let bytes = wells.format_file().map_err(|error| refuse(error.to_string()))?;
+        Ok(Some(DerivedFile { path, bytes }))
+    }
+}

@@ -1,0 +1,72 @@
+//! Keeps each device at its matrix row from one plan to the next, in a stage that has no wells file.
+//!
+//! Without that file, row k belongs to the k-th device, so a retirement or a sort would give a different aquifer.
+
+use nexmoor_core::manifest::{Manifest, Setting, SparseMatrix, StageSpec};
+
+use super::wells::Wells;
+use crate::files::DeviceIndex;
+
+/// Returns whether `matrix` is `previous` with row and column k moved to `indexes[k]`. Added rows may change the diagonal.
+fn is_permutation(previous: &SparseMatrix, matrix: &SparseMatrix, indexes: &[u32]) -> bool {
+    let has_added_rows = matrix.get_row_count() > indexes.len();
+    let is_row_kept = |(row, index): (u32, &u32)| {
+        let mut entries = previous.get_row_entries(row).filter(|entry| !(has_added_rows && entry.0 == row));
+        (*index as usize) < matrix.get_row_count()
+            && entries.all(|(column, value)| {
+                matrix.get_row_entries(*index).any(|entry| entry == (indexes[column as usize], value))
+            })
+    };
+    previous.get_row_count() == indexes.len() && (0..).zip(indexes).all(is_row_kept)
+}
+
+/// Returns the wells that keep the devices of `previous` at their rows of `spec`, or `None` if the order of `devices`
+/// does. The error is the cause, if the rows are ambiguous.
+pub(super) fn derive_wells(
+    previous: &Manifest,
+    spec: &StageSpec,
+    devices: &DeviceIndex,
+) -> Result<Option<Wells>, String> {
+    let mut stages = previous.workflow.stages.iter().filter(|stage| stage.processor == spec.processor);
+    let has_same = |stage: &StageSpec, key: &str| stage.settings.get(key) == spec.settings.get(key);
+    let stage = stages.clone().find(|stage| stage.name == spec.name);
+    let Some(stage) = stage.or_else(|| stages.find(|stage| has_same(stage, "matrix"))) else {
+        return Ok(None);
+    };
+    let refuse = |cause: &str| {
+        Err(format!(
+            "{cause}. If the order of nodes.csv gives each device the right rows, set {}.wells=false",
+            spec.name
+        ))
+    };
+    if stage.settings.contains_key("wells") {
+        return refuse("the file is missing, but the previous plan had wells; restore it");
+    }
+    let names = previous.devices.iter().map(|device| device.name.as_str());
+    let indexes: Vec<_> = names.clone().map(|name| Some(devices.get_node(name)?.0)).collect();
+    let is_reordered = (0..).zip(&indexes).any(|(row, index)| index.is_some_and(|index| index != row));
+    if !is_reordered && devices.get_names().len() >= indexes.len() {
+        return Ok(None);
+    }
+    if !has_same(stage, "row_devices") {
+        return Ok(None);
+    }
+    if spec.settings.contains_key("row_devices") {
+        return refuse("the file is missing, and nodes.csv changed its order while row_devices did not");
+    }
+    if has_same(stage, "matrix") {
+        return Ok(Some(Wells::from_names(names)));
+    }
+    let indexes: Option<Vec<u32>> = indexes.into_iter().collect();
+    match (stage.settings.get("matrix"), spec.settings.get("matrix"), indexes) {
+        (Some(Setting::Matrix(old)), Some(Setting::Matrix(new)), Some(indexes))
+            if is_permutation(old, new, &indexes) =>
+        {
+            Ok(None)
+        }
+        _ => refuse(
+            "the file is missing, and the matrix changed while devices were retired or reordered. Deleting a row and \
+             column fixes that head at 0, so restore the matrix, or list each node_id and its row in this file",
+        ),
+    }
+}
