@@ -1,5 +1,7 @@
 //! What the clients of a scenario submit, where and when. It depends only on the scenario and the seed.
 
+use std::collections::HashSet;
+
 use nexmoor_core::NodeId;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -107,25 +109,51 @@ fn schedule_parameters(scenario: &Scenario, seed: u64) -> Vec<ParameterSubmissio
 /// Returns, in ascending order, the largest set of devices that stay honest, running and connected from
 /// `start_s` to `end_s`.
 pub fn find_main_mesh(scenario: &Scenario, start_s: f64, end_s: f64) -> Vec<NodeId> {
-    let mut is_faulty = vec![false; scenario.get_node_count()];
-    let mut links: Vec<_> = scenario.deployment.links.iter().map(|link| link.nodes).collect();
-    for fault in scenario.faults.iter().filter(|fault| fault.overlaps_interval(start_s, end_s)) {
-        match &fault.kind {
-            FaultKind::Partition { sides, .. } => {
-                let is_cut = build_cut_predicate(sides, is_faulty.len());
-                links.retain(|link| !is_cut(link));
+    WorkingMesh::new(scenario, start_s, end_s).find_largest_component(|_| true)
+}
+
+/// The links that work, and the devices that are honest and running, throughout an interval.
+pub(crate) struct WorkingMesh {
+    graph: Graph,
+    is_faulty: Vec<bool>,
+}
+
+impl WorkingMesh {
+    pub fn new(scenario: &Scenario, start_s: f64, end_s: f64) -> Self {
+        let mut dead_links = HashSet::new();
+        let mut is_faulty = vec![false; scenario.get_node_count()];
+        let mut links: Vec<_> = scenario.deployment.links.iter().map(|link| link.nodes).collect();
+        for fault in scenario.faults.iter().filter(|fault| fault.overlaps_interval(start_s, end_s)) {
+            match &fault.kind {
+                FaultKind::Partition { sides, .. } => {
+                    let is_cut = build_cut_predicate(sides, is_faulty.len());
+                    links.retain(|link| !is_cut(link));
+                }
+                FaultKind::OneWayLink => {
+                    dead_links.extend([[fault.nodes[0], fault.nodes[1]], [fault.nodes[1], fault.nodes[0]]])
+                }
+                kind if kind.is_outage() || kind.is_corrupt_firmware() => {
+                    fault.nodes.iter().for_each(|node| is_faulty[node.to_index()] = true);
+                }
+                _ => {}
             }
-            FaultKind::OneWayLink => {
-                links.retain(|nodes| !nodes.iter().all(|node| fault.nodes.contains(node)))
-            }
-            kind if kind.is_outage() || kind.is_corrupt_firmware() => {
-                fault.nodes.iter().for_each(|node| is_faulty[node.to_index()] = true);
-            }
-            _ => {}
         }
+        links.retain(|link| !dead_links.contains(link));
+        let mut graph = Graph::new(is_faulty.len());
+        links.iter().for_each(|[first, second]| graph.add_edge(first.to_index(), second.to_index()));
+        Self { graph, is_faulty }
     }
-    let mut graph = Graph::new(is_faulty.len());
-    links.iter().for_each(|[first, second]| graph.add_edge(first.to_index(), second.to_index()));
-    let is_member = graph.find_largest_component(|index| !is_faulty[index]);
-    (0..is_member.len() as u32).map(NodeId).filter(|node| is_member[node.to_index()]).collect()
+
+    /// Returns a label for the component of each working device.
+    pub fn label_components(&self) -> Vec<Option<usize>> {
+        self.graph.label_components(|index| !self.is_faulty[index])
+    }
+
+    /// Returns, in ascending order, the largest connected set of working devices with `is_included`.
+    pub fn find_largest_component(&self, is_included: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        let is_member = self
+            .graph
+            .find_largest_component(|index| !self.is_faulty[index] && is_included(NodeId(index as u32)));
+        (0..is_member.len() as u32).map(NodeId).filter(|node| is_member[node.to_index()]).collect()
+    }
 }

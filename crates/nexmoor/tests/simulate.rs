@@ -26,7 +26,13 @@ fn writes_a_reproducible_history_that_passes_the_check() {
     let lines: Vec<Value> = json.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert_eq!((lines.len(), &lines[1]["cycle"], &lines[2]["violation_count"]), (3, &1.into(), &0.into()));
     assert!(lines[1]["stages"][2]["settled_count"].as_u64() > Some(20), "{json}");
+    assert_eq!(lines[2]["is_history_checked"], true);
     run_successfully("check valley first.jsonl");
+    run_successfully("check valley first.jsonl --on-time 1 --any-round");
+    for options in ["--on-time 1 --any-round --deadline-s 0.01", "--set medium=shared"] {
+        let output = run_nexmoor(directory.path(), &format!("check valley first.jsonl {options}"));
+        assert_eq!(output.status.code(), Some(3), "{options}");
+    }
 
     let text = run_successfully("simulate valley --history second.jsonl --threads 2 --messages");
     assert!(text.contains("one frame floods the mesh in") && text.contains("Routed Record"), "{text}");

@@ -3,9 +3,15 @@
 //! The absence timeout, the quorum and the weak node policy are those of the scenario's workflow. Only honest
 //! devices' settled answers are judged.
 
+mod conditions;
+mod cycle;
+mod finality;
 mod index;
+mod inputs;
 mod liveness;
 mod model;
+mod on_time;
+mod rule;
 mod safety;
 mod solver;
 
@@ -13,10 +19,15 @@ use std::fmt;
 
 use serde::Serialize;
 
-use self::index::HistoryIndex;
-pub use self::liveness::CycleReport;
-use self::model::Model;
-pub use self::model::{STAGE_NAMES, build_solver};
+pub(crate) use self::cycle::Cycle;
+pub use self::cycle::{CycleReport, Percentiles};
+pub(crate) use self::index::HistoryIndex;
+pub(crate) use self::liveness::QuietPeriod;
+pub(crate) use self::model::Model;
+pub use self::model::{STAGE_NAMES, build_solver, is_irrigation_workflow};
+pub(crate) use self::on_time::measure_on_time;
+pub use self::on_time::{OnTimeCounts, OnTimeShares};
+pub use self::rule::{Rule, Violation};
 pub use self::solver::{CentralSolver, Input, Solution};
 use crate::history::HistoryEvent;
 use crate::scenario::Scenario;
@@ -27,10 +38,17 @@ const MAX_LISTED_COUNT: usize = 20;
 /// The liveness requirements.
 #[derive(Clone, Debug)]
 pub struct CheckOptions {
-    /// The limit on `settle_max_s` in every cycle.
+    /// The limit on `settle_max_s` in every cycle, or with `min_on_time_share` the deadline, which defaults to 30 s.
     pub deadline_s: f64,
     /// The limit on `sent_p50_kb` in every cycle.
     pub median_kb: f64,
+    /// The limit on `sent_max_kb` in every cycle.
+    pub max_kb: f64,
+    /// For faults or inputs that never stop: the on-time share that replaces the limits on each cycle's settling.
+    /// The acknowledged share must then be at least 0.95.
+    pub min_on_time_share: Option<f64>,
+    /// A round that is not binding also counts as on time.
+    pub counts_any_round: bool,
     /// Earlier cycles need not settle.
     pub first_cycle: usize,
     /// The honest mesh is 3-robust, so every honest device must settle.
@@ -42,10 +60,8 @@ pub struct CheckOptions {
     pub requires_inputs: bool,
     /// Every device must have a traffic event for every cycle. Turn it off for a run that is still going.
     pub requires_traffic: bool,
-    /// Lets a round complete a cycle with an unacknowledged input that followed the device's last acknowledged one,
-    /// as the promises allow. It is off because a run can then pass while its clients' last submissions fail. Turn
-    /// it on if an outage cuts off a device between two of its submissions (journal/history-checker.md).
-    pub allows_stored_inputs: bool,
+    /// The run has no replicas, so a device that loses its disk may lose acknowledged inputs.
+    pub has_local_acknowledgments: bool,
 }
 
 impl Default for CheckOptions {
@@ -53,12 +69,15 @@ impl Default for CheckOptions {
         Self {
             deadline_s: f64::INFINITY,
             median_kb: f64::INFINITY,
+            max_kb: f64::INFINITY,
+            min_on_time_share: None,
+            counts_any_round: false,
             first_cycle: 0,
             is_robust: false,
             is_safety_only: false,
             requires_inputs: true,
             requires_traffic: true,
-            allows_stored_inputs: false,
+            has_local_acknowledgments: false,
         }
     }
 }
@@ -76,51 +95,6 @@ pub enum CheckError {
     SingularAquifer,
 }
 
-/// What a history can violate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Rule {
-    /// An input outside the limits was acknowledged.
-    InvalidInput,
-    /// An answer ignores an input that was acknowledged before its round or at its own device.
-    StaleInput,
-    /// An answer uses a quota that was superseded or never submitted.
-    StaleQuota,
-    /// An answer counts a device that sealed no record.
-    MissingRecord,
-    /// An answer's relative error exceeds 1e-6, or its stage has no solution.
-    WrongValue,
-    /// An answer's error bound is below its error or above 1e-6.
-    ErrorBound,
-    /// An answer's contributor count is wrong.
-    ContributorCount,
-    /// An honest device is excluded.
-    HonestExcluded,
-    /// An absent device is reachable, or was not waited for.
-    Absence,
-    /// Too many devices are absent.
-    Quorum,
-    /// A stage settled before its upstream stage.
-    UpstreamOrder,
-    /// A stage settled in an earlier round than before.
-    RoundOrder,
-    /// A weak device settled against the policy.
-    WeakNode,
-    /// Too few devices acknowledged an input in a cycle.
-    Availability,
-    /// A device has no traffic event for a cycle.
-    MissingTraffic,
-}
-
-/// One broken promise.
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct Violation {
-    /// The rule.
-    pub rule: Rule,
-    /// The device, the round and the values.
-    pub message: String,
-}
-
 /// The verdict and the figures.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Report {
@@ -128,6 +102,11 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// The cycles in which a required device did not settle, or a limit was exceeded.
     pub missed_cycles: Vec<usize>,
+    /// Whether a share is below its target.
+    pub is_share_missed: bool,
+    /// The shares, from [`CheckOptions::first_cycle`] on.
+    #[serde(flatten)]
+    pub shares: OnTimeShares,
     /// The figures of each cycle.
     pub cycles: Vec<CycleReport>,
     /// The largest relative error of a settled answer, for each of [`STAGE_NAMES`].
@@ -135,9 +114,9 @@ pub struct Report {
 }
 
 impl Report {
-    /// Returns whether there is no violation and no missed cycle.
+    /// Returns whether there is no violation, and no missed cycle or share.
     pub fn is_passed(&self) -> bool {
-        self.violations.is_empty() && self.missed_cycles.is_empty()
+        self.violations.is_empty() && self.missed_cycles.is_empty() && !self.is_share_missed
     }
 }
 
@@ -147,21 +126,35 @@ pub fn check_history(
     events: &[HistoryEvent],
     options: &CheckOptions,
 ) -> Result<Report, CheckError> {
-    let model = Model::new(scenario)?;
-    let mut input_violations = Vec::new();
-    let history = HistoryIndex::new(&model, events, &mut input_violations);
-    let mut findings = safety::check_answers(&model, &history);
-    findings.violations.append(&mut input_violations);
-    let measure_cycle = |cycle| liveness::measure_cycle(&model, &history, options, &mut findings, cycle);
+    let solver = build_solver(&scenario.deployment.workflow)?;
+    if solver.get_device_count() != scenario.get_node_count() {
+        return Err(CheckError::UnsupportedWorkflow);
+    }
+    let model = Model::new(scenario);
+    let history = HistoryIndex::new(&model, events);
+    let safety::Findings { mut violations, max_errors } =
+        safety::check_answers(&model, &solver, &history, options);
+    violations.extend(finality::check_finality(&model, &history));
+    violations.extend(conditions::check_conditions(&model, events));
+    let measure_cycle =
+        |index| cycle::measure_cycle(&model, &history, options, Cycle::new(scenario, index), &mut violations);
     let cycles: Vec<_> = (0..scenario.cycle_count).map(measure_cycle).collect();
     let is_missed = |report: &&CycleReport| {
-        report.unsettled_required_count > 0
-            || report.settle_max_s.is_some_and(|time_s| time_s > options.deadline_s)
-            || report.sent_p50_kb.is_some_and(|sent_kb| sent_kb > options.median_kb)
+        let is_late = report.unsettled_required_count > 0 || report.settle_max_s > Some(options.deadline_s);
+        (is_late && options.min_on_time_share.is_none())
+            || report.sent_p50_kb > Some(options.median_kb)
+            || report.sent_max_kb > Some(options.max_kb)
     };
-    let judged_cycles = cycles.iter().skip(options.first_cycle).filter(|_| !options.is_safety_only);
-    let missed_cycles = judged_cycles.filter(is_missed).map(|report| report.cycle).collect();
-    Ok(Report { violations: findings.violations, missed_cycles, cycles, max_errors: findings.max_errors })
+    let judged_cycles = cycles.iter().skip(options.first_cycle);
+    let shares = OnTimeShares::from_counts(judged_cycles.clone().map(|report| report.on_time));
+    let is_share_missed =
+        !options.is_safety_only && options.min_on_time_share.is_some_and(|share| !shares.meets_target(share));
+    let missed_cycles = judged_cycles
+        .filter(|_| !options.is_safety_only)
+        .filter(is_missed)
+        .map(|report| report.cycle)
+        .collect();
+    Ok(Report { violations, missed_cycles, is_share_missed, shares, cycles, max_errors })
 }
 
 impl fmt::Display for Report {
@@ -171,7 +164,8 @@ impl fmt::Display for Report {
         }
         writeln!(
             formatter,
-            "cycle  honest  settled  unsettled_required  settle_p50_s  settle_max_s  sent_p50_kb  sent_max_kb"
+            "cycle  honest  settled  unsettled_required  settle_p50_s  settle_max_s  sent_p50_kb  \
+             sent_max_kb  required  on_time"
         )?;
         for report in &self.cycles {
             let CycleReport { cycle, honest_count, settled_count, unsettled_required_count, .. } = report;
@@ -181,9 +175,16 @@ impl fmt::Display for Report {
             writeln!(
                 formatter,
                 "{cycle:5}  {honest_count:6}  {settled_count:7}  {unsettled_required_count:18}  {settle_p50:>12}  \
-                 {settle_max:>12}  {sent_p50:>11}  {sent_max:>11}"
+                 {settle_max:>12}  {sent_p50:>11}  {sent_max:>11}  {:8}  {:7}",
+                report.on_time.required_count, report.on_time.on_time_count
             )?;
         }
+        writeln!(
+            formatter,
+            "{}{}",
+            self.shares,
+            if self.is_share_missed { ": below the target" } else { "" }
+        )?;
         write!(
             formatter,
             "{}: {} violations, missed cycles {:?}, largest relative error {:.1e}",

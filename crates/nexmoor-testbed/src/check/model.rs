@@ -3,10 +3,11 @@
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::{Policy, Setting, Workflow};
 
-use super::CheckError;
-use super::solver::{CentralSolver, Input, RAMP_WIDTH};
+use super::solver::{CentralSolver, RAMP_WIDTH};
+use super::{CheckError, Rule, Violation};
 use crate::fault::{Fault, FaultKind};
 use crate::graph::Graph;
+use crate::history::AnswerEvent;
 use crate::names::DeviceNames;
 use crate::scenario::Scenario;
 
@@ -16,15 +17,13 @@ const INPUT_NAMES: [&str; 4] = ["moisture", "priority", "min_m3", "max_m3"];
 /// A device may still be unreachable this long after its outage.
 pub(super) const RECONNECT_S: f64 = 10.0;
 
-pub(super) struct Model<'a> {
+pub(crate) struct Model<'a> {
     pub names: DeviceNames,
     pub graph: Graph,
     /// Parallel to the graph's adjacency lists.
     pub link_delays_us: Vec<Vec<u32>>,
     pub policy: &'a Policy,
-    pub faults: &'a [Fault],
-    pub solver: CentralSolver,
-    scenario: &'a Scenario,
+    pub scenario: &'a Scenario,
     /// The faults that list each device in `nodes`.
     faults_by_node: Vec<Vec<&'a Fault>>,
 }
@@ -51,13 +50,29 @@ pub fn build_solver(workflow: &Workflow) -> Result<CentralSolver, CheckError> {
     }
 }
 
+/// Returns whether the stages have the built-in processors and operands. [`build_solver`] also accepts other
+/// processors under the built-in names, for which only the user knows whether they solve the same problem.
+pub fn is_irrigation_workflow(workflow: &Workflow) -> bool {
+    let operands =
+        workflow.stages.iter().flat_map(|stage| &stage.settings).filter_map(|(key, value)| match value {
+            Setting::Text(text) if key != "method" => Some(format!("{key}={text}")),
+            _ => None,
+        });
+    operands.eq([
+        "field=moisture",
+        "level=moisture",
+        "maximum=max_m3",
+        "minimum=min_m3",
+        "quota=quota_m3",
+        "weight=priority",
+    ]) && workflow.stages.iter().map(|stage| &stage.processor).eq(["mean", "allocation", "linear_solve"])
+        && workflow.stages.iter().map(|stage| &stage.upstream[..]).eq([&[][..], &[0], &[1]])
+        && build_solver(workflow).is_ok()
+}
+
 impl<'a> Model<'a> {
-    pub fn new(scenario: &'a Scenario) -> Result<Self, CheckError> {
+    pub fn new(scenario: &'a Scenario) -> Self {
         let (deployment, node_count) = (&scenario.deployment, scenario.get_node_count());
-        let solver = build_solver(&deployment.workflow)?;
-        if solver.get_device_count() != node_count {
-            return Err(CheckError::UnsupportedWorkflow);
-        }
         let (mut graph, mut link_delays_us) = (Graph::new(node_count), vec![Vec::new(); node_count]);
         for link in &deployment.links {
             let ends = link.nodes.map(NodeId::to_index);
@@ -70,9 +85,8 @@ impl<'a> Model<'a> {
         for fault in &scenario.faults {
             fault.nodes.iter().for_each(|node| faults_by_node[node.to_index()].push(fault));
         }
-        let (names, policy, faults) =
-            (scenario.get_device_names(), &deployment.workflow.policy, &scenario.faults[..]);
-        Ok(Self { names, graph, link_delays_us, policy, faults, solver, scenario, faults_by_node })
+        let (names, policy) = (scenario.get_device_names(), &deployment.workflow.policy);
+        Self { names, graph, link_delays_us, policy, scenario, faults_by_node }
     }
 
     /// Returns whether `node` has a fault with `is_matching` at any time from `start_s` to `end_s`.
@@ -87,19 +101,30 @@ impl<'a> Model<'a> {
         faults.any(|fault| is_matching(&fault.kind) && fault.overlaps_interval(start_s, end_s))
     }
 
-    pub fn is_valid_input(&self, node: NodeId, input: Input) -> bool {
+    /// Returns whether the device of `answer` was honest when it gave it.
+    pub fn is_honest_answer(&self, answer: &AnswerEvent) -> bool {
+        !self.has_fault(answer.node, FaultKind::is_corrupt_firmware, answer.time_s, answer.time_s)
+    }
+
+    pub fn build_violation(&self, rule: Rule, answer: &AnswerEvent, cause: &str) -> Violation {
+        let (name, stage) = (self.names.get_name(answer.node), STAGE_NAMES[answer.stage_index]);
+        let message =
+            format!("device {name}, round {}, {stage} at {:.3} s: {cause}", answer.round.0, answer.time_s);
+        Violation { rule, message }
+    }
+
+    pub fn is_valid_input(&self, node: NodeId, input: &[f64]) -> bool {
         let deployment = &self.scenario.deployment;
         let columns = &deployment.devices[node.to_index()].columns;
         let is_within_capacity = |(field_index, column): &(u16, String)| {
             columns.get(column).is_none_or(|maximum| input[usize::from(*field_index)] <= *maximum)
         };
-        deployment
-            .workflow
-            .inputs
-            .iter()
-            .zip(input)
-            .all(|(field, value)| field.minimum <= value && value <= field.maximum)
-            && input[2] <= input[3]
+        let fields = &deployment.workflow.inputs;
+        input.len() == fields.len()
+            && fields.iter().zip(input).all(|(field, value)| {
+                (field.minimum..=field.maximum).contains(value)
+                    && field.at_most_field.is_none_or(|other| *value <= input[usize::from(other)])
+            })
             && deployment.maximum_columns.iter().all(is_within_capacity)
     }
 }

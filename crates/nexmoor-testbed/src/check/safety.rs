@@ -1,15 +1,17 @@
-//! Checks every settled answer of every honest device: its inputs, its device lists, its value and its label.
+//! Checks every settled answer of every honest device: its value, its order and its label.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use nexmoor_core::Round;
 use nexmoor_core::manifest::WeakNodePolicy;
-use nexmoor_core::{NodeId, Round};
 
-use super::index::{HistoryIndex, RoundSeals, get_sealed_input, is_admissible};
-use super::model::{Model, RECONNECT_S, STAGE_NAMES};
-use super::solver::Solution;
-use super::{Rule, Violation};
+use super::finality::find_difference;
+use super::index::{HistoryIndex, RoundIndex, list_matching_times};
+use super::inputs::InputChecker;
+use super::model::{Model, STAGE_NAMES};
+use super::solver::{CentralSolver, Solution};
+use super::{CheckOptions, Rule, Violation};
 use crate::fault::FaultKind;
 use crate::history::AnswerEvent;
 
@@ -17,68 +19,58 @@ use crate::history::AnswerEvent;
 const TOLERANCE: f64 = 1e-6;
 /// The relative error that the central solver itself may have, when a stated bound is compared with the error.
 const SOLVER_ERROR: f64 = 1e-9;
-/// The allowed difference between the agents' measurement of the absence timeout and the history's.
-const TIMEOUT_SLACK_S: f64 = 1.0;
 
 /// What the answers showed.
+#[derive(Default)]
 pub(super) struct Findings {
     pub violations: Vec<Violation>,
     pub max_errors: [f64; STAGE_NAMES.len()],
-    /// When a device first settled the last stage of a round.
-    pub completion_times_s: HashMap<(NodeId, Round), f64>,
 }
-
-/// The round, the excluded and absent devices and the bits of the quota.
-type SolutionKey<'a> = (Round, &'a [NodeId], &'a [NodeId], Option<u64>);
 
 struct Checker<'a> {
     model: &'a Model<'a>,
+    solver: &'a CentralSolver,
     history: &'a HistoryIndex<'a>,
+    input_checker: InputChecker<'a>,
     findings: Findings,
-    solutions: HashMap<SolutionKey<'a>, Rc<Solution>>,
-    /// The distinct `absent` lists of each round's settled answers.
-    absent_lists: BTreeMap<Round, Vec<&'a [NodeId]>>,
+    /// For each round, and for its first stage or its later ones: each distinct result's first answer and solution.
+    solutions: BTreeMap<(Round, bool), Vec<SolvedResult<'a>>>,
     /// For each device and stage, the values that settled in the latest round.
     latest_values: Vec<[(Round, Vec<f64>); STAGE_NAMES.len()]>,
 }
 
-pub(super) fn check_answers(model: &Model, history: &HistoryIndex) -> Findings {
-    let mut absent_lists = BTreeMap::<_, Vec<_>>::new();
-    for answer in &history.settled_answers {
-        let lists = absent_lists.entry(answer.round).or_default();
-        if !lists.contains(&&answer.absent[..]) {
-            lists.push(&answer.absent[..]);
-        }
-    }
+type SolvedResult<'a> = (&'a AnswerEvent, Rc<Solution>);
+
+pub(super) fn check_answers(
+    model: &Model,
+    solver: &CentralSolver,
+    history: &HistoryIndex,
+    options: &CheckOptions,
+) -> Findings {
     let mut checker = Checker {
         model,
+        solver,
         history,
-        findings: Findings {
-            violations: Vec::new(),
-            max_errors: [0.0; _],
-            completion_times_s: HashMap::new(),
-        },
-        solutions: HashMap::new(),
-        absent_lists,
+        input_checker: InputChecker::new(model, history, options),
+        findings: Findings::default(),
+        solutions: BTreeMap::new(),
         latest_values: vec![Default::default(); model.graph.get_node_count()],
     };
     for answer in &history.settled_answers {
-        if !model.has_fault(answer.node, FaultKind::is_corrupt_firmware, answer.time_s, answer.time_s) {
+        if model.is_honest_answer(answer) {
             checker.check_answer(answer);
         } else if let Some([value]) = answer.value.as_deref() {
             // A device that is repaired in mid-round has settled its upstream stages while it was corrupt.
             checker.latest_values[answer.node.to_index()][answer.stage_index] = (answer.round, vec![*value]);
         }
     }
+    checker.findings.violations.splice(..0, checker.input_checker.into_violations());
     checker.findings
 }
 
 impl<'a> Checker<'a> {
     fn report_violation(&mut self, rule: Rule, answer: &AnswerEvent, cause: &str) {
-        let (name, stage) = (self.model.names.get_name(answer.node), STAGE_NAMES[answer.stage_index]);
-        let message =
-            format!("device {name}, round {}, {stage} at {:.3} s: {cause}", answer.round.0, answer.time_s);
-        self.findings.violations.push(Violation { rule, message });
+        self.findings.violations.push(self.model.build_violation(rule, answer, cause));
     }
 
     fn check_answer(&mut self, answer: &'a AnswerEvent) {
@@ -86,7 +78,7 @@ impl<'a> Checker<'a> {
             return self.report_violation(
                 Rule::MissingRecord,
                 answer,
-                "settled in a round with no seal event",
+                "settled in a round with no seal or replica_read event",
             );
         };
         let value = match answer.value.as_deref() {
@@ -98,9 +90,6 @@ impl<'a> Checker<'a> {
         self.check_order(answer, value, &solution);
         self.check_own_input(answer, round);
         self.check_weak_node(answer);
-        if answer.stage_index == STAGE_NAMES.len() - 1 {
-            self.findings.completion_times_s.entry((answer.node, answer.round)).or_insert(answer.time_s);
-        }
     }
 
     fn check_value(&mut self, answer: &AnswerEvent, value: f64, solution: &Solution) {
@@ -164,11 +153,13 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// An agent that has acknowledged an input newer than its record must stay partial.
-    fn check_own_input(&mut self, answer: &AnswerEvent, round: &RoundSeals) {
-        let Some(seal) = round.seals[answer.node.to_index()] else { return };
-        let submissions = &self.history.inputs[answer.node.to_index()];
-        if !is_admissible(submissions, get_sealed_input(seal), answer.time_s, answer.time_s)
+    /// An agent that has acknowledged an input newer than its record must stay partial, except in a binding round.
+    fn check_own_input(&mut self, answer: &AnswerEvent, round: &RoundIndex) {
+        let Some(record) = round.records[answer.node.to_index()] else { return };
+        let (submissions, input) =
+            (&self.history.inputs[answer.node.to_index()], record.event.input.as_deref());
+        if answer.binding_cycle.is_none()
+            && list_matching_times(submissions, input, answer.time_s, answer.time_s).is_empty()
             && !self.model.has_fault(answer.node, FaultKind::is_disk_loss, 0.0, answer.time_s)
         {
             self.report_violation(
@@ -181,8 +172,7 @@ impl<'a> Checker<'a> {
 
     fn check_weak_node(&mut self, answer: &AnswerEvent) {
         let neighbors = self.model.graph.get_neighbors(answer.node.to_index());
-        let is_exposed =
-            || answer.excluded.iter().chain(&*answer.absent).any(|node| neighbors.contains(&node.to_index()));
+        let is_exposed = || answer.excluded.iter().any(|node| neighbors.contains(&node.to_index()));
         let must_be_partial = neighbors.len() < 3
             && match self.model.policy.weak_nodes {
                 WeakNodePolicy::PartialIfExposed => is_exposed(),
@@ -199,115 +189,17 @@ impl<'a> Checker<'a> {
     }
 
     /// Returns the exact solution for `answer`. What it rests on is checked at the first answer that uses it.
-    fn get_solution(&mut self, answer: &'a AnswerEvent, round: &RoundSeals) -> Rc<Solution> {
-        let quota_m3 = answer.parameters.first().copied().flatten().filter(|_| answer.stage_index > 0);
-        let key = (answer.round, &answer.excluded[..], &answer.absent[..], quota_m3.map(f64::to_bits));
-        if let Some(solution) = self.solutions.get(&key) {
+    fn get_solution(&mut self, answer: &'a AnswerEvent, round: &RoundIndex) -> Rc<Solution> {
+        let results = self.solutions.entry((answer.round, answer.stage_index == 0)).or_default();
+        if let Some((_, solution)) =
+            results.iter().find(|(first, _)| find_difference(first, answer).is_none())
+        {
             return solution.clone();
         }
-        if let Some(quota_m3) = quota_m3
-            && !is_admissible(&self.history.quotas, Some(quota_m3), round.start_s, answer.time_s)
-        {
-            self.report_violation(
-                Rule::StaleQuota,
-                answer,
-                &format!("uses quota {quota_m3}, not the acknowledged one"),
-            );
-        }
-        for node in answer.excluded.iter() {
-            if !self.model.has_fault(
-                *node,
-                FaultKind::is_corrupt_firmware,
-                0.0,
-                round.end_s.max(answer.time_s),
-            ) {
-                let cause = format!("excludes the honest device {}", self.model.names.get_name(*node));
-                self.report_violation(Rule::HonestExcluded, answer, &cause);
-            }
-        }
-        if !answer.absent.is_empty() {
-            self.check_absent_nodes(answer, round);
-        }
-        let mut is_counted = vec![true; round.seals.len()];
-        answer.excluded.iter().chain(&*answer.absent).for_each(|node| is_counted[node.to_index()] = false);
-        let inputs: Vec<_> = (0..)
-            .zip(is_counted)
-            .map(|(index, is_counted)| {
-                is_counted.then(|| self.check_record(answer, round, NodeId(index))).flatten()
-            })
-            .collect();
-        let solution = Rc::new(self.model.solver.solve_round(&inputs, quota_m3));
-        self.solutions.insert(key, solution.clone());
+        let inputs = self.input_checker.check_result(answer, round);
+        let quota_m3 = answer.parameters.first().copied().flatten().filter(|_| answer.stage_index > 0);
+        let solution = Rc::new(self.solver.solve_round(&inputs, quota_m3));
+        results.push((answer, solution.clone()));
         solution
-    }
-
-    /// Checks the record of `node` against promise 1, and returns its input if it contributes.
-    fn check_record(&mut self, answer: &AnswerEvent, round: &RoundSeals, node: NodeId) -> Option<[f64; 4]> {
-        let names = &self.model.names;
-        let Some(seal) = round.seals[node.to_index()] else {
-            self.report_violation(
-                Rule::MissingRecord,
-                answer,
-                &format!("has no record from device {}", names.get_name(node)),
-            );
-            return None;
-        };
-        let has_lost_disk = self.model.has_fault(node, FaultKind::is_disk_loss, 0.0, round.end_s);
-        let start_s = if has_lost_disk { f64::NEG_INFINITY } else { round.start_s };
-        let input = get_sealed_input(seal);
-        if !is_admissible(&self.history.inputs[node.to_index()], input, start_s, seal.time_s) {
-            let cause =
-                format!("uses {input:?} for device {}, not its acknowledged input", names.get_name(node));
-            self.report_violation(Rule::StaleInput, answer, &cause);
-        }
-        input.filter(|input| self.model.is_valid_input(node, *input))
-    }
-
-    /// An absent device must be unreachable, and must have been missed for the absence timeout.
-    fn check_absent_nodes(&mut self, answer: &AnswerEvent, round: &RoundSeals) {
-        let model = self.model;
-        let node_count = round.seals.len();
-        let timeout_s = model.policy.absence_timeout.map_or(f64::INFINITY, |timeout| timeout.as_secs_f64());
-        if ((node_count - answer.absent.len().min(node_count)) as f64)
-            < model.policy.quorum * node_count as f64 - 1e-9
-        {
-            let cause = format!(
-                "settled without a quorum: {} of {node_count} devices are absent",
-                answer.absent.len()
-            );
-            self.report_violation(Rule::Quorum, answer, &cause);
-        }
-        let start_s = round.start_s - RECONNECT_S;
-        let is_blocking = |kind: &FaultKind| kind.is_outage() || kind.is_corrupt_firmware();
-        let components = model.graph.label_components(|node| {
-            node == answer.node.to_index()
-                || !model.has_fault(NodeId(node as u32), is_blocking, start_s, answer.time_s)
-        });
-        let is_partitioned = model.faults.iter().any(|fault| {
-            matches!(fault.kind, FaultKind::Partition { .. })
-                && fault.overlaps_interval(start_s, answer.time_s)
-        });
-        for node in answer.absent.iter() {
-            let name = model.names.get_name(*node);
-            if !is_partitioned && components[node.to_index()] == components[answer.node.to_index()] {
-                self.report_violation(
-                    Rule::Absence,
-                    answer,
-                    &format!("lists the reachable device {name} as absent"),
-                );
-            }
-            let mut earlier_rounds = self.absent_lists.range(..answer.round).rev();
-            let last_counted =
-                earlier_rounds.find(|(_, lists)| lists.iter().any(|absent| !absent.contains(node)));
-            let missing_rounds =
-                self.history.rounds.range(last_counted.map_or(Round(0), |(round, _)| round.get_next())..);
-            let waited_s =
-                answer.time_s - missing_rounds.map(|(_, round)| round.start_s).fold(f64::INFINITY, f64::min);
-            if waited_s < timeout_s - TIMEOUT_SLACK_S {
-                let cause =
-                    format!("lists device {name} as absent {waited_s:.1} s after it was first missed");
-                self.report_violation(Rule::Absence, answer, &cause);
-            }
-        }
     }
 }

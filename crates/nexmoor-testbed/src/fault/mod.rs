@@ -113,8 +113,12 @@ impl FaultKind {
 
     /// Returns whether the fault can stop a round, so that the time to settle runs from its end.
     pub fn is_outage(&self) -> bool {
-        self.is_kill()
-            || matches!(self, Self::Pause | Self::Partition { .. } | Self::OneWayLink | Self::FailingWrites)
+        self.is_device_outage() || matches!(self, Self::Partition { .. } | Self::OneWayLink)
+    }
+
+    /// Returns whether the fault is an outage of its devices, as opposed to one of links.
+    pub fn is_device_outage(&self) -> bool {
+        self.is_kill() || matches!(self, Self::Pause | Self::FailingWrites)
     }
 
     /// Returns whether the fault is corrupt firmware.

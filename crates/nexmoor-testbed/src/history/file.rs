@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, Write};
+use std::sync::Arc;
 
 use nexmoor_core::manifest::{Medium, Workflow};
 use nexmoor_core::{Label, Manifest, Reason, Round};
+use serde::de::value::MapDeserializer;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
+use super::lists::ListCache;
 use super::{AnswerEvent, HistoryEvent, InputEvent, ParameterEvent, RunEvent, SealEvent, TrafficEvent};
 use crate::cpu::CpuProfile;
 use crate::names::{DeviceName, DeviceNames};
@@ -40,6 +44,7 @@ struct RecordLine {
     input: Option<Fields>,
 }
 
+/// One line, without the device lists of an answer.
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 enum Line {
@@ -70,10 +75,6 @@ enum Line {
         #[serde(skip_serializing_if = "Option::is_none")]
         method: Option<String>,
         contributor_count: u32,
-        excluded: Vec<DeviceName>,
-        absent: Vec<DeviceName>,
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        suspended: Vec<DeviceName>,
         binding_cycle: Option<usize>,
         #[serde(flatten)]
         parameters: Map<String, Value>,
@@ -91,10 +92,21 @@ enum Line {
     },
 }
 
+#[derive(Serialize)]
+struct AnswerLine {
+    #[serde(flatten)]
+    line: Line,
+    excluded: Arc<RawValue>,
+    absent: Arc<RawValue>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    suspended: Option<Arc<RawValue>>,
+}
+
 /// Reads and writes the histories of one mesh.
 #[derive(Clone, Debug)]
 pub struct HistoryFormat {
     names: DeviceNames,
+    lists: ListCache,
     input_names: Vec<String>,
     parameter_names: Vec<String>,
     stage_names: Vec<String>,
@@ -105,6 +117,7 @@ impl HistoryFormat {
     pub fn new(names: DeviceNames, workflow: &Workflow) -> Self {
         Self {
             names,
+            lists: ListCache::default(),
             input_names: workflow.inputs.iter().map(|field| field.name.clone()).collect(),
             parameter_names: workflow.parameters.iter().map(|field| field.name.clone()).collect(),
             stage_names: workflow.stages.iter().map(|stage| stage.name.clone()).collect(),
@@ -118,7 +131,16 @@ impl HistoryFormat {
 
     /// Writes `event` as one line.
     pub fn write_event(&self, writer: &mut impl Write, event: &HistoryEvent) -> io::Result<()> {
-        serde_json::to_writer(&mut *writer, &self.format_line(event.clone()))?;
+        let line = self.format_line(event.clone());
+        if let HistoryEvent::Answer(answer) = event {
+            let format_list = |nodes| self.lists.format_list(&self.names, nodes);
+            let (excluded, absent) = (format_list(&answer.excluded)?, format_list(&answer.absent)?);
+            let suspended =
+                Some(&answer.suspended).filter(|nodes| !nodes.is_empty()).map(format_list).transpose()?;
+            serde_json::to_writer(&mut *writer, &AnswerLine { line, excluded, absent, suspended })?;
+        } else {
+            serde_json::to_writer(&mut *writer, &line)?;
+        }
         writer.write_all(b"\n")
     }
 
@@ -189,9 +211,6 @@ impl HistoryFormat {
                 error_bound: answer.error_bound,
                 method: answer.method,
                 contributor_count: answer.contributor_count,
-                excluded: names.get_names(&answer.excluded),
-                absent: names.get_names(&answer.absent),
-                suspended: names.get_names(&answer.suspended),
                 binding_cycle: answer.binding_cycle,
                 parameters: self
                     .parameter_names
@@ -209,7 +228,14 @@ impl HistoryFormat {
     /// Parses one line, or returns an error message.
     pub fn parse_event(&self, line: &str) -> Result<HistoryEvent, String> {
         let names = &self.names;
-        Ok(match serde_json::from_str(line).map_err(|error| error.to_string())? {
+        let mut fields: BTreeMap<String, &RawValue> =
+            serde_json::from_str(line).map_err(|error| error.to_string())?;
+        let [excluded, absent, suspended] = ["excluded", "absent", "suspended"].map(|key| fields.remove(key));
+        let parse_list = |key, list: Option<_>| {
+            self.lists.parse_list(names, list.ok_or_else(|| format!("missing field `{key}`"))?)
+        };
+        let line: serde_json::Result<_> = Line::deserialize(MapDeserializer::new(fields.into_iter()));
+        Ok(match line.map_err(|error| error.to_string())? {
             Line::Input { node, submit_s, ack_s, input } => HistoryEvent::Input(InputEvent {
                 node: names.find_node(&node)?,
                 submit_s,
@@ -239,9 +265,6 @@ impl HistoryFormat {
                 error_bound,
                 method,
                 contributor_count,
-                excluded,
-                absent,
-                suspended,
                 binding_cycle,
                 parameters,
             } => HistoryEvent::Answer(AnswerEvent {
@@ -266,9 +289,9 @@ impl HistoryFormat {
                 error_bound,
                 method,
                 contributor_count,
-                excluded: names.find_nodes(&excluded)?.into(),
-                absent: names.find_nodes(&absent)?.into(),
-                suspended: names.find_nodes(&suspended)?.into(),
+                excluded: parse_list("excluded", excluded)?,
+                absent: parse_list("absent", absent)?,
+                suspended: suspended.map_or(Ok(Arc::default()), |list| self.lists.parse_list(names, list))?,
                 binding_cycle,
                 parameters: self.parameter_names.iter().map(|name| parameters.get(name)?.as_f64()).collect(),
             }),

@@ -1,6 +1,7 @@
 //! What clients and agents observed during a run. Times are seconds from time 0.
 
 mod file;
+mod lists;
 
 use std::fmt;
 use std::sync::Arc;

@@ -86,10 +86,14 @@ impl Case {
             is_safety_only: true,
             requires_inputs: false,
             requires_traffic: false,
+            has_local_acknowledgments: true,
             ..CheckOptions::default()
         };
         let report = check_history(&self.scenario, history, &options);
-        Ok(report.map_err(|error| Failure::new(FailureKind::Error, error))?.violations)
+        let mut violations = report.map_err(|error| Failure::new(FailureKind::Error, error))?.violations;
+        // This protocol settles a round again when an absent device returns.
+        violations.retain(|violation| violation.rule != crate::check::Rule::Finality);
+        Ok(violations)
     }
 
     /// A device that loses its disk may sign a second record for a round, and the census may count either. The

@@ -1,11 +1,11 @@
 //! The checker passes a correct history, and names the rule that each altered one violates.
 
-use nexmoor_core::manifest::{SparseMatrix, WeakNodePolicy};
+use nexmoor_core::manifest::{Medium, SparseMatrix, WeakNodePolicy};
 use nexmoor_core::{NodeId, Reason, Round};
 use nexmoor_testbed::check::{
-    CentralSolver, CheckError, CheckOptions, Report, Rule, build_solver, check_history,
+    CentralSolver, CheckError, CheckOptions, OnTimeCounts, Report, Rule, build_solver, check_history,
 };
-use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
+use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology, generate_scenario};
 use nexmoor_testbed::history::{
     AnswerEvent, HistoryEvent, InputEvent, ParameterEvent, SealEvent, TrafficEvent,
@@ -18,6 +18,7 @@ struct Run {
     inputs: Vec<InputEvent>,
     quotas: Vec<ParameterEvent>,
     seals: Vec<SealEvent>,
+    replica_reads: Vec<SealEvent>,
     answers: Vec<AnswerEvent>,
     traffic: Vec<TrafficEvent>,
 }
@@ -76,11 +77,19 @@ impl Run {
                 }));
             }
         }
-        Self { scenario, inputs, quotas, seals, answers, traffic }
+        Self { scenario, inputs, quotas, seals, replica_reads: Vec::new(), answers, traffic }
     }
 
     fn add_fault(mut self, kind: FaultKind, nodes: &[u32]) -> Self {
         self.scenario = self.scenario.add_fault(kind, nodes.iter().copied(), 0.0, 600.0);
+        self
+    }
+
+    /// Kills `nodes` once their first inputs are acknowledged.
+    fn kill_devices(mut self, nodes: &[u32]) -> Self {
+        self.scenario.faults.push(Fault::new(FaultKind::Crash, nodes.iter().copied(), 2.0, 600.0));
+        self.inputs.retain(|input| input.submit_s < 2.0 || !nodes.contains(&input.node.0));
+        self.seals.retain(|seal| !nodes.contains(&seal.node.0));
         self
     }
 
@@ -89,6 +98,7 @@ impl Run {
             .chain(self.inputs.iter().rev().cloned().map(HistoryEvent::Input))
             .chain(self.quotas.iter().rev().cloned().map(HistoryEvent::Parameter))
             .chain(self.seals.iter().cloned().map(HistoryEvent::Seal))
+            .chain(self.replica_reads.iter().cloned().map(HistoryEvent::ReplicaRead))
             .chain(self.traffic.iter().cloned().map(HistoryEvent::Traffic));
         check_history(&self.scenario, &Vec::from_iter(events), options).unwrap()
     }
@@ -149,7 +159,7 @@ fn each_alteration_violates_its_rule() {
         }
     }
     type Alteration = fn(&mut Run);
-    let cases: [(Rule, Alteration); 18] = [
+    let cases: [(Rule, Alteration); 26] = [
         (Rule::WrongValue, |run| run.answers[2].value.as_mut().unwrap()[0] *= 1.0 + 2e-6),
         (Rule::WrongValue, |run| run.answers[2].value = Some(vec![f64::NAN])),
         (Rule::WrongValue, |run| run.answers[2].value = None),
@@ -159,7 +169,22 @@ fn each_alteration_violates_its_rule() {
         (Rule::ContributorCount, |run| run.answers[0].contributor_count = 15),
         (Rule::InvalidInput, |run| run.inputs.push(build_extra_input(2.0, 27.0))),
         (Rule::StaleInput, |run| run.inputs.push(build_extra_input(319.0, 0.5))),
-        (Rule::StaleInput, |run| run.inputs.push(build_extra_input(321.0, 0.5))),
+        (Rule::StaleInput, |run| {
+            run.inputs.push(build_extra_input(321.0, 0.5));
+            run.answers.iter_mut().for_each(|answer| answer.binding_cycle = None);
+        }),
+        (Rule::InputOrder, |run| {
+            // Round 2 counts an unacknowledged input that was submitted before that of round 1.
+            run.inputs[5].ack_s = None;
+            (run.inputs[21].submit_s, run.inputs[21].ack_s) = (0.5, None);
+        }),
+        (Rule::Finality, |run| run.answers[9].absent = [NodeId(5)].into()),
+        (Rule::Finality, |run| run.answers[9].suspended = [NodeId(5)].into()),
+        (Rule::Finality, |run| run.answers[11].parameters = vec![Some(1e3)]),
+        (Rule::BindingRound, |run| run.answers[50].binding_cycle = Some(0)),
+        (Rule::Conditions, |run| run.scenario.deployment.radio.medium = Medium::Hopping),
+        (Rule::Conditions, |run| run.scenario.readings[0].at_s = Some(100.0)),
+        (Rule::Conditions, |run| run.scenario.faults.push(Fault::new(FaultKind::Crash, [5], 14.0, 20.5))),
         (Rule::StaleInput, |run| run.seals[20].input = None),
         (Rule::StaleQuota, |run| {
             run.quotas.push(ParameterEvent { submit_s: 305.0, ack_s: Some(306.0), ..run.quotas[0] })
@@ -203,7 +228,8 @@ fn only_a_corrupt_device_may_be_excluded() {
 #[test]
 fn absence_needs_an_outage_the_timeout_and_a_quorum() {
     let list_rules = |absent: &[u32], crashed: &[u32], timeout_s: u64| {
-        let mut run = Run::new(&[], absent).add_fault(FaultKind::Crash, crashed);
+        let mut run = Run::new(&[], absent).kill_devices(crashed);
+        run.scenario.deployment.workflow.policy.quorum = 0.9;
         run.scenario.deployment.workflow.policy.absence_timeout =
             Some(std::time::Duration::from_secs(timeout_s));
         run.list_violated_rules()
@@ -223,6 +249,7 @@ fn liveness_limits_are_enforced() {
         run.check_events(&CheckOptions { median_kb: 7.0, first_cycle: 1, ..defaults() }).missed_cycles,
         [1]
     );
+    assert_eq!(run.check_events(&CheckOptions { max_kb: 14.9, ..defaults() }).missed_cycles, [0, 1]);
     run.answers.pop();
     let report = run.check_events(&defaults());
     assert_eq!(
@@ -233,13 +260,72 @@ fn liveness_limits_are_enforced() {
 }
 
 #[test]
-fn a_stored_input_after_the_last_acknowledged_one_completes_a_cycle_only_if_allowed() {
+fn a_stored_input_after_the_last_acknowledged_one_completes_a_cycle() {
     let mut run = Run::new(&[], &[]);
     run.inputs[20].ack_s = None;
     run.inputs.push(InputEvent { submit_s: 300.2, ack_s: Some(300.3), ..run.inputs[4].clone() });
-    let report = run.check_events(&CheckOptions::default());
-    assert_eq!((report.violations, report.missed_cycles), (vec![], vec![1]));
-    assert!(
-        run.check_events(&CheckOptions { allows_stored_inputs: true, ..CheckOptions::default() }).is_passed()
+    assert!(run.check_events(&CheckOptions::default()).is_passed());
+}
+
+#[test]
+fn an_absent_device_counts_only_through_a_replica_read() {
+    let mut run = Run::new(&[], &[]);
+    run.answers.iter_mut().for_each(|answer| answer.absent = [NodeId(5)].into());
+    assert!(run.list_violated_rules().contains(&Rule::Absence));
+    run.replica_reads = vec![run.seals[5].clone(), run.seals[21].clone()];
+    run.seals[21].input = None;
+    assert_eq!(run.list_violated_rules(), []);
+    // The round begins with the read, so an input that is acknowledged afterwards need not count.
+    run.inputs.push(InputEvent { submit_s: 318.0, ack_s: Some(319.0), ..run.inputs[5].clone() });
+    assert_eq!(run.list_violated_rules(), [Rule::StaleInput]);
+    run.replica_reads[1].time_s = 318.5;
+    assert_eq!(run.list_violated_rules(), []);
+}
+
+#[test]
+fn only_the_operator_may_suspend_a_reachable_device() {
+    let mut run = Run::new(&[], &[5]);
+    run.answers.iter_mut().for_each(|answer| answer.suspended = std::mem::take(&mut answer.absent));
+    assert_eq!(run.list_violated_rules(), [Rule::Absence]);
+    assert_eq!(run.add_fault(FaultKind::Suspend, &[5]).list_violated_rules(), []);
+}
+
+#[test]
+fn a_lost_disk_excuses_a_lost_input_only_without_replicas() {
+    let mut run = Run::new(&[], &[]);
+    run.inputs.push(InputEvent { submit_s: 305.0, ack_s: Some(306.0), ..run.inputs[5].clone() });
+    run.scenario.faults.push(Fault::new(FaultKind::WipeDisk, [5], 307.0, 308.0));
+    assert_eq!(run.list_violated_rules(), [Rule::StaleInput]);
+    assert_eq!(
+        run.check_events(&CheckOptions { has_local_acknowledgments: true, ..CheckOptions::default() })
+            .violations,
+        []
     );
+}
+
+#[test]
+fn the_on_time_share_counts_required_devices_that_settle_the_binding_round_on_their_input() {
+    let options = CheckOptions { min_on_time_share: Some(0.9), ..CheckOptions::default() };
+    let mut run = Run::new(&[], &[]);
+    assert!(run.check_events(&options).is_passed());
+    // In cycle 0, device 0 is late, 1 has no binding answer, and the round lacks the stored input of 2 and 3.
+    run.answers[2].time_s = 50.1;
+    run.answers[3..6].iter_mut().for_each(|answer| answer.binding_cycle = None);
+    for (index, submit_s) in [(2, 14.9), (3, 15.1)] {
+        run.inputs.push(InputEvent { submit_s, ack_s: None, ..run.inputs[16 + index].clone() });
+    }
+    // A dead link cuts off no device, but the corner 15 loses both of its links.
+    for nodes in [[5, 6], [15, 14], [11, 15]] {
+        run.scenario.faults.push(Fault::new(FaultKind::OneWayLink, nodes, 49.0, 269.0));
+    }
+    let report = run.check_events(&options);
+    let expected =
+        OnTimeCounts { required_count: 15, on_time_count: 12, input_count: 15, acknowledged_count: 14 };
+    assert_eq!((report.cycles[0].on_time, report.shares.on_time_share), (expected, 28.0 / 31.0));
+    assert!(report.is_passed(), "{report}");
+    let strict_options = CheckOptions { min_on_time_share: Some(0.93), ..options };
+    assert!(!run.check_events(&strict_options).is_passed());
+    assert!(run.check_events(&CheckOptions { counts_any_round: true, ..strict_options }).is_passed());
+    run.inputs[7].ack_s = Some(11.5);
+    assert!(run.check_events(&options).is_share_missed);
 }

@@ -23,24 +23,45 @@ pub(super) struct Arguments {
     histories: Vec<PathBuf>,
     #[command(flatten)]
     input: InputArguments,
-    /// The limit on the slowest device's time to settle, in every cycle
-    #[arg(long)]
+    /// The limit on the slowest device's time to settle, in every cycle; with --on-time, the deadline [default: 30]
+    #[arg(long, value_parser = parse_limit)]
     deadline_s: Option<f64>,
     /// The limit on the median device's traffic, in every cycle
-    #[arg(long)]
+    #[arg(long, value_parser = parse_limit)]
     median_kb: Option<f64>,
+    /// The limit on the busiest device's traffic, in every cycle
+    #[arg(long, value_parser = parse_limit)]
+    max_kb: Option<f64>,
+    /// For faults or inputs that never stop: the share of required devices, over all cycles, that must settle the
+    /// binding round by the deadline. 95% of their inputs must also be acknowledged within 10 s
+    #[arg(long, value_name = "SHARE", value_parser = parse_share)]
+    on_time: Option<f64>,
+    /// Count any round of the cycle as on time, binding or not
+    #[arg(long)]
+    any_round: bool,
+    /// The run has no replicas, so a lost disk may lose acknowledged inputs
+    #[arg(long)]
+    local_acks: bool,
     /// Earlier cycles need not settle
     #[arg(long, default_value_t = 0)]
     first_cycle: usize,
     /// The honest mesh is 3-robust, so every honest device must settle
     #[arg(long)]
     robust: bool,
-    /// Accept a round that uses a device's unacknowledged input in place of its last acknowledged one
-    #[arg(long)]
-    allow_stored_inputs: bool,
+    /// No effect: a round may always use an input that is newer than the last acknowledged one
+    #[arg(long = "allow-stored-inputs", hide = true)]
+    _allow_stored_inputs: bool,
     /// Require no device to settle
     #[arg(long)]
     safety_only: bool,
+}
+
+fn parse_limit(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|limit| *limit >= 0.0).ok_or("expected a number of at least 0")
+}
+
+fn parse_share(text: &str) -> Result<f64, &'static str> {
+    parse_limit(text).ok().filter(|share| *share <= 1.0).ok_or("expected a share from 0 to 1, such as 0.97")
 }
 
 /// Reads the events of all `paths`.
@@ -66,7 +87,10 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         median_kb: arguments.median_kb.unwrap_or(f64::INFINITY),
         first_cycle: arguments.first_cycle,
         is_robust: arguments.robust,
-        allows_stored_inputs: arguments.allow_stored_inputs,
+        max_kb: arguments.max_kb.unwrap_or(f64::INFINITY),
+        min_on_time_share: arguments.on_time,
+        counts_any_round: arguments.any_round,
+        has_local_acknowledgments: arguments.local_acks,
         is_safety_only: arguments.safety_only,
         ..CheckOptions::default()
     };

@@ -9,7 +9,10 @@ use std::time::Instant;
 
 use anyhow::Context as _;
 use indicatif::{ProgressBar, ProgressStyle};
-use nexmoor_testbed::history::HistoryFormat;
+use nexmoor_testbed::check::{
+    CheckOptions, OnTimeCounts, OnTimeShares, check_history, is_irrigation_workflow,
+};
+use nexmoor_testbed::history::{HistoryEvent, HistoryFormat};
 use nexmoor_testbed::simulator::{CycleSummary, MessageCounts, Simulation, SimulationOptions};
 use serde::Serialize;
 
@@ -66,6 +69,10 @@ struct RunReport {
     channel_access_failure_count: u64,
     max_cpu_time_s: f64,
     max_pending_bytes: usize,
+    #[serde(flatten)]
+    shares: OnTimeShares,
+    /// False for a workflow that the central solver does not cover.
+    is_history_checked: bool,
     violation_count: usize,
     violations: Vec<String>,
 }
@@ -99,6 +106,8 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         .with_context(describe_history)?
         .map(BufWriter::new);
 
+    let is_checkable = is_irrigation_workflow(&scenario.deployment.workflow);
+    let (mut checked_events, mut on_time_counts) = (Vec::new(), Vec::new());
     for cycle in 0..scenario.cycle_count {
         let end_s = (cycle + 1) as f64 * scenario.get_cycle_duration_s();
         while simulation.get_time_s() < end_s {
@@ -114,13 +123,26 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             result.and_then(|()| file.flush()).with_context(describe_history)?;
         }
         let summary = CycleSummary::compute(&scenario, simulation.get_mesh(), arguments.seed, cycle, &events);
+        on_time_counts.push(summary.on_time);
+        let is_partial =
+            |event: &HistoryEvent| matches!(event, HistoryEvent::Answer(answer) if !answer.is_settled());
+        checked_events.extend(events.into_iter().filter(|event| is_checkable && !is_partial(event)));
         let report = CycleReport { summary, messages: simulation.take_message_counts() };
         progress
             .suspend(|| context.print_result(&report, || format_cycle(&report, scenario.get_node_count())))?;
     }
     progress.finish_and_clear();
 
+    let options = CheckOptions { is_safety_only: true, requires_inputs: false, ..CheckOptions::default() };
+    let check_report = check_history(&scenario, &checked_events, &options).ok();
+    let history_violations = check_report.iter().flat_map(|report| &report.violations);
+    let violations = (simulation.get_violations().iter().map(ToString::to_string))
+        .chain(history_violations.map(|violation| violation.message.clone()));
     let report = RunReport {
+        shares: OnTimeShares::from_counts(on_time_counts.into_iter()),
+        is_history_checked: check_report.is_some(),
+        violation_count: violations.clone().count(),
+        violations: violations.take(MAX_PRINTED_VIOLATION_COUNT).collect(),
         seed: arguments.seed,
         wall_time_s: start.elapsed().as_secs_f64(),
         ..summarize_run(&simulation)
@@ -130,13 +152,8 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
 }
 
 fn summarize_run(simulation: &Simulation) -> RunReport {
-    let violations = simulation.get_violations();
-    let mut report = RunReport {
-        device_count: simulation.get_mesh().get_node_count(),
-        violation_count: violations.len(),
-        violations: violations.iter().take(MAX_PRINTED_VIOLATION_COUNT).map(ToString::to_string).collect(),
-        ..RunReport::default()
-    };
+    let mut report =
+        RunReport { device_count: simulation.get_mesh().get_node_count(), ..RunReport::default() };
     for statistics in simulation.get_mesh().get_nodes().map(|node| simulation.get_statistics(node)) {
         report.event_count += statistics.event_count;
         report.sent_frame_count += statistics.sent_frame_count;
@@ -165,6 +182,12 @@ fn format_cycle(CycleReport { summary, messages }: &CycleReport, device_count: u
         }
         text.push('\n');
     }
+    let OnTimeCounts { required_count, on_time_count, input_count, acknowledged_count } = summary.on_time;
+    let _ = writeln!(
+        text,
+        "  {on_time_count} of {required_count} required devices on time, \
+         {acknowledged_count} of {input_count} inputs acknowledged in time"
+    );
     if let Some(bytes) = summary.sent_bytes {
         let _ = writeln!(
             text,
@@ -202,6 +225,7 @@ fn format_run(report: &RunReport) -> String {
         half_duplex_loss_count,
         channel_access_failure_count,
         max_pending_bytes,
+        shares,
         violation_count,
         ..
     } = report;
@@ -210,7 +234,7 @@ fn format_run(report: &RunReport) -> String {
          {refused_frame_count} refused by a full queue, {collision_count} collisions, \
          {half_duplex_loss_count} half-duplex losses, {channel_access_failure_count} channel access failures, \
          at most {max_pending_bytes} bytes pending, \
-         {wall_time_s:.1} s of wall time\nviolations: {violation_count}\n{}",
+         {wall_time_s:.1} s of wall time\n{shares}\nviolations: {violation_count}\n{}",
         report.violations.join("\n")
     )
 }

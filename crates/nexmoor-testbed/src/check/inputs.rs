@@ -1,0 +1,217 @@
+//! Checks what a round's result rests on: its device lists, its parameters and each device's input.
+
+use std::collections::BTreeMap;
+
+use nexmoor_core::{NodeId, Round};
+
+use super::index::{HistoryIndex, Record, RoundIndex, list_admissible, list_matching_times};
+use super::model::{Model, RECONNECT_S};
+use super::solver::Input;
+use super::{CheckOptions, Rule, Violation};
+use crate::fault::{FaultKind, FirmwareMode};
+use crate::history::AnswerEvent;
+use crate::workload::WorkingMesh;
+
+/// The allowed difference between the agents' measurement of the absence timeout and the history's.
+const TIMEOUT_SLACK_S: f64 = 1.0;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Membership {
+    Present,
+    /// Listed as absent, or as suspended without the operator's order.
+    Absent,
+    /// Excluded, or suspended by the operator.
+    Removed,
+}
+
+pub(super) struct InputChecker<'a> {
+    model: &'a Model<'a>,
+    history: &'a HistoryIndex<'a>,
+    options: &'a CheckOptions,
+    violations: Vec<Violation>,
+    /// The `absent` list of each round that settled.
+    absent_lists: BTreeMap<Round, &'a [NodeId]>,
+    /// For each device and round, the earliest and latest submission that the counted input may be.
+    counted_times_s: Vec<BTreeMap<Round, [f64; 2]>>,
+}
+
+fn is_false_input(kind: &FaultKind) -> bool {
+    matches!(
+        kind,
+        FaultKind::CorruptFirmware(FirmwareMode::FalseInput { .. } | FirmwareMode::TwoRecords { .. })
+    )
+}
+
+impl<'a> InputChecker<'a> {
+    pub fn new(model: &'a Model, history: &'a HistoryIndex, options: &'a CheckOptions) -> Self {
+        let answers = history.settled_answers.iter().filter(|answer| model.is_honest_answer(answer));
+        let absent_lists = answers.map(|answer| (answer.round, &answer.absent[..])).collect();
+        let counted_times_s = vec![BTreeMap::new(); history.inputs.len()];
+        Self { model, history, options, violations: Vec::new(), absent_lists, counted_times_s }
+    }
+
+    fn report_violation(&mut self, rule: Rule, answer: &AnswerEvent, cause: &str) {
+        self.violations.push(self.model.build_violation(rule, answer, cause));
+    }
+
+    /// Checks the result that `answer` belongs to, and returns the input of each device that must contribute.
+    pub fn check_result(&mut self, answer: &AnswerEvent, round: &RoundIndex) -> Vec<Option<Input>> {
+        self.check_parameters(answer, round);
+        let (mut inputs, mut dropped_nodes) = (vec![None; round.records.len()], Vec::new());
+        for (node, membership) in (0..).map(NodeId).zip(self.check_device_lists(answer, round)) {
+            let record = round.records[node.to_index()];
+            match (
+                membership,
+                record.filter(|record| membership == Membership::Present || record.is_replica_read),
+            ) {
+                (Membership::Removed, _) => {}
+                (_, Some(record)) => {
+                    self.check_record(answer, round, record, membership);
+                    let input =
+                        record.event.input.as_deref().filter(|input| self.model.is_valid_input(node, input));
+                    inputs[node.to_index()] = input.and_then(|input| input.try_into().ok());
+                }
+                (Membership::Present, None) => {
+                    let cause = format!("has no record from device {}", self.model.names.get_name(node));
+                    self.report_violation(Rule::MissingRecord, answer, &cause);
+                }
+                (Membership::Absent, None) => {
+                    let submissions = &self.history.inputs[node.to_index()];
+                    let is_acknowledged =
+                        list_admissible(submissions, round.start_s, round.start_s).all(|item| item.is_some());
+                    dropped_nodes
+                        .extend((is_acknowledged && !self.was_corrupt(node, answer, round)).then_some(node));
+                }
+            }
+        }
+        if !dropped_nodes.is_empty() {
+            self.check_dropped_nodes(answer, round, &dropped_nodes);
+        }
+        inputs
+    }
+
+    fn was_corrupt(&self, node: NodeId, answer: &AnswerEvent, round: &RoundIndex) -> bool {
+        self.model.has_fault(node, FaultKind::is_corrupt_firmware, 0.0, round.end_s.max(answer.time_s))
+    }
+
+    /// The first stage uses no parameter.
+    fn check_parameters(&mut self, answer: &AnswerEvent, round: &RoundIndex) {
+        let fields = &self.model.scenario.deployment.workflow.parameters;
+        for ((field, submissions), value) in
+            fields.iter().zip(&self.history.parameters).zip(&answer.parameters)
+        {
+            let Some(value) = value.filter(|_| answer.stage_index > 0) else { continue };
+            let mut admissible = list_admissible(submissions, round.start_s, answer.time_s);
+            if !admissible
+                .any(|item| item.map(|submission| submission.value).or(field.default) == Some(value))
+            {
+                let cause = format!("uses {} {value}, not the acknowledged one", field.name);
+                self.report_violation(Rule::StaleQuota, answer, &cause);
+            }
+        }
+    }
+
+    /// Returns the membership of each device.
+    fn check_device_lists(&mut self, answer: &AnswerEvent, round: &RoundIndex) -> Vec<Membership> {
+        let (node_count, absent_count) = (round.records.len(), answer.absent.len());
+        if absent_count as f64 > (1.0 - self.model.policy.quorum) * node_count as f64 + 1e-9 {
+            let cause =
+                format!("settled without a quorum: {absent_count} of {node_count} devices are absent");
+            self.report_violation(Rule::Quorum, answer, &cause);
+        }
+        let mut memberships = vec![Membership::Present; node_count];
+        answer.absent.iter().for_each(|node| memberships[node.to_index()] = Membership::Absent);
+        for node in answer.suspended.iter() {
+            let is_ordered =
+                self.model.has_fault(*node, |kind| *kind == FaultKind::Suspend, 0.0, answer.time_s);
+            memberships[node.to_index()] = if is_ordered { Membership::Removed } else { Membership::Absent };
+        }
+        for node in answer.excluded.iter() {
+            memberships[node.to_index()] = Membership::Removed;
+            if !self.was_corrupt(*node, answer, round) {
+                let cause = format!("excludes the honest device {}", self.model.names.get_name(*node));
+                self.report_violation(Rule::HonestExcluded, answer, &cause);
+            }
+        }
+        memberships
+    }
+
+    /// Checks one counted record against promise 1.
+    fn check_record(
+        &mut self,
+        answer: &AnswerEvent,
+        round: &RoundIndex,
+        record: Record,
+        membership: Membership,
+    ) {
+        let (model, node, input) = (self.model, record.event.node, record.event.input.as_deref());
+        let has_lost_inputs = self.options.has_local_acknowledgments
+            && model.has_fault(node, FaultKind::is_disk_loss, 0.0, round.end_s);
+        let was_corrupt = self.was_corrupt(node, answer, round);
+        let may_be_stale = has_lost_inputs || (was_corrupt && membership == Membership::Absent);
+        let start_s = if may_be_stale { f64::NEG_INFINITY } else { round.start_s };
+        let end_s = if record.is_replica_read { answer.time_s } else { record.event.time_s };
+        let times_s = list_matching_times(&self.history.inputs[node.to_index()], input, start_s, end_s);
+        match times_s.last().zip(times_s.first()) {
+            Some((earliest_s, latest_s)) if !has_lost_inputs && !was_corrupt => {
+                self.counted_times_s[node.to_index()].insert(answer.round, [*earliest_s, *latest_s]);
+            }
+            None if !model.has_fault(node, is_false_input, f64::NEG_INFINITY, answer.time_s) => {
+                let cause = format!(
+                    "uses {input:?} for device {}, not its acknowledged input",
+                    model.names.get_name(node)
+                );
+                self.report_violation(Rule::StaleInput, answer, &cause);
+            }
+            _ => {}
+        }
+    }
+
+    /// A device whose acknowledged input is left out must be unreachable, and missed for the absence timeout.
+    fn check_dropped_nodes(&mut self, answer: &AnswerEvent, round: &RoundIndex, nodes: &[NodeId]) {
+        let model = self.model;
+        let timeout_s = model.policy.absence_timeout.map_or(f64::INFINITY, |timeout| timeout.as_secs_f64());
+        let components =
+            WorkingMesh::new(model.scenario, round.start_s - RECONNECT_S, answer.time_s).label_components();
+        for node in nodes {
+            let component = components[node.to_index()];
+            let is_reachable = component.is_some() && component == components[answer.node.to_index()];
+            let last_counted =
+                self.absent_lists.range(..answer.round).rfind(|(_, absent)| !absent.contains(node));
+            let later_rounds = self
+                .history
+                .rounds
+                .iter()
+                .filter(|(round, _)| Some(*round) > last_counted.map(|entry| entry.0));
+            let waited_s =
+                answer.time_s - later_rounds.map(|(_, round)| round.start_s).fold(f64::INFINITY, f64::min);
+            if is_reachable || waited_s < timeout_s - TIMEOUT_SLACK_S {
+                let cause = format!(
+                    "omits the acknowledged input of the {} device {}, {waited_s:.1} s after it was first missed",
+                    if is_reachable { "reachable" } else { "unreachable" },
+                    model.names.get_name(*node)
+                );
+                self.report_violation(Rule::Absence, answer, &cause);
+            }
+        }
+    }
+
+    /// Checks that no round counts an older input than an earlier round, and returns all violations.
+    pub fn into_violations(mut self) -> Vec<Violation> {
+        for (node, times_s) in (0..).map(NodeId).zip(&self.counted_times_s) {
+            for ((earlier, [earliest_s, _]), (later, [_, latest_s])) in
+                times_s.iter().zip(times_s.iter().skip(1))
+            {
+                if latest_s < earliest_s {
+                    let name = self.model.names.get_name(node);
+                    let message = format!(
+                        "round {} counts an older input of device {name} than round {}",
+                        later.0, earlier.0
+                    );
+                    self.violations.push(Violation { rule: Rule::InputOrder, message });
+                }
+            }
+        }
+        self.violations
+    }
+}
