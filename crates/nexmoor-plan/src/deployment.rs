@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use nexmoor_core::NodeId;
-use nexmoor_core::manifest::{Link, Radio, Setting, Workflow};
+use nexmoor_core::manifest::{Link, Manifest, Radio, Setting, Workflow};
 
 use crate::address::check_addresses;
 use crate::files::{
@@ -15,8 +15,8 @@ use crate::files::{
     read_vector,
 };
 use crate::graph::Graph;
-use crate::workflow::{FileReference, parse_document};
-use crate::{IRRIGATION_WORKFLOW, LayoutSettings, PlanError, RADIO_PROFILES, WorkflowLines};
+use crate::workflow::{DerivedFile, FileReference, SystemReader, parse_document};
+use crate::{IRRIGATION_WORKFLOW, LayoutSettings, PlanError, RADIO_PROFILES, RadioSettings, WorkflowLines};
 
 /// The largest mesh that is planned.
 pub const MAX_DEVICE_COUNT: usize = 50_000;
@@ -50,6 +50,8 @@ pub struct Deployment {
     pub links: Vec<Link>,
     /// The radio that all devices use.
     pub radio: Radio,
+    /// The workflow's keys for the radio, which a scenario may change.
+    pub radio_settings: RadioSettings,
     /// The inputs, parameters, stages and policy.
     pub workflow: Workflow,
     /// Pairs of an input field's index and the key in [`DeviceSpec::columns`] that lowers its maximum.
@@ -63,8 +65,8 @@ pub struct Deployment {
 impl Deployment {
     /// Returns a deployment with the default layout.
     pub fn new(devices: Vec<DeviceSpec>, links: Vec<Link>, radio: Radio, workflow: Workflow) -> Self {
-        let (maximum_columns, layout, workflow_lines) = Default::default();
-        Self { devices, links, radio, workflow, maximum_columns, layout, workflow_lines }
+        let (radio_settings, maximum_columns, layout, workflow_lines) = Default::default();
+        Self { devices, links, radio, radio_settings, workflow, maximum_columns, layout, workflow_lines }
     }
 
     /// Returns a deployment of devices named `0`, `1` and so on, on the default radio. Every link has 20% loss
@@ -98,6 +100,17 @@ impl Deployment {
         overrides: &[(String, String)],
         reader: &TableReader,
     ) -> Result<Self, PlanError> {
+        Ok(Self::read_successor(directory, overrides, reader, None)?.0)
+    }
+
+    /// Like [`Self::read_with_reader`], but the devices of the `previous` plan keep their matrix rows. If that takes a
+    /// wells.csv which `directory` lacks, the file is returned too.
+    pub fn read_successor(
+        directory: &Path,
+        overrides: &[(String, String)],
+        reader: &TableReader,
+        previous: Option<&Manifest>,
+    ) -> Result<(Self, Option<DerivedFile>), PlanError> {
         let mut topology = Topology::read_directory(directory, reader)?;
         let data_files = RefCell::new(BTreeMap::new());
         let value_count = Cell::new(0);
@@ -119,18 +132,22 @@ impl Deployment {
         let mut document =
             parse_document(&text, workflow_path.as_deref(), IRRIGATION_WORKFLOW, overrides, &load_file)?;
         document.lines.data_files = data_files.take();
+        let derived_file = SystemReader { directory, reader, devices: &topology.device_index, previous }
+            .read_systems(&mut document)?;
         for (field_index, column) in &document.maximum_columns {
             topology.read_limit_column(column, &document.workflow.inputs[usize::from(*field_index)])?;
         }
-        Ok(Self {
+        let deployment = Self {
             devices: topology.devices,
             links: topology.links,
-            radio: document.radio.unwrap_or(RADIO_PROFILES[0].1),
+            radio: document.radio.build_radio(),
+            radio_settings: document.radio,
             workflow: document.workflow,
             maximum_columns: document.maximum_columns,
             layout: document.layout,
             workflow_lines: document.lines,
-        })
+        };
+        Ok((deployment, derived_file))
     }
 
     /// Returns a map from device names to ids.
@@ -175,7 +192,7 @@ pub(crate) fn find_disconnected_device(names: &[impl Display], links: &[Link]) -
 }
 
 /// Returns the path of the file `name`, or of `name.gz` if only that exists.
-fn find_data_file(directory: &Path, name: &str) -> PathBuf {
+pub(crate) fn find_data_file(directory: &Path, name: &str) -> PathBuf {
     let (path, compressed_path) = (directory.join(name), directory.join(format!("{name}.gz")));
     if !path.exists() && compressed_path.exists() { compressed_path } else { path }
 }

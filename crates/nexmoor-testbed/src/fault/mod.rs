@@ -50,7 +50,7 @@ pub enum FaultKind {
     Duplicates { probability: f64, max_delay_ms: f64 },
     /// The agent is killed, and restarted at the end.
     Crash,
-    /// The agent is suspended, and resumed at the end.
+    /// The agent's process is stopped, and continued at the end.
     Pause,
     /// The agent is killed, and restarted with no stored state.
     WipeDisk,
@@ -64,6 +64,8 @@ pub enum FaultKind {
     ClockJump { offset_s: f64 },
     /// The wall clock restarts from 1970 at the start of the fault.
     ClockReset,
+    /// The operator suspends the devices, and resumes them at the end.
+    Suspend,
     /// The client submits a wrong value in one input field.
     FailingSensor(SensorFault),
     /// The device alters what it sends.
@@ -111,8 +113,12 @@ impl FaultKind {
 
     /// Returns whether the fault can stop a round, so that the time to settle runs from its end.
     pub fn is_outage(&self) -> bool {
-        self.is_kill()
-            || matches!(self, Self::Pause | Self::Partition { .. } | Self::OneWayLink | Self::FailingWrites)
+        self.is_device_outage() || matches!(self, Self::Partition { .. } | Self::OneWayLink)
+    }
+
+    /// Returns whether the fault is an outage of its devices, as opposed to one of links.
+    pub fn is_device_outage(&self) -> bool {
+        self.is_kill() || matches!(self, Self::Pause | Self::FailingWrites)
     }
 
     /// Returns whether the fault is corrupt firmware.
@@ -187,7 +193,7 @@ impl Fault {
 pub struct DeviceCondition {
     /// Whether the agent is killed.
     pub is_killed: bool,
-    /// Whether the agent is suspended.
+    /// Whether the agent's process is stopped.
     pub is_paused: bool,
     /// Whether writes fail.
     pub has_failing_writes: bool,
