@@ -6,6 +6,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
+use crate::time::Duration;
 use crate::{NodeId, Round};
 
 /// Whether an answer may be acted on.
@@ -22,7 +23,7 @@ pub enum Label {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
-    /// The agent has restarted and is recovering its state from its neighbors.
+    /// The agent has restarted and has no fresh evidence of the current round yet.
     CatchingUp,
     /// No round has started.
     NoRound,
@@ -30,7 +31,7 @@ pub enum Reason {
     InProgress,
     /// An upstream stage is partial at this device.
     WaitingForUpstream,
-    /// The round lacks the records of the devices in [`Answer::missing`].
+    /// Neither the devices in [`Answer::missing`] nor enough of their replicas can be reached.
     MissingDevices,
     /// No device has an input.
     NoContributors,
@@ -44,9 +45,9 @@ pub enum Reason {
     RoundOverdue,
     /// The device is weak, and a neighbor is excluded or was caught sending corrupt data.
     CorruptNeighbor,
-    /// The device is weak, and the policy forbids settling or a neighbor has not confirmed the result.
+    /// The device is weak, and the policy forbids settling.
     WeakTopology,
-    /// The mesh has excluded this device, or settled without it.
+    /// The mesh has excluded this device.
     NotCounted,
     /// The processor cannot be verified against corrupt devices, and the workflow does not assume none.
     Unverified,
@@ -63,6 +64,10 @@ pub struct Answer {
     pub stage_index: usize,
     /// The round that the answer belongs to.
     pub round: Round,
+    /// The cycle whose binding round this is, counted in periods since the Unix epoch.
+    pub binding_cycle: Option<u64>,
+    /// The Unix time at which the round began to fix its inputs, rounded down to seconds.
+    pub inputs_fixed_at: Option<Duration>,
     /// Why the answer is partial, or `None` if it is settled.
     pub reason: Option<Reason>,
     /// The processor's explanation of `reason`, if it gave one.
@@ -79,8 +84,10 @@ pub struct Answer {
     pub excluded: Vec<NodeId>,
     /// The devices that the round still waits for, ascending.
     pub missing: Vec<NodeId>,
-    /// The devices that the round went on without, ascending.
+    /// The devices that were silent, and whose inputs were read from their replicas, ascending.
     pub absent: Vec<NodeId>,
+    /// The devices whose inputs the operator or `absence_timeout` has dropped, ascending.
+    pub suspended: Vec<NodeId>,
     /// The value of each workflow parameter in this round.
     pub parameters: Vec<Option<f64>>,
     /// The hash of the records that the answer rests on.
@@ -88,6 +95,28 @@ pub struct Answer {
 }
 
 impl Answer {
+    /// Returns an answer without a value.
+    pub fn new(stage_index: usize, round: Round, reason: Option<Reason>) -> Self {
+        Self {
+            stage_index,
+            round,
+            binding_cycle: None,
+            inputs_fixed_at: None,
+            reason,
+            detail: None,
+            value: None,
+            error_bound: None,
+            method: None,
+            contributor_count: 0,
+            excluded: Vec::new(),
+            missing: Vec::new(),
+            absent: Vec::new(),
+            suspended: Vec::new(),
+            parameters: Vec::new(),
+            records_digest: None,
+        }
+    }
+
     /// Returns the label.
     pub fn get_label(&self) -> Label {
         if self.reason.is_none() { Label::Settled } else { Label::Partial }

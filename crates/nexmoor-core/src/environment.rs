@@ -69,6 +69,27 @@ impl Environment {
         deadline <= self.now
     }
 
+    /// Returns how many whole `interval`s have passed since `start`, and arms the timer for the next.
+    pub fn poll_interval_count(&mut self, start: Instant, interval: Duration) -> u32 {
+        let count = ((self.now - start).as_micros() / interval.as_micros()) as u32;
+        self.poll_deadline(start + interval * (count + 1));
+        count
+    }
+
+    /// Makes the layers run again before control returns to the driver.
+    pub fn request_pass(&mut self) {
+        self.next_deadline = self.now;
+    }
+
+    /// Returns whether the layers have to run, and if so clears the timer, which they then arm again.
+    pub fn start_pass(&mut self) -> bool {
+        let is_due = self.next_deadline <= self.now;
+        if is_due {
+            self.next_deadline = Instant::NEVER;
+        }
+        is_due
+    }
+
     pub fn set_wall_clock(&mut self, unix_time: Duration) {
         self.clock_offset_us = (unix_time.as_micros() as i64).wrapping_sub(self.now.0 as i64);
     }
@@ -91,7 +112,9 @@ impl Environment {
 
     /// Returns the current cycle if its input window has ended.
     pub fn get_due_cycle(&self) -> Option<u64> {
-        Some(self.get_cycle_position()).filter(|position| !position.is_in_window).map(|position| position.cycle)
+        Some(self.get_cycle_position())
+            .filter(|position| !position.is_in_window)
+            .map(|position| position.cycle)
     }
 
     pub fn generate_random<const N: usize>(&mut self) -> [u8; N] {

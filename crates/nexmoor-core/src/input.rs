@@ -170,7 +170,11 @@ impl Order {
             return OperatorValues { parameters, ..OperatorValues::default() };
         };
         let names: BTreeSet<&str> = list.devices.iter().map(String::as_str).collect();
-        let is_listed = |node: &NodeId| names.contains(mesh.get_manifest().devices[node.to_index()].name.as_str());
-        OperatorValues { parameters, suspension: (order.get_rank(), mesh.get_nodes().filter(is_listed).collect()) }
+        let is_listed =
+            |node: &NodeId| names.contains(mesh.get_manifest().devices[node.to_index()].name.as_str());
+        OperatorValues {
+            parameters,
+            suspension: (order.get_rank(), mesh.get_nodes().filter(is_listed).collect()),
+        }
     }
 }

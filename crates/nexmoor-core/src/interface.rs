@@ -5,11 +5,11 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::crypto::{DeviceKeys, Verifier};
-use crate::input::SignedParameter;
-use crate::manifest::SignedManifest;
+use crate::input::{SignedParameter, SignedSuspension};
+use crate::manifest::{Configuration, SignedManifest};
 use crate::stage::Algorithm;
 use crate::time::Duration;
-use crate::{Answer, Mesh, NodeId, Round};
+use crate::{Answer, Mesh, NodeId, Round, Version};
 
 /// What an agent starts from.
 pub struct AgentConfig {
@@ -69,12 +69,11 @@ impl Ticket {
 /// What became of a submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Receipt {
-    /// It is durable, and every round that begins from now on reflects it.
+    /// Every round that begins from now on reflects it. [`Self::Stored`] precedes this.
     Acknowledged,
-    /// It is durable, but the device is out of contact or too few others confirmed a parameter, so it counts only
-    /// once contact returns.
+    /// It is durable at this device, and is being replicated.
     Stored,
-    /// The write failed. The previous value stays.
+    /// The write failed, and the previous value stays. This answers only the submissions that were not stored yet.
     WriteFailed,
 }
 
@@ -84,14 +83,22 @@ pub enum Event {
     /// The outcome of every unanswered submission that [`Ticket::is_answered_by`] `ticket`.
     #[allow(missing_docs)]
     Submission { ticket: Ticket, receipt: Receipt },
-    /// The device signed its record for `round`.
+    /// A decided round has read these inputs from this device and the other replicas. The read began `age` ago.
+    #[allow(missing_docs)]
+    InputsRead { round: Round, age: Duration, inputs: Vec<(NodeId, Option<Vec<f64>>)> },
+    /// With `input_replicas = 0`: the device signed its first record for `round`.
     #[allow(missing_docs)]
     Sealed { round: Round, input: Option<Vec<f64>> },
     /// A stage's answer changed.
     Answer(Answer),
+    /// A stage's answer in the binding round of the current cycle changed. That round may precede the current one.
+    BindingAnswer(Answer),
+    /// An input that an earlier boot stored but never replicated was replaced by the one at the replicas, since the
+    /// disk could not show that it was the newer one.
+    StoredInputSuperseded,
     /// A subscription has a newer value.
     Delivery(crate::pubsub::Delivery),
-    /// The stored state failed its checksum. It was ignored, and is being recovered from the neighbors.
+    /// The stored state failed its checksum. It was ignored, and is being recovered from the replicas.
     StoredStateDamaged,
 }
 
@@ -103,28 +110,36 @@ pub struct NeighborStatus {
     /// Whether the link has a session and acknowledges frames.
     pub is_responsive: bool,
     /// Whether the neighbor recently sent garbage.
-    pub is_caught: bool,
-    /// The smoothed round-trip time.
-    pub round_trip_time: Duration,
+    pub has_sent_corrupt_data: bool,
+    /// The state of the link.
+    pub link: crate::link::LinkStatistics,
 }
 
 /// A snapshot of an agent, for diagnosis.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Status {
-    /// The current round.
+    /// The latest round that is known to be decided.
     pub round: Round,
     /// The incarnation of this boot.
     pub incarnation: u64,
     /// Whether the agent is still recovering its state after a start.
     pub is_catching_up: bool,
-    /// Whether submissions are acknowledged rather than only stored.
+    /// Whether the agent has caught up, and knows of no failure that cuts it off from a quorum of its replicas.
     pub is_in_contact: bool,
     /// The latest stored input.
     pub input: Option<Vec<f64>>,
     /// The latest stored parameters.
     pub parameters: Vec<SignedParameter>,
-    /// The devices that any neighbor accuses of sending garbage, as of the latest census.
-    pub suspects: Vec<NodeId>,
+    /// The time since `input` was submitted.
+    pub input_age: Option<Duration>,
+    /// The version of the latest submission. It gets one only once the agent has caught up.
+    pub stored_version: Option<Version>,
+    /// The version of the latest submission that the replicas have confirmed in this boot.
+    pub acknowledged_version: Option<Version>,
+    /// The latest stored list of suspended devices.
+    pub suspension: Option<SignedSuspension>,
+    /// The committees.
+    pub configuration: Arc<Configuration>,
     /// The radio neighbors.
     pub neighbors: Vec<NeighborStatus>,
     /// The bytes of messages that wait for an acknowledgment.

@@ -10,7 +10,9 @@ use crate::input::Order;
 use crate::manifest::{Committee, Configuration};
 use crate::storage::{DeviceState, MemberState, Store};
 use crate::transport::{Audience, Publication, Slot, Topic, Transport};
-use crate::wire::{Certified, Confirmation, Item, OperatorValues, Request, RequestBody, Signed, Statement, Threshold, Vote};
+use crate::wire::{
+    Certified, Confirmation, Item, OperatorValues, Request, RequestBody, Signed, Statement, Threshold, Vote,
+};
 use crate::{Instant, NodeId, Round};
 
 /// What became of an item that has arrived.
@@ -100,7 +102,8 @@ impl Runtime {
     /// Where a quorum is every member, the others remember for it.
     pub fn can_vote(&self, committee: &Committee, first_round: Round) -> bool {
         let is_complete = |round: Round| round <= first_round || committee.get_spare_count() == 0;
-        committee.contains(self.environment.node) && self.get_member_state().complete_from.is_some_and(is_complete)
+        committee.contains(self.environment.node)
+            && self.get_member_state().complete_from.is_some_and(is_complete)
     }
 
     /// As [`Self::can_vote`], for the statements from which a new disk learns the current round. Before the first
@@ -108,7 +111,19 @@ impl Runtime {
     pub fn can_vote_on_new_disk(&self, committee: &Committee, first_round: Round) -> bool {
         let is_first_round = self.get_known_round() == self.environment.mesh.get_base_round().get_next();
         self.can_vote(committee, first_round)
-            || (committee.contains(self.environment.node) && (is_first_round || committee.get_spare_count() == 0))
+            || (committee.contains(self.environment.node)
+                && (is_first_round || committee.get_spare_count() == 0))
+    }
+
+    /// Returns this device's position among those of `members` that are reachable.
+    pub fn find_rank(&self, members: &[NodeId]) -> Option<u32> {
+        let index = members.iter().position(|member| *member == self.environment.node)?;
+        Some(
+            members[..index]
+                .iter()
+                .filter(|member| self.transport.is_reachable(&self.environment, **member))
+                .count() as u32,
+        )
     }
 
     pub fn send_item(&mut self, audience: Audience, recipients: &[NodeId], item: &Item) {
@@ -124,7 +139,8 @@ impl Runtime {
     }
 
     pub fn send_confirmation(&mut self, recipient: NodeId, id: Digest, is_final: bool) {
-        let confirmation = self.environment.sign_value(Confirmation { node: self.environment.node, id, is_final });
+        let confirmation =
+            self.environment.sign_value(Confirmation { node: self.environment.node, id, is_final });
         self.send_reply(recipient, &Item::Confirmation(confirmation));
     }
 
@@ -137,6 +153,15 @@ impl Runtime {
     pub fn send_vote(&mut self, recipient: NodeId, statement: Digest) {
         let (signer, signature) = (self.environment.node, self.environment.sign_digest(statement));
         self.send_reply(recipient, &Item::Vote(Vote { statement: statement.to_prefix(), signer, signature }));
+    }
+
+    /// Votes if this device has computed the `statement` that the request expects, and otherwise defers the request.
+    pub fn vote_if_expected(&mut self, header: &RequestHeader, statement: Option<Digest>) -> Verdict {
+        let Some(statement) = statement.filter(|statement| *statement == header.statement) else {
+            return Verdict::Deferred;
+        };
+        self.send_vote(header.author, statement);
+        Verdict::Done
     }
 
     /// Signs a statement about the stored state, once that state is durable.
@@ -167,7 +192,8 @@ impl Runtime {
     ) -> &mut Slot {
         let Self { environment, transport, signer, store, .. } = self;
         let chain = &store.get_state().member.chain;
-        transport.publish_topic(topic, id, || complete(signer.sign_request(environment, id, build_body()), chain))
+        transport
+            .publish_topic(topic, id, || complete(signer.sign_request(environment, id, build_body()), chain))
     }
 
     /// Asks the members of `threshold` to sign `statement`, and returns it once enough have. `build` returns the
@@ -183,7 +209,11 @@ impl Runtime {
         let id = statement.get_digest(&environment.mesh);
         let slot = transport.publish_topic(topic, id, || {
             let (body, prerequisites) = build(&store.get_state().member.chain);
-            let publication = Publication::new(Audience::Committee, threshold.members.clone(), signer.sign_request(environment, id, body));
+            let publication = Publication::new(
+                Audience::Committee,
+                threshold.members.clone(),
+                signer.sign_request(environment, id, body),
+            );
             Publication { prerequisites, threshold: Some(threshold), ..publication }
         });
         Some(Certified::from_votes(statement.clone(), slot.get_certificate()?.clone()))

@@ -36,7 +36,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         device: DeviceName::from_node(mesh, neighbor.node),
         address: driver.links.get_address(neighbor.node).map(|address| address.to_string()),
         is_responsive: neighbor.is_responsive,
-        is_caught: neighbor.is_caught,
+        is_caught: neighbor.has_sent_corrupt_data,
         has_key_mismatch: !neighbor.is_responsive && driver.agent.has_rejected_handshake(neighbor.node),
         manifest_conflicts: driver
             .agent
@@ -44,7 +44,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
             .into_iter()
             .map(Into::into)
             .collect(),
-        round_trip_ms: neighbor.round_trip_time.as_micros() as f64 / 1e3,
+        round_trip_ms: neighbor.link.round_trip_time.as_micros() as f64 / 1e3,
     });
     let mut report = StatusReport {
         device: DeviceName::from_node(mesh, driver.get_node()),
@@ -58,7 +58,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         is_in_contact: status.is_in_contact,
         input: status.input.map(|values| field_names.zip(values).collect()),
         parameters: parameters.collect(),
-        suspects: DeviceName::from_nodes(mesh, &status.suspects),
+        suspects: DeviceName::from_nodes(mesh, &[]),
         neighbors: neighbors.collect(),
         pending_bytes: status.pending_bytes,
         storage: driver.storage.clone(),

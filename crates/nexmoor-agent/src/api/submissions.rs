@@ -132,7 +132,9 @@ impl From<InputError> for ApiError {
             InputError::OutOfRange { field, .. } | InputError::ExceedsField { field, .. } => {
                 Self::new(INVALID, "out_of_range", message).with_field(field)
             }
-            InputError::FieldCount { .. } => Self::new(INVALID, "missing_field", message),
+            InputError::FieldCount { .. } | InputError::SuspensionTooLarge => {
+                Self::new(INVALID, "missing_field", message)
+            }
             InputError::UnknownParameter(name) => {
                 Self::new(INVALID, "unknown_parameter", message).with_field(name)
             }

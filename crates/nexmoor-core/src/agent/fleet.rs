@@ -31,7 +31,7 @@ impl Agent {
         now: Instant,
         manifest: Arc<SignedManifest>,
     ) -> Result<(), UpdateError> {
-        self.run_protocol(now, |_, (_, distribution)| distribution.accept_manifest(now, manifest))
+        self.run_protocol(now, |agent| agent.distribution.accept_manifest(now, manifest))
     }
 
     /// Returns the progress of the fleet change, if one is under way.
@@ -41,24 +41,24 @@ impl Agent {
 
     /// Returns the names of the parts that differ, if `neighbor` runs another manifest with the same version.
     pub fn list_manifest_conflicts(&self, neighbor: NodeId) -> Vec<&'static str> {
-        let index = self.transport.get_link_index(neighbor);
+        let index = self.slots.get_link_index(neighbor);
         index.map(|index| self.distribution.list_conflicting_parts(index)).unwrap_or_default()
     }
 
     /// Returns whether the latest handshake from `neighbor` failed authentication, as under another plan's keys.
     pub fn has_rejected_handshake(&self, neighbor: NodeId) -> bool {
-        let index = self.transport.get_link_index(neighbor);
-        index.is_some_and(|index| self.transport.links.get_link_statistics(index).has_rejected_handshake)
+        let index = self.slots.get_link_index(neighbor);
+        index.is_some_and(|index| self.slots.links.get_link_statistics(index).has_rejected_handshake)
     }
 
     /// Returns whether the accepted manifest should take effect.
     pub fn is_activation_due(&self, now: Instant) -> bool {
-        self.distribution.is_activation_due(now, &self.transport.links)
+        self.distribution.is_activation_due(now, &self.slots.links)
     }
 
     /// Returns whether no write, receipt or event is outstanding, so that an activation loses none.
     pub fn is_quiescent(&self) -> bool {
-        self.protocol.is_quiescent()
+        self.protocol.runtime.store.is_idle() && self.protocol.runtime.environment.events.is_empty()
     }
 
     /// Restarts under the manifest of `config`. The input, the parameters, the published values and the known
@@ -69,10 +69,11 @@ impl Agent {
         now: Instant,
         unix_time: Duration,
     ) -> Result<(), StartError> {
-        let config = AgentConfig { stored_state: Some(self.protocol.encode_state()), ..config };
+        let config =
+            AgentConfig { stored_state: Some(self.protocol.runtime.store.get_state().encode()), ..config };
         let mut successor = Self::new(config, now, unix_time)?;
-        self.protocol.environment.now = now;
-        successor.run_protocol(now, |protocol, _| protocol.inherit_state(&self.protocol));
+        successor
+            .run_protocol(now, |agent| agent.protocol.participant.inherit_state(&self.protocol.participant));
         *self = successor;
         Ok(())
     }

@@ -7,12 +7,12 @@ use crate::pubsub::{PubsubError, SubscriptionStatus, TagStatus, TagValue};
 use crate::time::Duration;
 use crate::{Instant, NodeId, Version};
 
+#[allow(unused_variables)]
 impl Agent {
     /// Starts to back up this boot's incarnation at the neighbors, which takes about one round trip. Returns the
     /// time since that started, or `None` once it is done.
     pub fn prepare_publisher(&mut self, now: Instant) -> Option<Duration> {
-        self.protocol.environment.now = now;
-        self.protocol.prepare_publisher()
+        todo!()
     }
 
     /// Replaces the value of `tag`, and returns its version. Until [`Self::prepare_publisher`], which it calls,
@@ -23,13 +23,12 @@ impl Agent {
         tag: &str,
         value: TagValue,
     ) -> Result<Option<Version>, PubsubError> {
-        self.protocol.environment.now = now;
-        self.protocol.publish_value(tag, value)
+        todo!()
     }
 
     /// Stops publishing `tag`, and returns whether it had a value. Subscribers keep what they have.
     pub fn delete_tag(&mut self, tag: &str) -> bool {
-        self.protocol.delete_tag(tag)
+        todo!()
     }
 
     /// Subscribes, or extends the subscription by [`SUBSCRIPTION_TIMEOUT`](crate::pubsub::SUBSCRIPTION_TIMEOUT),
@@ -40,17 +39,16 @@ impl Agent {
         publisher: NodeId,
         tag: &str,
     ) -> Result<SubscriptionStatus, PubsubError> {
-        self.protocol.environment.now = now;
-        self.protocol.subscribe_to_tag(publisher, tag)
+        todo!()
     }
 
     /// Returns the tags that this device publishes.
     pub fn list_tags(&self) -> Vec<TagStatus> {
-        self.protocol.list_tags()
+        Vec::new()
     }
 
     /// Returns the subscriptions of this device.
     pub fn list_subscriptions(&self, now: Instant) -> Vec<SubscriptionStatus> {
-        self.protocol.list_subscriptions(now)
+        Vec::new()
     }
 }

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::Voter;
 use crate::crypto::Digest;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
-use crate::wire::{Attestation, Ballot, Certificate, Justification, Proposal, RequestBody, Statement, Threshold};
+use crate::wire::{
+    Attestation, Ballot, Certificate, Justification, Proposal, RequestBody, Statement, Threshold,
+};
 use crate::{Instant, Round};
 
 /// A member's view grows by at most this much in one timeout, so that no proposer can exhaust the views.
@@ -35,7 +37,13 @@ fn get_state(runtime: &Runtime) -> AcceptorState {
 fn check_round(runtime: &mut Runtime, header: &RequestHeader, round: Round) -> Option<Verdict> {
     let next_round = runtime.get_next_round();
     // A few copies are enough, unless the author has had to ask again.
-    let is_informant = runtime.get_configuration().council.members.iter().take(2).any(|member| *member == runtime.environment.node);
+    let is_informant = runtime
+        .get_configuration()
+        .council
+        .members
+        .iter()
+        .take(2)
+        .any(|member| *member == runtime.environment.node);
     if round < next_round && (is_informant || header.is_repetition) {
         runtime.send_decisions(header.author);
     }
@@ -43,12 +51,19 @@ fn check_round(runtime: &mut Runtime, header: &RequestHeader, round: Round) -> O
 }
 
 /// Stores `state` and votes for `ballot` if `is_allowed`, and otherwise tells the proposer why not.
-fn answer_ballot(runtime: &mut Runtime, header: &RequestHeader, state: AcceptorState, ballot: &Ballot, is_allowed: bool) -> Verdict {
+fn answer_ballot(
+    runtime: &mut Runtime,
+    header: &RequestHeader,
+    state: AcceptorState,
+    ballot: &Ballot,
+    is_allowed: bool,
+) -> Verdict {
     if is_allowed {
         runtime.store.modify_state().member.acceptor = state;
         runtime.send_durable_vote(header.author, ballot.get_digest(&runtime.environment.mesh));
     } else {
-        let body = RequestBody::Refusal { round: state.round, view: state.voter.get_view(), lock: state.lock };
+        let body =
+            RequestBody::Refusal { round: state.round, view: state.voter.get_view(), lock: state.lock };
         let refusal = runtime.sign_request(header.statement, body);
         runtime.send_reply(header.author, &refusal);
     }
@@ -67,7 +82,9 @@ fn verify_justification(runtime: &Runtime, view: u64, justification: &Justificat
         Justification::Locked(lock) => lock.content.view <= view && verify_lock(runtime, lock),
         Justification::Endorsed(proposal, endorsement) => {
             let used_cycles = &runtime.get_chain().get_latest_proposal(mesh).used_cycles;
-            let is_signed_by = |root| environment.verify_certificate(&Threshold::for_root_value(mesh, root), endorsement).is_some();
+            let is_signed_by = |root| {
+                environment.verify_certificate(&Threshold::for_root_value(mesh, root), endorsement).is_some()
+            };
             endorsement.content.proposal == proposal.get_digest(mesh)
                 && proposal.binding_cycle.is_none_or(|cycle| !used_cycles.contains(cycle))
                 && proposal.used_cycles == used_cycles.add_cycle(proposal.binding_cycle)
@@ -90,13 +107,19 @@ impl Acceptor {
         state.round == runtime.get_next_round() && state.voter.has_voted()
     }
 
-    pub fn handle_attest(runtime: &mut Runtime, header: &RequestHeader, attestation: &Attestation) -> Verdict {
+    pub fn handle_attest(
+        runtime: &mut Runtime,
+        header: &RequestHeader,
+        attestation: &Attestation,
+    ) -> Verdict {
         if let Some(verdict) = check_round(runtime, header, attestation.round) {
             return verdict;
         }
         if !runtime.can_vote_on_new_disk(&runtime.get_configuration().council, attestation.round)
             || Self::has_open_vote(runtime)
-            || attestation.operator_values.is_some_and(|digest| digest != runtime.operator_values.get_digest())
+            || attestation
+                .operator_values
+                .is_some_and(|digest| digest != runtime.operator_values.get_digest())
         {
             return Verdict::Deferred;
         }
@@ -108,7 +131,13 @@ impl Acceptor {
         Verdict::Done
     }
 
-    pub fn handle_prepare(&mut self, runtime: &mut Runtime, header: &RequestHeader, view: u64, justification: &Justification) -> Verdict {
+    pub fn handle_prepare(
+        &mut self,
+        runtime: &mut Runtime,
+        header: &RequestHeader,
+        view: u64,
+        justification: &Justification,
+    ) -> Verdict {
         let (configuration, proposal) = (runtime.get_configuration(), justification.get_proposal());
         if let Some(verdict) = check_round(runtime, header, proposal.round) {
             return verdict;
@@ -118,7 +147,8 @@ impl Acceptor {
             return Verdict::Done;
         }
         // A view lasts for a timeout, so that a corrupt proposer cannot keep interrupting the others.
-        let entry = self.view_entry.filter(|(round, _)| *round == state.round && view > state.voter.get_view());
+        let entry =
+            self.view_entry.filter(|(round, _)| *round == state.round && view > state.voter.get_view());
         let timeout = runtime.environment.timing.get_local_timeout();
         if !runtime.can_vote(&configuration.council, proposal.round)
             || entry.is_some_and(|(_, time)| !runtime.environment.poll_deadline(time + timeout))
@@ -140,15 +170,27 @@ impl Acceptor {
         }
         let digest = proposal.get_digest(&runtime.environment.mesh);
         let is_allowed = state.voter.prepare_value(view, digest, justification.get_lock_view());
-        answer_ballot(runtime, header, state, &Ballot { is_commit: false, view, proposal: proposal.clone() }, is_allowed)
+        answer_ballot(
+            runtime,
+            header,
+            state,
+            &Ballot { is_commit: false, view, proposal: proposal.clone() },
+            is_allowed,
+        )
     }
 
-    pub fn handle_commit(runtime: &mut Runtime, header: &RequestHeader, lock: &Arc<Certificate<Ballot>>) -> Verdict {
+    pub fn handle_commit(
+        runtime: &mut Runtime,
+        header: &RequestHeader,
+        lock: &Arc<Certificate<Ballot>>,
+    ) -> Verdict {
         let Ballot { view, proposal, .. } = &lock.content;
         if let Some(verdict) = check_round(runtime, header, proposal.round) {
             return verdict;
         }
-        if !runtime.can_vote(&runtime.get_configuration().council, proposal.round) || !verify_lock(runtime, lock) {
+        if !runtime.can_vote(&runtime.get_configuration().council, proposal.round)
+            || !verify_lock(runtime, lock)
+        {
             return Verdict::Done;
         }
         let mut state = get_state(runtime);

@@ -8,7 +8,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::crypto::Digest;
-use crate::runtime::{Runtime, Verdict};
+use crate::runtime::Runtime;
 use crate::transport::{Audience, Publication, Topic};
 use crate::wire::{Attestation, Certificate, Certified, Item, Nonce, RequestBody, Threshold};
 use crate::{Instant, NodeId, Round};
@@ -17,12 +17,22 @@ const MAX_BATCH_SIZE: usize = 48;
 const MAX_BATCH_COUNT: usize = 6;
 
 /// Returns the council's attestation of `nonces`, and optionally of this device's operator values.
-pub(crate) fn poll_attestation(runtime: &mut Runtime, nonces: &[Nonce], with_values: bool) -> Option<Certified<Attestation>> {
+pub(crate) fn poll_attestation(
+    runtime: &mut Runtime,
+    nonces: &[Nonce],
+    with_values: bool,
+) -> Option<Certified<Attestation>> {
     let operator_values = with_values.then(|| runtime.operator_values.get_digest());
-    let attestation = Attestation { round: runtime.get_known_round(), nonces: Attestation::hash_nonces(nonces), operator_values };
+    let attestation = Attestation {
+        round: runtime.get_known_round(),
+        nonces: Attestation::hash_nonces(nonces),
+        operator_values,
+    };
     let threshold = Threshold::for_quorum(&runtime.get_configuration().council);
     let topic = Topic::Attestation(attestation.nonces.to_prefix());
-    runtime.poll_certificate(topic, threshold, &attestation, |chain| (RequestBody::Attest(attestation.clone()), chain.list_items()))
+    runtime.poll_certificate(topic, threshold, &attestation, |chain| {
+        (RequestBody::Attest(attestation.clone()), chain.list_items())
+    })
 }
 
 /// Has the nonces of other devices attested.
@@ -36,7 +46,10 @@ pub(crate) struct AttestationRelay {
 
 impl AttestationRelay {
     pub fn handle_nonce(&mut self, source: NodeId, nonce: Nonce) {
-        let is_batched = self.batches.iter().any(|(nodes, nonces)| nodes.iter().zip(&**nonces).any(|pair| pair == (&source, &nonce)));
+        let is_batched = self
+            .batches
+            .iter()
+            .any(|(nodes, nonces)| nodes.iter().zip(&**nonces).any(|pair| pair == (&source, &nonce)));
         if !is_batched && self.waiting.len() < 2 * MAX_BATCH_COUNT * MAX_BATCH_SIZE {
             self.waiting.insert(source, nonce);
         }
@@ -46,7 +59,8 @@ impl AttestationRelay {
         let delay = runtime.environment.timing.get_batch_interval();
         self.batches.retain(|(nodes, nonces)| {
             let attestation = poll_attestation(runtime, nonces, false);
-            let item = attestation.map(|attestation| Item::Attestation(attestation.to_certificate(), nonces.clone()));
+            let item = attestation
+                .map(|attestation| Item::Attestation(attestation.to_certificate(), nonces.clone()));
             item.inspect(|item| runtime.send_item(Audience::Each, nodes, item)).is_none()
         });
         while !self.waiting.is_empty() && self.batches.len() < MAX_BATCH_COUNT {
@@ -54,7 +68,8 @@ impl AttestationRelay {
             if self.waiting.len() < MAX_BATCH_SIZE && !runtime.environment.poll_deadline(deadline) {
                 break;
             }
-            let (nodes, nonces): (Vec<_>, Vec<_>) = core::iter::from_fn(|| self.waiting.pop_first()).take(MAX_BATCH_SIZE).unzip();
+            let (nodes, nonces): (Vec<_>, Vec<_>) =
+                core::iter::from_fn(|| self.waiting.pop_first()).take(MAX_BATCH_SIZE).unzip();
             poll_attestation(runtime, &nonces, false);
             self.batches.push((nodes, nonces.into()));
             self.deadline = None;
@@ -83,17 +98,27 @@ impl BootAttestation {
         if runtime.get_member_state().complete_from.is_none() {
             // An earlier disk may have voted in the attested round. In the first round, every disk is new.
             let is_first = round == runtime.environment.mesh.get_base_round().get_next();
-            runtime.store.modify_state().member.complete_from = Some(if is_first { round } else { round.get_next() });
+            runtime.store.modify_state().member.complete_from =
+                Some(if is_first { round } else { round.get_next() });
         }
     }
 
-    pub fn handle_attestation(&mut self, runtime: &mut Runtime, certificate: &Arc<Certificate<Attestation>>, nonces: &[Nonce]) -> Verdict {
-        if self.round.is_none() && nonces.contains(&self.nonce) && certificate.content.nonces == Attestation::hash_nonces(nonces) {
+    pub fn handle_attestation(
+        &mut self,
+        runtime: &mut Runtime,
+        certificate: &Arc<Certificate<Attestation>>,
+        nonces: &[Nonce],
+    ) {
+        if self.round.is_none()
+            && nonces.contains(&self.nonce)
+            && certificate.content.nonces == Attestation::hash_nonces(nonces)
+        {
             let threshold = Threshold::for_quorum(&runtime.get_configuration().council);
-            let Some(attestation) = runtime.environment.verify_certificate(&threshold, certificate) else { return Verdict::Done };
+            let Some(attestation) = runtime.environment.verify_certificate(&threshold, certificate) else {
+                return;
+            };
             self.accept_round(runtime, attestation.round);
         }
-        Verdict::Done
     }
 
     /// A council member asks its peers, and a replica asks its own committee, so that neither depends on another.
@@ -101,7 +126,8 @@ impl BootAttestation {
         if self.round.is_some() {
             return;
         }
-        let (configuration, node, mesh) = (runtime.get_configuration(), runtime.environment.node, runtime.environment.mesh.clone());
+        let (configuration, node, mesh) =
+            (runtime.get_configuration(), runtime.environment.node, runtime.environment.mesh.clone());
         if configuration.council.contains(node) {
             if let Some(attestation) = poll_attestation(runtime, &[self.nonce], false) {
                 self.accept_round(runtime, attestation.round);
@@ -109,10 +135,15 @@ impl BootAttestation {
             return;
         }
         let served = configuration.regions.iter().find(|terms| terms[0].committee.contains(node));
-        let relays = &served.map_or(configuration.get_terms(&mesh, mesh.get_node_region(node)), Vec::as_slice)[0].committee.members;
-        runtime.transport.publish_topic(Topic::Nonce, Digest::compute("nonce topic", relays), || Publication {
-            response_time: runtime.environment.timing.get_phase_timeout() / 2,
-            ..Publication::new(Audience::Any, relays.clone(), Item::Nonce(self.nonce))
+        let relays = &served
+            .map_or(configuration.get_terms(&mesh, mesh.get_node_region(node)), Vec::as_slice)[0]
+            .committee
+            .members;
+        runtime.transport.publish_topic(Topic::Nonce, Digest::compute("nonce topic", relays), || {
+            Publication {
+                response_time: runtime.environment.timing.get_phase_timeout() / 2,
+                ..Publication::new(Audience::Any, relays.clone(), Item::Nonce(self.nonce))
+            }
         });
     }
 }

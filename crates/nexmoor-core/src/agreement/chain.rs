@@ -29,7 +29,7 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
-    fn get_latest_decision(&self) -> Option<&Arc<Certificate<Ballot>>> {
+    pub fn get_latest_decision(&self) -> Option<&Arc<Certificate<Ballot>>> {
         self.latest.as_ref().or(self.links.last().map(|link| &link.decision))
     }
 
@@ -38,9 +38,13 @@ impl Chain {
     }
 
     /// Returns the configurations that this device knows, newest first, each with the round that decided it.
-    fn list_configurations<'a>(&'a self, mesh: &'a Mesh) -> impl Iterator<Item = (Round, &'a Arc<Configuration>)> {
+    fn list_configurations<'a>(
+        &'a self,
+        mesh: &'a Mesh,
+    ) -> impl Iterator<Item = (Round, &'a Arc<Configuration>)> {
         let proposals = self.links.iter().rev().map(|link| &link.decision.content.proposal);
-        let decided = proposals.filter_map(|proposal| Some((proposal.round, proposal.configuration.as_ref()?)));
+        let decided =
+            proposals.filter_map(|proposal| Some((proposal.round, proposal.configuration.as_ref()?)));
         decided.chain([(Round(0), mesh.get_first_configuration())])
     }
 
@@ -67,9 +71,12 @@ impl Chain {
         certificate: &Arc<Certificate<Ballot>>,
     ) -> Option<(Certified<Ballot>, Committee)> {
         let Ballot { is_commit, proposal, .. } = &certificate.content;
-        (*is_commit && proposal.configuration.as_ref().is_none_or(|next| next.is_well_formed(&environment.mesh))).then_some(())?;
+        (*is_commit
+            && proposal.configuration.as_ref().is_none_or(|next| next.is_well_formed(&environment.mesh)))
+        .then_some(())?;
         self.list_configurations(&environment.mesh).find_map(|(_, configuration)| {
-            let certified = environment.verify_certificate(&Threshold::for_quorum(&configuration.council), certificate)?;
+            let certified = environment
+                .verify_certificate(&Threshold::for_quorum(&configuration.council), certificate)?;
             Some((certified, configuration.council.clone()))
         })
     }
@@ -78,7 +85,8 @@ impl Chain {
     pub fn is_extended_by(&self, mesh: &Mesh, proposal: &Proposal) -> bool {
         let latest = self.get_latest_proposal(mesh);
         proposal.round > latest.round
-            && (proposal.configuration.is_some() || proposal.configuration_round == latest.configuration_round)
+            && (proposal.configuration.is_some()
+                || proposal.configuration_round == latest.configuration_round)
     }
 
     /// Appends a decision for which [`Self::is_extended_by`] holds.
@@ -90,8 +98,11 @@ impl Chain {
         let first_needed = self.links.iter().rposition(|link| link.signers == *first_council);
         self.links.drain(..first_needed.unwrap_or(0));
         let previous = self.links.pop();
-        self.links.retain(|link| link.decision.content.proposal.configuration.iter().any(|next| next.council != link.signers));
-        self.links.extend(previous.into_iter().chain([Link { decision: decision.to_certificate(), signers }]));
+        self.links.retain(|link| {
+            link.decision.content.proposal.configuration.iter().any(|next| next.council != link.signers)
+        });
+        self.links
+            .extend(previous.into_iter().chain([Link { decision: decision.to_certificate(), signers }]));
         self.latest = None;
     }
 }

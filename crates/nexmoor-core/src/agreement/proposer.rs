@@ -35,8 +35,16 @@ impl Proposer {
         self.candidate = Some(candidate);
     }
 
-    pub fn handle_refusal(&mut self, runtime: &Runtime, member: NodeId, view: u64, lock: Option<&Arc<Certificate<Ballot>>>) {
-        let Some(candidate) = self.candidate.as_ref().filter(|_| runtime.get_configuration().council.contains(member)) else {
+    pub fn handle_refusal(
+        &mut self,
+        runtime: &Runtime,
+        member: NodeId,
+        view: u64,
+        lock: Option<&Arc<Certificate<Ballot>>>,
+    ) {
+        let Some(candidate) =
+            self.candidate.as_ref().filter(|_| runtime.get_configuration().council.contains(member))
+        else {
             return;
         };
         self.refusals.insert(member, view);
@@ -52,17 +60,26 @@ impl Proposer {
     pub fn poll_decision(&mut self, runtime: &mut Runtime) -> Option<Certified<Ballot>> {
         let (configuration, justification) = (runtime.get_configuration(), self.candidate.as_ref()?);
         self.refusals.retain(|_, view| *view >= self.min_view);
-        let mut has_timed_out = |topic| runtime.transport.get_slot(topic).is_some_and(|slot| !slot.is_finished() && slot.get_timeout_count() > 0);
-        let is_blocked = self.refusals.len() > configuration.council.get_spare_count() || has_timed_out(Topic::Prepare) || has_timed_out(Topic::Commit);
+        let mut has_timed_out = |topic| {
+            runtime
+                .transport
+                .get_slot(topic)
+                .is_some_and(|slot| !slot.is_finished() && slot.get_timeout_count() > 0)
+        };
+        let is_blocked = self.refusals.len() > configuration.council.get_spare_count()
+            || has_timed_out(Topic::Prepare)
+            || has_timed_out(Topic::Commit);
         if let Some(view) = self.refusals.values().max().filter(|_| is_blocked) {
             self.min_view = (*view).min(self.min_view + MAX_VIEW_STEP / 2) + 1;
             self.refusals.clear();
         }
         let proposers = configuration.list_proposers();
-        let is_own = |view: &u64| proposers[(view % proposers.len() as u64) as usize] == runtime.environment.node;
+        let is_own =
+            |view: &u64| proposers[(view % proposers.len() as u64) as usize] == runtime.environment.node;
         let view = (self.min_view..).take(proposers.len()).find(is_own)?;
         self.min_view = view;
-        let (threshold, proposal) = (Threshold::for_quorum(&configuration.council), justification.get_proposal().clone());
+        let (threshold, proposal) =
+            (Threshold::for_quorum(&configuration.council), justification.get_proposal().clone());
         let ballot = Ballot { is_commit: false, view, proposal };
         let lock = runtime.poll_certificate(Topic::Prepare, threshold.clone(), &ballot, |chain| {
             (RequestBody::Prepare { view, justification: justification.clone() }, chain.list_items())

@@ -37,8 +37,14 @@ impl<V: PartialEq> Voter<V> {
     /// Returns whether the member prepares `value` in `view`. `lock_view` is a view in which a quorum prepared it.
     pub fn prepare_value(&mut self, view: u64, value: V, lock_view: Option<u64>) -> bool {
         let is_allowed = view >= self.view
-            && self.prepared.as_ref().is_none_or(|(prepared_view, prepared)| *prepared_view < view || *prepared == value)
-            && self.lock.as_ref().is_none_or(|(own_view, locked)| *locked == value || lock_view > Some(*own_view));
+            && self
+                .prepared
+                .as_ref()
+                .is_none_or(|(prepared_view, prepared)| *prepared_view < view || *prepared == value)
+            && self
+                .lock
+                .as_ref()
+                .is_none_or(|(own_view, locked)| *locked == value || lock_view > Some(*own_view));
         if is_allowed {
             (self.view, self.prepared) = (view, Some((view, value)));
         }

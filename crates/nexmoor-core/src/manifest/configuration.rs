@@ -87,6 +87,12 @@ impl Configuration {
         proposers
     }
 
+    /// Returns whether `node` is a member of a current committee.
+    pub fn has_member(&self, node: NodeId) -> bool {
+        let replicas = self.regions.iter().map(|terms| &terms[0].committee);
+        replicas.chain(&self.roots).chain([&self.council]).any(|committee| committee.contains(node))
+    }
+
     /// Returns whether every region has a term, no committee is empty, and every member is a device of `mesh`.
     pub fn is_well_formed(&self, mesh: &Mesh) -> bool {
         let replicas = self.regions.iter().flatten().map(|term| &term.committee);

@@ -122,6 +122,7 @@ impl From<PolicyV1> for Policy {
             rounds_per_device: policy.rounds_per_device,
             absence_timeout: policy.absence_timeout,
             max_input_age: None,
+            input_replicas: super::Policy::default().input_replicas,
             quorum: policy.quorum,
             weak_nodes: policy.weak_nodes,
             witness_count: policy.witness_count,

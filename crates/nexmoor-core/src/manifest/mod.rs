@@ -16,8 +16,8 @@ use alloc::vec::Vec;
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::extent::Extent;
 pub use self::configuration::{Committee, Configuration, Term};
+pub(crate) use self::extent::Extent;
 pub use self::mesh::{Mesh, Neighbor};
 pub use self::paths::PathSearch;
 pub use self::radio::{Medium, Radio};

@@ -44,7 +44,8 @@ impl<'a, F: FnMut(&Neighbor) -> Option<u64>> PathSearch<'a, F> {
 
     /// Returns the path from a source to `node`, both included. The iterator must have returned `node`.
     pub fn trace_path(&self, node: NodeId) -> Vec<NodeId> {
-        let get_parent = |node: &NodeId| Some(NodeId(self.parents[node.to_index()])).filter(|parent| parent != node);
+        let get_parent =
+            |node: &NodeId| Some(NodeId(self.parents[node.to_index()])).filter(|parent| parent != node);
         let mut path: Vec<NodeId> = core::iter::successors(Some(node), get_parent).collect();
         path.reverse();
         path

@@ -67,16 +67,19 @@ impl Placement<'_> {
     fn select_committee(&mut self, shape: &Shape, previous: &[NodeId]) -> Committee {
         let mesh = self.mesh;
         if mesh.get_node_count() <= COUNCIL_SIZE {
-            let nearest: Vec<NodeId> = PathSearch::from_source(mesh, shape.anchor).map(|(node, _)| node).collect();
+            let nearest: Vec<NodeId> =
+                PathSearch::from_source(mesh, shape.anchor).map(|(node, _)| node).collect();
             return Committee::new(nearest);
         }
-        let mut members: Vec<NodeId> = previous.iter().copied().filter(|node| !(self.is_failed)(*node)).collect();
+        let mut members: Vec<NodeId> =
+            previous.iter().copied().filter(|node| !(self.is_failed)(*node)).collect();
         // The first member is near the anchor, and the others are near the first.
         for size in [1, shape.size] {
             if members.len() >= size {
                 continue;
             }
-            let candidates: Vec<NodeId> = self.list_candidates(*members.first().unwrap_or(&shape.anchor)).collect();
+            let candidates: Vec<NodeId> =
+                self.list_candidates(*members.first().unwrap_or(&shape.anchor)).collect();
             for _ in members.len()..size {
                 let unused = candidates.iter().copied().filter(|node| !members.contains(node));
                 members.extend(unused.min_by_key(|node| self.list_violations(shape, &members, *node)));
@@ -94,23 +97,35 @@ impl Placement<'_> {
     fn select_replicas(&mut self, region: ZoneId, previous: &[NodeId]) -> Committee {
         let size = self.mesh.get_policy().get_replica_count();
         let anchor = self.mesh.get_anchor(region);
-        self.select_committee(&Shape { anchor, size, domain_limit: (size / 3).max(2), region: Some(region) }, previous)
+        self.select_committee(
+            &Shape { anchor, size, domain_limit: (size / 3).max(2), region: Some(region) },
+            previous,
+        )
     }
 
     /// Selects a root committee outside the farms of `others`, so that no farm holds all of them.
     fn select_root(&mut self, others: &[Committee], previous: &[NodeId]) -> Committee {
         let center = self.mesh.get_anchor(ZoneId::ROOT);
         let is_apart = |node: &NodeId| {
-            others.iter().flat_map(|other| &other.members).all(|other| self.get_farm(*other) != self.get_farm(*node))
+            others
+                .iter()
+                .flat_map(|other| &other.members)
+                .all(|other| self.get_farm(*other) != self.get_farm(*node))
         };
         let anchor = self.list_candidates(center).find(is_apart).unwrap_or(center);
         self.busy.extend(others.iter().flat_map(|other| &other.members));
-        self.select_committee(&Shape { anchor, size: ROOT_SIZE, domain_limit: ROOT_SIZE, region: None }, previous)
+        self.select_committee(
+            &Shape { anchor, size: ROOT_SIZE, domain_limit: ROOT_SIZE, region: None },
+            previous,
+        )
     }
 
     fn select_council(&mut self, previous: &[NodeId]) -> Committee {
         let anchor = self.mesh.get_anchor(ZoneId::ROOT);
-        self.select_committee(&Shape { anchor, size: COUNCIL_SIZE, domain_limit: COUNCIL_SIZE / 4, region: None }, previous)
+        self.select_committee(
+            &Shape { anchor, size: COUNCIL_SIZE, domain_limit: COUNCIL_SIZE / 4, region: None },
+            previous,
+        )
     }
 }
 
@@ -120,7 +135,8 @@ impl Configuration {
         let mut placement = Placement { mesh, is_failed: &|_| false, busy: Vec::new() };
         let mut roots = vec![placement.select_root(&[], &[])];
         let first_round = mesh.get_base_round().get_next();
-        let plan_terms = |region: &ZoneId| vec![Term { first_round, committee: placement.select_replicas(*region, &[]) }];
+        let plan_terms =
+            |region: &ZoneId| vec![Term { first_round, committee: placement.select_replicas(*region, &[]) }];
         let regions = mesh.get_regions().iter().map(plan_terms).collect();
         while roots.len() < ROOT_COUNT && mesh.get_node_count() > COUNCIL_SIZE {
             roots.push(placement.select_root(&roots, &[]));
@@ -140,7 +156,8 @@ impl Configuration {
         needs_term: &dyn Fn(ZoneId, &Term) -> bool,
         is_established: &dyn Fn(&Term) -> bool,
     ) -> Self {
-        let committees = self.regions.iter().map(|terms| &terms[0].committee).chain(&self.roots).chain([&self.council]);
+        let committees =
+            self.regions.iter().map(|terms| &terms[0].committee).chain(&self.roots).chain([&self.council]);
         let busy = committees.flat_map(|committee| &committee.members).copied();
         let busy = busy.filter(|_| mesh.get_regions().len() > 1).collect();
         let (mut placement, mut next) = (Placement { mesh, is_failed, busy }, self.clone());
@@ -153,7 +170,8 @@ impl Configuration {
                 terms.insert(0, Term { first_round, committee });
             }
         }
-        let count_failed = |council: &Committee| council.members.iter().filter(|member| is_failed(**member)).count();
+        let count_failed =
+            |council: &Committee| council.members.iter().filter(|member| is_failed(**member)).count();
         let planned = &mesh.get_first_configuration().council;
         if count_failed(planned) == 0 {
             next.council = planned.clone();
@@ -162,7 +180,8 @@ impl Configuration {
         }
         if next != *self {
             for terms in &mut next.regions {
-                let position = terms.iter().position(|term| term.first_round < first_round && is_established(term));
+                let position =
+                    terms.iter().position(|term| term.first_round < first_round && is_established(term));
                 terms.truncate(position.map_or(usize::MAX, |index| index + 1));
             }
         }

@@ -135,7 +135,7 @@ impl SparseMatrix {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum WeakNodePolicy {
-    /// Partial while a neighbor is corrupt or, with fewer than 3 live neighbors, until all confirm the result.
+    /// Partial while a neighbor is excluded or has sent corrupt data, and is not suspended.
     #[default]
     PartialIfExposed,
     /// Always partial.
@@ -183,6 +183,29 @@ pub struct Policy {
     pub deadline: Duration,
 }
 
+impl Policy {
+    /// Returns the size of a region's committee. It computes for the region even if inputs need no replicas.
+    pub fn get_replica_count(&self) -> usize {
+        if self.input_replicas == 0 { Self::default().input_replicas } else { self.input_replicas }.into()
+    }
+
+    /// Returns the number of the cycle that holds `unix_time`, and the time since its start.
+    pub fn locate_cycle(&self, unix_time: Duration) -> (u64, Duration) {
+        let period_us = self.period.as_micros();
+        let time_us = unix_time.as_micros().saturating_sub(self.schedule_offset.as_micros() % period_us);
+        ((time_us / period_us) as u64, Duration::from_micros((time_us % period_us) as u64))
+    }
+
+    /// Returns the Unix time at which the input window of `cycle` ends.
+    pub fn get_window_end(&self, cycle: u64) -> Duration {
+        let period_us = self.period.as_micros();
+        let start_us = period_us
+            .saturating_mul(cycle.into())
+            .saturating_add(self.schedule_offset.as_micros() % period_us);
+        Duration::from_micros(start_us.try_into().unwrap_or(u64::MAX)).saturating_add(self.input_window)
+    }
+}
+
 impl Default for Policy {
     fn default() -> Self {
         Self {
@@ -191,9 +214,10 @@ impl Default for Policy {
             input_window: Duration::from_secs(20),
             min_round_interval: Duration::from_secs(2),
             rounds_per_device: 10,
-            absence_timeout: Some(Duration::from_secs(300)),
+            absence_timeout: None,
             max_input_age: None,
-            quorum: 0.9,
+            quorum: 2.0 / 3.0,
+            input_replicas: 9,
             weak_nodes: WeakNodePolicy::default(),
             witness_count: 3,
             region_size: 400,

@@ -31,7 +31,9 @@ impl Evaluator {
         let fields = mesh.get_manifest().workflow.parameters.iter().enumerate();
         let inactive = header.membership.excluded.iter().chain(header.membership.suspended.iter());
         Self {
-            parameters: fields.map(|(index, field)| header.parameters.get(index).copied().flatten().or(field.default)).collect(),
+            parameters: fields
+                .map(|(index, field)| header.parameters.get(index).copied().flatten().or(field.default))
+                .collect(),
             inactive: collect_unique_ids(inactive),
             stages: Vec::new(),
             cell_results: BTreeMap::new(),
@@ -46,7 +48,9 @@ impl Evaluator {
 
     /// Returns each running phase with the index of its stage.
     pub fn list_phases(&self) -> impl Iterator<Item = (usize, &Phase)> {
-        self.stages.iter().enumerate().filter_map(|(index, state)| if let StageState::Running(phase) = state { Some((index, phase)) } else { None })
+        self.stages.iter().enumerate().filter_map(|(index, state)| {
+            if let StageState::Running(phase) = state { Some((index, phase)) } else { None }
+        })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -54,28 +58,57 @@ impl Evaluator {
     }
 
     /// Returns a device as the stage at `stage_index` sees it, with its settled upstream values.
-    pub fn build_member<'a>(&self, environment: &Environment, stage_index: usize, node: NodeId, input: Option<&'a [f64]>) -> Result<Member<'a>, StageError> {
+    pub fn build_member<'a>(
+        &self,
+        environment: &Environment,
+        stage_index: usize,
+        node: NodeId,
+        input: Option<&'a [f64]>,
+    ) -> Result<Member<'a>, StageError> {
         let evaluate_upstream = |upstream_index| {
             let estimate = self.evaluate_stage(environment, upstream_index, node, input)?;
             match estimate.relative_error > environment.mesh.get_policy().tolerance {
-                true => Err(StageError::new(Reason::WaitingForUpstream, "an upstream value exceeds the tolerance")),
+                true => Err(StageError::new(
+                    Reason::WaitingForUpstream,
+                    "an upstream value exceeds the tolerance",
+                )),
                 false => Ok(Settled(estimate)),
             }
         };
-        let upstream_indexes = environment.mesh.get_manifest().workflow.stages[stage_index].get_upstream_indexes();
-        Ok(Member { node, input, upstream: upstream_indexes.map(evaluate_upstream).collect::<Result<_, _>>()? })
+        let upstream_indexes =
+            environment.mesh.get_manifest().workflow.stages[stage_index].get_upstream_indexes();
+        Ok(Member {
+            node,
+            input,
+            upstream: upstream_indexes.map(evaluate_upstream).collect::<Result<_, _>>()?,
+        })
     }
 
     /// Returns the value of a finished stage at `node`, whose input in this round is `input`.
-    pub fn evaluate_stage(&self, environment: &Environment, stage_index: usize, node: NodeId, input: Option<&[f64]>) -> Result<Estimate, StageError> {
+    pub fn evaluate_stage(
+        &self,
+        environment: &Environment,
+        stage_index: usize,
+        node: NodeId,
+        input: Option<&[f64]>,
+    ) -> Result<Estimate, StageError> {
         let (mesh, Some(StageState::Done(result))) = (&environment.mesh, self.stages.get(stage_index)) else {
             return Err(StageError::new(Reason::WaitingForUpstream, "an upstream stage has not finished"));
         };
-        let (member, no_details) = (self.build_member(environment, stage_index, node, input)?, Ok(Payload::default()));
-        let cell_result = self.cell_results.get(&(stage_index, mesh.get_cell(node))).unwrap_or(&no_details).as_ref().map_err(Clone::clone)?;
-        let estimate = environment.stages[stage_index].evaluate(&self.get_context(mesh), result, cell_result, &member);
+        let (member, no_details) =
+            (self.build_member(environment, stage_index, node, input)?, Ok(Payload::default()));
+        let cell_result = self
+            .cell_results
+            .get(&(stage_index, mesh.get_cell(node)))
+            .unwrap_or(&no_details)
+            .as_ref()
+            .map_err(Clone::clone)?;
+        let estimate =
+            environment.stages[stage_index].evaluate(&self.get_context(mesh), result, cell_result, &member);
         sanitize_result(estimate, |estimate| {
-            estimate.values.iter().all(|value| value.is_finite()) && estimate.absolute_error >= 0.0 && estimate.relative_error >= 0.0
+            estimate.values.iter().all(|value| value.is_finite())
+                && estimate.absolute_error >= 0.0
+                && estimate.relative_error >= 0.0
         })
     }
 }

@@ -25,10 +25,13 @@ pub(super) fn reduce_tree(
 ) -> Result<Payload, StageError> {
     let reduction = reduce_leaf(zone).unwrap_or_else(|| {
         let children = context.mesh.get_zone(zone).children.iter();
-        let children: Vec<Payload> = children.map(|child| reduce_tree((algorithm, context, query), *child, reduce_leaf, details)).collect::<Result<_, _>>()?;
+        let children: Vec<Payload> = children
+            .map(|child| reduce_tree((algorithm, context, query), *child, reduce_leaf, details))
+            .collect::<Result<_, _>>()?;
         algorithm.reduce_zone(context, query, zone, &children.iter().map(Some).collect::<Vec<_>>())
     });
-    let is_valid = |reduction: &Reduction| reduction.upward.is_valid() && reduction.detail.iter().all(Payload::is_valid);
+    let is_valid =
+        |reduction: &Reduction| reduction.upward.is_valid() && reduction.detail.iter().all(Payload::is_valid);
     let Reduction { upward, detail } = sanitize_result(reduction, is_valid)?;
     details.extend(detail.map(|detail| (zone, Arc::new(detail))));
     Ok(upward)

@@ -13,7 +13,8 @@ use crate::wire::{Ballot, Certificate, Echo, Hello, Message, compute_known_answe
 
 fn flood_message(runtime: &mut Runtime, message: &Message, sender_index: Option<usize>) {
     let environment = &mut runtime.environment;
-    let indexes = (0..environment.mesh.get_neighbors(environment.node).len()).filter(|index| Some(*index) != sender_index);
+    let indexes = (0..environment.mesh.get_neighbors(environment.node).len())
+        .filter(|index| Some(*index) != sender_index);
     environment.outbox.extend(indexes.map(|index| (index, message.clone())));
 }
 
@@ -21,7 +22,10 @@ fn flood_message(runtime: &mut Runtime, message: &Message, sender_index: Option<
 pub(super) fn send_hello(runtime: &mut Runtime, index: usize, is_reconnecting: bool) {
     let hello = Hello {
         nonce: runtime.transport.forwarder.neighbors.start_challenge(&mut runtime.environment, index),
-        configuration_round: runtime.get_chain().get_latest_proposal(&runtime.environment.mesh).configuration_round,
+        configuration_round: runtime
+            .get_chain()
+            .get_latest_proposal(&runtime.environment.mesh)
+            .configuration_round,
         operator_values: is_reconnecting.then(|| runtime.operator_values.get_digest().to_prefix()),
     };
     runtime.environment.outbox.push_back((index, Message::Hello(hello)));
@@ -29,17 +33,27 @@ pub(super) fn send_hello(runtime: &mut Runtime, index: usize, is_reconnecting: b
 
 pub(super) fn handle_hello(runtime: &mut Runtime, index: usize, hello: &Hello) {
     let unix_ms = runtime.environment.get_wall_clock().as_millis() as u64;
-    let echo = Message::Echo(Echo { nonce: hello.nonce, known_answer: compute_known_answer(hello.nonce[0]), unix_ms });
-    let is_different = hello.operator_values.is_some_and(|hash| hash != runtime.operator_values.get_digest().to_prefix());
+    let echo = Message::Echo(Echo {
+        nonce: hello.nonce,
+        known_answer: compute_known_answer(hello.nonce[0]),
+        unix_ms,
+    });
+    let is_different =
+        hello.operator_values.is_some_and(|hash| hash != runtime.operator_values.get_digest().to_prefix());
     let state = runtime.store.get_state();
     let orders = state.device.orders.iter().filter(|_| is_different).cloned().map(Message::Order);
-    let configuration = state.member.chain.find_successor(hello.configuration_round).cloned().map(Message::Configuration);
-    runtime.environment.outbox.extend([echo].into_iter().chain(configuration).chain(orders).map(|message| (index, message)));
+    let configuration =
+        state.member.chain.find_successor(hello.configuration_round).cloned().map(Message::Configuration);
+    runtime
+        .environment
+        .outbox
+        .extend([echo].into_iter().chain(configuration).chain(orders).map(|message| (index, message)));
 }
 
 /// Floods an order that has just been stored.
 pub(super) fn spread_order(runtime: &mut Runtime, order: Order, sender_index: Option<usize>) {
-    runtime.operator_values = Order::collect_values(&runtime.environment.mesh, &runtime.get_device_state().orders);
+    runtime.operator_values =
+        Order::collect_values(&runtime.environment.mesh, &runtime.get_device_state().orders);
     flood_message(runtime, &Message::Order(order), sender_index);
 }
 
@@ -71,10 +85,14 @@ pub(super) fn handle_decision(
         return if is_latest { Verdict::Done } else { Verdict::Deferred };
     }
     let verified = runtime.get_chain().verify_decision(&runtime.environment, certificate);
-    let changes_council = |council| proposal.configuration.as_ref().is_some_and(|next| next.council != council);
+    let changes_council =
+        |council| proposal.configuration.as_ref().is_some_and(|next| next.council != council);
     // The sender may hold the council that signed this decision, or a later configuration of the council that it names.
-    if let Some(index) = sender_index.filter(|_| is_new && verified.as_ref().is_none_or(|(_, council)| changes_council(council.clone()))) {
-        runtime.transport.forwarder.neighbors.request_challenge(&runtime.environment, index);
+    if let Some(index) = sender_index
+        .filter(|_| is_new && verified.as_ref().is_none_or(|(_, council)| changes_council(council.clone())))
+    {
+        let delay = runtime.environment.timing.get_local_timeout() * verified.is_none().into();
+        runtime.transport.forwarder.neighbors.request_challenge(index, runtime.environment.now + delay);
     }
     let Some((decision, council)) = verified else { return Verdict::Done };
     computations.apply_decision(&runtime.environment, certificate);

@@ -26,7 +26,9 @@ pub(super) struct Inbox(VecDeque<Pending>);
 
 impl Inbox {
     pub fn push_arrival(&mut self, now: Instant, arrival: Arrival) {
-        self.0.retain(|pending| pending.arrival.item != arrival.item || pending.arrival.source != arrival.source);
+        self.0.retain(|pending| {
+            pending.arrival.item != arrival.item || pending.arrival.source != arrival.source
+        });
         self.0.push_back(Pending { arrival, time: now, is_reported: false, byte_count: None });
     }
 
@@ -39,10 +41,14 @@ impl Inbox {
     /// Keeps an item for another try. Past the limit, the source with the most items loses its oldest.
     pub fn defer_item(&mut self, mut pending: Pending) {
         let is_new = pending.byte_count.is_none();
-        pending.byte_count.get_or_insert_with(|| encode_value(&pending.arrival.item).len() + size_of::<Pending>());
+        pending
+            .byte_count
+            .get_or_insert_with(|| encode_value(&pending.arrival.item).len() + size_of::<Pending>());
         self.0.push_back(pending);
         while is_new && self.0.iter().filter_map(|pending| pending.byte_count).sum::<usize>() > MAX_BYTES {
-            let count_items = |index: &usize| self.0.iter().filter(|other| other.arrival.source == self.0[*index].arrival.source).count();
+            let count_items = |index: &usize| {
+                self.0.iter().filter(|other| other.arrival.source == self.0[*index].arrival.source).count()
+            };
             self.0.remove((0..self.0.len()).rev().max_by_key(count_items).unwrap_or(0));
         }
     }

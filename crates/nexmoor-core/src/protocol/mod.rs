@@ -35,7 +35,12 @@ impl Protocol {
         environment.events.extend(matches!(state, Some(None)).then_some(Event::StoredStateDamaged));
         let store = Store::new(state.flatten().unwrap_or_default().migrate_state(&environment)?);
         let mut runtime = Runtime::new(environment, store);
-        Ok(Self { participant: Participant::new(&mut runtime), roles: Roles::new(&runtime), inbox: Inbox::default(), runtime })
+        Ok(Self {
+            participant: Participant::new(&mut runtime),
+            roles: Roles::new(&runtime),
+            inbox: Inbox::default(),
+            runtime,
+        })
     }
 
     /// Handles a change of the link to the neighbor at `index`.
@@ -61,18 +66,29 @@ impl Protocol {
         match message {
             Some(Message::Hello(hello)) => flooding::handle_hello(&mut self.runtime, index, &hello),
             Some(Message::Echo(echo)) => transport.forwarder.neighbors.handle_echo(environment, index, &echo),
-            Some(Message::LinkReport(report, trail)) => is_valid = transport.forwarder.links.handle_report(environment, index, report, &trail),
+            Some(Message::LinkReport(report, trail)) => {
+                is_valid = transport.forwarder.links.handle_report(environment, index, report, &trail)
+            }
             Some(Message::Order(order)) => is_valid = flooding::handle_order(&mut self.runtime, index, order),
             Some(Message::Configuration(decision)) => {
-                flooding::handle_decision(&mut self.runtime, &mut self.roles.computations, &decision, Some(index));
+                flooding::handle_decision(
+                    &mut self.runtime,
+                    &mut self.roles.computations,
+                    &decision,
+                    Some(index),
+                );
             }
-            Some(Message::Iterate(iterate)) if iterate.publisher == environment.mesh.get_neighbors(environment.node)[index].node => {
+            Some(Message::Iterate(iterate))
+                if iterate.publisher == environment.mesh.get_neighbors(environment.node)[index].node =>
+            {
                 self.participant.hosting.handle_iterate(environment.now, &iterate, false);
             }
-            Some(Message::Routed(envelope)) => match transport.forwarder.handle_envelope(environment, index, envelope) {
-                Ok(arrival) => arrival.into_iter().for_each(|arrival| self.accept_arrival(arrival)),
-                Err(_) => is_valid = false,
-            },
+            Some(Message::Routed(envelope)) => {
+                match transport.forwarder.handle_envelope(environment, index, envelope) {
+                    Ok(arrival) => arrival.into_iter().for_each(|arrival| self.accept_arrival(arrival)),
+                    Err(_) => is_valid = false,
+                }
+            }
             Some(Message::Iterate(_)) | None => is_valid = false,
         }
         if !is_valid {
@@ -84,7 +100,8 @@ impl Protocol {
     /// Queues an item. A request's signature is verified here, once.
     fn accept_arrival(&mut self, arrival: Arrival) {
         let environment = &mut self.runtime.environment;
-        if !matches!(&arrival.item, Item::Request(signed) if arrival.source != environment.node && !environment.verify_value(signed)) {
+        if !matches!(&arrival.item, Item::Request(signed) if arrival.source != environment.node && !environment.verify_value(signed))
+        {
             self.inbox.push_arrival(environment.now, arrival);
             environment.request_pass();
         }
@@ -94,16 +111,39 @@ impl Protocol {
         let (runtime, arrival) = (&mut self.runtime, &pending.arrival);
         match &arrival.item {
             Item::Request(signed) => {
-                let (author, statement, body) = (signed.content.author, signed.content.statement, &signed.content.body);
-                let mut header = RequestHeader { author, statement, arrival: pending.time, is_repetition: arrival.is_repetition, is_reported: pending.is_reported };
-                let verdict = self.participant.handle_request(runtime, &header, body).unwrap_or_else(|| self.roles.handle_request(runtime, &mut header, body));
+                let (author, statement, body) =
+                    (signed.content.author, signed.content.statement, &signed.content.body);
+                let mut header = RequestHeader {
+                    author,
+                    statement,
+                    arrival: pending.time,
+                    is_repetition: arrival.is_repetition,
+                    is_reported: pending.is_reported,
+                };
+                let verdict = self
+                    .participant
+                    .handle_request(runtime, &header, body)
+                    .unwrap_or_else(|| self.roles.handle_request(runtime, &mut header, body));
                 pending.is_reported = header.is_reported;
                 return verdict;
             }
-            Item::Vote(vote) => runtime.transport.handle_vote(&runtime.environment, vote, arrival.source == runtime.environment.node),
-            Item::Confirmation(confirmation) => runtime.transport.handle_confirmation(&runtime.environment, confirmation),
-            Item::Decision(decision) => return flooding::handle_decision(runtime, &mut self.roles.computations, decision, None),
-            item => return self.participant.handle_item(runtime, item).unwrap_or_else(|| self.roles.handle_item(runtime, arrival)),
+            Item::Vote(vote) => runtime.transport.handle_vote(
+                &runtime.environment,
+                vote,
+                arrival.source == runtime.environment.node,
+            ),
+            Item::Confirmation(confirmation) => {
+                runtime.transport.handle_confirmation(&runtime.environment, confirmation)
+            }
+            Item::Decision(decision) => {
+                return flooding::handle_decision(runtime, &mut self.roles.computations, decision, None);
+            }
+            item => {
+                return self
+                    .participant
+                    .handle_item(runtime, item)
+                    .unwrap_or_else(|| self.roles.handle_item(runtime, arrival));
+            }
         }
         Verdict::Done
     }
@@ -129,7 +169,8 @@ impl Protocol {
     pub fn advance_state(&mut self) {
         while self.runtime.environment.start_pass() {
             let Runtime { environment, transport, .. } = &mut self.runtime;
-            environment.clock_correction_us = transport.forwarder.neighbors.compute_clock_correction_us(environment);
+            environment.clock_correction_us =
+                transport.forwarder.neighbors.compute_clock_correction_us(environment);
             let mut has_deferred = false;
             for mut pending in self.inbox.take_items(&self.runtime.environment) {
                 if self.dispatch_item(&mut pending) == Verdict::Deferred {

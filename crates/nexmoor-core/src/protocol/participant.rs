@@ -42,12 +42,20 @@ impl Participant {
             hosting: Hosting::default(),
             labels: Labels::default(),
             freshness: Freshness::default(),
-            start_time: now + timing.get_batch_interval() + runtime.environment.generate_jitter(timing.get_batch_interval()),
+            start_time: now
+                + timing.get_batch_interval()
+                + runtime.environment.generate_jitter(timing.get_batch_interval()),
             poll: None,
             poller: None,
             unacknowledged_order: None,
             waiting_client: None,
         }
+    }
+
+    /// Continues from the participant of the previous manifest.
+    pub fn inherit_state(&mut self, predecessor: &Self) {
+        self.client.inherit_state(&predecessor.client);
+        self.freshness.inherit_state(&predecessor.freshness);
     }
 
     pub fn handle_stored_order(&mut self, runtime: &mut Runtime, ticket: Ticket) {
@@ -59,16 +67,28 @@ impl Participant {
     }
 
     /// Returns `None` if the request is for a committee member.
-    pub fn handle_request(&mut self, runtime: &mut Runtime, header: &RequestHeader, body: &RequestBody) -> Option<Verdict> {
+    pub fn handle_request(
+        &mut self,
+        runtime: &mut Runtime,
+        header: &RequestHeader,
+        body: &RequestBody,
+    ) -> Option<Verdict> {
         let mesh = &runtime.environment.mesh;
-        let is_replica = || runtime.get_configuration().get_terms(mesh, mesh.get_node_region(runtime.environment.node))[0].committee.contains(header.author);
+        let is_replica = || {
+            runtime.get_configuration().get_terms(mesh, mesh.get_node_region(runtime.environment.node))[0]
+                .committee
+                .contains(header.author)
+        };
         match body {
             RequestBody::Probe => runtime.send_confirmation(header.author, header.statement, true),
             RequestBody::Poll { round, nonce } if is_replica() => {
                 self.poller = Some(header.author);
-                self.poll = Some((*round, *nonce)).filter(|_| *round >= runtime.get_known_round()).or(self.poll);
+                self.poll =
+                    Some((*round, *nonce)).filter(|_| *round >= runtime.get_known_round()).or(self.poll);
             }
-            RequestBody::Notice { round, missing } if is_replica() => self.outcomes.handle_notice(runtime, *round, missing),
+            RequestBody::Notice { round, missing } if is_replica() => {
+                self.outcomes.handle_notice(runtime, *round, missing)
+            }
             _ => return None,
         }
         Some(Verdict::Done)
@@ -79,10 +99,23 @@ impl Participant {
         let attested_round = self.attestation.get_round();
         match item {
             Item::OwnRecords(records) => self.client.handle_own_records(runtime, records),
-            Item::WriteReceipt(receipt) => return Some(self.client.handle_receipt(runtime, attested_round, receipt)),
-            Item::Attestation(attestation, nonces) => self.attestation.handle_attestation(runtime, attestation, nonces),
-            Item::Outcome(outcome, part) => return Some(self.outcomes.handle_outcome(runtime, (&self.client, attested_round), outcome, part)),
-            Item::Iterate(signed) if runtime.environment.verify_value(signed) => self.hosting.handle_iterate(runtime.environment.now, &signed.content, true),
+            Item::WriteReceipt(receipt) => {
+                return Some(self.client.handle_receipt(runtime, attested_round, receipt));
+            }
+            Item::Attestation(attestation, nonces) => {
+                self.attestation.handle_attestation(runtime, attestation, nonces)
+            }
+            Item::Outcome(outcome, part) => {
+                return Some(self.outcomes.handle_outcome(
+                    runtime,
+                    (&self.client, attested_round),
+                    outcome,
+                    part,
+                ));
+            }
+            Item::Iterate(signed) if runtime.environment.verify_value(signed) => {
+                self.hosting.handle_iterate(runtime.environment.now, &signed.content, true)
+            }
             _ => return None,
         }
         Some(Verdict::Done)
@@ -90,12 +123,17 @@ impl Participant {
 
     /// Returns the cycle whose scheduled round is due and has not arrived, and arms the timer for the schedule.
     fn poll_schedule(&self, runtime: &mut Runtime) -> Option<u64> {
-        let (now, position, mesh) = (runtime.environment.now, runtime.environment.get_cycle_position(), runtime.environment.mesh.clone());
+        let (now, position, mesh) = (
+            runtime.environment.now,
+            runtime.environment.get_cycle_position(),
+            runtime.environment.mesh.clone(),
+        );
         let (window, period) = (mesh.get_policy().input_window, mesh.get_policy().period);
         for time in [window, window + WINDOW_GRACE, period] {
             runtime.environment.poll_deadline(now + time.saturating_sub(position.elapsed));
         }
-        (position.elapsed >= window + WINDOW_GRACE && self.outcomes.get_binding(runtime).is_none()).then_some(position.cycle)
+        (position.elapsed >= window + WINDOW_GRACE && self.outcomes.get_binding(runtime).is_none())
+            .then_some(position.cycle)
     }
 
     /// Returns the nonce with which this device asks for an early round.
@@ -107,29 +145,56 @@ impl Participant {
         fresh_nonce.or(waiting_nonce).filter(|_| !self.outcomes.is_behind(runtime))
     }
 
-    pub fn advance_participant(&mut self, runtime: &mut Runtime, computations: &mut Computations, is_abstaining: bool) {
+    pub fn advance_participant(
+        &mut self,
+        runtime: &mut Runtime,
+        computations: &mut Computations,
+        is_abstaining: bool,
+    ) {
         self.poll.take_if(|(round, _)| *round < runtime.get_known_round());
         let (due_cycle, requested_nonce) = (self.poll_schedule(runtime), self.poll_requested_nonce(runtime));
         if runtime.environment.poll_deadline(self.start_time) {
             self.attestation.advance_request(runtime);
-            let accused = runtime.transport.forwarder.neighbors.compute_mask(|neighbor| neighbor.has_sent_corrupt_data());
+            let accused = runtime
+                .transport
+                .forwarder
+                .neighbors
+                .compute_mask(|neighbor| neighbor.has_sent_corrupt_data());
             let (round, roll_call) = (runtime.get_known_round(), self.poll.and_then(|(_, nonce)| nonce));
             let presence = Presence { round, roll_call, requested_nonce, accused, is_abstaining };
-            let roll_call_id = (due_cycle.is_some() || self.poll.is_some()).then(|| Digest::compute("roll call id", &(due_cycle, self.poll)));
+            let roll_call_id = (due_cycle.is_some() || self.poll.is_some())
+                .then(|| Digest::compute("roll call id", &(due_cycle, self.poll)));
             self.client.advance_record(runtime, presence, roll_call_id, self.poller.take());
         }
-        if let Some((ticket, _)) = self.unacknowledged_order.take_if(|(_, nonce)| poll_attestation(runtime, &[*nonce], true).is_some()) {
-            runtime.environment.events.push_back(Event::Submission { ticket, receipt: Receipt::Acknowledged });
+        if let Some((ticket, _)) = self
+            .unacknowledged_order
+            .take_if(|(_, nonce)| poll_attestation(runtime, &[*nonce], true).is_some())
+        {
+            runtime
+                .environment
+                .events
+                .push_back(Event::Submission { ticket, receipt: Receipt::Acknowledged });
         }
         let attested_round = self.attestation.get_round();
         if let Some(attested_round) = attested_round {
             let has_round = runtime.get_known_round() > runtime.environment.mesh.get_base_round().get_next();
-            let is_expected = (due_cycle.is_some() && (has_round || runtime.get_device_state().reading.is_some())) || self.poll.is_some() || requested_nonce.is_some();
+            let is_expected = (due_cycle.is_some()
+                && (has_round || runtime.get_device_state().reading.is_some()))
+                || self.poll.is_some()
+                || requested_nonce.is_some();
             self.outcomes.advance_fetch(runtime, attested_round, is_expected);
         }
-        if let Some((incarnation, attested_round)) = self.client.get_confirmed_incarnation().zip(attested_round) {
+        if let Some((incarnation, attested_round)) =
+            self.client.get_confirmed_incarnation().zip(attested_round)
+        {
             self.hosting.advance_units(runtime, &self.outcomes, computations, incarnation, attested_round);
         }
-        self.labels.update_answers(runtime, &self.outcomes, &self.hosting, attested_round.is_some(), self.poll.is_some());
+        self.labels.update_answers(
+            runtime,
+            &self.outcomes,
+            &self.hosting,
+            attested_round.is_some(),
+            self.poll.is_some(),
+        );
     }
 }

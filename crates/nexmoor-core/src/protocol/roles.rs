@@ -46,8 +46,12 @@ impl Roles {
         let round = runtime.get_chain().get_latest_proposal(mesh).configuration_round;
         if self.configuration_round.replace(round) != Some(round) {
             let configuration = runtime.get_configuration();
-            let is_served = |region: &&ZoneId| configuration.get_terms(mesh, **region).iter().any(|term| term.committee.contains(node));
-            let take_role = |region: &ZoneId| (*region, self.regions.remove(region).unwrap_or_else(|| RegionRole::new(runtime, *region)));
+            let is_served = |region: &&ZoneId| {
+                configuration.get_terms(mesh, **region).iter().any(|term| term.committee.contains(node))
+            };
+            let take_role = |region: &ZoneId| {
+                (*region, self.regions.remove(region).unwrap_or_else(|| RegionRole::new(runtime, *region)))
+            };
             self.regions = mesh.get_regions().iter().filter(is_served).map(take_role).collect();
             self.has_served |= configuration.has_member(node) || !self.regions.is_empty();
         }
@@ -58,29 +62,68 @@ impl Roles {
         let (configuration, node) = (runtime.get_configuration(), runtime.environment.node);
         let terms = configuration.regions.iter().map(|terms| (&terms[0].committee, terms[0].first_round));
         let mut seats = terms.chain([(&configuration.council, runtime.get_known_round())]);
-        self.has_served && seats.any(|(committee, first_round)| committee.contains(node) && !runtime.can_vote(committee, first_round))
+        self.has_served
+            && seats.any(|(committee, first_round)| {
+                committee.contains(node) && !runtime.can_vote(committee, first_round)
+            })
     }
 
-    pub fn handle_request(&mut self, runtime: &mut Runtime, header: &mut RequestHeader, body: &RequestBody) -> Verdict {
+    pub fn handle_request(
+        &mut self,
+        runtime: &mut Runtime,
+        header: &mut RequestHeader,
+        body: &RequestBody,
+    ) -> Verdict {
         self.follow_configuration(runtime);
         match body {
-            RequestBody::Table(region, _) | RequestBody::Reduce { region, .. } | RequestBody::Release { region, .. } => {
+            RequestBody::Table(region, _)
+            | RequestBody::Reduce { region, .. }
+            | RequestBody::Release { region, .. } => {
                 let role = self.regions.get_mut(region);
-                role.map_or(Verdict::Deferred, |role| role.handle_request(runtime, &mut self.computations, header, body))
+                role.map_or(Verdict::Deferred, |role| {
+                    role.handle_request(runtime, &mut self.computations, header, body)
+                })
             }
             RequestBody::Collect { .. } | RequestBody::Advance { .. } => {
-                let roles = self.regions.values_mut().filter(|role| role.is_addressed(runtime, header)).collect::<alloc::vec::Vec<_>>();
-                let verdicts = roles.into_iter().map(|role| role.handle_request(runtime, &mut self.computations, header, body));
-                verdicts.fold(Verdict::Deferred, |combined, verdict| if verdict == Verdict::Done { verdict } else { combined })
+                // One multicast serves all regions, so a member of several has to infer which is meant.
+                let is_unambiguous = self.regions.len() == 1 || header.is_repetition;
+                let roles = self
+                    .regions
+                    .values_mut()
+                    .filter(|role| is_unambiguous || role.is_first_replica(runtime))
+                    .collect::<alloc::vec::Vec<_>>();
+                let verdicts = roles
+                    .into_iter()
+                    .map(|role| role.handle_request(runtime, &mut self.computations, header, body));
+                verdicts.fold(
+                    Verdict::Deferred,
+                    |combined, verdict| if verdict == Verdict::Done { verdict } else { combined },
+                )
             }
             RequestBody::Attest(attestation) => Acceptor::handle_attest(runtime, header, attestation),
-            RequestBody::Prepare { view, justification } => self.acceptor.handle_prepare(runtime, header, *view, justification),
+            RequestBody::Prepare { view, justification } => {
+                self.acceptor.handle_prepare(runtime, header, *view, justification)
+            }
             RequestBody::Commit(lock) => Acceptor::handle_commit(runtime, header, lock),
-            RequestBody::Refusal { round, view, lock } => self.root_leader.handle_refusal(runtime, header, (*round, *view), lock.as_ref()),
-            RequestBody::Start { round, nonce } => self.root_leader.handle_start(runtime, header, *round, *nonce),
-            RequestBody::Endorse { root_index, summaries } => self.root_member.handle_endorse(runtime, header, *root_index, summaries),
-            RequestBody::Reconfigure { lost, failed } => RootMember::handle_reconfigure(runtime, header, lost, failed, self.root_leader.is_stalled(runtime)),
-            RequestBody::Conclude { phase, aggregates } => self.root_member.handle_conclude(runtime, &mut self.computations, header, *phase, aggregates),
+            RequestBody::Refusal { round, view, lock } => {
+                self.root_leader.handle_refusal(runtime, header, (*round, *view), lock.as_ref())
+            }
+            RequestBody::Start { round, nonce } => {
+                self.root_leader.handle_start(runtime, header, *round, *nonce)
+            }
+            RequestBody::Endorse { root_index, summaries } => {
+                self.root_member.handle_endorse(runtime, header, *root_index, summaries)
+            }
+            RequestBody::Reconfigure { lost, failed } => RootMember::handle_reconfigure(
+                runtime,
+                header,
+                lost,
+                failed,
+                self.root_leader.is_stalled(runtime),
+            ),
+            RequestBody::Conclude { phase, aggregates } => {
+                self.root_member.handle_conclude(runtime, &mut self.computations, header, *phase, aggregates)
+            }
             RequestBody::Probe | RequestBody::Poll { .. } | RequestBody::Notice { .. } => Verdict::Done,
         }
     }
@@ -90,19 +133,35 @@ impl Roles {
         let (mesh, computations) = (runtime.environment.mesh.clone(), &mut self.computations);
         match &arrival.item {
             Item::Record { record, needs_receipt } if mesh.has_node(record.content.node) => {
-                let Some(role) = self.regions.get_mut(&mesh.get_node_region(record.content.node)) else { return Verdict::Deferred };
+                let Some(role) = self.regions.get_mut(&mesh.get_node_region(record.content.node)) else {
+                    return Verdict::Deferred;
+                };
                 role.handle_record(runtime, computations, record, *needs_receipt);
             }
             Item::FetchOutcome => {
                 let role = self.regions.get_mut(&mesh.get_node_region(arrival.source));
-                role.into_iter().for_each(|role| role.handle_fetch(runtime, computations, arrival.source, arrival.is_repetition));
+                role.into_iter().for_each(|role| {
+                    role.handle_fetch(runtime, computations, arrival.source, arrival.is_repetition)
+                });
             }
-            Item::Handover(handover) => self.regions.get_mut(&handover.content.region).into_iter().for_each(|role| role.handle_handover(runtime, handover)),
-            Item::Nonce(nonce) if !self.regions.is_empty() => self.attestation_relay.handle_nonce(arrival.source, *nonce),
+            Item::Handover(handover) => self
+                .regions
+                .get_mut(&handover.content.region)
+                .into_iter()
+                .for_each(|role| role.handle_handover(runtime, handover)),
+            Item::Nonce(nonce) if !self.regions.is_empty() => {
+                self.attestation_relay.handle_nonce(arrival.source, *nonce)
+            }
             Item::Summary(summary) => return self.root_member.handle_summary(runtime, summary),
-            Item::Basis(basis, endorsement) if self.has_served => computations.handle_basis(runtime, basis, endorsement),
-            Item::Aggregate(aggregate) => return computations.handle_aggregate(&runtime.environment, aggregate),
-            Item::Conclusion(conclusion, details) => return computations.handle_conclusion(&runtime.environment, conclusion, details),
+            Item::Basis(basis, endorsement) if self.has_served => {
+                computations.handle_basis(runtime, basis, endorsement)
+            }
+            Item::Aggregate(aggregate) => {
+                return computations.handle_aggregate(&runtime.environment, aggregate);
+            }
+            Item::Conclusion(conclusion, details) => {
+                return computations.handle_conclusion(&runtime.environment, conclusion, details);
+            }
             Item::Commit(commit) => return Hosting::handle_commit(runtime, computations, arrival, commit),
             _ => {}
         }
@@ -115,16 +174,33 @@ impl Roles {
             return;
         }
         self.attestation_relay.advance_batches(runtime);
-        let demand: Option<Option<Nonce>> = self.regions.values_mut().filter_map(|role| role.advance_role(runtime, &mut self.computations)).max();
+        let demand: Option<Option<Nonce>> = self
+            .regions
+            .values_mut()
+            .filter_map(|role| role.advance_role(runtime, &mut self.computations))
+            .max();
         self.root_leader.advance_rounds(runtime, &self.root_member, &mut self.computations);
         // A vote without a decision blocks attestations, so the round has to be finished.
-        self.open_vote_since = Acceptor::has_open_vote(runtime).then(|| self.open_vote_since.unwrap_or(runtime.environment.now));
-        let (timeout, round, proposers) = (runtime.environment.timing.get_phase_timeout(), runtime.get_next_round(), runtime.get_configuration().list_proposers());
-        let is_vote_overdue = self.open_vote_since.is_some_and(|since| runtime.environment.poll_deadline(since + timeout));
+        self.open_vote_since =
+            Acceptor::has_open_vote(runtime).then(|| self.open_vote_since.unwrap_or(runtime.environment.now));
+        let (timeout, round, proposers) = (
+            runtime.environment.timing.get_phase_timeout(),
+            runtime.get_next_round(),
+            runtime.get_configuration().list_proposers(),
+        );
+        let is_vote_overdue =
+            self.open_vote_since.is_some_and(|since| runtime.environment.poll_deadline(since + timeout));
         if let Some(nonce) = demand.or(is_vote_overdue.then_some(None)) {
-            runtime.publish_request(Topic::Start, Digest::compute("start", &(round, nonce)), || RequestBody::Start { round, nonce }, |item, chain| {
-                Publication { prerequisites: chain.list_items(), response_time: timeout / 2, ..Publication::new(Audience::Any, proposers, item) }
-            });
+            runtime.publish_request(
+                Topic::Start,
+                Digest::compute("start", &(round, nonce)),
+                || RequestBody::Start { round, nonce },
+                |item, chain| Publication {
+                    prerequisites: chain.list_items(),
+                    response_time: timeout / 2,
+                    ..Publication::new(Audience::Any, proposers, item)
+                },
+            );
         }
     }
 }

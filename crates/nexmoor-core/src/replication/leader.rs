@@ -6,7 +6,9 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::replica::{CHUNK_SIZE, build_receipt, get_unestablished_round, hash_entry, sign_entries, verify_record};
+use super::replica::{
+    CHUNK_SIZE, build_receipt, get_unestablished_round, hash_entry, sign_entries, verify_record,
+};
 use super::summary::{compute_summary, is_complete};
 use super::{Entry, Table};
 use crate::agreement::Chain;
@@ -14,7 +16,9 @@ use crate::crypto::Digest;
 use crate::manifest::Term;
 use crate::runtime::{RequestHeader, Runtime};
 use crate::transport::{Audience, Topic};
-use crate::wire::{Certified, Collection, Handover, Item, Record, RequestBody, Signed, Summary, TableRequest, Threshold};
+use crate::wire::{
+    Certified, Collection, Handover, Item, Record, RequestBody, Signed, Summary, TableRequest, Threshold,
+};
 use crate::{Instant, NodeId, ZoneId};
 
 /// New records wait for a request on the whole table until that has timed out this often.
@@ -59,7 +63,11 @@ impl Leader {
     /// Returns whether a read now would get another table than the one with `digest`.
     pub fn has_changed(&self, runtime: &Runtime, digest: Digest) -> bool {
         self.incoming.list_nodes().len() > 0
-            || runtime.get_member_state().table.compute_digest(runtime.environment.mesh.get_zone_nodes(self.region)) != digest
+            || runtime
+                .get_member_state()
+                .table
+                .compute_digest(runtime.environment.mesh.get_zone_nodes(self.region))
+                != digest
     }
 
     pub fn is_established(&self, runtime: &Runtime) -> bool {
@@ -67,7 +75,12 @@ impl Leader {
     }
 
     /// Takes a device's record, and returns whether it is authentic.
-    pub fn handle_record(&mut self, runtime: &mut Runtime, signed: &Arc<Signed<Record>>, needs_receipt: bool) -> bool {
+    pub fn handle_record(
+        &mut self,
+        runtime: &mut Runtime,
+        signed: &Arc<Signed<Record>>,
+        needs_receipt: bool,
+    ) -> bool {
         let Some(entry) = verify_record(&runtime.environment, self.region, signed) else { return false };
         let (node, held) = (signed.content.node, self.get_entry(runtime, signed.content.node));
         let merged = held.merge_entry(&entry);
@@ -75,10 +88,14 @@ impl Leader {
             self.incoming.merge_entry(node, &entry);
         }
         if merged != entry {
-            runtime.send_reply(node, &Item::OwnRecords(merged.list_records().filter(|other| other != signed).collect()));
+            runtime.send_reply(
+                node,
+                &Item::OwnRecords(merged.list_records().filter(|other| other != signed).collect()),
+            );
         }
         // A receipt also tells a lagging device the round.
-        let is_lagging = signed.content.presence.is_some_and(|presence| presence.round < runtime.get_next_round());
+        let is_lagging =
+            signed.content.presence.is_some_and(|presence| presence.round < runtime.get_next_round());
         if needs_receipt || is_lagging {
             *self.clients.entry(node).or_default() |= merged.get_input() != held.get_input();
         }
@@ -87,7 +104,10 @@ impl Leader {
 
     /// Takes the newer entries that another replica has returned.
     pub fn handle_newer_records(&mut self, runtime: &Runtime, records: &[Arc<Signed<Record>>]) {
-        for (signed, entry) in records.iter().filter_map(|signed| Some((signed, verify_record(&runtime.environment, self.region, signed)?))) {
+        for (signed, entry) in records
+            .iter()
+            .filter_map(|signed| Some((signed, verify_record(&runtime.environment, self.region, signed)?)))
+        {
             if runtime.get_member_state().table.is_extended_by(signed.content.node, &entry) {
                 self.incoming.merge_entry(signed.content.node, &entry);
                 self.has_conflict = true;
@@ -96,10 +116,18 @@ impl Leader {
     }
 
     /// Sends a replica the entries in which its inventory differs.
-    pub fn handle_inventory(&self, runtime: &mut Runtime, header: &RequestHeader, nodes: &[NodeId], hashes: &[[u8; 4]]) {
+    pub fn handle_inventory(
+        &self,
+        runtime: &mut Runtime,
+        header: &RequestHeader,
+        nodes: &[NodeId],
+        hashes: &[[u8; 4]],
+    ) {
         let table = &runtime.get_member_state().table;
-        let is_different = |(node, hash): &(&NodeId, &[u8; 4])| hash_entry(table, header.statement, **node) != **hash;
-        let different: Vec<NodeId> = nodes.iter().zip(hashes).filter(is_different).map(|(node, _)| *node).collect();
+        let is_different =
+            |(node, hash): &(&NodeId, &[u8; 4])| hash_entry(table, header.statement, **node) != **hash;
+        let different: Vec<NodeId> =
+            nodes.iter().zip(hashes).filter(is_different).map(|(node, _)| *node).collect();
         let entries = table.select_entries(&Table::default(), &different);
         let mut items = sign_entries(runtime, self.region, &entries, &different, false);
         items.extend(self.find_handover(runtime).filter(|_| different.is_empty()));
@@ -115,16 +143,28 @@ impl Leader {
     fn flush_records(&mut self, runtime: &mut Runtime, term: &Term, is_forced: bool) {
         let flushed = self.incoming.take_entries(|node| is_forced || !self.batch.contains_key(&node));
         let nodes: Vec<NodeId> = flushed.list_nodes().collect();
-        nodes.iter().for_each(|node| runtime.store.modify_state().member.table.merge_entry(*node, flushed.get_entry(*node)));
+        nodes.iter().for_each(|node| {
+            runtime.store.modify_state().member.table.merge_entry(*node, flushed.get_entry(*node))
+        });
         let entries = runtime.get_member_state().table.select_entries(&Table::default(), &nodes);
-        let others: Vec<NodeId> = term.committee.members.iter().copied().filter(|member| *member != runtime.environment.node).collect();
-        sign_entries(runtime, self.region, &entries, &nodes, false).iter().for_each(|item| runtime.send_item(Audience::Committee, &others, item));
+        let others: Vec<NodeId> = term
+            .committee
+            .members
+            .iter()
+            .copied()
+            .filter(|member| *member != runtime.environment.node)
+            .collect();
+        sign_entries(runtime, self.region, &entries, &nodes, false)
+            .iter()
+            .for_each(|item| runtime.send_item(Audience::Committee, &others, item));
     }
 
     fn start_batch(&mut self, runtime: &mut Runtime) {
-        let (table, unestablished) = (&runtime.get_member_state().table, get_unestablished_round(runtime, self.region));
+        let (table, unestablished) =
+            (&runtime.get_member_state().table, get_unestablished_round(runtime, self.region));
         let is_ready = |node: &NodeId, _: &mut bool| {
-            self.incoming.get_entry(*node).get_latest_record().is_none() && is_complete(table.get_entry(*node), unestablished)
+            self.incoming.get_entry(*node).get_latest_record().is_none()
+                && is_complete(table.get_entry(*node), unestablished)
         };
         self.batch = self.clients.extract_if(.., is_ready).take(10 * CHUNK_SIZE).collect();
         if !self.batch.is_empty() {
@@ -133,17 +173,24 @@ impl Leader {
     }
 
     fn advance_write(&mut self, runtime: &mut Runtime, term: &Term) {
-        let (region, round, nodes) = (self.region, runtime.get_next_round(), Vec::from_iter(self.batch.keys().copied()));
+        let (region, round, nodes) =
+            (self.region, runtime.get_next_round(), Vec::from_iter(self.batch.keys().copied()));
         if nodes.is_empty() {
             return;
         }
         let receipt = build_receipt(&runtime.get_member_state().table, round, &nodes);
         let build_request = |chain: &Chain| {
             let has_new_input = self.batch.values().any(|is_new| *is_new);
-            let request = TableRequest::Write { round, nodes: nodes.iter().copied().collect(), has_new_input };
+            let request =
+                TableRequest::Write { round, nodes: nodes.iter().copied().collect(), has_new_input };
             (RequestBody::Table(region, request), chain.list_items())
         };
-        if let Some(receipt) = runtime.poll_certificate(Topic::Write(region), Threshold::for_quorum(&term.committee), &receipt, build_request) {
+        if let Some(receipt) = runtime.poll_certificate(
+            Topic::Write(region),
+            Threshold::for_quorum(&term.committee),
+            &receipt,
+            build_request,
+        ) {
             runtime.send_item(Audience::Each, &nodes, &Item::WriteReceipt(receipt.to_certificate()));
             self.batch.clear();
         }
@@ -156,12 +203,23 @@ impl Leader {
         let table = runtime.get_member_state().table.compute_digest(mesh.get_zone_nodes(region));
         let mut poll_term = |runtime: &mut Runtime, term: &Term, earlier: Vec<_>| {
             let handover = Handover { region, first_round, signing_term: term.get_id(), table };
-            let (topic, request) = (Topic::Handover(region, term.get_id()), TableRequest::HandOver { handover, earlier });
+            let (topic, request) =
+                (Topic::Handover(region, term.get_id()), TableRequest::HandOver { handover, earlier });
             self.table_topics.push(topic);
             let build_request = |_: &Chain| (RequestBody::Table(region, request), Vec::new());
-            Some(runtime.poll_certificate(topic, Threshold::for_quorum(&term.committee), &handover, build_request)?.to_certificate())
+            Some(
+                runtime
+                    .poll_certificate(
+                        topic,
+                        Threshold::for_quorum(&term.committee),
+                        &handover,
+                        build_request,
+                    )?
+                    .to_certificate(),
+            )
         };
-        let earlier: Vec<_> = terms[1..].iter().filter_map(|term| poll_term(runtime, term, Vec::new())).collect();
+        let earlier: Vec<_> =
+            terms[1..].iter().filter_map(|term| poll_term(runtime, term, Vec::new())).collect();
         if earlier.len() == terms.len() - 1
             && let Some(certificate) = poll_term(runtime, &terms[0], earlier)
         {
@@ -169,36 +227,84 @@ impl Leader {
         }
     }
 
-    fn poll_summary(&mut self, runtime: &mut Runtime, term: &Term, collection: &Collection) -> Option<Certified<Summary>> {
-        let (environment, table, region) = (&runtime.environment, &runtime.get_member_state().table, self.region);
-        let (digest, unestablished) = (table.compute_digest(environment.mesh.get_zone_nodes(region)), get_unestablished_round(runtime, region));
-        let (read_s, max_age) = (environment.get_mesh_time().as_secs(), environment.timing.get_round_timeout());
+    fn poll_summary(
+        &mut self,
+        runtime: &mut Runtime,
+        term: &Term,
+        collection: &Collection,
+    ) -> Option<Certified<Summary>> {
+        let (environment, table, region) =
+            (&runtime.environment, &runtime.get_member_state().table, self.region);
+        let (digest, unestablished) = (
+            table.compute_digest(environment.mesh.get_zone_nodes(region)),
+            get_unestablished_round(runtime, region),
+        );
+        let (read_s, max_age) =
+            (environment.get_mesh_time().as_secs(), environment.timing.get_round_timeout());
         self.read.take_if(|(summary, was_established)| {
-            summary.table != digest || *was_established != unestablished.is_none() || summary.read_s.abs_diff(read_s) > max_age.as_secs()
+            summary.table != digest
+                || *was_established != unestablished.is_none()
+                || summary.read_s.abs_diff(read_s) > max_age.as_secs()
         });
-        let compute = || (compute_summary(environment, (region, table), unestablished, collection, read_s), unestablished.is_none());
+        let compute = || {
+            (
+                compute_summary(environment, (region, table), unestablished, collection, read_s),
+                unestablished.is_none(),
+            )
+        };
         let (summary, _) = self.read.get_or_insert_with(compute);
         self.table_topics.push(Topic::Read(region));
-        runtime.poll_certificate(Topic::Read(region), Threshold::for_computing_quorum(&term.committee), summary, |chain| {
-            (RequestBody::Table(region, TableRequest::Read { collection: collection.clone(), read_s: summary.read_s }), chain.list_items())
-        })
+        runtime.poll_certificate(
+            Topic::Read(region),
+            Threshold::for_computing_quorum(&term.committee),
+            summary,
+            |chain| {
+                (
+                    RequestBody::Table(
+                        region,
+                        TableRequest::Read { collection: collection.clone(), read_s: summary.read_s },
+                    ),
+                    chain.list_items(),
+                )
+            },
+        )
     }
 
     /// Does the work that is due, and returns the summary for `collection` once it is certified. `is_needed` starts a
     /// pending handover even if no device waits for it.
-    pub fn advance_requests(&mut self, runtime: &mut Runtime, collection: Option<&Collection>, is_needed: bool) -> Option<Certified<Summary>> {
+    pub fn advance_requests(
+        &mut self,
+        runtime: &mut Runtime,
+        collection: Option<&Collection>,
+        is_needed: bool,
+    ) -> Option<Certified<Summary>> {
         let configuration = runtime.get_configuration();
         let terms = configuration.get_terms(&runtime.environment.mesh, self.region);
-        let mut is_outstanding = |topic| runtime.transport.get_slot(topic).is_some_and(|slot| !slot.is_finished() && slot.get_timeout_count() < HOLD_TIMEOUT_COUNT);
+        let mut is_outstanding = |topic| {
+            runtime
+                .transport
+                .get_slot(topic)
+                .is_some_and(|slot| !slot.is_finished() && slot.get_timeout_count() < HOLD_TIMEOUT_COUNT)
+        };
         let topics = core::mem::take(&mut self.table_topics);
         let is_holding = topics.iter().any(|topic| is_outstanding(*topic));
         // A certificate that has just been completed must be taken before the table changes.
-        let is_completing = !topics.is_empty() && topics.iter().all(|topic| runtime.transport.get_slot(*topic).is_some_and(|slot| slot.is_finished()));
+        let is_completing = !topics.is_empty()
+            && topics
+                .iter()
+                .all(|topic| runtime.transport.get_slot(*topic).is_some_and(|slot| slot.is_finished()));
         self.read.take_if(|(summary, _)| Some(&summary.collection) != collection);
         self.advance_write(runtime, &terms[0]);
-        let is_batch_due = self.batch.is_empty() && !self.clients.is_empty() && runtime.environment.poll_deadline(self.next_batch);
-        let is_forced = (collection.is_some() && self.read.is_none()) || (!is_completing && core::mem::take(&mut self.has_conflict));
-        if is_forced || (!is_holding && !is_completing && (is_batch_due || self.incoming.list_nodes().len() >= CHUNK_SIZE)) {
+        let is_batch_due = self.batch.is_empty()
+            && !self.clients.is_empty()
+            && runtime.environment.poll_deadline(self.next_batch);
+        let is_forced = (collection.is_some() && self.read.is_none())
+            || (!is_completing && core::mem::take(&mut self.has_conflict));
+        if is_forced
+            || (!is_holding
+                && !is_completing
+                && (is_batch_due || self.incoming.list_nodes().len() >= CHUNK_SIZE))
+        {
             self.flush_records(runtime, &terms[0], is_forced);
         }
         if is_batch_due {

@@ -13,7 +13,8 @@ use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::wire::{
-    Certificate, Collection, Handover, Item, NodeSet, Record, RequestBody, Signed, Statement, TableRequest, Threshold, WriteReceipt,
+    Certificate, Collection, Handover, Item, NodeSet, Record, RequestBody, Signed, Statement, TableRequest,
+    Threshold, WriteReceipt,
 };
 use crate::{Instant, NodeId, Round, ZoneId};
 
@@ -23,12 +24,19 @@ pub(super) const CHUNK_SIZE: usize = 7;
 const SNAPSHOTS_PER_LEADER: usize = 3;
 
 /// Returns the entry of a record, if its device is in `region` and has signed it.
-pub(super) fn verify_record(environment: &Environment, region: ZoneId, signed: &Arc<Signed<Record>>) -> Option<Entry> {
+pub(super) fn verify_record(
+    environment: &Environment,
+    region: ZoneId,
+    signed: &Arc<Signed<Record>>,
+) -> Option<Entry> {
     let (mesh, Record { node, version, .. }) = (&environment.mesh, &signed.content);
     // The limit grows with time, so a repaired device can exceed whatever its corrupt firmware has signed.
     let max_generation = (environment.get_mesh_time().as_secs() / 2).max(1 << 24);
-    (mesh.has_node(*node) && mesh.is_in_zone(*node, region) && version.get_generation() <= max_generation && environment.verify_value(signed))
-        .then(|| Entry::from_record(mesh, signed.clone()))
+    (mesh.has_node(*node)
+        && mesh.is_in_zone(*node, region)
+        && version.get_generation() <= max_generation
+        && environment.verify_value(signed))
+    .then(|| Entry::from_record(mesh, signed.clone()))
 }
 
 /// Returns the first round of the current term of `region`, unless that term has taken over all inputs.
@@ -43,7 +51,10 @@ pub(super) fn get_unestablished_round(runtime: &Runtime, region: ZoneId) -> Opti
 }
 
 pub(super) fn build_receipt(table: &Table, round: Round, nodes: &[NodeId]) -> WriteReceipt {
-    WriteReceipt { round, entries: nodes.iter().map(|node| table.get_entry(*node).compute_digest(*node).to_prefix()).collect() }
+    WriteReceipt {
+        round,
+        entries: nodes.iter().map(|node| table.get_entry(*node).compute_digest(*node).to_prefix()).collect(),
+    }
 }
 
 /// Returns the hash of an entry in an inventory. The salt keeps a corrupt device from making two entries collide.
@@ -52,7 +63,13 @@ pub(super) fn hash_entry(table: &Table, salt: Digest, node: NodeId) -> [u8; 4] {
 }
 
 /// Returns the entries of `nodes` in `table` as messages.
-pub(super) fn sign_entries(runtime: &mut Runtime, region: ZoneId, table: &Table, nodes: &[NodeId], is_reply: bool) -> Vec<Item> {
+pub(super) fn sign_entries(
+    runtime: &mut Runtime,
+    region: ZoneId,
+    table: &Table,
+    nodes: &[NodeId],
+    is_reply: bool,
+) -> Vec<Item> {
     let sign_chunk = |nodes: &[NodeId]| {
         let records = nodes.iter().flat_map(|node| table.get_entry(*node).list_records()).collect();
         let request = TableRequest::Entries { nodes: nodes.iter().copied().collect(), records, is_reply };
@@ -63,12 +80,23 @@ pub(super) fn sign_entries(runtime: &mut Runtime, region: ZoneId, table: &Table,
 
 /// Drops the entries of the regions in none of whose terms this device is a member.
 pub(crate) fn drop_unused_entries(runtime: &mut Runtime) {
-    let (mesh, node, configuration) = (runtime.environment.mesh.clone(), runtime.environment.node, runtime.get_configuration());
-    let is_served = |region: ZoneId| configuration.get_terms(&mesh, region).iter().any(|term| term.committee.contains(node));
+    let (mesh, node, configuration) =
+        (runtime.environment.mesh.clone(), runtime.environment.node, runtime.get_configuration());
+    let is_served = |region: ZoneId| {
+        configuration.get_terms(&mesh, region).iter().any(|term| term.committee.contains(node))
+    };
     let member = &mut runtime.store.modify_state().member;
     member.table.take_entries(|node| !is_served(mesh.get_node_region(node)));
     member.handovers.retain(|region, _| is_served(*region));
     member.unread_regions.retain(|region| is_served(*region));
+}
+
+struct Snapshot {
+    digest: Digest,
+    table: Arc<Table>,
+    round: Round,
+    /// When the first request to read it for `round` arrived.
+    time: Instant,
 }
 
 /// What one leader has sent.
@@ -77,7 +105,7 @@ struct Staging {
     entries: Table,
     last_arrival: Instant,
     /// The tables that this replica has signed a read of, newest first.
-    snapshots: VecDeque<(Digest, Arc<Table>)>,
+    snapshots: VecDeque<Snapshot>,
 }
 
 pub(crate) struct Replica {
@@ -101,29 +129,49 @@ impl Replica {
     /// Returns the table with `digest`, if this replica has read it or holds it now.
     pub fn find_snapshot(&self, runtime: &Runtime, digest: Digest) -> Option<Arc<Table>> {
         let mut snapshots = self.leaders.values().flat_map(|staging| &staging.snapshots);
-        snapshots.find(|(other, _)| *other == digest).map(|(_, table)| table.clone()).or_else(|| {
-            let (nodes, table) = (runtime.environment.mesh.get_zone_nodes(self.region), &runtime.get_member_state().table);
-            (table.compute_digest(nodes) == digest).then(|| Arc::new(table.select_entries(&Table::default(), nodes)))
-        })
+        snapshots.find(|snapshot| snapshot.digest == digest).map(|snapshot| snapshot.table.clone()).or_else(
+            || {
+                let (nodes, table) =
+                    (runtime.environment.mesh.get_zone_nodes(self.region), &runtime.get_member_state().table);
+                (table.compute_digest(nodes) == digest)
+                    .then(|| Arc::new(table.select_entries(&Table::default(), nodes)))
+            },
+        )
     }
 
-    /// Drops the snapshots, once a round has been decided.
-    pub fn drop_snapshots(&mut self) {
-        self.leaders.values_mut().for_each(|staging| staging.snapshots.truncate(1));
+    /// Returns when this replica was first asked to read the table with `digest` for `round`.
+    pub fn find_read_time(&self, digest: Digest, round: Round) -> Option<Instant> {
+        let snapshots = self.leaders.values().flat_map(|staging| &staging.snapshots);
+        snapshots
+            .filter(|snapshot| (snapshot.digest, snapshot.round) == (digest, round))
+            .map(|snapshot| snapshot.time)
+            .min()
     }
 
     /// Stages a leader's entries, and returns to it those that are newer here.
-    pub fn handle_entries(&mut self, runtime: &mut Runtime, leader: NodeId, nodes: &[NodeId], records: &[Arc<Signed<Record>>]) {
+    pub fn handle_entries(
+        &mut self,
+        runtime: &mut Runtime,
+        leader: NodeId,
+        nodes: &[NodeId],
+        records: &[Arc<Signed<Record>>],
+    ) {
         let (staging, mut sent) = (self.leaders.entry(leader).or_default(), Table::default());
         staging.last_arrival = runtime.environment.now;
-        for (signed, entry) in records.iter().filter_map(|signed| Some((signed, verify_record(&runtime.environment, self.region, signed)?))) {
+        for (signed, entry) in records
+            .iter()
+            .filter_map(|signed| Some((signed, verify_record(&runtime.environment, self.region, signed)?)))
+        {
             sent.merge_entry(signed.content.node, &entry);
             staging.entries.merge_entry(signed.content.node, &entry);
         }
         let table = &runtime.get_member_state().table;
-        let newer: Vec<NodeId> = nodes.iter().copied().filter(|node| sent.is_extended_by(*node, table.get_entry(*node))).collect();
+        let newer: Vec<NodeId> =
+            nodes.iter().copied().filter(|node| sent.is_extended_by(*node, table.get_entry(*node))).collect();
         let entries = table.select_entries(&sent, &newer);
-        sign_entries(runtime, self.region, &entries, &newer, true).iter().for_each(|item| runtime.send_reply(leader, item));
+        sign_entries(runtime, self.region, &entries, &newer, true)
+            .iter()
+            .for_each(|item| runtime.send_reply(leader, item));
     }
 
     /// Votes if the entries of `nodes` give the statement that the leader expects, and otherwise shows it an inventory.
@@ -144,14 +192,26 @@ impl Replica {
         if nodes.is_none() {
             self.reservation.get_or_insert((header.author, header.arrival + timing.get_local_timeout() / 2));
         }
-        let (nodes, staging) = (nodes.unwrap_or(mesh.get_zone_nodes(self.region)), self.leaders.entry(header.author).or_default());
+        let (nodes, staging) = (
+            nodes.unwrap_or(mesh.get_zone_nodes(self.region)),
+            self.leaders.entry(header.author).or_default(),
+        );
         let entries = runtime.get_member_state().table.select_entries(&staging.entries, nodes);
-        let Some(statement) = compute_statement(runtime, &entries).filter(|statement| *statement == header.statement) else {
+        let Some(statement) =
+            compute_statement(runtime, &entries).filter(|statement| *statement == header.statement)
+        else {
             // The entries that precede the request may still be on their way.
-            if !header.is_reported && runtime.environment.poll_deadline(header.arrival.max(staging.last_arrival) + timing.get_timeout(4)) {
+            if !header.is_reported
+                && runtime
+                    .environment
+                    .poll_deadline(header.arrival.max(staging.last_arrival) + timing.get_timeout(4))
+            {
                 let nodes: NodeSet = nodes.iter().copied().collect();
                 let hashes = nodes.iter().map(|node| hash_entry(&entries, header.statement, node)).collect();
-                let inventory = runtime.sign_request(header.statement, RequestBody::Table(self.region, TableRequest::Inventory { nodes, hashes }));
+                let inventory = runtime.sign_request(
+                    header.statement,
+                    RequestBody::Table(self.region, TableRequest::Inventory { nodes, hashes }),
+                );
                 runtime.send_reply(header.author, &inventory);
                 header.is_reported = true;
             }
@@ -165,8 +225,16 @@ impl Replica {
         Some(entries)
     }
 
-    pub fn handle_write(&mut self, runtime: &mut Runtime, header: &mut RequestHeader, round: Round, nodes: &[NodeId], has_new_input: bool) -> Verdict {
-        let (mesh, configuration, next_round) = (runtime.environment.mesh.clone(), runtime.get_configuration(), runtime.get_next_round());
+    pub fn handle_write(
+        &mut self,
+        runtime: &mut Runtime,
+        header: &mut RequestHeader,
+        round: Round,
+        nodes: &[NodeId],
+        has_new_input: bool,
+    ) -> Verdict {
+        let (mesh, configuration, next_round) =
+            (runtime.environment.mesh.clone(), runtime.get_configuration(), runtime.get_next_round());
         let term = &configuration.get_terms(&mesh, self.region)[0];
         if round < next_round {
             runtime.send_decisions(header.author);
@@ -186,12 +254,24 @@ impl Replica {
             let are_complete = nodes.iter().all(|node| is_complete(entries.get_entry(*node), unestablished));
             are_complete.then(|| build_receipt(entries, round, nodes).get_digest(&mesh))
         };
-        self.vote_on_entries(runtime, header, Some(nodes), compute_statement).map_or(Verdict::Deferred, |_| Verdict::Done)
+        self.vote_on_entries(runtime, header, Some(nodes), compute_statement)
+            .map_or(Verdict::Deferred, |_| Verdict::Done)
     }
 
-    pub fn handle_read(&mut self, runtime: &mut Runtime, header: &mut RequestHeader, collection: &Collection, read_s: u64) -> Verdict {
-        let (mesh, configuration, region) = (runtime.environment.mesh.clone(), runtime.get_configuration(), self.region);
-        let (term, policy, time) = (&configuration.get_terms(&mesh, region)[0], mesh.get_policy(), runtime.environment.get_mesh_time());
+    pub fn handle_read(
+        &mut self,
+        runtime: &mut Runtime,
+        header: &mut RequestHeader,
+        collection: &Collection,
+        read_s: u64,
+    ) -> Verdict {
+        let (mesh, configuration, region) =
+            (runtime.environment.mesh.clone(), runtime.get_configuration(), self.region);
+        let (term, policy, time) = (
+            &configuration.get_terms(&mesh, region)[0],
+            mesh.get_policy(),
+            runtime.environment.get_mesh_time(),
+        );
         if collection.round < runtime.get_next_round() {
             runtime.send_decisions(header.author);
             return Verdict::Done;
@@ -201,23 +281,46 @@ impl Replica {
         if collection.round > runtime.get_next_round()
             || !runtime.can_vote(&term.committee, term.first_round)
             || collection.binding_cycle.is_some_and(|cycle| time + tolerance < policy.get_window_end(cycle))
-            || policy.max_input_age.is_some_and(|age| time.as_secs().abs_diff(read_s) > (tolerance + age / 4).as_secs())
+            || policy
+                .max_input_age
+                .is_some_and(|age| time.as_secs().abs_diff(read_s) > (tolerance + age / 4).as_secs())
         {
             return Verdict::Deferred;
         }
         let compute_statement = |runtime: &Runtime, entries: &Table| {
             let unestablished = get_unestablished_round(runtime, region);
-            Some(compute_summary(&runtime.environment, (region, entries), unestablished, collection, read_s).get_digest(&mesh))
+            Some(
+                compute_summary(&runtime.environment, (region, entries), unestablished, collection, read_s)
+                    .get_digest(&mesh),
+            )
         };
-        let Some(entries) = self.vote_on_entries(runtime, header, None, compute_statement) else { return Verdict::Deferred };
-        let (digest, snapshots) = (entries.compute_digest(mesh.get_zone_nodes(region)), &mut self.leaders.entry(header.author).or_default().snapshots);
-        snapshots.retain(|(other, _)| *other != digest);
-        snapshots.truncate(SNAPSHOTS_PER_LEADER - 1);
-        snapshots.push_front((digest, Arc::new(entries)));
+        let Some(entries) = self.vote_on_entries(runtime, header, None, compute_statement) else {
+            return Verdict::Deferred;
+        };
+        let (digest, snapshots) = (
+            entries.compute_digest(mesh.get_zone_nodes(region)),
+            &mut self.leaders.entry(header.author).or_default().snapshots,
+        );
+        if snapshots.iter().all(|snapshot| (snapshot.digest, snapshot.round) != (digest, collection.round)) {
+            snapshots.truncate(SNAPSHOTS_PER_LEADER - 1);
+            snapshots.retain(|snapshot| snapshot.round.get_next() >= collection.round);
+            snapshots.push_front(Snapshot {
+                digest,
+                table: Arc::new(entries),
+                round: collection.round,
+                time: header.arrival,
+            });
+        }
         Verdict::Done
     }
 
-    pub fn handle_handover(&mut self, runtime: &mut Runtime, header: &mut RequestHeader, handover: &Handover, earlier: &[Arc<Certificate<Handover>>]) -> Verdict {
+    pub fn handle_handover(
+        &mut self,
+        runtime: &mut Runtime,
+        header: &mut RequestHeader,
+        handover: &Handover,
+        earlier: &[Arc<Certificate<Handover>>],
+    ) -> Verdict {
         let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
         let (terms, nodes) = (configuration.get_terms(&mesh, self.region), mesh.get_zone_nodes(self.region));
         let own_term = terms.iter().find(|term| term.get_id() == handover.signing_term);
@@ -229,24 +332,39 @@ impl Replica {
         let is_current = handover.signing_term == terms[0].get_id();
         let compute_statement = |runtime: &Runtime, entries: &Table| {
             let is_handed_over_by = |term: &crate::manifest::Term| {
-                let (expected, threshold) = (Handover { signing_term: term.get_id(), ..*handover }, Threshold::for_quorum(&term.committee));
+                let (expected, threshold) = (
+                    Handover { signing_term: term.get_id(), ..*handover },
+                    Threshold::for_quorum(&term.committee),
+                );
                 let certificate = earlier.iter().find(|certificate| certificate.content == expected);
-                certificate.is_some_and(|certificate| runtime.environment.verify_certificate(&threshold, certificate).is_some())
+                certificate.is_some_and(|certificate| {
+                    runtime.environment.verify_certificate(&threshold, certificate).is_some()
+                })
             };
             // A former replica without any entry of the region has nothing that the table could lack.
-            let is_covered = entries.compute_digest(nodes) == handover.table || (!is_current && entries.list_nodes().len() == 0);
-            (is_covered && (!is_current || terms[1..].iter().all(is_handed_over_by))).then(|| handover.get_digest(&mesh))
+            let is_covered = entries.compute_digest(nodes) == handover.table
+                || (!is_current && entries.list_nodes().len() == 0);
+            (is_covered && (!is_current || terms[1..].iter().all(is_handed_over_by)))
+                .then(|| handover.get_digest(&mesh))
         };
-        self.vote_on_entries(runtime, header, None, compute_statement).map_or(Verdict::Deferred, |_| Verdict::Done)
+        self.vote_on_entries(runtime, header, None, compute_statement)
+            .map_or(Verdict::Deferred, |_| Verdict::Done)
     }
 
     /// Stores the proof that a quorum of the current term has taken over all inputs.
-    pub fn handle_handover_certificate(&self, runtime: &mut Runtime, certificate: &Arc<Certificate<Handover>>) {
+    pub fn handle_handover_certificate(
+        &self,
+        runtime: &mut Runtime,
+        certificate: &Arc<Certificate<Handover>>,
+    ) {
         let (configuration, handover) = (runtime.get_configuration(), &certificate.content);
         let term = &configuration.get_terms(&runtime.environment.mesh, self.region)[0];
         if get_unestablished_round(runtime, self.region) == Some(handover.first_round)
             && handover.signing_term == term.get_id()
-            && runtime.environment.verify_certificate(&Threshold::for_quorum(&term.committee), certificate).is_some()
+            && runtime
+                .environment
+                .verify_certificate(&Threshold::for_quorum(&term.committee), certificate)
+                .is_some()
         {
             runtime.store.modify_state().member.handovers.insert(self.region, certificate.clone());
         }

@@ -12,20 +12,31 @@ use crate::{Mesh, NodeId, Round, ZoneId};
 /// Returns whether the device of `entry` has answered the roll call of `collection`.
 pub(crate) fn is_present(entry: &Entry, collection: &Collection) -> bool {
     entry.get_presence().is_some_and(|presence| {
-        presence.round >= collection.roll_call_round && (collection.nonce.is_none() || presence.roll_call == collection.nonce)
+        presence.round >= collection.roll_call_round
+            && (collection.nonce.is_none() || presence.roll_call == collection.nonce)
     })
 }
 
 /// Returns whether `entry` holds every acknowledged input of its device. `unestablished` is the first round of a term
 /// that has not taken over its predecessors' inputs. Only the device itself can then vouch for its entry.
 pub(super) fn is_complete(entry: &Entry, unestablished: Option<Round>) -> bool {
-    unestablished.is_none_or(|first_round| entry.get_presence().is_some_and(|presence| presence.round >= first_round))
+    unestablished
+        .is_none_or(|first_round| entry.get_presence().is_some_and(|presence| presence.round >= first_round))
 }
 
 /// Returns the values of `node` that a round counts, given who is excluded and suspended and the time of the read.
-pub(crate) fn get_counted_values<'a>(mesh: &Mesh, membership: &Membership, read_s: u64, node: NodeId, entry: &'a Entry) -> Option<&'a [f64]> {
+pub(crate) fn get_counted_values<'a>(
+    mesh: &Mesh,
+    membership: &Membership,
+    read_s: u64,
+    node: NodeId,
+    entry: &'a Entry,
+) -> Option<&'a [f64]> {
     let reading = &entry.get_input()?.reading;
-    let is_expired = mesh.get_policy().max_input_age.is_some_and(|age| read_s.saturating_sub(reading.submitted_s) > age.as_secs());
+    let is_expired = mesh
+        .get_policy()
+        .max_input_age
+        .is_some_and(|age| read_s.saturating_sub(reading.submitted_s) > age.as_secs());
     let is_dropped = is_expired || membership.excluded.contains(node) || membership.suspended.contains(node);
     reading.values.as_deref().filter(|values| !is_dropped && validate_input(mesh, node, values).is_ok())
 }
@@ -34,10 +45,15 @@ pub(crate) fn get_counted_values<'a>(mesh: &Mesh, membership: &Membership, read_
 fn is_excluded(mesh: &Mesh, table: &Table, collection: &Collection, region: ZoneId, node: NodeId) -> bool {
     let accuses = |accuser: NodeId| {
         let (entry, index) = (table.get_entry(accuser), mesh.find_neighbor_index(accuser, node)?);
-        Some(entry.get_presence()?.accused >> index & 1 == 1 && is_present(entry, collection) && mesh.is_in_zone(accuser, region))
+        Some(
+            entry.get_presence()?.accused >> index & 1 == 1
+                && is_present(entry, collection)
+                && mesh.is_in_zone(accuser, region),
+        )
     };
     table.get_entry(node).get_latest_record().is_some_and(|record| record.proves_fault(mesh))
-        || mesh.get_neighbors(node).iter().filter(|neighbor| accuses(neighbor.node) == Some(true)).count() >= 2
+        || mesh.get_neighbors(node).iter().filter(|neighbor| accuses(neighbor.node) == Some(true)).count()
+            >= 2
 }
 
 /// Merges the terms of the pre-aggregation of one stage.
@@ -47,8 +63,11 @@ pub(crate) fn merge_surveys(
     terms: impl Iterator<Item = Result<Payload, StageError>>,
 ) -> Option<Result<Payload, StageError>> {
     let survey = environment.stages[stage_index].get_survey()?;
-    let terms = Some(terms.collect::<Result<Vec<_>, _>>()).filter(|terms| !terms.as_ref().is_ok_and(Vec::is_empty))?;
-    let merge = |terms: Vec<Payload>| survey.merge(&Context::for_survey(&environment.mesh), &terms.iter().collect::<Vec<_>>());
+    let terms = Some(terms.collect::<Result<Vec<_>, _>>())
+        .filter(|terms| !terms.as_ref().is_ok_and(Vec::is_empty))?;
+    let merge = |terms: Vec<Payload>| {
+        survey.merge(&Context::for_survey(&environment.mesh), &terms.iter().collect::<Vec<_>>())
+    };
     Some(sanitize_result(terms.and_then(merge), Payload::is_valid))
 }
 
@@ -68,17 +87,22 @@ pub(super) fn compute_summary(
             suspended.push(node);
         } else if is_excluded(mesh, table, collection, region, node) {
             excluded.push(node);
-        } else if !is_complete(entry, unestablished) || (!is_present && mesh.get_policy().input_replicas == 0) {
+        } else if !is_complete(entry, unestablished) || (!is_present && mesh.get_policy().input_replicas == 0)
+        {
             missing.push(node);
         } else if !is_present {
             absent.push(node);
-        } else if entry.get_presence().is_some_and(|presence| presence.is_abstaining && presence.round == collection.round) {
+        } else if entry
+            .get_presence()
+            .is_some_and(|presence| presence.is_abstaining && presence.round == collection.round)
+        {
             abstaining.push(node);
         }
     }
     // A missing device either stops the round or is suspended by it.
     let dropped = suspended.iter().chain(&missing).copied().collect();
-    let membership = Membership { excluded: excluded.into_iter().collect(), suspended: dropped, ..Membership::default() };
+    let membership =
+        Membership { excluded: excluded.into_iter().collect(), suspended: dropped, ..Membership::default() };
     let build_member = |node: &NodeId| {
         let values = get_counted_values(mesh, &membership, read_s, *node, table.get_entry(*node))?;
         Some(Member { node: *node, input: Some(values), upstream: Vec::new() })
@@ -86,7 +110,11 @@ pub(super) fn compute_summary(
     let members: Vec<Member<'_>> = nodes.iter().filter_map(build_member).collect();
     let compute_survey = |stage_index: usize| {
         let survey = environment.stages[stage_index].get_survey()?;
-        merge_surveys(environment, stage_index, members.iter().map(|member| survey.map(&Context::for_survey(mesh), member)))
+        merge_surveys(
+            environment,
+            stage_index,
+            members.iter().map(|member| survey.map(&Context::for_survey(mesh), member)),
+        )
     };
     Summary {
         collection: collection.clone(),

@@ -25,7 +25,9 @@ impl PartialEq for HeldRecord {
 impl HeldRecord {
     fn get_input(&self) -> Option<&Input> {
         let Record { version, input, .. } = &self.signed.content;
-        input.as_ref().filter(|input| input.version.incarnation <= version.incarnation && input.reading.is_intact())
+        input
+            .as_ref()
+            .filter(|input| input.version.incarnation <= version.incarnation && input.reading.is_intact())
     }
 }
 
@@ -42,7 +44,10 @@ impl Entry {
     }
 
     fn find_input_record(&self) -> Option<(&HeldRecord, &Input)> {
-        self.0.iter().filter_map(|held| Some((held, held.get_input()?))).max_by_key(|(_, input)| input.version)
+        self.0
+            .iter()
+            .filter_map(|held| Some((held, held.get_input()?)))
+            .max_by_key(|(_, input)| input.version)
     }
 
     /// Returns the least entry that is at least as new as both.
@@ -52,7 +57,8 @@ impl Entry {
         merged.0.dedup();
         if merged.0.len() > 1 {
             let present = merged.0.iter().rfind(|held| held.signed.content.presence.is_some());
-            let kept = [merged.0.last(), present, merged.find_input_record().map(|(held, _)| held)].map(|held| Some(held?.digest));
+            let kept = [merged.0.last(), present, merged.find_input_record().map(|(held, _)| held)]
+                .map(|held| Some(held?.digest));
             merged.0.retain(|held| kept.contains(&Some(held.digest)));
         }
         merged
@@ -120,13 +126,15 @@ impl Table {
 
     /// Returns the entries of `nodes`, merged with those in `other`.
     pub fn select_entries(&self, other: &Self, nodes: &[NodeId]) -> Self {
-        let entries = nodes.iter().map(|node| (*node, self.get_entry(*node).merge_entry(other.get_entry(*node))));
+        let entries =
+            nodes.iter().map(|node| (*node, self.get_entry(*node).merge_entry(other.get_entry(*node))));
         Self(entries.filter(|(_, entry)| !entry.0.is_empty()).collect())
     }
 
     /// Returns the hash of the entries of `nodes`.
     pub fn compute_digest(&self, nodes: &[NodeId]) -> Digest {
-        let records = nodes.iter().flat_map(|node| self.get_entry(*node).0.iter().map(move |held| (node, held.digest)));
+        let records =
+            nodes.iter().flat_map(|node| self.get_entry(*node).0.iter().map(move |held| (node, held.digest)));
         Digest::compute("table", &records.collect::<Vec<_>>())
     }
 }

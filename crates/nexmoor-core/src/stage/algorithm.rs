@@ -66,11 +66,16 @@ impl From<&str> for StageError {
 }
 
 /// Turns an oversized or non-finite value into an error, and shortens the message of an error.
-pub(crate) fn sanitize_result<T>(result: Result<T, StageError>, is_valid: impl FnOnce(&T) -> bool) -> Result<T, StageError> {
+pub(crate) fn sanitize_result<T>(
+    result: Result<T, StageError>,
+    is_valid: impl FnOnce(&T) -> bool,
+) -> Result<T, StageError> {
     match result {
         Ok(value) if is_valid(&value) => Ok(value),
         Ok(_) => Err("the processor returned a non-finite number or a payload over 16,000 bytes".into()),
-        Err(StageError { reason, message }) => Err(StageError { reason, message: message.chars().take(200).collect() }),
+        Err(StageError { reason, message }) => {
+            Err(StageError { reason, message: message.chars().take(200).collect() })
+        }
     }
 }
 

@@ -13,8 +13,8 @@ mod reducer;
 mod registry;
 mod settings;
 
-pub use self::algorithm::{Algorithm, Estimate, Payload, Query, Reduction, StageError, Step, Survey};
 pub(crate) use self::algorithm::sanitize_result;
+pub use self::algorithm::{Algorithm, Estimate, Payload, Query, Reduction, StageError, Step, Survey};
 pub use self::bounded::Bounded;
 pub use self::context::{Context, Member, Settled};
 pub use self::encoding::{PayloadReader, PayloadValue};

@@ -44,10 +44,11 @@ impl DeviceState {
 
     fn apply_batch(&mut self, batch: &Batch) {
         if batch.reading.is_some() {
-            (self.reading, self.is_reading_versioned) = (batch.reading.clone(), batch.input_version.is_some());
+            (self.reading, self.is_reading_versioned) =
+                (batch.reading.clone(), batch.input_version.is_some());
             self.input_version = batch.input_version.unwrap_or(self.input_version);
         }
-        batch.orders.iter().for_each(|order| drop(self.insert_order(order)));
+        batch.orders.iter().for_each(|order| _ = self.insert_order(order));
     }
 }
 
@@ -114,13 +115,18 @@ impl Store {
     /// Queues a validated order. Repeating the latest one is allowed, so that clients can retry.
     pub fn submit_order(&mut self, order: Order) -> Result<Ticket, InputError> {
         let unwritten = self.in_flight.iter().chain([&self.queued]).flat_map(|batch| &batch.orders);
-        let held = self.state.device.orders.iter().chain(unwritten).filter(|held| held.get_key() == order.get_key());
+        let held =
+            self.state.device.orders.iter().chain(unwritten).filter(|held| held.get_key() == order.get_key());
         if let Some(latest) = held.max_by_key(|held| held.get_version())
             && latest.get_version() >= order.get_version()
             && *latest != order
         {
             let name = order.get_key().unwrap_or("the suspension list").into();
-            return Err(InputError::StaleParameter { name, version: order.get_version(), stored_version: latest.get_version() });
+            return Err(InputError::StaleParameter {
+                name,
+                version: order.get_version(),
+                stored_version: latest.get_version(),
+            });
         }
         self.queued.orders.retain(|queued| queued.get_key() != order.get_key());
         self.queued.orders.push(order);

@@ -81,7 +81,9 @@ impl StoredState {
             .split_last_chunk()
             .filter(|(content, checksum)| Digest::compute("stored state", *content) == Digest(**checksum));
         match intact.and_then(|(content, _)| content.split_first()) {
-            Some((1, content)) => Ok(format_v1::decode_state(content).map(|device| Self { device, ..Self::default() })),
+            Some((1, content)) => {
+                Ok(format_v1::decode_state(content).map(|device| Self { device, ..Self::default() }))
+            }
             Some((&FORMAT_VERSION, content)) => Ok(decode_value(content)),
             Some((format_version, _)) => Err(StartError::UnsupportedStateFormat(*format_version)),
             None => Ok(None),
@@ -96,11 +98,25 @@ impl StoredState {
         if ![PublicKey::default(), entry.signing_key].contains(&device.owner) {
             return Err(StartError::ForeignState(entry.name.as_str().into()));
         }
-        let fields: Vec<String> = mesh.get_manifest().workflow.inputs.iter().map(|field| field.name.clone()).collect();
+        let fields: Vec<String> =
+            mesh.get_manifest().workflow.inputs.iter().map(|field| field.name.clone()).collect();
         if let Some(reading) = device.reading.take().filter(Reading::is_intact) {
-            let get_value = |name| reading.values.as_ref()?.get(device.input_fields.iter().position(|field| field == name)?).copied();
-            let values = fields.iter().map(get_value).collect::<Option<Vec<f64>>>().filter(|_| reading.values.is_some());
-            let converted = Reading::new(values.filter(|values| validate_input(mesh, *node, values).is_ok()), reading.submitted_s);
+            let get_value = |name| {
+                reading
+                    .values
+                    .as_ref()?
+                    .get(device.input_fields.iter().position(|field| field == name)?)
+                    .copied()
+            };
+            let values = fields
+                .iter()
+                .map(get_value)
+                .collect::<Option<Vec<f64>>>()
+                .filter(|_| reading.values.is_some());
+            let converted = Reading::new(
+                values.filter(|values| validate_input(mesh, *node, values).is_ok()),
+                reading.submitted_s,
+            );
             device.is_reading_versioned &= converted == reading;
             device.reading = Some(converted);
         }

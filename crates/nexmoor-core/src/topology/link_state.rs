@@ -50,7 +50,8 @@ impl LinkState {
     pub fn is_reachable(&self, environment: &Environment, node: NodeId) -> bool {
         let compute_unreachable = || {
             let mesh = &environment.mesh;
-            let is_reached = find_component(mesh, environment.node, |_, link_index| !self.is_failed(link_index));
+            let is_reached =
+                find_component(mesh, environment.node, |_, link_index| !self.is_failed(link_index));
             mesh.get_nodes().filter(|node| !is_reached[node.to_index()]).collect()
         };
         self.failed_links.is_empty() || !self.unreachable.get_or_init(compute_unreachable).contains(node)
@@ -72,7 +73,9 @@ impl LinkState {
         let masks = others.map(|(node, held)| (*node, held.signed.content.failed));
         let list_links = |(node, mask): (NodeId, u16)| {
             let neighbors = environment.mesh.get_neighbors(node).iter().enumerate();
-            neighbors.filter(move |(index, _)| mask >> index & 1 == 1).map(|(_, neighbor)| neighbor.link_index)
+            neighbors
+                .filter(move |(index, _)| mask >> index & 1 == 1)
+                .map(|(_, neighbor)| neighbor.link_index)
         };
         let failed_links = masks.chain([(environment.node, self.own_failed)]).flat_map(list_links).collect();
         if failed_links != self.failed_links {
@@ -103,7 +106,11 @@ impl LinkState {
         if held.is_none_or(|held| held.failed != self.own_failed) {
             let next_version = held.map_or(0, |held| held.version.saturating_add(1));
             let version = next_version.max(environment.get_wall_clock().as_secs());
-            let report = environment.sign_value(LinkReport { node: environment.node, version, failed: self.own_failed });
+            let report = environment.sign_value(LinkReport {
+                node: environment.node,
+                version,
+                failed: self.own_failed,
+            });
             self.store_report(environment, Arc::new(report), 0);
             self.next_update = environment.now + environment.timing.get_local_timeout();
         }
@@ -113,11 +120,15 @@ impl LinkState {
     pub fn advance_reports(&mut self, environment: &mut Environment, own_failed: u16) {
         let (now, report_count) = (environment.now, self.reports.len());
         self.reports.retain(|node, held| held.expiry > now || *node == environment.node);
-        if core::mem::replace(&mut self.own_failed, own_failed) != own_failed || self.reports.len() != report_count {
+        if core::mem::replace(&mut self.own_failed, own_failed) != own_failed
+            || self.reports.len() != report_count
+        {
             self.index_links(environment);
         }
         let is_outdated = |held: &HeldReport| held.signed.content.failed != own_failed;
-        if self.reports.get(&environment.node).is_some_and(is_outdated) && environment.poll_deadline(self.next_update) {
+        if self.reports.get(&environment.node).is_some_and(is_outdated)
+            && environment.poll_deadline(self.next_update)
+        {
             self.update_own_report(environment);
         }
     }
@@ -130,7 +141,9 @@ impl LinkState {
             && held.subscribers >> index & 1 == 0
         {
             held.subscribers |= 1 << index;
-            environment.outbox.push_back((index.into(), Message::LinkReport(held.signed.clone(), rest.into())));
+            environment
+                .outbox
+                .push_back((index.into(), Message::LinkReport(held.signed.clone(), rest.into())));
         }
     }
 

@@ -28,6 +28,7 @@ pub(crate) struct Neighbor {
     /// The unanswered challenge, and when it was sent.
     challenge: Option<([u8; 2], Instant)>,
     next_challenge: Option<Instant>,
+    requested_challenge: Option<Instant>,
     /// Its wall clock minus this device's monotonic clock.
     clock_offset_us: Option<i64>,
 }
@@ -77,6 +78,11 @@ impl Neighbors {
         nonce
     }
 
+    /// Schedules a further challenge for the neighbor at `index`.
+    pub fn request_challenge(&mut self, index: usize, time: Instant) {
+        self.0[index].requested_challenge.get_or_insert(time);
+    }
+
     pub fn handle_echo(&mut self, environment: &mut Environment, index: usize, echo: &Echo) {
         let neighbor = &mut self.0[index];
         let Some((_, sent)) = neighbor.challenge.take_if(|(nonce, _)| *nonce == echo.nonce) else { return };
@@ -85,9 +91,11 @@ impl Neighbors {
         neighbor.violation_end.take_if(|_| is_correct && neighbor.has_wrong_answer);
         (neighbor.is_silent, neighbor.has_wrong_answer) = (false, !is_correct);
         let midpoint_us = sent.0.midpoint(environment.now.0) as i64;
-        neighbor.clock_offset_us = i64::try_from(echo.unix_ms).ok().and_then(|ms| ms.checked_mul(1000)?.checked_sub(midpoint_us));
+        neighbor.clock_offset_us =
+            i64::try_from(echo.unix_ms).ok().and_then(|ms| ms.checked_mul(1000)?.checked_sub(midpoint_us));
         if is_correct {
-            let remaining = environment.mesh.get_policy().period.saturating_sub(environment.get_cycle_position().elapsed);
+            let remaining =
+                environment.mesh.get_policy().period.saturating_sub(environment.get_cycle_position().elapsed);
             let jitter = environment.generate_jitter(environment.timing.get_timeout(0));
             neighbor.next_challenge = Some(environment.now + remaining + jitter);
         }
@@ -96,7 +104,8 @@ impl Neighbors {
     /// Returns how far the median of all clocks is from this device's. Of two medians, the nearer one counts.
     pub fn compute_clock_correction_us(&self, environment: &Environment) -> i64 {
         let own_us = (environment.get_wall_clock().as_micros() as i64).wrapping_sub(environment.now.0 as i64);
-        let others = self.0.iter().filter_map(|neighbor| Some(neighbor.clock_offset_us?.saturating_sub(own_us)));
+        let others =
+            self.0.iter().filter_map(|neighbor| Some(neighbor.clock_offset_us?.saturating_sub(own_us)));
         if others.clone().all(|offset_us| offset_us.unsigned_abs() <= CLOCK_TOLERANCE_US as u64) {
             return 0;
         }
@@ -112,8 +121,14 @@ impl Neighbors {
         for (index, neighbor) in self.0.iter_mut().enumerate() {
             neighbor.violation_end.take_if(|end| environment.poll_deadline(*end));
             if !neighbor.is_unresponsive {
-                neighbor.is_silent |= neighbor.challenge.is_some_and(|(_, sent)| environment.poll_deadline(sent + timeout));
-                due.extend(neighbor.next_challenge.filter(|time| environment.poll_deadline(*time)).map(|_| index));
+                neighbor.is_silent |=
+                    neighbor.challenge.is_some_and(|(_, sent)| environment.poll_deadline(sent + timeout));
+                let requested = neighbor.requested_challenge.take_if(|time| environment.poll_deadline(*time));
+                due.extend(
+                    requested
+                        .or(neighbor.next_challenge.filter(|time| environment.poll_deadline(*time)))
+                        .map(|_| index),
+                );
             }
         }
         due

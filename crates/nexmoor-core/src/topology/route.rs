@@ -50,7 +50,9 @@ impl Route {
         for node in &path[1..] {
             index = match self.0[index].children.iter().find(|child| self.0[**child].node == *node) {
                 Some(child) => *child,
-                None => self.add_hop(mesh, index, mesh.find_neighbor_index(self.0[index].node, *node)? as u8)?,
+                None => {
+                    self.add_hop(mesh, index, mesh.find_neighbor_index(self.0[index].node, *node)? as u8)?
+                }
             };
         }
         self.0[index].is_target = true;
@@ -67,7 +69,9 @@ impl Route {
     }
 
     pub fn list_links<'a>(&'a self, mesh: &'a Mesh) -> impl Iterator<Item = u32> + 'a {
-        let get_link = |hop: &Hop| mesh.get_neighbors(self.0[hop.parent].node)[usize::from(hop.neighbor_index)].link_index;
+        let get_link = |hop: &Hop| {
+            mesh.get_neighbors(self.0[hop.parent].node)[usize::from(hop.neighbor_index)].link_index
+        };
         self.0[1..].iter().map(get_link)
     }
 
@@ -98,9 +102,16 @@ impl Route {
             let (mut bytes, mut stack) = (Vec::new(), vec![(root, false)]);
             while let Some((index, has_sibling)) = stack.pop() {
                 let Hop { neighbor_index, is_target, children, .. } = &self.0[index];
-                let flags = [(*is_target, IS_TARGET), (!children.is_empty(), HAS_CHILD), (has_sibling, HAS_SIBLING)];
-                bytes.push(flags.iter().fold(*neighbor_index, |byte, (is_set, flag)| byte | (u8::from(*is_set) * flag)));
-                stack.extend(children.iter().rev().enumerate().map(|(position, child)| (*child, position > 0)));
+                let flags =
+                    [(*is_target, IS_TARGET), (!children.is_empty(), HAS_CHILD), (has_sibling, HAS_SIBLING)];
+                bytes.push(
+                    flags
+                        .iter()
+                        .fold(*neighbor_index, |byte, (is_set, flag)| byte | (u8::from(*is_set) * flag)),
+                );
+                stack.extend(
+                    children.iter().rev().enumerate().map(|(position, child)| (*child, position > 0)),
+                );
             }
             (usize::from(self.0[root].neighbor_index), bytes)
         };
@@ -112,7 +123,8 @@ impl Route {
     /// Decodes a branch whose first device is `root`.
     pub fn decode(mesh: &Mesh, root: NodeId, bytes: &[u8]) -> Option<Self> {
         let (first, rest) = bytes.split_first().filter(|_| bytes.len() <= MAX_HOP_COUNT)?;
-        let (mut route, mut parents) = (Self::new(root), Vec::from_iter((first & HAS_CHILD != 0).then_some(0)));
+        let (mut route, mut parents) =
+            (Self::new(root), Vec::from_iter((first & HAS_CHILD != 0).then_some(0)));
         route.0[0].is_target = first & IS_TARGET != 0;
         for byte in rest {
             let parent = if byte & HAS_SIBLING != 0 { *parents.last()? } else { parents.pop()? };

@@ -54,19 +54,28 @@ impl Router {
         }
         let get_cost = |neighbor: &Neighbor| Some(self.get_cost(links, failed_links, neighbor));
         let mut search = PathSearch::new(&environment.mesh, [(environment.node, 0)], get_cost);
-        let reached: Vec<_> = search.by_ref().filter(|(node, _)| targets.binary_search(node).is_ok()).take(targets.len()).collect();
+        let reached: Vec<_> = search
+            .by_ref()
+            .filter(|(node, _)| targets.binary_search(node).is_ok())
+            .take(targets.len())
+            .collect();
         reached.into_iter().map(|(node, _)| search.trace_path(node)).collect()
     }
 
     fn store_path(&mut self, environment: &Environment, nodes: Vec<NodeId>) {
-        if let Some(target) = nodes.last().filter(|target| self.paths.len() < MAX_PATH_COUNT || self.paths.contains_key(target)) {
-            self.paths.insert(*target, KnownPath { expiry: environment.now + environment.mesh.get_policy().period / 2, nodes });
+        if let Some(target) =
+            nodes.last().filter(|target| self.paths.len() < MAX_PATH_COUNT || self.paths.contains_key(target))
+        {
+            self.paths.insert(
+                *target,
+                KnownPath { expiry: environment.now + environment.mesh.get_policy().period / 2, nodes },
+            );
         }
     }
 
     /// Records the reverse of the path on which an envelope has arrived.
     pub fn learn_path(&mut self, environment: &Environment, path: Vec<NodeId>) {
-        path.iter().for_each(|node| drop(self.penalties.remove(node)));
+        path.iter().for_each(|node| _ = self.penalties.remove(node));
         self.store_path(environment, path);
     }
 
@@ -74,10 +83,16 @@ impl Router {
     pub fn plan_paths(&mut self, environment: &Environment, links: &LinkState, targets: &[NodeId]) -> Route {
         let (mesh, mut route, mut unknown) = (&environment.mesh, Route::new(environment.node), Vec::new());
         let is_working = |pair: &[NodeId]| {
-            mesh.get_neighbors(pair[0]).iter().any(|neighbor| neighbor.node == pair[1] && !links.is_failed(neighbor.link_index))
+            mesh.get_neighbors(pair[0])
+                .iter()
+                .any(|neighbor| neighbor.node == pair[1] && !links.is_failed(neighbor.link_index))
         };
         for target in targets {
-            match self.paths.get(target).filter(|path| path.expiry > environment.now && path.nodes.windows(2).all(is_working)) {
+            match self
+                .paths
+                .get(target)
+                .filter(|path| path.expiry > environment.now && path.nodes.windows(2).all(is_working))
+            {
                 Some(path) => drop(route.add_path(mesh, &path.nodes)),
                 None => unknown.push(*target),
             }

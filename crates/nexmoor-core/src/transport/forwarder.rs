@@ -2,10 +2,10 @@
 
 use alloc::vec::Vec;
 
+use crate::NodeId;
 use crate::environment::Environment;
 use crate::topology::{LinkState, Neighbors, Route, Router, decode_trail};
 use crate::wire::{Envelope, Item, Message};
-use crate::NodeId;
 
 /// An envelope that has met more failed links than this is dropped. By then its source has had their reports.
 const MAX_FAILED_LINK_COUNT: usize = 48;
@@ -29,7 +29,11 @@ pub(crate) struct Forwarder {
 
 impl Forwarder {
     pub fn new(environment: &Environment) -> Self {
-        Self { neighbors: Neighbors::new(environment), links: LinkState::default(), router: Router::default() }
+        Self {
+            neighbors: Neighbors::new(environment),
+            links: LinkState::default(),
+            router: Router::default(),
+        }
     }
 
     /// Applies the state of the neighbors to the link state.
@@ -45,11 +49,16 @@ impl Forwarder {
         mut envelope: Envelope,
     ) -> Result<Option<Arrival>, MalformedEnvelope> {
         envelope.trail.push(index as u8);
-        if envelope.trail.len() > environment.timing.get_hop_budget() || envelope.failed_links.len() > MAX_FAILED_LINK_COUNT {
+        if envelope.trail.len() > environment.timing.get_hop_budget()
+            || envelope.failed_links.len() > MAX_FAILED_LINK_COUNT
+        {
             return Ok(None);
         }
-        let route = Route::decode(&environment.mesh, environment.node, &envelope.route).ok_or(MalformedEnvelope)?;
-        let path = route.is_root_target().then(|| decode_trail(&environment.mesh, environment.node, &envelope.trail));
+        let route =
+            Route::decode(&environment.mesh, environment.node, &envelope.route).ok_or(MalformedEnvelope)?;
+        let path = route
+            .is_root_target()
+            .then(|| decode_trail(&environment.mesh, environment.node, &envelope.trail));
         // Only the local queue may name this device as the source.
         let arrival = path.flatten().filter(|path| path.len() > 1).map(|path| {
             let source = path[path.len() - 1];
@@ -109,14 +118,23 @@ impl Forwarder {
     fn send_branches(&mut self, environment: &mut Environment, route: &Route, envelope: &Envelope) {
         for (index, route) in route.encode_branches() {
             if !self.neighbors.as_slice()[index].is_unresponsive {
-                environment.outbox.push_back((index, Message::Routed(Envelope { route, ..envelope.clone() })));
+                environment
+                    .outbox
+                    .push_back((index, Message::Routed(Envelope { route, ..envelope.clone() })));
             }
         }
     }
 
     /// Sends an item of this device along `route`, which accounts for the known failures.
-    pub fn send_item(&mut self, environment: &mut Environment, route: &Route, item: Item, is_repetition: bool) {
-        let mut envelope = Envelope { route: Vec::new(), trail: Vec::new(), failed_links: Vec::new(), is_repetition, item };
+    pub fn send_item(
+        &mut self,
+        environment: &mut Environment,
+        route: &Route,
+        item: Item,
+        is_repetition: bool,
+    ) {
+        let mut envelope =
+            Envelope { route: Vec::new(), trail: Vec::new(), failed_links: Vec::new(), is_repetition, item };
         envelope.failed_links = self.list_new_failures(environment, route, &envelope);
         envelope.failed_links.truncate(MAX_FAILED_LINK_COUNT / 2);
         self.send_branches(environment, route, &envelope);

@@ -59,10 +59,28 @@ impl Transport {
         self.forwarder.links.is_reachable(environment, node)
     }
 
+    /// Returns the time within which a small item from any of `nodes` nearly always arrives.
+    pub fn estimate_transit_time(
+        &mut self,
+        environment: &Environment,
+        nodes: &[NodeId],
+    ) -> crate::time::Duration {
+        let hop_count = self.plan_route(environment, nodes, false, false).get_height();
+        environment.timing.get_timeout(2 * hop_count) / 2
+    }
+
     /// Returns the recipients that an item goes to now.
-    fn select_targets(&self, environment: &Environment, audience: Audience, recipients: &[NodeId]) -> Vec<NodeId> {
+    fn select_targets(
+        &self,
+        environment: &Environment,
+        audience: Audience,
+        recipients: &[NodeId],
+    ) -> Vec<NodeId> {
         let get_rank = |node: &NodeId| {
-            (!self.is_reachable(environment, *node), self.suspicion.get(node).map_or(0, |value| value / SUSPICION_LIMIT))
+            (
+                !self.is_reachable(environment, *node),
+                self.suspicion.get(node).map_or(0, |value| value / SUSPICION_LIMIT),
+            )
         };
         match audience {
             Audience::Any => recipients.iter().copied().min_by_key(get_rank).into_iter().collect(),
@@ -72,20 +90,41 @@ impl Transport {
 
     fn queue_item(&mut self, audience: Audience, targets: &[NodeId], item: &Item, is_repetition: bool) {
         let key = (audience == Audience::Committee, is_repetition, item);
-        match self.outgoing.iter_mut().find(|other| (other.is_for_committee, other.is_repetition, &other.item) == key) {
+        match self
+            .outgoing
+            .iter_mut()
+            .find(|other| (other.is_for_committee, other.is_repetition, &other.item) == key)
+        {
             Some(other) => other.targets.extend(targets),
-            None => self.outgoing.push(Outgoing { item: item.clone(), targets: targets.to_vec(), is_for_committee: key.0, is_repetition }),
+            None => self.outgoing.push(Outgoing {
+                item: item.clone(),
+                targets: targets.to_vec(),
+                is_for_committee: key.0,
+                is_repetition,
+            }),
         }
     }
 
     /// Sends `item` once.
-    pub fn send_item(&mut self, environment: &Environment, audience: Audience, recipients: &[NodeId], item: &Item) {
+    pub fn send_item(
+        &mut self,
+        environment: &Environment,
+        audience: Audience,
+        recipients: &[NodeId],
+        item: &Item,
+    ) {
         self.queue_item(audience, &self.select_targets(environment, audience, recipients), item, false);
     }
 
     /// Keeps `topic` published in this pass. `build` is called only if `id` differs from that of its current value.
-    pub fn publish_topic(&mut self, topic: Topic, id: Digest, build: impl FnOnce() -> Publication) -> &mut Slot {
-        let previous = self.slots.get(&topic).is_some_and(|slot| slot.id != id).then(|| self.slots.remove(&topic));
+    pub fn publish_topic(
+        &mut self,
+        topic: Topic,
+        id: Digest,
+        build: impl FnOnce() -> Publication,
+    ) -> &mut Slot {
+        let previous =
+            self.slots.get(&topic).is_some_and(|slot| slot.id != id).then(|| self.slots.remove(&topic));
         let slot = self.slots.entry(topic).or_insert_with(|| Slot::new(id, build(), previous.flatten()));
         slot.is_published = true;
         slot
@@ -107,11 +146,23 @@ impl Transport {
         self.local_arrivals.pop_front()
     }
 
-    fn plan_route(&mut self, environment: &Environment, targets: &[NodeId], is_for_committee: bool, is_repetition: bool) -> Route {
-        let is_included = |node: &NodeId| *node != environment.node && (is_repetition || self.is_reachable(environment, *node));
+    fn plan_route(
+        &mut self,
+        environment: &Environment,
+        targets: &[NodeId],
+        is_for_committee: bool,
+        is_repetition: bool,
+    ) -> Route {
+        let is_included = |node: &NodeId| {
+            *node != environment.node && (is_repetition || self.is_reachable(environment, *node))
+        };
         let targets = crate::ids::collect_unique_ids(targets.iter().copied().filter(is_included));
         let Forwarder { router, links, .. } = &mut self.forwarder;
-        if is_for_committee { router.plan_tree(environment, links, &targets) } else { router.plan_paths(environment, links, &targets) }
+        if is_for_committee {
+            router.plan_tree(environment, links, &targets)
+        } else {
+            router.plan_paths(environment, links, &targets)
+        }
     }
 
     /// Raises the suspicion of the reachable targets that let `slot` time out, and the penalties of their relays.
@@ -138,21 +189,34 @@ impl Transport {
             }
             let Publication { audience, recipients, items, prerequisites, .. } = &slot.publication;
             let selected = self.select_targets(environment, *audience, recipients);
-            let reachable: Vec<NodeId> = selected.iter().copied().filter(|node| self.is_reachable(environment, *node)).collect();
+            let reachable: Vec<NodeId> =
+                selected.iter().copied().filter(|node| self.is_reachable(environment, *node)).collect();
             let is_new = |node: &NodeId| slot.route.is_some() && !slot.targets.contains(node);
-            let repeated: Vec<NodeId> = if is_due { selected } else { reachable.iter().copied().filter(is_new).collect() };
-            let others: Vec<NodeId> = reachable.iter().copied().filter(|node| !repeated.contains(node)).collect();
-            core::mem::take(&mut slot.unsent).iter().for_each(|item| self.queue_item(*audience, &others, item, false));
+            let repeated: Vec<NodeId> =
+                if is_due { selected } else { reachable.iter().copied().filter(is_new).collect() };
+            let others: Vec<NodeId> =
+                reachable.iter().copied().filter(|node| !repeated.contains(node)).collect();
+            core::mem::take(&mut slot.unsent)
+                .iter()
+                .for_each(|item| self.queue_item(*audience, &others, item, false));
             if !repeated.is_empty() {
-                prerequisites.iter().chain(items).for_each(|item| self.queue_item(*audience, &repeated, item, true));
+                prerequisites
+                    .iter()
+                    .chain(items)
+                    .for_each(|item| self.queue_item(*audience, &repeated, item, true));
             }
             if slot.deadline.is_none() || !repeated.is_empty() {
-                let route = self.plan_route(environment, &[others, repeated].concat(), *audience == Audience::Committee, true);
+                let route = self.plan_route(
+                    environment,
+                    &[others, repeated].concat(),
+                    *audience == Audience::Committee,
+                    true,
+                );
                 slot.start_timer(environment, route);
             }
             slot.targets = reachable;
         }
-        slot.deadline.into_iter().for_each(|deadline| drop(environment.poll_deadline(deadline)));
+        slot.deadline.into_iter().for_each(|deadline| _ = environment.poll_deadline(deadline));
     }
 
     /// Ends a pass: withdraws the topics that were not published in it, and sends what is due.
@@ -169,14 +233,19 @@ impl Transport {
             if is_published && !slot.is_finished() {
                 self.advance_slot(environment, slot);
             } else if !is_published && slot.publication.audience == Audience::Any {
-                slot.targets.iter().for_each(|target| drop(self.suspicion.remove(target)));
+                slot.targets.iter().for_each(|target| _ = self.suspicion.remove(target));
             }
             is_published
         });
         self.slots = slots;
-        for Outgoing { item, targets, is_for_committee, is_repetition } in core::mem::take(&mut self.outgoing) {
+        for Outgoing { item, targets, is_for_committee, is_repetition } in core::mem::take(&mut self.outgoing)
+        {
             if targets.contains(&environment.node) {
-                self.local_arrivals.push_back(Arrival { source: environment.node, is_repetition, item: item.clone() });
+                self.local_arrivals.push_back(Arrival {
+                    source: environment.node,
+                    is_repetition,
+                    item: item.clone(),
+                });
             }
             let route = self.plan_route(environment, &targets, is_for_committee, is_repetition);
             self.forwarder.send_item(environment, &route, item, is_repetition);

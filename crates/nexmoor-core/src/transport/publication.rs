@@ -21,6 +21,7 @@ pub(crate) enum Topic {
     Poll(ZoneId),
     Start,
     Probe(Option<ZoneId>),
+    Replacement,
     Collect(ZoneId),
     Endorse,
     Prepare,
@@ -63,6 +64,13 @@ pub(crate) struct Publication {
 impl Publication {
     pub fn new(audience: Audience, recipients: Vec<NodeId>, item: Item) -> Self {
         let items = Vec::from([item]);
-        Self { audience, recipients, items, prerequisites: Vec::new(), threshold: None, response_time: Duration::ZERO }
+        Self {
+            audience,
+            recipients,
+            items,
+            prerequisites: Vec::new(),
+            threshold: None,
+            response_time: Duration::ZERO,
+        }
     }
 }

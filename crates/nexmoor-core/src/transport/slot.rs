@@ -33,13 +33,19 @@ pub(crate) struct Slot {
 
 impl Slot {
     pub(super) fn new(id: Digest, publication: Publication, previous: Option<Self>) -> Self {
-        let (sent, targets, route) =
-            previous.map_or_else(Default::default, |previous| (previous.publication.items, previous.targets, previous.route));
+        let (sent, targets, route) = previous.map_or_else(Default::default, |previous| {
+            (previous.publication.items, previous.targets, previous.route)
+        });
         // Only an anycast keeps its recipient from one value to the next.
         let route = route.filter(|_| publication.audience == Audience::Any);
         Self {
             id,
-            unsent: publication.items.iter().filter(|item| route.is_none() || !sent.contains(item)).cloned().collect(),
+            unsent: publication
+                .items
+                .iter()
+                .filter(|item| route.is_none() || !sent.contains(item))
+                .cloned()
+                .collect(),
             publication,
             is_published: true,
             targets,
@@ -92,7 +98,8 @@ impl Slot {
     pub(super) fn start_timer(&mut self, environment: &mut Environment, route: Route) {
         let Publication { items, prerequisites, response_time, .. } = &self.publication;
         let (timing, byte_count) = (environment.timing, encode_value(&(items, prerequisites)).len() as u32);
-        let airtime = timing.add_contention(environment.mesh.get_manifest().radio.get_airtime(3 * byte_count));
+        let airtime =
+            timing.add_contention(environment.mesh.get_manifest().radio.get_airtime(3 * byte_count));
         let timeout = (timing.get_timeout(3 * route.get_height()) + airtime + *response_time)
             * (1 << (self.timeout_count / 2).min(MAX_DOUBLING_COUNT));
         self.deadline = Some(environment.now + timeout + environment.generate_jitter(timeout / 4));

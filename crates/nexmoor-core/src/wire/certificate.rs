@@ -57,7 +57,11 @@ fn find_pair(mesh: &Mesh, signers: &[NodeId]) -> Option<[usize; 2]> {
 impl Threshold {
     /// For a statement about stored state: any two such sets of signers intersect.
     pub fn for_quorum(committee: &Committee) -> Self {
-        Self { members: committee.members.clone(), count: committee.quorum.into(), needs_common_neighbor: false }
+        Self {
+            members: committee.members.clone(),
+            count: committee.quorum.into(),
+            needs_common_neighbor: false,
+        }
     }
 
     /// For a value that is computed from stored state.
@@ -67,19 +71,27 @@ impl Threshold {
 
     /// For a region's value that is a pure function of certified values.
     pub fn for_region_value(mesh: &Mesh, committee: &Committee) -> Self {
-        Self { count: mesh.get_policy().witness_count.min(committee.quorum).into(), ..Self::for_computing_quorum(committee) }
+        Self {
+            count: mesh.get_policy().witness_count.min(committee.quorum).into(),
+            ..Self::for_computing_quorum(committee)
+        }
     }
 
     /// For a mesh-wide value that is a pure function of certified values.
     pub fn for_root_value(mesh: &Mesh, committee: &Committee) -> Self {
-        Self { count: (mesh.get_policy().witness_count + 1).min(committee.quorum).into(), ..Self::for_computing_quorum(committee) }
+        Self {
+            count: (mesh.get_policy().witness_count + 1).min(committee.quorum).into(),
+            ..Self::for_computing_quorum(committee)
+        }
     }
 
     /// Returns whether the distinct devices `signers` are enough. Nobody has a common neighbor in a mesh of two.
     pub fn is_met(&self, mesh: &Mesh, signers: &[NodeId]) -> bool {
         signers.len() >= self.count
             && signers.iter().all(|signer| self.members.contains(signer))
-            && (!self.needs_common_neighbor || mesh.get_node_count() <= 2 || find_pair(mesh, signers).is_some())
+            && (!self.needs_common_neighbor
+                || mesh.get_node_count() <= 2
+                || find_pair(mesh, signers).is_some())
     }
 
     /// Returns the fewest of the verified `votes` that meet the threshold, ascending by signer.

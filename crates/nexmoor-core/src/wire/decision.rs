@@ -29,8 +29,9 @@ impl UsedCycles {
         let mut ranges = self.0.clone();
         ranges.extend(cycle.filter(|cycle| !self.contains(*cycle)).map(|cycle| [cycle; 2]));
         ranges.sort_unstable();
-        while let Some((gap, index)) =
-            (1..ranges.len()).map(|index| (ranges[index][0].saturating_sub(ranges[index - 1][1]), index)).min()
+        while let Some((gap, index)) = (1..ranges.len())
+            .map(|index| (ranges[index][0].saturating_sub(ranges[index - 1][1]), index))
+            .min()
             && (gap <= 1 || ranges.len() > MAX_RANGE_COUNT)
         {
             ranges[index - 1][1] = ranges.remove(index)[1];
@@ -173,7 +174,13 @@ impl Proposal {
     /// Returns the entry that precedes the first round of `mesh`.
     pub fn create_initial(mesh: &Mesh) -> Self {
         let round = mesh.get_base_round();
-        Self { round, configuration_round: round, basis_round: round, roll_call_round: round, ..Self::default() }
+        Self {
+            round,
+            configuration_round: round,
+            basis_round: round,
+            roll_call_round: round,
+            ..Self::default()
+        }
     }
 }
 

@@ -6,8 +6,8 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Aggregate, Attestation, Ballot, Basis, Certificate, Commit, Conclusion, Endorsement, Handover, Iterate, Nonce,
-    Outcome, OutcomePart, Record, Request, Signable, Signed, Summary, Vote, WriteReceipt,
+    Aggregate, Attestation, Ballot, Basis, Certificate, Commit, Conclusion, Endorsement, Handover, Iterate,
+    Nonce, Outcome, OutcomePart, Record, Request, Signable, Signed, Summary, Vote, WriteReceipt,
 };
 use crate::crypto::Digest;
 use crate::stage::Payload;
@@ -40,7 +40,10 @@ pub enum Item {
     Vote(Vote),
     Confirmation(Signed<Confirmation>),
     /// From a device to a replica.
-    Record { record: Arc<Signed<Record>>, needs_receipt: bool },
+    Record {
+        record: Arc<Signed<Record>>,
+        needs_receipt: bool,
+    },
     /// From a replica to a device: records of that device which it may have lost.
     OwnRecords(Vec<Arc<Signed<Record>>>),
     WriteReceipt(Arc<Certificate<WriteReceipt>>),

@@ -20,6 +20,8 @@ pub struct Iterate {
     pub publisher: NodeId,
     /// The version.
     pub version: Version,
+    /// Whether the publisher has started since the round was decided, and so needs `receiver_incarnation`.
+    pub has_restarted: bool,
     /// The low bits of the latest incarnation of the receiving host that the publisher has seen, on a routed value.
     pub receiver_incarnation: Option<u32>,
     /// The value.
@@ -45,6 +47,13 @@ pub struct Commit {
     pub host: NodeId,
     /// The value.
     pub payload: Payload,
+}
+
+impl Commit {
+    /// Returns the id under which the commit of `unit` in `phase` is published and confirmed.
+    pub(crate) fn compute_publication_id(phase: Digest, unit: u32) -> Digest {
+        Digest::compute("commit topic", &(phase, unit))
+    }
 }
 
 impl Signable for Commit {

@@ -19,7 +19,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::certificate::{Certificate, Certified, Signatures, Statement, Threshold, Vote};
 pub use self::column::{decode_integers, encode_integers};
-pub use self::decision::{Attestation, Ballot, Endorsement, Justification, OperatorValues, Proposal, UsedCycles};
+pub use self::decision::{
+    Attestation, Ballot, Endorsement, Justification, OperatorValues, Proposal, UsedCycles,
+};
 pub use self::envelope::{Confirmation, Envelope, Item};
 pub use self::iterate::{Commit, Iterate};
 pub use self::neighbor::{Echo, Hello, LinkReport, compute_known_answer};
@@ -27,8 +29,8 @@ pub use self::node_set::NodeSet;
 pub use self::record::{Input, Presence, Reading, Record, WriteReceipt};
 pub use self::request::{Handover, Request, RequestBody, TableRequest};
 pub use self::round::{
-    Aggregate, Basis, CellOutcome, Collection, Conclusion, Membership, Outcome, OutcomePart, Phase, RoundHeader,
-    StageState, Summary, Surveys,
+    Aggregate, Basis, CellOutcome, Collection, Conclusion, Membership, Outcome, OutcomePart, Phase,
+    RoundHeader, StageState, Summary, Surveys,
 };
 pub(crate) use self::signed::verify_device;
 pub use self::signed::{Signable, Signed};

@@ -96,7 +96,8 @@ impl Record {
                 || !reading.is_intact()
                 || (is_current && reading.values.as_ref().is_some_and(is_refused))
         };
-        self.known_answer != compute_known_answer(self.version.sequence as u8) || self.input.as_ref().is_some_and(is_invalid)
+        self.known_answer != compute_known_answer(self.version.sequence as u8)
+            || self.input.as_ref().is_some_and(is_invalid)
     }
 }
 

@@ -8,7 +8,8 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Attestation, Ballot, Certificate, Collection, Justification, NodeSet, Nonce, Record, Signable, Signed, Statement,
+    Attestation, Ballot, Certificate, Collection, Justification, NodeSet, Nonce, Record, Signable, Signed,
+    Statement,
 };
 use crate::crypto::Digest;
 use crate::{NodeId, Round, ZoneId};
@@ -56,30 +57,70 @@ pub enum RequestBody {
     /// Asks a council member for an [`Attestation`].
     Attest(Attestation),
     /// Asks a council member for its [`Ballot`] in the prepare phase.
-    Prepare { view: u64, justification: Justification },
+    Prepare {
+        view: u64,
+        justification: Justification,
+    },
     /// Asks a council member to take this lock, and for its [`Ballot`] in the commit phase.
     Commit(Arc<Certificate<Ballot>>),
     /// A council member's reason not to vote.
-    Refusal { round: Round, view: u64, lock: Option<Arc<Certificate<Ballot>>> },
+    Refusal {
+        round: Round,
+        view: u64,
+        lock: Option<Arc<Certificate<Ballot>>>,
+    },
     /// Asks a proposer to start `round`.
-    Start { round: Round, nonce: Option<Nonce> },
+    Start {
+        round: Round,
+        nonce: Option<Nonce>,
+    },
     /// Asks a replica to lead a read. `missing` lists the devices that the round waits for.
-    Collect { collection: Collection, missing: NodeSet },
-    /// Asks a device for a record. `missing` lists the devices that the round waits for.
-    Poll { round: Round, nonce: Option<Nonce>, missing: NodeSet },
+    Collect {
+        collection: Collection,
+        missing: NodeSet,
+    },
+    /// Asks a device for a record.
+    Poll {
+        round: Round,
+        nonce: Option<Nonce>,
+    },
+    /// Tells a device which devices the next round waits for, which may be none.
+    Notice {
+        round: Round,
+        missing: NodeSet,
+    },
     /// Asks a root member for the [`Endorsement`](super::Endorsement) of a round on the summaries with these digest
     /// prefixes.
-    Endorse { root_index: u8, summaries: Vec<[u8; 4]> },
+    Endorse {
+        root_index: u8,
+        summaries: Vec<[u8; 4]>,
+    },
     /// Asks a root member to endorse new terms for the `lost` regions, without the `failed` devices.
-    Reconfigure { lost: Vec<ZoneId>, failed: NodeSet },
+    Reconfigure {
+        lost: Vec<ZoneId>,
+        failed: NodeSet,
+    },
     /// Asks a replica to lead its region through the phases of a basis.
-    Advance { basis: Digest },
+    Advance {
+        basis: Digest,
+        conclusion_count: u32,
+    },
     /// Asks a replica for an [`Aggregate`](super::Aggregate), on the commits with these digest prefixes.
-    Reduce { phase: Digest, region: ZoneId, commits: Vec<[u8; 8]> },
+    Reduce {
+        phase: Digest,
+        region: ZoneId,
+        commits: Vec<[u8; 8]>,
+    },
     /// Asks a root member for a [`Conclusion`](super::Conclusion), on the aggregates with these digest prefixes.
-    Conclude { phase: Digest, aggregates: Vec<[u8; 4]> },
+    Conclude {
+        phase: Digest,
+        aggregates: Vec<[u8; 4]>,
+    },
     /// Asks a replica for an [`Outcome`](super::Outcome).
-    Release { basis: Digest, region: ZoneId },
+    Release {
+        basis: Digest,
+        region: ZoneId,
+    },
 }
 
 /// One request.

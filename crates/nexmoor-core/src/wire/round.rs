@@ -5,10 +5,10 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{NodeSet, Nonce, Statement};
+use super::{Input, NodeSet, Nonce, Statement};
 use crate::crypto::Digest;
 use crate::stage::{Payload, Query, StageError, Step};
-use crate::{Round, ZoneId};
+use crate::{Mesh, NodeId, Round, ZoneId};
 
 /// What the root asks of every region's replicas.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,6 +36,13 @@ pub struct Membership {
     pub absent: NodeSet,
     /// The number of inputs that count.
     pub contributor_count: u32,
+}
+
+impl Membership {
+    /// Returns whether every id is a device of `mesh`.
+    pub fn is_within(&self, mesh: &Mesh) -> bool {
+        [&self.excluded, &self.suspended, &self.absent].iter().all(|set| set.is_within(mesh))
+    }
 }
 
 /// Each stage's pre-aggregation, if it has one and the zone has a contributor.
@@ -85,6 +92,14 @@ pub struct RoundHeader {
     pub parameters: Vec<Option<f64>>,
     /// The version of the operator's suspension list.
     pub suspension_version: u64,
+}
+
+impl RoundHeader {
+    /// Returns the tag by which `node` recognizes which of its inputs the round read, and whether that counts. It only
+    /// has to tell apart the inputs that one honest device has signed.
+    pub fn compute_input_tag(&self, node: NodeId, input: Option<&Input>, is_counted: bool) -> [u8; 6] {
+        Digest::compute("input tag", &(self.inputs, node, input, is_counted)).to_prefix()
+    }
 }
 
 /// Everything that a round's values are a function of.
@@ -170,6 +185,13 @@ pub struct Outcome {
     pub stages: Vec<StageState>,
     /// The digest of each [`OutcomePart`].
     pub parts: Vec<Digest>,
+}
+
+impl Outcome {
+    /// Returns the digest of `part` in [`Self::parts`].
+    pub fn hash_part(part: &OutcomePart) -> Digest {
+        Digest::compute("outcome part", part)
+    }
 }
 
 impl Statement for Outcome {

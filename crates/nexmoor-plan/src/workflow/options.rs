@@ -11,7 +11,7 @@ use crate::radio::convert_bounded;
 use crate::{LayoutSettings, RadioSettings};
 
 const KEYS: &str = "period, schedule_offset, input_window, min_round_interval, rounds_per_device, absence_timeout, \
-    max_input_age, quorum, weak_nodes, witness_count, assume_no_corrupt_devices, tolerance, deadline, \
+    max_input_age, quorum, input_replicas, weak_nodes, witness_count, assume_no_corrupt_devices, tolerance, deadline, \
     cell_size, zone_fan_out, region_size, [[input]], [[parameter]], [[stage]]";
 /// Keeps sums and multiples of durations far from overflow in the agents.
 const MAX_DURATION: Duration = Duration::from_secs(366 * 86_400);
@@ -62,6 +62,7 @@ impl Options {
             "max_input_age" => policy.max_input_age = convert_optional_duration(&value)?,
             "quorum" => policy.quorum = convert_bounded(value, 2.0 / 3.0..=1.0)?,
             "weak_nodes" => policy.weak_nodes = convert_value(value)?,
+            "input_replicas" => policy.input_replicas = convert_replica_count(value)?,
             "witness_count" => policy.witness_count = convert_bounded(value, 2..=MAX_SITE_SIZE as u8)?,
             "assume_no_corrupt_devices" => policy.assume_no_corrupt_devices = convert_value(value)?,
             "tolerance" => policy.tolerance = convert_bounded(value, 1e-15..=1e-6)?,
@@ -77,5 +78,13 @@ impl Options {
             }
         }
         Ok(())
+    }
+}
+
+/// With fewer than 7 replicas, two corrupt ones could hide an input.
+fn convert_replica_count(value: Value) -> Result<u8, String> {
+    match convert_value(value)? {
+        count @ (0 | 7..=16) => Ok(count),
+        count => Err(format!("{count} is invalid; expected 0, or from 7 to 16")),
     }
 }

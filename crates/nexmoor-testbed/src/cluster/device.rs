@@ -268,7 +268,7 @@ impl Hooks for DeviceHooks {
             Event::Sealed { round, input } => {
                 HistoryEvent::Seal(SealEvent { node: *node, round, time_s: self.time_s, input })
             }
-            Event::Answer(answer) => HistoryEvent::Answer(AnswerEvent::new(*node, self.time_s, answer)),
+            Event::Answer(answer) => HistoryEvent::Answer(AnswerEvent::new(*node, self.time_s, 0, answer)),
             _ => return,
         };
         exit_on_error(self.history.append_event(format, &line), "write the history");

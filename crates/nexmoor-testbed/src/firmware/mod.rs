@@ -3,21 +3,18 @@
 //! The filter holds the device's signing key and sees only that device's outgoing messages. Nothing tells any
 //! other agent that the device is corrupt. To repair a device, replace the filter with [`SoundFirmware`].
 
-mod attacks;
-mod parts;
 mod signer;
 mod tree;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use nexmoor_core::agent::OutboundFilter;
 use nexmoor_core::crypto::{DeviceKeys, Digest};
-use nexmoor_core::wire::Message;
-use nexmoor_core::{Instant, Mesh, NodeId, Round};
+use nexmoor_core::wire::{Envelope, Item, Message};
+use nexmoor_core::{Instant, Mesh, NodeId};
 use rand::Rng;
 
-use self::parts::{get_aggregate, get_hosted_payload, get_own_vote};
 use self::signer::Signer;
 use self::tree::alter_reals;
 pub use self::tree::mutate_value;
@@ -41,13 +38,6 @@ pub struct Firmware {
     mode: FirmwareMode,
     signer: Signer,
     generator: Generator,
-    /// The latest round of any outgoing message.
-    round: Round,
-    /// The sweeps of `round` whose roots the device has sent, and whether it has sent a value of an iteration.
-    finished_sweeps: BTreeSet<Digest>,
-    has_iterated: bool,
-    /// Counts the messages that a mode has altered, for modes that alternate.
-    altered_count: u64,
     stuck_value: Option<f64>,
     recorded_messages: BTreeMap<NodeId, VecDeque<(Instant, Message)>>,
 }
@@ -63,11 +53,7 @@ impl Firmware {
         Self {
             mode,
             generator: create_generator(seed, "firmware", node.0.into()),
-            round: mesh.get_base_round(),
             signer: Signer { mesh, node, key: keys.to_signing_key(), accomplices: Vec::new() },
-            finished_sweeps: BTreeSet::new(),
-            has_iterated: false,
-            altered_count: 0,
             stuck_value: None,
             recorded_messages: BTreeMap::new(),
         }
@@ -80,24 +66,15 @@ impl Firmware {
         }
     }
 
-    fn track_progress(&mut self, message: &mut Message) {
-        if let Some(round) = message.get_round().filter(|round| *round > self.round) {
-            (self.round, self.has_iterated) = (round, false);
-            self.finished_sweeps.clear();
-        }
-        if message.get_round() == Some(self.round) {
-            self.has_iterated |= get_hosted_payload(message, self.signer.node).is_some();
-            if let Message::Root(root) = message {
-                self.finished_sweeps.insert(root.aggregate.header.query);
-            }
-        }
-    }
-
-    /// A vote holds only the digest of an aggregate, so altered reals show as another digest. Equal firmware
-    /// alters equal aggregates alike.
-    fn alter_vote(message: &mut Message, node: NodeId, alter: &mut dyn FnMut(f64) -> f64) {
-        if let Some(vote) = get_own_vote(message, node) {
-            vote.content = Digest::compute("altered content", &(vote.content, alter(1.0)));
+    /// A vote holds only a signature, so altered reals show as a signature on another digest.
+    fn alter_vote(signer: &Signer, message: &mut Message, alter: &mut dyn FnMut(f64) -> f64) {
+        if let Message::Routed(Envelope { item: Item::Vote(vote), .. }) = message
+            && vote.signer == signer.node
+        {
+            vote.signature = nexmoor_core::crypto::sign_digest(
+                &signer.key,
+                Digest::compute("altered statement", &(vote.statement, alter(1.0))),
+            );
         }
     }
 
@@ -107,30 +84,27 @@ impl Firmware {
         mut alter: impl FnMut(f64) -> f64,
     ) -> Vec<Message> {
         alter_reals(&mut message, &mut alter);
-        Self::alter_vote(&mut message, signer.node, &mut alter);
+        Self::alter_vote(signer, &mut message, &mut alter);
         signer.sign_message(&mut message);
         vec![message]
     }
 
-    fn bias_computation(&self, mut message: Message, relative_bias: f64) -> Vec<Message> {
-        let (node, mut alter) = (self.signer.node, |real| real * (1.0 + relative_bias));
-        // A witness with biased results finds no matching votes, so it cannot have assembled this certificate.
-        if get_aggregate(&mut message).is_some_and(|signed| signed.witnesses.get_signers().contains(&node)) {
-            return Vec::new();
+    /// Alters what the device has computed itself, and neither its own record nor what it relays.
+    fn bias_computation(&self, message: Message, relative_bias: f64) -> Vec<Message> {
+        let is_computed = match &message {
+            Message::Echo(_) => matches!(self.mode, FirmwareMode::Covert { .. }),
+            Message::Iterate(_) => true,
+            Message::Routed(Envelope { item, trail, .. }) => {
+                trail.is_empty()
+                    && !matches!(item, Item::Record { .. } | Item::Request(_) | Item::OwnRecords(_))
+            }
+            _ => false,
+        };
+        if is_computed {
+            Self::garble_message(&self.signer, message, |real| real * (1.0 + relative_bias))
+        } else {
+            vec![message]
         }
-        if let (Message::SelfTest(test), FirmwareMode::Covert { .. }) = (&mut message, &self.mode) {
-            alter_reals(test, alter);
-        }
-        Self::alter_vote(&mut message, node, &mut alter);
-        self.alter_hosted_rows(message, alter)
-    }
-
-    fn alter_hosted_rows(&self, mut message: Message, alter: impl FnMut(f64) -> f64) -> Vec<Message> {
-        if let Some(payload) = get_hosted_payload(&mut message, self.signer.node) {
-            alter_reals(payload, alter);
-        }
-        self.signer.sign_message(&mut message);
-        vec![message]
     }
 
     fn replay_messages(
@@ -150,8 +124,7 @@ impl Firmware {
 }
 
 impl OutboundFilter for Firmware {
-    fn filter_message(&mut self, now: Instant, neighbor: NodeId, mut message: Message) -> Vec<Message> {
-        self.track_progress(&mut message);
+    fn filter_message(&mut self, now: Instant, neighbor: NodeId, message: Message) -> Vec<Message> {
         let signer = &self.signer;
         match self.mode {
             FirmwareMode::Nan => Self::garble_message(signer, message, |_| f64::NAN),
@@ -175,49 +148,11 @@ impl OutboundFilter for Firmware {
             FirmwareMode::Covert { relative_bias } | FirmwareMode::Stealth { relative_bias } => {
                 self.bias_computation(message, relative_bias)
             }
-            FirmwareMode::Sleeper { sweep_count }
-                if self.has_iterated || self.finished_sweeps.len() >= sweep_count =>
-            {
-                Self::garble_message(signer, message, |real| 2.0 * real)
-            }
-            FirmwareMode::Sleeper { .. } => vec![message],
-            FirmwareMode::NanHost => self.alter_hosted_rows(message, |_| f64::NAN),
-            FirmwareMode::OscillatingHost { relative_amplitude } => {
-                let sequence =
-                    parts::get_own_value(&mut message, signer.node).map_or(0, |value| value.version.sequence);
-                let offset =
-                    if sequence.is_multiple_of(2) { relative_amplitude } else { -relative_amplitude };
-                self.alter_hosted_rows(message, |real| real * (1.0 + offset))
-            }
-            FirmwareMode::EquivocatingHost { relative_spread } => {
-                let copies = attacks::split_by_target(message, signer.node).into_iter();
-                let alter_copy = |(target, copy): (Option<NodeId>, _)| {
-                    self.alter_hosted_rows(copy, |real| {
-                        real * (1.0 + relative_spread * derive_offset(&target.unwrap_or(neighbor)))
-                    })
-                };
-                copies.flat_map(alter_copy).collect()
-            }
-            FirmwareMode::Collude { relative_bias } => self.forge_aggregates(message, relative_bias),
-            FirmwareMode::FalseWitness => self.forge_votes(neighbor, message),
-            FirmwareMode::FalseAccusation => self.accuse_neighbors(message),
-            FirmwareMode::FalseInput { relative_bias } => vec![self.falsify_input(message, relative_bias)],
-            FirmwareMode::TwoRecords { relative_bias } => self.sign_two_records(message, relative_bias),
-            FirmwareMode::HugeRound => self.add_future_rounds(message),
-            FirmwareMode::HugeVersion => self.raise_versions(message),
-            FirmwareMode::InterestFlood { message_count } => {
-                self.add_flood(message, message_count, Self::create_interest)
-            }
-            FirmwareMode::ItemFlood { message_count } => {
-                self.add_flood(message, message_count, Self::create_signed_item)
-            }
-            FirmwareMode::PubsubFlood { message_count } => {
-                self.add_flood(message, message_count, Self::create_publication)
-            }
-            FirmwareMode::StartFlood => self.add_start_request(message),
-            FirmwareMode::DropRouted => self.drop_routed_message(message),
-            FirmwareMode::Misroute => self.falsify_route(message),
-            FirmwareMode::Mutate { probability } => self.add_mutant(message, probability),
+            FirmwareMode::DropRouted => match &message {
+                Message::Routed(envelope) if !envelope.trail.is_empty() => Vec::new(),
+                _ => vec![message],
+            },
+            _ => todo!("port this firmware mode"),
         }
     }
 }

@@ -124,8 +124,8 @@ pub struct AnswerEvent {
 }
 
 impl AnswerEvent {
-    /// Records that `node` reported `answer` at `time_s`.
-    pub fn new(node: NodeId, time_s: f64, answer: Answer) -> Self {
+    /// Records that `node` reported `answer` at `time_s`. `first_cycle` is the agents' number for cycle 0.
+    pub fn new(node: NodeId, time_s: f64, first_cycle: u64, answer: Answer) -> Self {
         Self {
             node,
             round: answer.round,
@@ -138,10 +138,19 @@ impl AnswerEvent {
             contributor_count: answer.contributor_count,
             excluded: answer.excluded.into(),
             absent: answer.absent.into(),
-            suspended: Arc::default(),
-            binding_cycle: None,
+            suspended: answer.suspended.into(),
+            binding_cycle: answer
+                .binding_cycle
+                .and_then(|cycle| cycle.checked_sub(first_cycle)?.try_into().ok()),
             parameters: answer.parameters,
         }
+    }
+
+    /// Returns whether a binding answer is of the current round, and only a newer input hides it in `current`.
+    pub fn is_masked(binding: &Answer, current: &[Answer]) -> bool {
+        current
+            .get(binding.stage_index)
+            .is_some_and(|answer| answer.round == binding.round && answer.reason != binding.reason)
     }
 
     /// Returns whether the answer is settled.

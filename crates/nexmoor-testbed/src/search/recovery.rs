@@ -5,7 +5,6 @@ use std::collections::HashMap;
 
 use nexmoor_core::manifest::WeakNodePolicy;
 use nexmoor_core::robustness::find_robust_nodes;
-use nexmoor_core::wire::can_certify;
 use nexmoor_core::{Mesh, NodeId, Reason, Round};
 
 use super::Case;
@@ -31,8 +30,14 @@ impl<'a> Recovery<'a> {
         let evidence_start_s = if start_s > case.quiet_s { start_s } else { 0.0 };
         let (members, policy) = (find_main_mesh(&case.scenario, start_s, start_s), mesh.get_policy());
         let quorum = if policy.absence_timeout.is_some() { policy.quorum } else { 1.0 };
-        (members.len() as f64 >= quorum * mesh.get_node_count() as f64 - 1e-9 && can_certify(mesh, &members))
-            .then_some(Self { case, mesh, history, start_s, members, evidence_start_s })
+        (members.len() as f64 >= quorum * mesh.get_node_count() as f64 - 1e-9).then_some(Self {
+            case,
+            mesh,
+            history,
+            start_s,
+            members,
+            evidence_start_s,
+        })
     }
 
     fn is_suspect(&self, node: NodeId) -> bool {

@@ -8,7 +8,10 @@ use crate::workload::InputSubmission;
 #[derive(Default)]
 pub(super) struct Client {
     /// The submissions that wait for a reply, each with its event and no acknowledgment time yet.
-    outstanding: Vec<(Ticket, HistoryEvent)>,
+    /// A stored one also has the time at which its reply is 202.
+    outstanding: Vec<(Ticket, HistoryEvent, Option<f64>)>,
+    /// How long the agent lets a stored submission wait for its acknowledgment.
+    pub timeout_s: f64,
     /// The latest input, while it is one to retry and has no reply. It has a ticket if an agent received it.
     unanswered: Option<(Option<Ticket>, InputSubmission)>,
 }
@@ -28,7 +31,7 @@ impl Client {
         history: &mut Vec<HistoryEvent>,
     ) {
         match ticket {
-            Some(ticket) => self.outstanding.push((ticket, event)),
+            Some(ticket) => self.outstanding.push((ticket, event, None)),
             None => history.push(event),
         }
     }
@@ -40,8 +43,17 @@ impl Client {
         receipt: Receipt,
         history: &mut Vec<HistoryEvent>,
     ) {
-        self.unanswered.take_if(|(other, _)| other.is_some_and(|other| other.is_answered_by(ticket)));
-        for (_, mut event) in self.outstanding.extract_if(.., |(other, _)| other.is_answered_by(ticket)) {
+        self.expire_submissions(now_s, history);
+        if receipt == Receipt::Stored {
+            let stored = self.outstanding.iter_mut().filter(|(other, ..)| other.is_answered_by(ticket));
+            return stored
+                .for_each(|(.., deadline_s)| *deadline_s = deadline_s.or(Some(now_s + self.timeout_s)));
+        }
+        let is_answered = |(other, _, deadline_s): &mut (Ticket, _, Option<f64>)| {
+            other.is_answered_by(ticket) && (receipt == Receipt::Acknowledged || deadline_s.is_none())
+        };
+        for (ticket, mut event, _) in self.outstanding.extract_if(.., is_answered) {
+            self.unanswered.take_if(|(other, _)| *other == Some(ticket));
             let ack_s = (receipt == Receipt::Acknowledged).then_some(now_s);
             match &mut event {
                 HistoryEvent::Input(input) => input.ack_s = ack_s,
@@ -52,9 +64,21 @@ impl Client {
         }
     }
 
+    /// Records the submissions that have had a 202 by `now_s`.
+    fn expire_submissions(&mut self, now_s: f64, history: &mut Vec<HistoryEvent>) {
+        for (ticket, event, _) in self
+            .outstanding
+            .extract_if(.., |(.., deadline_s)| deadline_s.is_some_and(|deadline_s| deadline_s < now_s))
+        {
+            self.unanswered.take_if(|(other, _)| *other == Some(ticket));
+            history.push(event);
+        }
+    }
+
     /// Records the outstanding submissions as unanswered.
-    pub fn abandon_submissions(&mut self, history: &mut Vec<HistoryEvent>) {
-        history.extend(self.outstanding.drain(..).map(|(_, event)| event));
+    pub fn abandon_submissions(&mut self, now_s: f64, history: &mut Vec<HistoryEvent>) {
+        self.expire_submissions(now_s, history);
+        history.extend(self.outstanding.drain(..).map(|(_, event, _)| event));
         if let Some((ticket, _)) = &mut self.unanswered {
             *ticket = None;
         }

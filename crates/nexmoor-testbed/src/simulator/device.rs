@@ -364,13 +364,30 @@ impl Device {
         let (node, time_s, history) = (self.node, to_seconds(self.now), &mut self.output.history);
         match event {
             Event::Submission { ticket, receipt } => {
+                self.client.timeout_s =
+                    self.agent.as_ref().map_or(0.0, |agent| agent.get_acknowledgment_timeout().as_secs_f64());
                 self.client.handle_reply(time_s, ticket, receipt, history)
             }
             Event::Sealed { round, input } => {
                 history.push(HistoryEvent::Seal(SealEvent { node, round, time_s, input }))
             }
-            Event::Answer(answer) => {
-                let mut event = AnswerEvent::new(node, time_s, answer);
+            Event::InputsRead { round, age, inputs } => {
+                let time_s = time_s - age.as_secs_f64();
+                history.extend(inputs.into_iter().map(|(node, input)| {
+                    HistoryEvent::ReplicaRead(SealEvent { node, round, time_s, input })
+                }));
+            }
+            Event::BindingAnswer(answer)
+                if !self
+                    .agent
+                    .as_ref()
+                    .is_some_and(|agent| AnswerEvent::is_masked(&answer, agent.get_answers())) => {}
+            Event::Answer(answer) | Event::BindingAnswer(answer) => {
+                let first_cycle = self
+                    .agent
+                    .as_ref()
+                    .map_or(0, |agent| agent.get_mesh().get_policy().locate_cycle(self.environment.epoch).0);
+                let mut event = AnswerEvent::new(node, time_s, first_cycle, answer);
                 for (list, shared) in
                     [&mut event.excluded, &mut event.absent].into_iter().zip(&mut self.shared_lists)
                 {

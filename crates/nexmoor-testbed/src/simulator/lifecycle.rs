@@ -102,7 +102,7 @@ impl Device {
     pub fn kill_agent(&mut self) {
         if self.agent.take().is_some() {
             self.disk.lose_power(self.condition.has_failing_writes);
-            self.client.abandon_submissions(&mut self.output.history);
+            self.client.abandon_submissions(crate::time::to_seconds(self.now), &mut self.output.history);
             self.held_frames.clear();
             self.held_write_result = None;
         }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use nexmoor_core::agent::OutboundFilter;
 use nexmoor_core::metering::run_unmetered;
-use nexmoor_core::wire::{Item, Message};
+use nexmoor_core::wire::{Item, Message, RequestBody};
 use nexmoor_core::{Instant, Mesh, NodeId};
 use serde::Serialize;
 
@@ -22,7 +22,7 @@ pub struct MessageCount {
     pub byte_count: u64,
 }
 
-/// Counts by kind, such as `Root` or `Routed Vote, repeated`.
+/// Counts by kind, such as `Hello` or `Record, repeated`.
 pub type MessageCounts = BTreeMap<String, MessageCount>;
 
 /// The outbound filter of a simulated device.
@@ -50,12 +50,14 @@ fn get_variant_name(value: &impl std::fmt::Debug) -> String {
 fn describe_kind(message: &Message) -> String {
     let Message::Routed(envelope) = message else { return get_variant_name(message) };
     let body = match &envelope.item {
-        Item::Aggregate(signed) => format!(" {}", get_variant_name(&signed.aggregate.body)),
+        Item::Request(signed) => match &signed.content.body {
+            RequestBody::Table(_, request) => format!(" {}", get_variant_name(request)),
+            body => format!(" {}", get_variant_name(body)),
+        },
         _ => String::new(),
     };
-    let route = if envelope.is_flooded { "Flooded" } else { "Routed" };
-    let attempt = if envelope.attempt > 0 { ", repeated" } else { "" };
-    format!("{route} {}{body}{attempt}", get_variant_name(&envelope.item))
+    let attempt = if envelope.is_repetition { ", repeated" } else { "" };
+    format!("{}{body}{attempt}", get_variant_name(&envelope.item))
 }
 
 impl OutboundFilter for DeviceFilter {

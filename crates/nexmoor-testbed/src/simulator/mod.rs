@@ -284,7 +284,9 @@ impl Simulation {
     pub fn abandon_submissions(&mut self) {
         for node in self.get_mesh().get_nodes() {
             self.scheduler.update_device(node, self.now, |device| {
-                device.client.abandon_submissions(&mut device.output.history)
+                device
+                    .client
+                    .abandon_submissions(crate::time::to_seconds(device.now), &mut device.output.history)
             });
         }
     }

@@ -7,11 +7,13 @@ use alloc::vec::Vec;
 use super::{Mesh, Neighbor, ZoneIndex};
 use crate::crypto::Digest;
 use crate::manifest::extent::Extent;
-use crate::wire::Proposal;
-use alloc::sync::Arc;
-use crate::manifest::{Configuration, Link, MAX_NEIGHBOR_COUNT, MAX_SITE_SIZE, Manifest, ManifestError, Policy, Zone};
+use crate::manifest::{
+    Configuration, Link, MAX_NEIGHBOR_COUNT, MAX_SITE_SIZE, Manifest, ManifestError, Policy, Zone,
+};
 use crate::time::Duration;
+use crate::wire::Proposal;
 use crate::{NodeId, ZoneId};
+use alloc::sync::Arc;
 
 fn require(condition: bool, describe: impl FnOnce() -> alloc::string::String) -> Result<(), ManifestError> {
     if condition { Ok(()) } else { Err(ManifestError::Invalid(describe())) }
@@ -28,7 +30,7 @@ impl Mesh {
             nodes_by_zone: Vec::new(),
             extent: Extent::default(),
             first_configuration: Arc::default(),
-initial_proposal: Arc::default(),
+            initial_proposal: Arc::default(),
             cells: vec![ZoneId::ROOT; manifest.devices.len()],
             regions: Vec::new(),
             manifest,
@@ -36,7 +38,8 @@ initial_proposal: Arc::default(),
         mesh.validate_workflow()?;
         mesh.index_links()?;
         mesh.index_zones()?;
-        mesh.regions = crate::ids::collect_unique_ids(mesh.get_nodes().map(|node| mesh.get_node_region(node)));
+        mesh.regions =
+            crate::ids::collect_unique_ids(mesh.get_nodes().map(|node| mesh.get_node_region(node)));
         mesh.extent = Extent::from_mesh(&mesh);
         mesh.first_configuration = Arc::new(Configuration::plan_committees(&mesh));
         mesh.initial_proposal = Arc::new(Proposal::create_initial(&mesh));

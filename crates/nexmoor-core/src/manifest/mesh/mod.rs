@@ -8,11 +8,11 @@ use alloc::vec::Vec;
 use core::ops::Range;
 
 use super::extent::Extent;
-use crate::wire::Proposal;
-use alloc::sync::Arc;
 use super::{Configuration, Manifest, Policy, Zone};
 use crate::crypto::{Digest, PublicKey};
+use crate::wire::Proposal;
 use crate::{NodeId, Round, ZoneId};
+use alloc::sync::Arc;
 
 /// Each manifest version numbers its rounds in a range of this size, so no answer mixes two manifests.
 const ROUNDS_PER_MANIFEST: u64 = 1_000_000_000;
@@ -99,11 +99,6 @@ impl Mesh {
     /// Returns all devices, ascending.
     pub fn get_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
         (0..self.get_node_count() as u32).map(NodeId)
-    }
-
-    /// Returns the public signing key of `node`.
-    pub(crate) fn get_signing_key(&self, node: NodeId) -> PublicKey {
-        self.manifest.devices[node.to_index()].signing_key
     }
 
     /// Returns the device with `signing_key`. Keys identify a device across manifests.

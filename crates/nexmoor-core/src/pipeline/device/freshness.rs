@@ -43,14 +43,22 @@ impl Freshness {
     /// Returns the nonce that a call still waits for. `latest` is the header of the latest outcome.
     pub fn poll_nonce(&mut self, runtime: &mut Runtime, latest: Option<&RoundHeader>) -> Option<Nonce> {
         if let Some(header) = latest
-            && let Some(request) = self.request.take_if(|request| header.nonce == Some(request.nonce) || request.attested_round.is_some_and(|round| round < header.round))
+            && let Some(request) = self.request.take_if(|request| {
+                header.nonce == Some(request.nonce)
+                    || request.attested_round.is_some_and(|round| round < header.round)
+            })
         {
             self.answered = (request.call, header.round);
         }
         (self.call_count > self.answered.0).then_some(())?;
-        let request = self.request.get_or_insert_with(|| Request { nonce: runtime.environment.generate_random(), call: self.call_count, attested_round: None });
+        let request = self.request.get_or_insert_with(|| Request {
+            nonce: runtime.environment.generate_random(),
+            call: self.call_count,
+            attested_round: None,
+        });
         if request.attested_round.is_none() {
-            request.attested_round = poll_attestation(runtime, &[request.nonce], false).map(|attestation| attestation.round);
+            request.attested_round =
+                poll_attestation(runtime, &[request.nonce], false).map(|attestation| attestation.round);
         }
         Some(request.nonce)
     }

@@ -39,16 +39,23 @@ pub(crate) struct Labels {
 
 /// Returns the answer of each stage in `view`, before staleness is considered.
 fn build_answers(runtime: &Runtime, view: &View, weakness: Option<Reason>, hosting: &Hosting) -> Vec<Answer> {
-    let (environment, header, mut answers) = (&runtime.environment, &view.evaluator.header, Vec::<Answer>::new());
+    let (environment, header, mut answers) =
+        (&runtime.environment, &view.evaluator.header, Vec::<Answer>::new());
     let membership = &header.membership;
     for (stage_index, spec) in environment.mesh.get_manifest().workflow.stages.iter().enumerate() {
         let (reason, estimate, error) = match (&view.estimates[stage_index], hosting.get_error(stage_index)) {
             _ if membership.excluded.contains(environment.node) => (Some(Reason::NotCounted), None, None),
             _ if membership.contributor_count == 0 => (Some(Reason::NoContributors), None, None),
-            _ if spec.get_upstream_indexes().any(|index| answers[index].reason.is_some()) => (Some(Reason::WaitingForUpstream), None, None),
+            _ if spec.get_upstream_indexes().any(|index| answers[index].reason.is_some()) => {
+                (Some(Reason::WaitingForUpstream), None, None)
+            }
             (Some(Err(error)), _) | (None, Some(error)) => (Some(error.reason), None, Some(error)),
-            (Some(Ok(estimate)), _) if estimate.relative_error > environment.mesh.get_policy().tolerance => (Some(Reason::NotConverged), Some(estimate), None),
-            (Some(Ok(estimate)), _) if !is_trusted(environment, stage_index) => (Some(Reason::Unverified), Some(estimate), None),
+            (Some(Ok(estimate)), _) if estimate.relative_error > environment.mesh.get_policy().tolerance => {
+                (Some(Reason::NotConverged), Some(estimate), None)
+            }
+            (Some(Ok(estimate)), _) if !is_trusted(environment, stage_index) => {
+                (Some(Reason::Unverified), Some(estimate), None)
+            }
             (Some(Ok(estimate)), _) => (weakness, Some(estimate), None),
             (None, None) => (Some(Reason::InProgress), None, None),
         };
@@ -74,18 +81,26 @@ fn build_answers(runtime: &Runtime, view: &View, weakness: Option<Reason>, hosti
 impl Labels {
     /// Returns whether this device holds an input or an order that the round of `view` did not use.
     pub fn has_newer_input(runtime: &Runtime, view: &View) -> bool {
-        let (device, header, values) = (runtime.get_device_state(), &view.evaluator.header, &runtime.operator_values);
-        let is_unused = |(index, own): (usize, &Option<(u64, f64)>)| own.is_some_and(|(_, value)| header.parameters.get(index) != Some(&Some(value)));
-        let is_read = device.is_reading_versioned && view.input.as_ref().is_some_and(|input| input.version >= device.input_version);
-        (device.reading.is_some() && !is_read) || values.parameters.iter().enumerate().any(is_unused) || values.suspension.0.0 > header.suspension_version
+        let (device, header, values) =
+            (runtime.get_device_state(), &view.evaluator.header, &runtime.operator_values);
+        let is_unused = |(index, own): (usize, &Option<(u64, f64)>)| {
+            own.is_some_and(|(_, value)| header.parameters.get(index) != Some(&Some(value)))
+        };
+        let is_read = device.is_reading_versioned
+            && view.input.as_ref().is_some_and(|input| input.version >= device.input_version);
+        (device.reading.is_some() && !is_read)
+            || values.parameters.iter().enumerate().any(is_unused)
+            || values.suspension.0.0 > header.suspension_version
     }
 
     /// Applies the `weak_nodes` policy.
     fn find_weakness(&mut self, runtime: &Runtime, view: &View) -> Option<Reason> {
-        let (mesh, node, membership) = (&runtime.environment.mesh, runtime.environment.node, &view.evaluator.header.membership);
+        let (mesh, node, membership) =
+            (&runtime.environment.mesh, runtime.environment.node, &view.evaluator.header.membership);
         let neighbors = runtime.transport.forwarder.neighbors.as_slice();
         let corrupt = neighbors.iter().filter(|neighbor| {
-            (neighbor.has_sent_corrupt_data() || membership.excluded.contains(neighbor.node)) && !membership.suspended.contains(neighbor.node)
+            (neighbor.has_sent_corrupt_data() || membership.excluded.contains(neighbor.node))
+                && !membership.suspended.contains(neighbor.node)
         });
         let reason = match mesh.get_policy().weak_nodes {
             WeakNodePolicy::SettleIfVerified => None,
@@ -95,8 +110,11 @@ impl Labels {
         if neighbors.len() < ROBUST_DEGREE {
             return Some(reason);
         }
-        let removed = crate::ids::collect_unique_ids(view.evaluator.inactive.iter().copied().chain(corrupt.map(|neighbor| neighbor.node)));
-        let known = self.robustness.iter().find(|(other, _)| *other == removed).map(|(_, is_robust)| *is_robust);
+        let removed = crate::ids::collect_unique_ids(
+            view.evaluator.inactive.iter().copied().chain(corrupt.map(|neighbor| neighbor.node)),
+        );
+        let known =
+            self.robustness.iter().find(|(other, _)| *other == removed).map(|(_, is_robust)| *is_robust);
         let is_robust = known.unwrap_or_else(|| {
             let is_robust = find_robust_nodes(mesh, &removed)[node.to_index()];
             self.robustness.truncate(1);
@@ -107,24 +125,52 @@ impl Labels {
     }
 
     /// Returns why the answers of `latest` are out of date, or why there are none.
-    fn poll_staleness(runtime: &mut Runtime, latest: Option<&Arc<View>>, is_attested: bool, is_round_expected: bool) -> Option<Reason> {
+    fn poll_staleness(
+        runtime: &mut Runtime,
+        latest: Option<&Arc<View>>,
+        is_attested: bool,
+        is_round_expected: bool,
+    ) -> Option<Reason> {
         let Some(view) = latest else {
-            let has_round = is_round_expected || runtime.get_known_round() > runtime.environment.mesh.get_base_round().get_next();
-            return Some(if !is_attested { Reason::CatchingUp } else if has_round { Reason::InProgress } else { Reason::NoRound });
+            let has_round = is_round_expected
+                || runtime.get_known_round() > runtime.environment.mesh.get_base_round().get_next();
+            return Some(if !is_attested {
+                Reason::CatchingUp
+            } else if has_round {
+                Reason::InProgress
+            } else {
+                Reason::NoRound
+            });
         };
-        let (policy, now, time) = (runtime.environment.mesh.get_policy(), runtime.environment.now, runtime.environment.get_mesh_time());
+        let (policy, now, time) = (
+            runtime.environment.mesh.get_policy(),
+            runtime.environment.now,
+            runtime.environment.get_mesh_time(),
+        );
         let (cycle, elapsed) = policy.locate_cycle(time.saturating_sub(now - view.arrival));
         let next_round_time = policy.get_window_end(cycle + u64::from(elapsed >= policy.input_window));
-        let remaining = (next_round_time + runtime.environment.timing.get_round_timeout()).saturating_sub(time);
+        let remaining =
+            (next_round_time + runtime.environment.timing.get_round_timeout()).saturating_sub(time);
         let is_overdue = runtime.environment.poll_deadline(now + remaining);
-        Self::has_newer_input(runtime, view).then_some(Reason::NewerInput).or(is_overdue.then_some(Reason::RoundOverdue))
+        Self::has_newer_input(runtime, view)
+            .then_some(Reason::NewerInput)
+            .or(is_overdue.then_some(Reason::RoundOverdue))
     }
 
     /// Recomputes the answers if their source has changed, and emits an event for each that differs.
-    pub fn update_answers(&mut self, runtime: &mut Runtime, outcomes: &Outcomes, hosting: &Hosting, is_attested: bool, is_round_expected: bool) {
-        let (views, stage_count) = ([outcomes.get_latest(), outcomes.get_binding(runtime)], runtime.environment.stages.len());
+    pub fn update_answers(
+        &mut self,
+        runtime: &mut Runtime,
+        outcomes: &Outcomes,
+        hosting: &Hosting,
+        is_attested: bool,
+        is_round_expected: bool,
+    ) {
+        let (views, stage_count) =
+            ([outcomes.get_latest(), outcomes.get_binding(runtime)], runtime.environment.stages.len());
         let source = Source {
-            views: views.map(|view| view.map(|view| (view.get_progress(), self.find_weakness(runtime, view)))),
+            views: views
+                .map(|view| view.map(|view| (view.get_progress(), self.find_weakness(runtime, view)))),
             staleness: Self::poll_staleness(runtime, views[0], is_attested, is_round_expected),
             notice: outcomes.get_notice(runtime).cloned(),
             error_count: (0..stage_count).filter_map(|index| hosting.get_error(index)).count(),
@@ -132,9 +178,14 @@ impl Labels {
         if self.source.as_ref() == Some(&source) {
             return;
         }
-        let [answers, binding_answers] = [0, 1].map(|index| Some(build_answers(runtime, views[index]?, source.views[index]?.1, hosting)));
-        let build_empty = |index| Answer::new(index, runtime.environment.mesh.get_base_round(), source.staleness);
-        let (mut answers, binding_answers) = (answers.unwrap_or_else(|| (0..stage_count).map(build_empty).collect()), binding_answers.unwrap_or_default());
+        let [answers, binding_answers] =
+            [0, 1].map(|index| Some(build_answers(runtime, views[index]?, source.views[index]?.1, hosting)));
+        let build_empty =
+            |index| Answer::new(index, runtime.environment.mesh.get_base_round(), source.staleness);
+        let (mut answers, binding_answers) = (
+            answers.unwrap_or_else(|| (0..stage_count).map(build_empty).collect()),
+            binding_answers.unwrap_or_default(),
+        );
         self.last_settled.resize(stage_count, None);
         for answer in &mut answers {
             if answer.reason.is_none() {
@@ -146,9 +197,16 @@ impl Labels {
                 (answer.reason, answer.missing) = (Some(Reason::MissingDevices), missing.iter().collect());
             }
         }
-        let list_changed = |new: &[Answer], old: &[Answer]| new.iter().filter(|answer| old.get(answer.stage_index) != Some(answer)).cloned().collect::<Vec<_>>();
+        let list_changed = |new: &[Answer], old: &[Answer]| {
+            new.iter()
+                .filter(|answer| old.get(answer.stage_index) != Some(answer))
+                .cloned()
+                .collect::<Vec<_>>()
+        };
         let events = &mut runtime.environment.events;
-        events.extend(list_changed(&binding_answers, &self.binding_answers).into_iter().map(Event::BindingAnswer));
+        events.extend(
+            list_changed(&binding_answers, &self.binding_answers).into_iter().map(Event::BindingAnswer),
+        );
         events.extend(list_changed(&answers, &self.answers).into_iter().map(Event::Answer));
         (self.answers, self.binding_answers, self.source) = (answers, binding_answers, Some(source));
     }

@@ -53,25 +53,35 @@ impl Outcomes {
 
     /// Returns the outcome of the binding round of the current cycle.
     pub fn get_binding(&self, runtime: &Runtime) -> Option<&Arc<View>> {
-        self.binding.as_ref().filter(|view| view.evaluator.header.binding_cycle == Some(runtime.environment.get_cycle_position().cycle))
+        self.binding.as_ref().filter(|view| {
+            view.evaluator.header.binding_cycle == Some(runtime.environment.get_cycle_position().cycle)
+        })
     }
 
     /// Returns the undecided round that waits for missing devices, and those devices.
     pub fn get_notice(&self, runtime: &Runtime) -> Option<&(Round, NodeSet)> {
-        self.notice.as_ref().filter(|(round, missing)| *round == runtime.get_known_round() && !missing.is_empty())
+        self.notice
+            .as_ref()
+            .filter(|(round, missing)| *round == runtime.get_known_round() && !missing.is_empty())
     }
 
     pub fn handle_notice(&mut self, runtime: &mut Runtime, round: Round, missing: &NodeSet) {
         self.notice = Some((round, missing.clone())).filter(|_| missing.is_within(&runtime.environment.mesh));
         let time = runtime.environment.now + runtime.environment.timing.get_round_timeout();
         let is_current = round >= runtime.get_known_round();
-        runtime.transport.get_slot(Topic::FetchOutcome).into_iter().filter(|_| is_current).for_each(|slot| slot.postpone_repetition(time));
+        runtime
+            .transport
+            .get_slot(Topic::FetchOutcome)
+            .into_iter()
+            .filter(|_| is_current)
+            .for_each(|slot| slot.postpone_repetition(time));
     }
 
     /// Returns whether a round is known to be decided whose complete outcome is not held.
     pub fn is_behind(&self, runtime: &Runtime) -> bool {
         let held = self.latest.as_ref().filter(|view| view.evaluator.is_complete());
-        held.map_or(runtime.environment.mesh.get_base_round(), |view| view.evaluator.header.round).get_next() < runtime.get_known_round()
+        held.map_or(runtime.environment.mesh.get_base_round(), |view| view.evaluator.header.round).get_next()
+            < runtime.get_known_round()
     }
 
     pub fn handle_outcome(
@@ -81,33 +91,76 @@ impl Outcomes {
         certificate: &Arc<Certificate<Outcome>>,
         part: &OutcomePart,
     ) -> Verdict {
-        let (environment, mesh, node) = (&runtime.environment, &runtime.environment.mesh, runtime.environment.node);
-        let (Outcome { header, conclusion_count, stages, parts }, Some(attested_round)) = (&certificate.content, attested_round) else {
+        let (environment, mesh, node) =
+            (&runtime.environment, &runtime.environment.mesh, runtime.environment.node);
+        let (Outcome { header, conclusion_count, stages, parts }, Some(attested_round)) =
+            (&certificate.content, attested_round)
+        else {
             return Verdict::Deferred;
         };
-        let is_newer = |view: &Option<Arc<View>>| view.as_ref().is_none_or(|view| view.get_progress() < (header.round, *conclusion_count));
+        let is_newer = |view: &Option<Arc<View>>| {
+            view.as_ref().is_none_or(|view| view.get_progress() < (header.round, *conclusion_count))
+        };
         let is_latest = is_newer(&self.latest) && header.round.get_next() >= attested_round;
         let is_binding = is_newer(&self.binding) && header.binding_cycle.is_some();
         let cell = part.iter().find(|cell| cell.cell == mesh.get_cell(node));
-        let Some(cell) = cell.filter(|_| (is_latest || is_binding) && parts.contains(&Outcome::hash_part(part))) else { return Verdict::Done };
-        let tag = mesh.get_zone(cell.cell).members.iter().zip(&cell.input_tags).find(|(member, _)| **member == node).map(|(_, tag)| *tag);
-        let inputs = client.list_known_inputs().chain(self.latest.iter().filter_map(|view| view.input.as_ref())).map(Some).chain([None]);
+        let Some(cell) =
+            cell.filter(|_| (is_latest || is_binding) && parts.contains(&Outcome::hash_part(part)))
+        else {
+            return Verdict::Done;
+        };
+        let tag = mesh
+            .get_zone(cell.cell)
+            .members
+            .iter()
+            .zip(&cell.input_tags)
+            .find(|(member, _)| **member == node)
+            .map(|(_, tag)| *tag);
+        let inputs = client
+            .list_known_inputs()
+            .chain(self.latest.iter().filter_map(|view| view.input.as_ref()))
+            .map(Some)
+            .chain([None]);
         let mut candidates = inputs.flat_map(|input| [(input, true), (input, false)]);
-        let Some((input, is_counted)) = candidates.find(|(input, is_counted)| tag == Some(header.compute_input_tag(node, *input, *is_counted))) else {
+        let Some((input, is_counted)) = candidates
+            .find(|(input, is_counted)| tag == Some(header.compute_input_tag(node, *input, *is_counted)))
+        else {
             return Verdict::Deferred;
         };
-        let threshold = runtime.get_configuration().find_term(mesh, mesh.get_node_region(node), header.round).map(|term| Threshold::for_region_value(mesh, &term.committee));
+        let threshold = runtime
+            .get_configuration()
+            .find_term(mesh, mesh.get_node_region(node), header.round)
+            .map(|term| Threshold::for_region_value(mesh, &term.committee));
         if stages.len() != environment.stages.len()
             || !header.membership.is_within(mesh)
-            || threshold.and_then(|threshold| environment.verify_certificate(&threshold, certificate)).is_none()
+            || threshold
+                .and_then(|threshold| environment.verify_certificate(&threshold, certificate))
+                .is_none()
         {
             return Verdict::Done;
         }
-        let results = cell.results.iter().enumerate().filter_map(|(index, result)| Some(((index, cell.cell), result.clone()?)));
-        let evaluator = Evaluator { stages: stages.clone(), cell_results: results.collect(), ..Evaluator::new(mesh, header.clone()) };
-        let mut view = View { evaluator, conclusion_count: *conclusion_count, input: input.cloned(), is_counted, estimates: Vec::new(), arrival: environment.now };
+        let results = cell
+            .results
+            .iter()
+            .enumerate()
+            .filter_map(|(index, result)| Some(((index, cell.cell), result.clone()?)));
+        let evaluator = Evaluator {
+            stages: stages.clone(),
+            cell_results: results.collect(),
+            ..Evaluator::new(mesh, header.clone())
+        };
+        let mut view = View {
+            evaluator,
+            conclusion_count: *conclusion_count,
+            input: input.cloned(),
+            is_counted,
+            estimates: Vec::new(),
+            arrival: environment.now,
+        };
         let evaluate = |(index, state): (usize, &StageState)| match state {
-            StageState::Done(_) => Some(view.evaluator.evaluate_stage(environment, index, node, view.get_values())),
+            StageState::Done(_) => {
+                Some(view.evaluator.evaluate_stage(environment, index, node, view.get_values()))
+            }
             StageState::Failed(error) => Some(Err(error.clone())),
             _ => None,
         };
@@ -126,18 +179,28 @@ impl Outcomes {
 
     /// Fetches the outcome of a round that this boot has missed at once, and any other when it is overdue.
     pub fn advance_fetch(&mut self, runtime: &mut Runtime, attested_round: Round, is_round_expected: bool) {
-        let (mesh, now, timing) = (runtime.environment.mesh.clone(), runtime.environment.now, runtime.environment.timing);
+        let (mesh, now, timing) =
+            (runtime.environment.mesh.clone(), runtime.environment.now, runtime.environment.timing);
         let progress = self.latest.as_ref().map(|view| view.get_progress());
-        self.expected_since = (is_round_expected || self.is_behind(runtime)).then(|| self.expected_since.unwrap_or(now));
+        self.expected_since =
+            (is_round_expected || self.is_behind(runtime)).then(|| self.expected_since.unwrap_or(now));
         let has_missed = progress.is_none() && attested_round > mesh.get_base_round().get_next();
-        if self.expected_since.is_some_and(|since| has_missed || runtime.environment.poll_deadline(since + timing.get_round_timeout())) {
+        if self.expected_since.is_some_and(|since| {
+            has_missed || runtime.environment.poll_deadline(since + timing.get_round_timeout())
+        }) {
             let configuration = runtime.get_configuration();
-            let replicas = &configuration.get_terms(&mesh, mesh.get_node_region(runtime.environment.node))[0].committee.members;
+            let replicas = &configuration.get_terms(&mesh, mesh.get_node_region(runtime.environment.node))[0]
+                .committee
+                .members;
             let response_time = if has_missed { timing.get_timeout(0) } else { timing.get_phase_timeout() };
-            runtime.transport.publish_topic(Topic::FetchOutcome, Digest::compute("fetch", &(progress, replicas)), || Publication {
-                response_time,
-                ..Publication::new(Audience::Any, replicas.clone(), Item::FetchOutcome)
-            });
+            runtime.transport.publish_topic(
+                Topic::FetchOutcome,
+                Digest::compute("fetch", &(progress, replicas)),
+                || Publication {
+                    response_time,
+                    ..Publication::new(Audience::Any, replicas.clone(), Item::FetchOutcome)
+                },
+            );
         }
     }
 }

@@ -30,22 +30,40 @@ pub(super) struct Inbox {
 impl Inbox {
     /// Stores an authenticated value unless its slot holds one as new.
     pub fn insert_value(&mut self, now: Instant, iterate: &Iterate, is_routed: bool) {
-        let (slots, key) = (self.slots.entry(iterate.publisher).or_default(), (iterate.stage_index, iterate.units));
-        let other_bytes: usize = slots.iter().filter(|(other, _)| **other != key).map(|(_, held)| held.iterate.payload.get_byte_count()).sum();
+        let (slots, key) =
+            (self.slots.entry(iterate.publisher).or_default(), (iterate.stage_index, iterate.units));
+        let other_bytes: usize = slots
+            .iter()
+            .filter(|(other, _)| **other != key)
+            .map(|(_, held)| held.iterate.payload.get_byte_count())
+            .sum();
         // Evicting a slot would let an older version in, so a publisher past its limits is ignored.
-        let is_newer = |held: &Received| (held.iterate.round, held.iterate.version) < (iterate.round, iterate.version);
+        let is_newer =
+            |held: &Received| (held.iterate.round, held.iterate.version) < (iterate.round, iterate.version);
         if iterate.round >= self.min_round
             && iterate.payload.is_valid()
             && other_bytes <= MAX_BYTES_PER_PUBLISHER
             && slots.get(&key).map_or(slots.len() < MAX_VALUES_PER_PUBLISHER, is_newer)
         {
             self.serial += 1;
-            slots.insert(key, Received { iterate: iterate.clone(), is_routed, arrival: now, serial: self.serial });
+            slots.insert(
+                key,
+                Received { iterate: iterate.clone(), is_routed, arrival: now, serial: self.serial },
+            );
         }
     }
 
-    pub fn find_value(&self, round: Round, publisher: NodeId, stage_index: usize, units: [u32; 2]) -> Option<&Received> {
-        self.slots.get(&publisher)?.get(&(stage_index as u16, units)).filter(|held| held.iterate.round == round)
+    pub fn find_value(
+        &self,
+        round: Round,
+        publisher: NodeId,
+        stage_index: usize,
+        units: [u32; 2],
+    ) -> Option<&Received> {
+        self.slots
+            .get(&publisher)?
+            .get(&(stage_index as u16, units))
+            .filter(|held| held.iterate.round == round)
     }
 
     /// Drops and from now on refuses the values of the rounds before `round`.

@@ -58,7 +58,11 @@ pub(super) struct Unit {
 }
 
 impl Unit {
-    pub fn new(round: Round, (stage_index, number): (usize, u32), iteration: Result<Box<dyn Iteration>, StageError>) -> Self {
+    pub fn new(
+        round: Round,
+        (stage_index, number): (usize, u32),
+        iteration: Result<Box<dyn Iteration>, StageError>,
+    ) -> Self {
         Self {
             round,
             stage_index,
@@ -86,8 +90,14 @@ impl Unit {
             let (host, _) = find_host(&environment.mesh, &configuration, evaluator, plan, unit)?;
             Some(Peer { unit, host, incarnation: None, is_send_due: true, routed: None })
         };
-        self.peers = self.iteration.iter().flat_map(|iteration| iteration.get_peers()).filter_map(build_peer).collect();
-        (self.deadline, self.commit) = (environment.now + environment.timing.get_timeout(plan.timeout_hops), None);
+        self.peers = self
+            .iteration
+            .iter()
+            .flat_map(|iteration| iteration.get_peers())
+            .filter_map(build_peer)
+            .collect();
+        (self.deadline, self.commit) =
+            (environment.now + environment.timing.get_timeout(plan.timeout_hops), None);
         (self.phase, self.is_update_pending, self.next_update) = (phase.id, true, environment.now);
     }
 
@@ -96,13 +106,23 @@ impl Unit {
     }
 
     /// Runs one update if it is due, and returns whether the iteration has converged.
-    fn update_iteration(&mut self, runtime: &mut Runtime, host: &HostState, phase: &Phase, plan: &IterationPlan) -> bool {
+    fn update_iteration(
+        &mut self,
+        runtime: &mut Runtime,
+        host: &HostState,
+        phase: &Phase,
+        plan: &IterationPlan,
+    ) -> bool {
         let environment = &mut runtime.environment;
         let is_usable = |held: &&Received| {
-            !held.is_routed || self.round >= host.first_own_round || held.iterate.receiver_incarnation == Some(host.version.incarnation as u32)
+            !held.is_routed
+                || self.round >= host.first_own_round
+                || held.iterate.receiver_incarnation == Some(host.version.incarnation as u32)
         };
-        let freshest = self.peers.iter().filter_map(|peer| self.find_value(&host.inbox, peer).filter(is_usable));
-        let has_new_value = host.inbox.serial > self.seen_serial && freshest.clone().any(|held| held.serial > self.seen_serial);
+        let freshest =
+            self.peers.iter().filter_map(|peer| self.find_value(&host.inbox, peer).filter(is_usable));
+        let has_new_value = host.inbox.serial > self.seen_serial
+            && freshest.clone().any(|held| held.serial > self.seen_serial);
         if !((self.is_update_pending || has_new_value) && environment.poll_deadline(self.next_update)) {
             return false;
         }
@@ -117,7 +137,9 @@ impl Unit {
             })
             .collect();
         let Ok(iteration) = &mut self.iteration else { return false };
-        let update = sanitize_result(iteration.update(&phase.query, &samples), |update| update.publications.iter().all(|publication| publication.value.is_valid()));
+        let update = sanitize_result(iteration.update(&phase.query, &samples), |update| {
+            update.publications.iter().all(|publication| publication.value.is_valid())
+        });
         let Ok(update) = update.map_err(|error| self.iteration = Err(error)) else { return false };
         (self.is_update_pending, self.seen_serial) = (!update.publications.is_empty(), host.inbox.serial);
         if self.is_update_pending || plan.placement == Placement::Device {
@@ -127,7 +149,9 @@ impl Unit {
             environment.poll_deadline(self.next_update);
         }
         for publication in update.publications {
-            self.peers.iter_mut().for_each(|peer| peer.is_send_due |= publication.peer.is_none_or(|unit| unit == peer.unit));
+            self.peers
+                .iter_mut()
+                .for_each(|peer| peer.is_send_due |= publication.peer.is_none_or(|unit| unit == peer.unit));
             self.published.retain(|peer, _| publication.peer.is_some() && peer.is_some());
             self.published.insert(publication.peer, publication.value);
         }
@@ -142,21 +166,42 @@ impl Unit {
             let received = host.inbox.find_value(round, peer.host, stage_index, [peer.unit, self.number]);
             let incarnation = received.map(|held| held.iterate.version.incarnation as u32);
             let has_restarted = received.is_some_and(|held| held.iterate.has_restarted);
-            peer.is_send_due |= core::mem::replace(&mut peer.incarnation, incarnation) != incarnation && has_restarted;
-            if let Some(payload) = self.published.get(&Some(peer.unit)).or(self.published.get(&None)).filter(|_| core::mem::take(&mut peer.is_send_due)) {
+            peer.is_send_due |=
+                core::mem::replace(&mut peer.incarnation, incarnation) != incarnation && has_restarted;
+            if let Some(payload) = self
+                .published
+                .get(&Some(peer.unit))
+                .or(self.published.get(&None))
+                .filter(|_| core::mem::take(&mut peer.is_send_due))
+            {
                 host.version.sequence += 1;
-                let (version, payload, has_restarted) = (host.version, payload.clone(), round < host.first_own_round);
-                let iterate = Iterate { round, stage_index: stage_index as u16, units, publisher: node, version, has_restarted, receiver_incarnation: None, payload };
+                let (version, payload, has_restarted) =
+                    (host.version, payload.clone(), round < host.first_own_round);
+                let iterate = Iterate {
+                    round,
+                    stage_index: stage_index as u16,
+                    units,
+                    publisher: node,
+                    version,
+                    has_restarted,
+                    receiver_incarnation: None,
+                    payload,
+                };
                 let mut neighbors = runtime.transport.forwarder.neighbors.as_slice().iter();
                 peer.routed = None;
-                if let Some(index) = neighbors.position(|neighbor| neighbor.node == peer.host && !neighbor.is_unresponsive) {
+                if let Some(index) =
+                    neighbors.position(|neighbor| neighbor.node == peer.host && !neighbor.is_unresponsive)
+                {
                     runtime.environment.outbox.push_back((index, Message::Iterate(iterate)));
                 } else if peer.host == node {
                     host.inbox.insert_value(runtime.environment.now, &iterate, false);
                     runtime.environment.request_pass();
                 } else {
-                    let signed = runtime.environment.sign_value(Iterate { receiver_incarnation: incarnation, ..iterate });
-                    peer.routed = Some((Digest::compute("iterate topic", &version), Item::Iterate(Arc::new(signed))));
+                    let signed = runtime
+                        .environment
+                        .sign_value(Iterate { receiver_incarnation: incarnation, ..iterate });
+                    peer.routed =
+                        Some((Digest::compute("iterate topic", &version), Item::Iterate(Arc::new(signed))));
                 }
             }
             if let Some((id, item)) = &peer.routed {
@@ -170,7 +215,14 @@ impl Unit {
     }
 
     /// Does the work that is due.
-    pub fn advance_unit(&mut self, runtime: &mut Runtime, host: &mut HostState, evaluator: &Evaluator, phase: &Phase, plan: &IterationPlan) -> Option<()> {
+    pub fn advance_unit(
+        &mut self,
+        runtime: &mut Runtime,
+        host: &mut HostState,
+        evaluator: &Evaluator,
+        phase: &Phase,
+        plan: &IterationPlan,
+    ) -> Option<()> {
         if self.phase != phase.id {
             self.start_phase(runtime, evaluator, phase, plan);
         }
@@ -178,15 +230,22 @@ impl Unit {
         if self.commit.is_none() && (is_converged || runtime.environment.poll_deadline(self.deadline)) {
             let payload = Some(self.iteration.as_ref().ok()?.get_commit()).filter(Payload::is_valid)?;
             host.commits.insert((self.stage_index, self.number), payload.clone());
-            let commit = Commit { phase: phase.id, unit: self.number, host: runtime.environment.node, payload };
+            let commit =
+                Commit { phase: phase.id, unit: self.number, host: runtime.environment.node, payload };
             self.commit = Some(Item::Commit(Arc::new(runtime.environment.sign_value(commit))));
         }
         self.send_values(runtime, host);
-        let (commit, mesh, configuration) = (self.commit.as_ref()?, &runtime.environment.mesh, runtime.get_configuration());
+        let (commit, mesh, configuration) =
+            (self.commit.as_ref()?, &runtime.environment.mesh, runtime.get_configuration());
         let (_, region) = find_host(mesh, &configuration, evaluator, plan, self.number)?;
         let replicas = &configuration.find_term(mesh, region, self.round)?.committee.members;
-        let (topic, id) = (Topic::UnitCommit(self.stage_index, self.number), Commit::compute_publication_id(phase.id, self.number));
-        runtime.transport.publish_topic(topic, id, || Publication::new(Audience::Any, replicas.clone(), commit.clone()));
+        let (topic, id) = (
+            Topic::UnitCommit(self.stage_index, self.number),
+            Commit::compute_publication_id(phase.id, self.number),
+        );
+        runtime
+            .transport
+            .publish_topic(topic, id, || Publication::new(Audience::Any, replicas.clone(), commit.clone()));
         Some(())
     }
 }

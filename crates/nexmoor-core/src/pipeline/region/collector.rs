@@ -1,7 +1,6 @@
 //! Input collection at a region's leader: polls the devices, decides when to read, and sends the summary to the root.
 
-use alloc::collections::{BTreeSet, VecDeque};
-use alloc::vec::Vec;
+use alloc::collections::BTreeSet;
 
 use crate::crypto::Digest;
 use crate::replication::{Leader, is_present};
@@ -33,13 +32,11 @@ pub(super) struct Collector {
     silent: BTreeSet<NodeId>,
     /// The round, and the devices that it waits for.
     missing: (Round, NodeSet),
-    /// The table of each recent read, and the round and time at which that began.
-    read_times: VecDeque<(Digest, Round, Instant)>,
 }
 
 impl Collector {
     pub fn new(region: ZoneId) -> Self {
-        Self { region, request: None, silent: BTreeSet::new(), missing: Default::default(), read_times: VecDeque::new() }
+        Self { region, request: None, silent: BTreeSet::new(), missing: Default::default() }
     }
 
     /// Returns the devices that the next round waits for, as a signed notice.
@@ -49,8 +46,16 @@ impl Collector {
         runtime.sign_request(Digest::default(), RequestBody::Notice { round, missing })
     }
 
-    pub fn handle_collect(&mut self, runtime: &mut Runtime, leader: &Leader, header: &RequestHeader, collection: &Collection, missing: &NodeSet) -> Verdict {
-        let (mesh, now, timing) = (runtime.environment.mesh.clone(), runtime.environment.now, runtime.environment.timing);
+    pub fn handle_collect(
+        &mut self,
+        runtime: &mut Runtime,
+        leader: &Leader,
+        header: &RequestHeader,
+        collection: &Collection,
+        missing: &NodeSet,
+    ) -> Verdict {
+        let (mesh, now, timing) =
+            (runtime.environment.mesh.clone(), runtime.environment.now, runtime.environment.timing);
         if collection.round < runtime.get_next_round() {
             runtime.send_decisions(header.author);
             return Verdict::Done;
@@ -63,7 +68,10 @@ impl Collector {
                 && now < request.last_arrival + timing.get_phase_timeout()
         };
         let time = runtime.environment.get_mesh_time();
-        if collection.round > runtime.get_next_round() || window_end.is_some_and(|end| end > time + timing.get_local_timeout()) || self.request.as_ref().is_some_and(is_busy) {
+        if collection.round > runtime.get_next_round()
+            || window_end.is_some_and(|end| end > time + timing.get_local_timeout())
+            || self.request.as_ref().is_some_and(is_busy)
+        {
             return Verdict::Deferred;
         }
         let nodes = mesh.get_zone_nodes(self.region);
@@ -73,9 +81,14 @@ impl Collector {
             Request {
                 collection: collection.clone(),
                 requester: header.author,
-                awaited: nodes.iter().copied().filter(|node| !is_present(&leader.get_entry(runtime, *node), collection)).collect(),
+                awaited: nodes
+                    .iter()
+                    .copied()
+                    .filter(|node| !is_present(&leader.get_entry(runtime, *node), collection))
+                    .collect(),
                 transit_time,
-                earliest_read: now + window_end.map_or(Duration::ZERO, |end| (end + transit_time).saturating_sub(time)),
+                earliest_read: now
+                    + window_end.map_or(Duration::ZERO, |end| (end + transit_time).saturating_sub(time)),
                 last_arrival: now,
                 is_reading: false,
                 summary: None,
@@ -87,7 +100,8 @@ impl Collector {
             Some(summary) => runtime.send_reply(header.author, &Item::Summary(summary.to_certificate())),
             None => runtime.send_confirmation(header.author, header.statement, false),
         }
-        let is_missing = |node: &NodeId| !mesh.is_in_zone(*node, self.region) || request.awaited.contains(node);
+        let is_missing =
+            |node: &NodeId| !mesh.is_in_zone(*node, self.region) || request.awaited.contains(node);
         let missing = (collection.round, missing.iter().filter(is_missing).collect::<NodeSet>());
         if core::mem::replace(&mut self.missing, missing) != self.missing && !self.missing.1.is_empty() {
             let notice = self.sign_notice(runtime);
@@ -100,53 +114,71 @@ impl Collector {
     pub fn handle_record(&mut self, runtime: &mut Runtime, leader: &Leader, node: NodeId) {
         self.silent.remove(&node);
         let Some(request) = &mut self.request else { return };
-        let (entry, is_decided) = (leader.get_entry(runtime, node), request.collection.round < runtime.get_next_round());
-        let is_faulty = entry.get_latest_record().is_some_and(|record| record.proves_fault(&runtime.environment.mesh));
-        if (is_decided || is_faulty || is_present(&entry, &request.collection)) && request.awaited.remove(&node) {
+        let (entry, is_decided) =
+            (leader.get_entry(runtime, node), request.collection.round < runtime.get_next_round());
+        let is_faulty =
+            entry.get_latest_record().is_some_and(|record| record.proves_fault(&runtime.environment.mesh));
+        if (is_decided || is_faulty || is_present(&entry, &request.collection))
+            && request.awaited.remove(&node)
+        {
             request.last_arrival = runtime.environment.now;
-            runtime.transport.get_slot(Topic::Poll(self.region)).into_iter().for_each(|slot| slot.remove_recipient(node));
+            runtime
+                .transport
+                .get_slot(Topic::Poll(self.region))
+                .into_iter()
+                .for_each(|slot| slot.remove_recipient(node));
         }
-    }
-
-    /// Returns when this device began the read of `table` for `round`.
-    pub fn find_read_time(&self, table: Digest, round: Round) -> Option<Instant> {
-        self.read_times.iter().find(|read| (read.0, read.1) == (table, round)).map(|read| read.2)
     }
 
     /// Leads the replicas, and reads once the collection is ready. `is_idle` allows a handover that nobody waits for.
     pub fn advance_collection(&mut self, runtime: &mut Runtime, leader: &mut Leader, is_idle: bool) {
-        let Some(request) = &mut self.request else { return drop(leader.advance_requests(runtime, None, is_idle)) };
+        let Some(request) = &mut self.request else {
+            return drop(leader.advance_requests(runtime, None, is_idle));
+        };
         let Collection { round, nonce, .. } = request.collection;
         // The poll outlives the round, so that a device which was cut off learns of the round when it returns.
         if nonce.is_some() || runtime.environment.poll_deadline(request.earliest_read) {
             let id = Digest::compute("poll", &request.collection);
             let response_time = runtime.environment.timing.get_batch_interval();
-            runtime.publish_request(Topic::Poll(self.region), id, || RequestBody::Poll { round, nonce }, |item, _| Publication {
-                response_time,
-                ..Publication::new(Audience::Each, request.awaited.iter().copied().collect(), item)
-            });
+            runtime.publish_request(
+                Topic::Poll(self.region),
+                id,
+                || RequestBody::Poll { round, nonce },
+                |item, _| Publication {
+                    response_time,
+                    ..Publication::new(Audience::Each, request.awaited.iter().copied().collect(), item)
+                },
+            );
         }
         let is_open = round == runtime.get_next_round();
-        let is_blocking = |summary: &Summary| !summary.missing.is_empty() || (self.missing.0 == round && !self.missing.1.is_empty());
+        let is_blocking = |summary: &Summary| {
+            !summary.missing.is_empty() || (self.missing.0 == round && !self.missing.1.is_empty())
+        };
         if let Some(summary) = request.summary.as_ref().filter(|summary| is_open && is_blocking(summary)) {
-            let has_returned = summary.missing.iter().chain(summary.membership.absent.iter()).any(|node| !request.awaited.contains(&node));
-            let has_taken_over = !summary.missing.is_empty() && runtime.environment.mesh.get_policy().input_replicas > 0 && leader.is_established(runtime);
+            let has_returned = summary
+                .missing
+                .iter()
+                .chain(summary.membership.absent.iter())
+                .any(|node| !request.awaited.contains(&node));
+            let has_taken_over = !summary.missing.is_empty()
+                && runtime.environment.mesh.get_policy().input_replicas > 0
+                && leader.is_established(runtime);
             if has_taken_over || (has_returned && leader.has_changed(runtime, summary.table)) {
                 (request.summary, request.is_reading) = (None, false);
             }
         }
         if is_open && !request.is_reading && runtime.environment.poll_deadline(request.earliest_read) {
             let is_expected = |node: &NodeId| {
-                !self.silent.contains(node) && !request.collection.suspended.contains(*node) && runtime.transport.is_reachable(&runtime.environment, *node)
+                !self.silent.contains(node)
+                    && !request.collection.suspended.contains(*node)
+                    && runtime.transport.is_reachable(&runtime.environment, *node)
             };
-            request.is_reading = !request.awaited.iter().any(is_expected) || runtime.environment.poll_deadline(request.last_arrival + request.transit_time * 2);
+            request.is_reading = !request.awaited.iter().any(is_expected)
+                || runtime.environment.poll_deadline(request.last_arrival + request.transit_time * 2);
         }
-        let collection = Some(&request.collection).filter(|_| is_open && request.is_reading && request.summary.is_none());
+        let collection =
+            Some(&request.collection).filter(|_| is_open && request.is_reading && request.summary.is_none());
         let summary = leader.advance_requests(runtime, collection, is_idle || is_open);
-        if let Some(table) = leader.get_read_table().filter(|table| self.read_times.iter().all(|read| (read.0, read.1) != (*table, round))) {
-            self.read_times.truncate(7);
-            self.read_times.push_front((table, round, runtime.environment.now));
-        }
         if let Some(summary) = summary {
             runtime.send_reply(request.requester, &Item::Summary(summary.to_certificate()));
             (self.silent, request.summary) = (request.awaited.clone(), Some(summary));

@@ -36,13 +36,15 @@ impl Demand {
         let (count, last_round) = self.budgets.1.entry(node).or_default();
         *count = count.saturating_add((core::mem::replace(last_round, round) != round).into());
         if *count <= runtime.environment.mesh.get_policy().rounds_per_device {
-            let earlier = self.request.filter(|(requested, _)| *requested == round).and_then(|(_, nonce)| nonce);
+            let earlier =
+                self.request.filter(|(requested, _)| *requested == round).and_then(|(_, nonce)| nonce);
             self.request = Some((round, earlier.or(nonce)));
         }
     }
 
     pub fn handle_entry(&mut self, runtime: &Runtime, node: NodeId, entry: &Entry) {
-        if let Some(presence) = entry.get_presence().filter(|presence| presence.round >= runtime.get_next_round())
+        if let Some(presence) =
+            entry.get_presence().filter(|presence| presence.round >= runtime.get_next_round())
             && (presence.requested_nonce.is_some() || presence.is_abstaining)
         {
             self.request_round(runtime, node, presence.requested_nonce);
@@ -52,13 +54,16 @@ impl Demand {
     /// Sets the unread flag after a decision. A replica that missed the read leaves the matter to the others.
     fn compare_inputs(&mut self, runtime: &mut Runtime, computations: &mut Computations) {
         let (mesh, member) = (&runtime.environment.mesh, runtime.get_member_state());
-        let state = computations.find_latest(runtime).and_then(|computation| computation.regions.get(&self.region));
+        let state =
+            computations.find_latest(runtime).and_then(|computation| computation.regions.get(&self.region));
         let compared = (runtime.get_chain().get_latest_proposal(mesh).basis_round, state.is_some());
         if core::mem::replace(&mut self.compared, compared) == compared {
             return;
         }
         let is_unread = state.is_some_and(|state| {
-            mesh.get_zone_nodes(self.region).iter().any(|node| state.table.get_entry(*node).get_input() != member.table.get_entry(*node).get_input())
+            mesh.get_zone_nodes(self.region).iter().any(|node| {
+                state.table.get_entry(*node).get_input() != member.table.get_entry(*node).get_input()
+            })
         });
         if is_unread != member.unread_regions.contains(&self.region) {
             let regions = &mut runtime.store.modify_state().member.unread_regions;
@@ -68,11 +73,18 @@ impl Demand {
 
     /// Returns the nonce for the next round, if the region needs that round. `rank` is this device's among the
     /// reachable replicas: each waits for those before it.
-    pub fn poll_demand(&mut self, runtime: &mut Runtime, computations: &mut Computations, last_input: Instant, rank: u32) -> Option<Option<Nonce>> {
+    pub fn poll_demand(
+        &mut self,
+        runtime: &mut Runtime,
+        computations: &mut Computations,
+        last_input: Instant,
+        rank: u32,
+    ) -> Option<Option<Nonce>> {
         self.compare_inputs(runtime, computations);
         self.request.take_if(|(round, _)| *round != runtime.get_next_round());
         let (timing, policy) = (runtime.environment.timing, runtime.environment.mesh.get_policy());
-        let quiet_time = policy.min_round_interval + timing.get_batch_interval() * 2 + timing.get_phase_timeout() * rank;
+        let quiet_time =
+            policy.min_round_interval + timing.get_batch_interval() * 2 + timing.get_phase_timeout() * rank;
         let is_late_input_due = runtime.get_member_state().unread_regions.contains(&self.region)
             && runtime.environment.get_due_cycle().is_some()
             && runtime.environment.poll_deadline(last_input + quiet_time);

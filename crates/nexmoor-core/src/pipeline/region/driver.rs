@@ -35,13 +35,32 @@ pub(super) struct Driver {
 
 impl Driver {
     pub fn new(region: ZoneId) -> Self {
-        Self { region, requester: None, forwarded: Vec::new(), reductions: BTreeMap::new(), draft: None, released: None, fetchers: Vec::new() }
+        Self {
+            region,
+            requester: None,
+            forwarded: Vec::new(),
+            reductions: BTreeMap::new(),
+            draft: None,
+            released: None,
+            fetchers: Vec::new(),
+        }
     }
 
-    pub fn handle_advance(&mut self, runtime: &mut Runtime, computation: &Computation, header: &RequestHeader, conclusion_count: u32) {
-        let is_new_requester = self.requester.replace((header.author, Some(header.statement))).is_none_or(|(requester, _)| requester != header.author);
+    pub fn handle_advance(
+        &mut self,
+        runtime: &mut Runtime,
+        computation: &Computation,
+        header: &RequestHeader,
+        conclusion_count: u32,
+    ) {
+        let is_new_requester = self
+            .requester
+            .replace((header.author, Some(header.statement)))
+            .is_none_or(|(requester, _)| requester != header.author);
         if header.is_repetition || is_new_requester {
-            let aggregates = self.reductions.values().filter_map(|reduction| Some(Item::Aggregate(reduction.certified.as_ref()?.to_certificate())));
+            let aggregates = self.reductions.values().filter_map(|reduction| {
+                Some(Item::Aggregate(reduction.certified.as_ref()?.to_certificate()))
+            });
             let mut items: Vec<Item> = aggregates.collect();
             if conclusion_count < computation.count_conclusions() {
                 items.extend(computation.list_items(&runtime.environment.mesh, Some(self.region)));
@@ -62,52 +81,115 @@ impl Driver {
     }
 
     fn send_outcome(&self, runtime: &mut Runtime, is_recipient: impl Fn(NodeId) -> bool) {
-        let (mesh, Some((outcome, parts))) = (runtime.environment.mesh.clone(), &self.released) else { return };
+        let (mesh, Some((outcome, parts))) = (runtime.environment.mesh.clone(), &self.released) else {
+            return;
+        };
         for part in parts {
             let nodes = part.iter().flat_map(|cell| &mesh.get_zone(cell.cell).members).copied();
             let recipients: Vec<NodeId> = nodes.filter(|node| is_recipient(*node)).collect();
-            runtime.send_item(Audience::Each, &recipients, &Item::Outcome(outcome.to_certificate(), part.clone()));
+            runtime.send_item(
+                Audience::Each,
+                &recipients,
+                &Item::Outcome(outcome.to_certificate(), part.clone()),
+            );
         }
     }
 
     /// Reduces the region once every unit has committed or the iteration has timed out.
-    fn start_reduction(&self, runtime: &mut Runtime, computation: &mut Computation, phase: (usize, &Phase)) -> Option<Reduction> {
-        let commits = computation.regions.get(&self.region)?.commits.iter().filter(|(_, commit)| commit.content.phase == phase.1.id);
-        let commits: BTreeMap<u32, [u8; 8]> = commits.map(|(prefix, commit)| (commit.content.unit, *prefix)).collect();
+    fn start_reduction(
+        &self,
+        runtime: &mut Runtime,
+        computation: &mut Computation,
+        phase: (usize, &Phase),
+    ) -> Option<Reduction> {
+        let commits = computation
+            .regions
+            .get(&self.region)?
+            .commits
+            .iter()
+            .filter(|(_, commit)| commit.content.phase == phase.1.id);
+        let commits: BTreeMap<u32, [u8; 8]> =
+            commits.map(|(prefix, commit)| (commit.content.unit, *prefix)).collect();
         if let Some(plan) = &phase.1.query.iteration {
             let deadline = computation.last_progress + computation.get_iteration_time(&runtime.environment);
-            let unit_count = list_units(&runtime.environment.mesh, &computation.evaluator, plan, self.region).len();
-            (commits.len() >= unit_count || (computation.decision.is_some() && runtime.environment.poll_deadline(deadline))).then_some(())?;
+            let unit_count =
+                list_units(&runtime.environment.mesh, &computation.evaluator, plan, self.region).len();
+            (commits.len() >= unit_count
+                || (computation.decision.is_some() && runtime.environment.poll_deadline(deadline)))
+            .then_some(())?;
         }
         let commits: Vec<[u8; 8]> = commits.into_values().collect();
-        Some(Reduction { aggregate: reduce_region(&runtime.environment, computation, self.region, phase, &commits)?, commits, certified: None })
+        Some(Reduction {
+            aggregate: reduce_region(&runtime.environment, computation, self.region, phase, &commits)?,
+            commits,
+            certified: None,
+        })
     }
 
-    fn advance_reductions(&mut self, runtime: &mut Runtime, computation: &mut Computation, threshold: &Threshold, requester: NodeId) {
+    fn advance_reductions(
+        &mut self,
+        runtime: &mut Runtime,
+        computation: &mut Computation,
+        threshold: &Threshold,
+        requester: NodeId,
+    ) {
         let (region, round) = (self.region, computation.basis.header.round);
         self.reductions.retain(|id, _| computation.find_phase(*id).is_some());
-        for (stage_index, phase) in computation.evaluator.list_phases().map(|(index, phase)| (index, phase.clone())).collect::<Vec<_>>() {
+        for (stage_index, phase) in computation
+            .evaluator
+            .list_phases()
+            .map(|(index, phase)| (index, phase.clone()))
+            .collect::<Vec<_>>()
+        {
             let is_new = !self.reductions.contains_key(&phase.id);
-            if is_new && let Some(reduction) = self.start_reduction(runtime, computation, (stage_index, &phase)) {
+            if is_new
+                && let Some(reduction) = self.start_reduction(runtime, computation, (stage_index, &phase))
+            {
                 self.reductions.insert(phase.id, reduction);
             }
-            let Some(Reduction { aggregate, commits, certified: certified @ None }) = self.reductions.get_mut(&phase.id) else { continue };
-            let list_commits = || commits.iter().filter_map(|prefix| computation.regions.get(&region)?.commits.get(prefix).cloned().map(Item::Commit));
-            list_commits().filter(|_| is_new).for_each(|item| runtime.send_item(Audience::Committee, &threshold.members, &item));
-            *certified = runtime.poll_certificate(Topic::Reduce(round, region, stage_index), threshold.clone(), aggregate, |_| {
-                (RequestBody::Reduce { phase: phase.id, region, commits: commits.clone() }, self.forwarded.iter().cloned().chain(list_commits()).collect())
+            let Some(Reduction { aggregate, commits, certified: certified @ None }) =
+                self.reductions.get_mut(&phase.id)
+            else {
+                continue;
+            };
+            let list_commits = || {
+                commits.iter().filter_map(|prefix| {
+                    computation.regions.get(&region)?.commits.get(prefix).cloned().map(Item::Commit)
+                })
+            };
+            list_commits()
+                .filter(|_| is_new)
+                .for_each(|item| runtime.send_item(Audience::Committee, &threshold.members, &item));
+            *certified = runtime.poll_certificate(
+                Topic::Reduce(round, region, stage_index),
+                threshold.clone(),
+                aggregate,
+                |_| {
+                    (
+                        RequestBody::Reduce { phase: phase.id, region, commits: commits.clone() },
+                        self.forwarded.iter().cloned().chain(list_commits()).collect(),
+                    )
+                },
+            );
+            certified.iter().for_each(|aggregate| {
+                runtime.send_reply(requester, &Item::Aggregate(aggregate.to_certificate()))
             });
-            certified.iter().for_each(|aggregate| runtime.send_reply(requester, &Item::Aggregate(aggregate.to_certificate())));
         }
     }
 
     /// Releases the outcome when the round is complete, when devices have to iterate, or when a stage is slow.
-    fn advance_outcome(&mut self, runtime: &mut Runtime, computation: &mut Computation, threshold: Threshold) -> Option<()> {
+    fn advance_outcome(
+        &mut self,
+        runtime: &mut Runtime,
+        computation: &mut Computation,
+        threshold: Threshold,
+    ) -> Option<()> {
         let (count, environment) = (computation.count_conclusions(), &mut runtime.environment);
         if self.released.as_ref().is_some_and(|(outcome, _)| outcome.conclusion_count == count) {
             return Some(());
         }
-        let mut plans = computation.evaluator.list_phases().filter_map(|(_, phase)| phase.query.iteration.as_ref());
+        let mut plans =
+            computation.evaluator.list_phases().filter_map(|(_, phase)| phase.query.iteration.as_ref());
         let is_due = plans.any(|plan| plan.placement == crate::stage::Placement::Device)
             || computation.evaluator.is_complete()
             || environment.poll_deadline(computation.last_progress + environment.timing.get_phase_timeout());
@@ -116,8 +198,13 @@ impl Driver {
         if is_due && self.draft.is_none() {
             self.draft = build_outcome(environment, computation, self.region);
         }
-        let (topic, body) = (Topic::Release(computation.basis.header.round, self.region), RequestBody::Release { basis: computation.digest, region: self.region });
-        let outcome = runtime.poll_certificate(topic, threshold, &self.draft.as_ref()?.0, |_| (body, self.forwarded.clone()))?;
+        let (topic, body) = (
+            Topic::Release(computation.basis.header.round, self.region),
+            RequestBody::Release { basis: computation.digest, region: self.region },
+        );
+        let outcome = runtime.poll_certificate(topic, threshold, &self.draft.as_ref()?.0, |_| {
+            (body, self.forwarded.clone())
+        })?;
         self.released = Some((outcome, self.draft.take()?.1));
         self.send_outcome(runtime, |node| self.requester.is_some() || self.fetchers.contains(&node));
         Some(())
@@ -131,7 +218,8 @@ impl Driver {
         let mesh = runtime.environment.mesh.clone();
         let threshold = Threshold::for_region_value(&mesh, computation.get_committee(&mesh, self.region)?);
         let items = computation.list_items(&mesh, Some(self.region));
-        let others: Vec<NodeId> = threshold.members.iter().copied().filter(|member| *member != runtime.environment.node).collect();
+        let others: Vec<NodeId> =
+            threshold.members.iter().copied().filter(|member| *member != runtime.environment.node).collect();
         for item in items.iter().filter(|item| self.requester.is_some() && !self.forwarded.contains(item)) {
             runtime.send_item(Audience::Committee, &others, item);
         }

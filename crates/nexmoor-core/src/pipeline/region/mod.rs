@@ -45,14 +45,27 @@ impl RegionRole {
     }
 
     fn is_current_member(&self, runtime: &Runtime, node: NodeId) -> bool {
-        runtime.get_configuration().get_terms(&runtime.environment.mesh, self.region)[0].committee.contains(node)
+        runtime.get_configuration().get_terms(&runtime.environment.mesh, self.region)[0]
+            .committee
+            .contains(node)
+    }
+
+    /// Returns whether this device is the first reachable replica.
+    pub fn is_first_replica(&self, runtime: &Runtime) -> bool {
+        runtime.find_rank(
+            &runtime.get_configuration().get_terms(&runtime.environment.mesh, self.region)[0]
+                .committee
+                .members,
+        ) == Some(0)
     }
 
     /// Gives each computation the table that its basis names, if this device is responsible for it and holds it.
     fn attach_tables(&self, runtime: &Runtime, computations: &mut Computations) {
         let (mesh, node) = (&runtime.environment.mesh, runtime.environment.node);
         let Ok(index) = mesh.get_regions().binary_search(&self.region) else { return };
-        for computation in computations.0.iter_mut().filter(|computation| !computation.regions.contains_key(&self.region)) {
+        for computation in
+            computations.0.iter_mut().filter(|computation| !computation.regions.contains_key(&self.region))
+        {
             if computation.get_committee(mesh, self.region).is_some_and(|committee| committee.contains(node))
                 && let Some((digest, read_s)) = computation.basis.tables.get(index)
                 && let Some(table) = self.replica.find_snapshot(runtime, *digest)
@@ -62,14 +75,24 @@ impl RegionRole {
         }
     }
 
-    pub fn handle_record(&mut self, runtime: &mut Runtime, computations: &mut Computations, signed: &Arc<Signed<Record>>, needs_receipt: bool) {
-        if self.is_current_member(runtime, runtime.environment.node) && self.leader.handle_record(runtime, signed, needs_receipt) {
+    pub fn handle_record(
+        &mut self,
+        runtime: &mut Runtime,
+        computations: &mut Computations,
+        signed: &Arc<Signed<Record>>,
+        needs_receipt: bool,
+    ) {
+        if self.is_current_member(runtime, runtime.environment.node)
+            && self.leader.handle_record(runtime, signed, needs_receipt)
+        {
             let node = signed.content.node;
             self.collector.handle_record(runtime, &self.leader, node);
             self.demand.handle_entry(runtime, node, &self.leader.get_entry(runtime, node));
-            let is_lagging = signed.content.presence.is_some_and(|presence| presence.round < runtime.get_next_round());
+            let is_lagging =
+                signed.content.presence.is_some_and(|presence| presence.round < runtime.get_next_round());
             if let Some(computation) = computations.find_latest(runtime).filter(|_| is_lagging)
-                && let Some(driver) = self.drivers.get_mut(&computation.digest).filter(|driver| driver.has_released())
+                && let Some(driver) =
+                    self.drivers.get_mut(&computation.digest).filter(|driver| driver.has_released())
             {
                 driver.serve_device(runtime, computation, node);
             }
@@ -77,15 +100,28 @@ impl RegionRole {
     }
 
     /// Sends `node` the outcomes of the decided rounds. If the latest is not held, only a new round can give it one.
-    pub fn handle_fetch(&mut self, runtime: &mut Runtime, computations: &mut Computations, node: NodeId, is_repetition: bool) {
+    pub fn handle_fetch(
+        &mut self,
+        runtime: &mut Runtime,
+        computations: &mut Computations,
+        node: NodeId,
+        is_repetition: bool,
+    ) {
         self.attach_tables(runtime, computations);
         for computation in computations.0.iter().filter(|computation| computation.decision.is_some()) {
-            self.drivers.entry(computation.digest).or_insert_with(|| Driver::new(self.region)).serve_device(runtime, computation, node);
+            self.drivers.entry(computation.digest).or_insert_with(|| Driver::new(self.region)).serve_device(
+                runtime,
+                computation,
+                node,
+            );
         }
         let mesh = runtime.environment.mesh.clone();
         let is_held = computations.find_latest(runtime).is_some_and(|computation| {
-            let stall_time = computation.get_iteration_time(&runtime.environment) + runtime.environment.timing.get_phase_timeout();
-            computation.regions.contains_key(&self.region) && (computation.evaluator.is_complete() || runtime.environment.now < computation.last_progress + stall_time)
+            let stall_time = computation.get_iteration_time(&runtime.environment)
+                + runtime.environment.timing.get_phase_timeout();
+            computation.regions.contains_key(&self.region)
+                && (computation.evaluator.is_complete()
+                    || runtime.environment.now < computation.last_progress + stall_time)
         });
         if is_held || runtime.get_chain().get_latest_proposal(&mesh).basis_round == mesh.get_base_round() {
             let notice = self.collector.sign_notice(runtime);
@@ -100,29 +136,56 @@ impl RegionRole {
         self.replica.handle_handover_certificate(runtime, certificate);
     }
 
-    fn handle_table_request(&mut self, runtime: &mut Runtime, header: &mut RequestHeader, request: &TableRequest) -> Verdict {
+    fn handle_table_request(
+        &mut self,
+        runtime: &mut Runtime,
+        header: &mut RequestHeader,
+        request: &TableRequest,
+    ) -> Verdict {
         let (mesh, region) = (runtime.environment.mesh.clone(), self.region);
-        let list_nodes = |nodes: &NodeSet| -> Vec<NodeId> { nodes.iter().take_while(|node| mesh.has_node(*node) && mesh.is_in_zone(*node, region)).collect() };
+        let list_nodes = |nodes: &NodeSet| -> Vec<NodeId> {
+            nodes.iter().take_while(|node| mesh.has_node(*node) && mesh.is_in_zone(*node, region)).collect()
+        };
         match request {
             _ if !self.is_current_member(runtime, header.author) => return Verdict::Deferred,
-            TableRequest::Entries { records, is_reply: true, .. } => self.leader.handle_newer_records(runtime, records),
-            TableRequest::Entries { nodes, records, .. } => self.replica.handle_entries(runtime, header.author, &list_nodes(nodes), records),
-            TableRequest::Inventory { nodes, hashes } => self.leader.handle_inventory(runtime, header, &list_nodes(nodes), hashes),
-            TableRequest::Write { round, nodes, has_new_input } => return self.replica.handle_write(runtime, header, *round, &list_nodes(nodes), *has_new_input),
-            TableRequest::Read { collection, read_s } => return self.replica.handle_read(runtime, header, collection, *read_s),
-            TableRequest::HandOver { handover, earlier } => return self.replica.handle_handover(runtime, header, handover, earlier),
+            TableRequest::Entries { records, is_reply: true, .. } => {
+                self.leader.handle_newer_records(runtime, records)
+            }
+            TableRequest::Entries { nodes, records, .. } => {
+                self.replica.handle_entries(runtime, header.author, &list_nodes(nodes), records)
+            }
+            TableRequest::Inventory { nodes, hashes } => {
+                self.leader.handle_inventory(runtime, header, &list_nodes(nodes), hashes)
+            }
+            TableRequest::Write { round, nodes, has_new_input } => {
+                return self.replica.handle_write(runtime, header, *round, &list_nodes(nodes), *has_new_input);
+            }
+            TableRequest::Read { collection, read_s } => {
+                return self.replica.handle_read(runtime, header, collection, *read_s);
+            }
+            TableRequest::HandOver { handover, earlier } => {
+                return self.replica.handle_handover(runtime, header, handover, earlier);
+            }
         }
         Verdict::Done
     }
 
     /// Handles a request that names this region.
-    pub fn handle_request(&mut self, runtime: &mut Runtime, computations: &mut Computations, header: &mut RequestHeader, body: &RequestBody) -> Verdict {
+    pub fn handle_request(
+        &mut self,
+        runtime: &mut Runtime,
+        computations: &mut Computations,
+        header: &mut RequestHeader,
+        body: &RequestBody,
+    ) -> Verdict {
         self.attach_tables(runtime, computations);
-        let (environment, mesh, region) = (&runtime.environment, runtime.environment.mesh.clone(), self.region);
+        let (environment, mesh, region) =
+            (&runtime.environment, runtime.environment.mesh.clone(), self.region);
         let statement = match body {
             RequestBody::Table(_, request) => return self.handle_table_request(runtime, header, request),
             RequestBody::Collect { collection, missing, .. } => {
-                let is_valid = runtime.get_configuration().list_proposers().contains(&header.author) && missing.is_within(&mesh);
+                let is_valid = runtime.get_configuration().list_proposers().contains(&header.author)
+                    && missing.is_within(&mesh);
                 return match is_valid && self.is_current_member(runtime, environment.node) {
                     true => self.collector.handle_collect(runtime, &self.leader, header, collection, missing),
                     false => Verdict::Deferred,
@@ -131,45 +194,71 @@ impl RegionRole {
             RequestBody::Advance { basis, conclusion_count } => {
                 let Some(computation) = computations.find_by_basis(*basis) else { return Verdict::Deferred };
                 if computation.configuration.list_proposers().contains(&header.author) {
-                    self.drivers.entry(*basis).or_insert_with(|| Driver::new(region)).handle_advance(runtime, computation, header, *conclusion_count);
+                    self.drivers.entry(*basis).or_insert_with(|| Driver::new(region)).handle_advance(
+                        runtime,
+                        computation,
+                        header,
+                        *conclusion_count,
+                    );
                 }
                 return Verdict::Done;
             }
             RequestBody::Reduce { phase, commits, .. } => {
-                let Some(computation) = computations.find_by_phase(*phase) else { return computations.judge_idle_phase(*phase) };
+                let Some(computation) = computations.find_by_phase(*phase) else {
+                    return computations.judge_idle_phase(*phase);
+                };
                 let running = computation.find_phase(*phase).map(|(index, phase)| (index, phase.clone()));
-                let reduce = |(index, phase)| evaluate_cells(environment, computation, region).and_then(|()| reduce_region(environment, computation, region, (index, &phase), commits));
+                let reduce = |(index, phase)| {
+                    evaluate_cells(environment, computation, region).and_then(|()| {
+                        reduce_region(environment, computation, region, (index, &phase), commits)
+                    })
+                };
                 running.and_then(reduce).map(|aggregate| aggregate.get_digest(&mesh))
             }
             RequestBody::Release { basis, .. } => {
-                let outcome = computations.find_by_basis(*basis).and_then(|computation| build_outcome(environment, computation, region));
-                outcome.map(|(outcome, _)| outcome.get_digest(&mesh)).filter(|statement| *statement == header.statement)
+                let outcome = computations
+                    .find_by_basis(*basis)
+                    .and_then(|computation| build_outcome(environment, computation, region));
+                outcome.map(|(outcome, _)| outcome.get_digest(&mesh))
             }
             _ => return Verdict::Done,
         };
-        statement.map_or(Verdict::Deferred, |statement| {
-            runtime.send_vote(header.author, statement);
-            Verdict::Done
-        })
+        runtime.vote_if_expected(header, statement)
     }
 
     fn report_inputs(&self, runtime: &mut Runtime, computation: &Computation) {
-        let (mesh, header, Some(state)) = (&runtime.environment.mesh, &computation.basis.header, computation.regions.get(&self.region)) else { return };
+        let (mesh, header, Some(state)) =
+            (&runtime.environment.mesh, &computation.basis.header, computation.regions.get(&self.region))
+        else {
+            return;
+        };
         let nodes = mesh.get_zone_nodes(self.region);
-        let inputs = nodes.iter().map(|node| (*node, state.get_values(mesh, header, *node).map(Vec::from))).collect();
+        let inputs =
+            nodes.iter().map(|node| (*node, state.get_values(mesh, header, *node).map(Vec::from))).collect();
         let time = self.replica.find_read_time(state.table.compute_digest(nodes), header.round);
         // After a restart, only the wall clock of the read is known.
-        let fallback_age = runtime.environment.get_mesh_time().saturating_sub(crate::time::Duration::from_secs(header.inputs_fixed_s));
+        let fallback_age = runtime
+            .environment
+            .get_mesh_time()
+            .saturating_sub(crate::time::Duration::from_secs(header.inputs_fixed_s));
         let age = time.map_or(fallback_age, |time| runtime.environment.now - time);
         runtime.environment.events.push_back(Event::InputsRead { round: header.round, age, inputs });
     }
 
     /// Does the work that is due. Returns the nonce for the next round, if the region needs that round.
-    pub fn advance_role(&mut self, runtime: &mut Runtime, computations: &mut Computations) -> Option<Option<crate::wire::Nonce>> {
+    pub fn advance_role(
+        &mut self,
+        runtime: &mut Runtime,
+        computations: &mut Computations,
+    ) -> Option<Option<crate::wire::Nonce>> {
         self.attach_tables(runtime, computations);
         let mut drivers = core::mem::take(&mut self.drivers);
         drivers.retain(|digest, driver| {
-            let (Some(computation), had_released) = (computations.find_by_basis(*digest), driver.has_released()) else { return false };
+            let (Some(computation), had_released) =
+                (computations.find_by_basis(*digest), driver.has_released())
+            else {
+                return false;
+            };
             driver.advance_round(runtime, computation);
             if driver.has_released() && !had_released {
                 self.report_inputs(runtime, computation);
@@ -178,10 +267,16 @@ impl RegionRole {
         });
         self.drivers = drivers;
         let configuration = runtime.get_configuration();
-        let rank = runtime.find_rank(&configuration.get_terms(&runtime.environment.mesh, self.region)[0].committee.members)?;
+        let rank = runtime.find_rank(
+            &configuration.get_terms(&runtime.environment.mesh, self.region)[0].committee.members,
+        )?;
         // A handover that nobody waits for leaves the radio to the round that decided it.
-        let idle_time = computations.find_latest(runtime).map(|computation| computation.last_progress + runtime.environment.timing.get_phase_timeout());
-        let is_idle = rank == 0 && !self.leader.is_established(runtime) && idle_time.is_none_or(|time| runtime.environment.poll_deadline(time));
+        let idle_time = computations
+            .find_latest(runtime)
+            .map(|computation| computation.last_progress + runtime.environment.timing.get_phase_timeout());
+        let is_idle = rank == 0
+            && !self.leader.is_established(runtime)
+            && idle_time.is_none_or(|time| runtime.environment.poll_deadline(time));
         self.collector.advance_collection(runtime, &mut self.leader, is_idle);
         self.demand.poll_demand(runtime, computations, self.replica.get_last_input_time(), rank)
     }

@@ -31,7 +31,13 @@ pub(crate) struct RegionState {
 
 impl RegionState {
     pub fn new(table: Arc<Table>, read_s: u64) -> Self {
-        Self { table, read_s, reductions: VecDeque::new(), evaluated_stages: BTreeSet::new(), commits: BTreeMap::new() }
+        Self {
+            table,
+            read_s,
+            reductions: VecDeque::new(),
+            evaluated_stages: BTreeSet::new(),
+            commits: BTreeMap::new(),
+        }
     }
 
     pub fn drop_commits(&mut self, phase: Digest) {
@@ -52,7 +58,10 @@ pub(crate) fn build_members<'a>(
     nodes: &[NodeId],
 ) -> Result<Vec<Member<'a>>, StageError> {
     let build_member = |node: &NodeId| {
-        let state = computation.regions.get(&environment.mesh.get_node_region(*node)).ok_or("the region's table is not held")?;
+        let state = computation
+            .regions
+            .get(&environment.mesh.get_node_region(*node))
+            .ok_or("the region's table is not held")?;
         let values = state.get_values(&environment.mesh, &computation.basis.header, *node);
         computation.evaluator.build_member(environment, stage_index, *node, values)
     };
@@ -67,25 +76,35 @@ pub(super) fn reduce_region(
     (stage_index, phase): (usize, &Phase),
     commit_prefixes: &[[u8; 8]],
 ) -> Option<Aggregate> {
-    let (mesh, state, algorithm) = (&environment.mesh, computation.regions.get(&region)?, &*environment.stages[stage_index]);
-    let find_commit = |prefix| state.commits.get(prefix).map(|commit| &commit.content).filter(|commit| commit.phase == phase.id);
-    let commits: BTreeMap<u32, &Payload> =
-        commit_prefixes.iter().map(|prefix| find_commit(prefix).map(|commit| (commit.unit, &commit.payload))).collect::<Option<_>>()?;
+    let (mesh, state, algorithm) =
+        (&environment.mesh, computation.regions.get(&region)?, &*environment.stages[stage_index]);
+    let find_commit = |prefix| {
+        state.commits.get(prefix).map(|commit| &commit.content).filter(|commit| commit.phase == phase.id)
+    };
+    let commits: BTreeMap<u32, &Payload> = commit_prefixes
+        .iter()
+        .map(|prefix| find_commit(prefix).map(|commit| (commit.unit, &commit.payload)))
+        .collect::<Option<_>>()?;
     let context = computation.evaluator.get_context(mesh);
     let reduce_cell = |cell: ZoneId| {
         let nodes = Some(&mesh.get_zone(cell).members).filter(|nodes| !nodes.is_empty())?;
-        let units: Vec<u32> = match phase.query.iteration.as_ref().map(|plan| plan.placement.get_unit(mesh, cell)) {
-            None => Vec::new(),
-            Some(Some(zone)) => Vec::from([zone.0]),
-            Some(None) => nodes.iter().map(|node| node.0).collect(),
-        };
+        let units: Vec<u32> =
+            match phase.query.iteration.as_ref().map(|plan| plan.placement.get_unit(mesh, cell)) {
+                None => Vec::new(),
+                Some(Some(zone)) => Vec::from([zone.0]),
+                Some(None) => nodes.iter().map(|node| node.0).collect(),
+            };
         let commits: Vec<Option<&Payload>> = units.iter().map(|unit| commits.get(unit).copied()).collect();
         let members = build_members(environment, computation, stage_index, nodes);
-        Some(members.and_then(|members| algorithm.reduce_cell(&context, &phase.query, cell, &members, &commits)))
+        Some(
+            members
+                .and_then(|members| algorithm.reduce_cell(&context, &phase.query, cell, &members, &commits)),
+        )
     };
     let mut details = Details::new();
     let upward = reduce_tree((algorithm, &context, &phase.query), region, &reduce_cell, &mut details);
-    let digest = (phase.query.iteration.is_some() && !details.is_empty()).then(|| Digest::compute("details", &details));
+    let digest = (phase.query.iteration.is_some() && !details.is_empty())
+        .then(|| Digest::compute("details", &details));
     let reductions = &mut computation.regions.get_mut(&region)?.reductions;
     reductions.retain(|(key, _)| *key != (phase.id, digest));
     reductions.truncate(MAX_REDUCTIONS_PER_STAGE * environment.stages.len());
@@ -94,24 +113,54 @@ pub(super) fn reduce_region(
 }
 
 /// Computes the cell results of every finished stage. Returns `None` if the table or a detail is not held.
-pub(crate) fn evaluate_cells(environment: &Environment, computation: &mut Computation, region: ZoneId) -> Option<()> {
+pub(crate) fn evaluate_cells(
+    environment: &Environment,
+    computation: &mut Computation,
+    region: ZoneId,
+) -> Option<()> {
     let mesh = &environment.mesh;
     for stage_index in 0..environment.stages.len() {
         let is_evaluated = computation.regions.get(&region)?.evaluated_stages.contains(&stage_index);
-        let Some((phase, conclusion)) = computation.get_last_phase(stage_index).filter(|_| !is_evaluated).cloned() else { continue };
-        let key = (phase.id, conclusion.details.iter().find(|(zone, _)| *zone == region).map(|(_, digest)| *digest));
+        let Some((phase, conclusion)) =
+            computation.get_last_phase(stage_index).filter(|_| !is_evaluated).cloned()
+        else {
+            continue;
+        };
+        let key = (
+            phase.id,
+            conclusion.details.iter().find(|(zone, _)| *zone == region).map(|(_, digest)| *digest),
+        );
         let is_held = |state: &RegionState| state.reductions.iter().any(|(other, _)| *other == key);
         if phase.query.iteration.is_none() && !is_held(computation.regions.get(&region)?) {
             reduce_region(environment, computation, region, (stage_index, &phase), &[]);
         }
-        let own_details = computation.regions.get(&region)?.reductions.iter().find(|(other, _)| *other == key).map(|(_, details)| details);
+        let own_details = computation
+            .regions
+            .get(&region)?
+            .reductions
+            .iter()
+            .find(|(other, _)| *other == key)
+            .map(|(_, details)| details);
         let mut results = Vec::new();
-        if let (Ok(crate::stage::Step::Done(result)), true) = (&conclusion.step, key.1.is_some() || own_details.is_some_and(|details| !details.is_empty())) {
+        if let (Ok(crate::stage::Step::Done(result)), true) =
+            (&conclusion.step, key.1.is_some() || own_details.is_some_and(|details| !details.is_empty()))
+        {
             for cell in mesh.get_zone_cells(region) {
-                let find_detail = |zone| own_details?.get(&zone).or_else(|| computation.find_detail(&conclusion, zone)).map(|detail| &**detail);
-                let mut path: Vec<&Payload> = mesh.get_path_to_root(cell).map(find_detail).collect::<Option<_>>()?;
+                let find_detail = |zone| {
+                    own_details?
+                        .get(&zone)
+                        .or_else(|| computation.find_detail(&conclusion, zone))
+                        .map(|detail| &**detail)
+                };
+                let mut path: Vec<&Payload> =
+                    mesh.get_path_to_root(cell).map(find_detail).collect::<Option<_>>()?;
                 path.reverse();
-                let result = environment.stages[stage_index].evaluate_cell(&computation.evaluator.get_context(mesh), result, cell, &path);
+                let result = environment.stages[stage_index].evaluate_cell(
+                    &computation.evaluator.get_context(mesh),
+                    result,
+                    cell,
+                    &path,
+                );
                 results.push(((stage_index, cell), sanitize_result(result, Payload::is_valid)));
             }
         }
@@ -122,18 +171,38 @@ pub(crate) fn evaluate_cells(environment: &Environment, computation: &mut Comput
 }
 
 /// Returns the outcome of a decided round for the devices of `region`, and its parts.
-pub(super) fn build_outcome(environment: &Environment, computation: &mut Computation, region: ZoneId) -> Option<(Outcome, Vec<Arc<OutcomePart>>)> {
+pub(super) fn build_outcome(
+    environment: &Environment,
+    computation: &mut Computation,
+    region: ZoneId,
+) -> Option<(Outcome, Vec<Arc<OutcomePart>>)> {
     computation.decision.as_ref()?;
     evaluate_cells(environment, computation, region)?;
-    let (mesh, header, state) = (&environment.mesh, &computation.basis.header, computation.regions.get(&region)?);
-    let compute_tag = |node: &NodeId| header.compute_input_tag(*node, state.table.get_entry(*node).get_input(), state.get_values(mesh, header, *node).is_some());
+    let (mesh, header, state) =
+        (&environment.mesh, &computation.basis.header, computation.regions.get(&region)?);
+    let compute_tag = |node: &NodeId| {
+        header.compute_input_tag(
+            *node,
+            state.table.get_entry(*node).get_input(),
+            state.get_values(mesh, header, *node).is_some(),
+        )
+    };
     let (mut parts, mut part_bytes): (Vec<OutcomePart>, _) = (Vec::new(), 0);
     for cell in mesh.get_zone_cells(region) {
-        let results = (0..environment.stages.len()).map(|index| computation.evaluator.cell_results.get(&(index, cell)).cloned()).collect();
-        let outcome = CellOutcome { cell, input_tags: mesh.get_zone(cell).members.iter().map(compute_tag).collect(), results };
+        let results = (0..environment.stages.len())
+            .map(|index| computation.evaluator.cell_results.get(&(index, cell)).cloned())
+            .collect();
+        let outcome = CellOutcome {
+            cell,
+            input_tags: mesh.get_zone(cell).members.iter().map(compute_tag).collect(),
+            results,
+        };
         let byte_count = encode_value(&outcome).len();
         part_bytes += byte_count;
-        match parts.last_mut().filter(|part| part_bytes <= PART_BYTES && mesh.get_parent(part[0].cell) == mesh.get_parent(cell)) {
+        match parts
+            .last_mut()
+            .filter(|part| part_bytes <= PART_BYTES && mesh.get_parent(part[0].cell) == mesh.get_parent(cell))
+        {
             Some(part) => part.push(outcome),
             None => {
                 parts.push(Vec::from([outcome]));

@@ -9,7 +9,9 @@ use crate::pipeline::evaluator::Evaluator;
 use crate::replication::merge_surveys;
 use crate::runtime::Runtime;
 use crate::stage::{Payload, sanitize_result};
-use crate::wire::{Basis, Certified, Endorsement, Membership, NodeSet, Proposal, RoundHeader, Statement, Summary};
+use crate::wire::{
+    Basis, Certified, Endorsement, Membership, NodeSet, Proposal, RoundHeader, Statement, Summary,
+};
 use crate::{Mesh, ZoneId};
 
 /// The most devices that one proposal may pass over without a round, which bounds how far it can steer the selection.
@@ -24,7 +26,8 @@ pub(super) fn build_endorsement(mesh: &Mesh, proposal: &Proposal) -> Endorsement
 /// Returns the proposal that changes nothing but the configuration and the operator's values.
 pub(super) fn build_successor(runtime: &Runtime, configuration: Option<Configuration>) -> Proposal {
     let previous = runtime.get_chain().get_latest_proposal(&runtime.environment.mesh);
-    let (round, configuration) = (previous.round.get_next(), configuration.filter(|next| *next != *runtime.get_configuration()));
+    let (round, configuration) =
+        (previous.round.get_next(), configuration.filter(|next| *next != *runtime.get_configuration()));
     Proposal {
         round,
         basis: None,
@@ -37,14 +40,26 @@ pub(super) fn build_successor(runtime: &Runtime, configuration: Option<Configura
 }
 
 /// Returns the proposal that gives the `lost` regions new terms without the `failed` devices.
-pub(super) fn build_reconfiguration(runtime: &Runtime, lost: &[ZoneId], failed: &NodeSet) -> Option<Proposal> {
+pub(super) fn build_reconfiguration(
+    runtime: &Runtime,
+    lost: &[ZoneId],
+    failed: &NodeSet,
+) -> Option<Proposal> {
     let (mesh, current) = (&runtime.environment.mesh, runtime.get_configuration());
     let basis_round = runtime.get_chain().get_latest_proposal(mesh).basis_round;
     (basis_round > mesh.get_base_round() && failed.get_count() <= MAX_FAILED_COUNT).then_some(())?;
     let is_established = |term: &Term| term.first_round <= basis_round;
-    let replaced = current.replace_members(mesh, runtime.get_next_round(), &|node| failed.contains(node), &|region, _| lost.contains(&region), &is_established);
+    let replaced = current.replace_members(
+        mesh,
+        runtime.get_next_round(),
+        &|node| failed.contains(node),
+        &|region, _| lost.contains(&region),
+        &is_established,
+    );
     let mut next = Configuration::clone(&current);
-    for ((region, terms), replacement) in mesh.get_regions().iter().zip(&mut next.regions).zip(replaced.regions) {
+    for ((region, terms), replacement) in
+        mesh.get_regions().iter().zip(&mut next.regions).zip(replaced.regions)
+    {
         if lost.contains(region) && replacement.len() <= MAX_TERM_COUNT {
             *terms = replacement;
         }
@@ -52,7 +67,10 @@ pub(super) fn build_reconfiguration(runtime: &Runtime, lost: &[ZoneId], failed: 
     Some(build_successor(runtime, Some(next))).filter(|proposal| proposal.configuration.is_some())
 }
 
-pub(super) fn unite_sets(summaries: &[&Certified<Summary>], select: impl Fn(&Summary) -> &NodeSet) -> NodeSet {
+pub(super) fn unite_sets(
+    summaries: &[&Certified<Summary>],
+    select: impl Fn(&Summary) -> &NodeSet,
+) -> NodeSet {
     summaries.iter().flat_map(|summary| select(summary).iter()).collect()
 }
 
@@ -63,27 +81,55 @@ pub(super) fn has_quorum(mesh: &Mesh, absent_count: usize) -> bool {
 }
 
 /// Returns the round on one summary of each region, in which the missing devices are suspended.
-pub(super) fn build_round(runtime: &Runtime, summaries: &[&Certified<Summary>], root_index: u8) -> Option<(Proposal, Basis)> {
-    let (environment, mesh, collection) = (&runtime.environment, &runtime.environment.mesh, &summaries.first()?.collection);
+pub(super) fn build_round(
+    runtime: &Runtime,
+    summaries: &[&Certified<Summary>],
+    root_index: u8,
+) -> Option<(Proposal, Basis)> {
+    let (environment, mesh, collection) =
+        (&runtime.environment, &runtime.environment.mesh, &summaries.first()?.collection);
     let successor = build_successor(runtime, None);
-    let needs_roll_call = collection.binding_cycle.is_some() || collection.nonce.is_some() || mesh.get_policy().input_replicas == 0;
-    let (missing, abstaining) = (unite_sets(summaries, |summary| &summary.missing), unite_sets(summaries, |summary| &summary.abstaining));
+    let needs_roll_call = collection.binding_cycle.is_some()
+        || collection.nonce.is_some()
+        || mesh.get_policy().input_replicas == 0;
+    let (missing, abstaining) = (
+        unite_sets(summaries, |summary| &summary.missing),
+        unite_sets(summaries, |summary| &summary.abstaining),
+    );
     let membership = Membership {
         excluded: unite_sets(summaries, |summary| &summary.membership.excluded),
         suspended: collection.suspended.iter().chain(missing.iter()).take(mesh.get_node_count()).collect(),
         absent: unite_sets(summaries, |summary| &summary.membership.absent),
-        contributor_count: summaries.iter().fold(0, |count, summary| count.saturating_add(summary.membership.contributor_count)),
+        contributor_count: summaries
+            .iter()
+            .fold(0, |count, summary| count.saturating_add(summary.membership.contributor_count)),
     };
-    let is_valid = summaries.iter().map(|summary| (&summary.region, &summary.collection)).eq(mesh.get_regions().iter().map(|region| (region, collection)))
+    let is_valid = summaries
+        .iter()
+        .map(|summary| (&summary.region, &summary.collection))
+        .eq(mesh.get_regions().iter().map(|region| (region, collection)))
         && collection.round == successor.round
         && collection.suspended == successor.operator_values.suspension.1
-        && collection.roll_call_round == if needs_roll_call { collection.round } else { successor.roll_call_round }
+        && collection.roll_call_round
+            == if needs_roll_call { collection.round } else { successor.roll_call_round }
         && has_quorum(mesh, membership.absent.get_count() + missing.get_count());
     is_valid.then_some(())?;
-    let is_failed = |node| membership.excluded.contains(node) || membership.suspended.contains(node) || membership.absent.contains(node);
-    let needs_term = |_, term: &Term| term.committee.members.iter().any(|member| abstaining.contains(*member));
-    let configuration = runtime.get_configuration().replace_members(mesh, collection.round.get_next(), &is_failed, &needs_term, &|_| true);
-    let tables: Vec<(Digest, u64)> = summaries.iter().map(|summary| (summary.table, summary.read_s)).collect();
+    let is_failed = |node| {
+        membership.excluded.contains(node)
+            || membership.suspended.contains(node)
+            || membership.absent.contains(node)
+    };
+    let needs_term =
+        |_, term: &Term| term.committee.members.iter().any(|member| abstaining.contains(*member));
+    let configuration = runtime.get_configuration().replace_members(
+        mesh,
+        collection.round.get_next(),
+        &is_failed,
+        &needs_term,
+        &|_| true,
+    );
+    let tables: Vec<(Digest, u64)> =
+        summaries.iter().map(|summary| (summary.table, summary.read_s)).collect();
     let header = Arc::new(RoundHeader {
         round: collection.round,
         binding_cycle: collection.binding_cycle,
@@ -91,16 +137,30 @@ pub(super) fn build_round(runtime: &Runtime, summaries: &[&Certified<Summary>], 
         inputs_fixed_s: tables.iter().map(|(_, read_s)| *read_s).min()?,
         inputs: Digest::compute("tables", &tables),
         membership,
-        parameters: successor.operator_values.parameters.iter().map(|parameter| parameter.map(|(_, value)| value)).collect(),
+        parameters: successor
+            .operator_values
+            .parameters
+            .iter()
+            .map(|parameter| parameter.map(|(_, value)| value))
+            .collect(),
         suspension_version: successor.operator_values.suspension.0.0,
     });
     let evaluator = Evaluator::new(mesh, header.clone());
     let finish_survey = |stage_index: usize| {
         let terms = summaries.iter().filter_map(|summary| summary.surveys.get(stage_index)?.clone());
-        let (survey, total) = (environment.stages[stage_index].get_survey()?, merge_surveys(environment, stage_index, terms)?);
-        Some(sanitize_result(total.and_then(|total| survey.finish(&evaluator.get_context(mesh), total)), Payload::is_valid))
+        let (survey, total) =
+            (environment.stages[stage_index].get_survey()?, merge_surveys(environment, stage_index, terms)?);
+        Some(sanitize_result(
+            total.and_then(|total| survey.finish(&evaluator.get_context(mesh), total)),
+            Payload::is_valid,
+        ))
     };
-    let basis = Basis { header, tables, surveys: (0..environment.stages.len()).map(finish_survey).collect(), root_index };
+    let basis = Basis {
+        header,
+        tables,
+        surveys: (0..environment.stages.len()).map(finish_survey).collect(),
+        root_index,
+    };
     let proposal = Proposal {
         basis: Some(basis.get_digest(mesh)),
         binding_cycle: collection.binding_cycle,

@@ -1,0 +1,132 @@
+//! Maps the protocol's messages onto link slots and priorities.
+
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+
+use super::{AgentConfig, OutboundFilter};
+use crate::crypto::Digest;
+use crate::distribution::TransferMessage;
+use crate::link::{Links, PeerConfig, Priority};
+use crate::time::Duration;
+use crate::wire::{Envelope, Item, Message, RequestBody, TableRequest};
+use crate::{Instant, Mesh, NodeId};
+
+/// A multicast with this many devices ahead is worth spending bytes on for latency.
+const TRUNK_ROUTE_LENGTH: usize = 12;
+
+pub(super) struct LinkSlots {
+    pub links: Links,
+    /// The neighbor of each link.
+    pub neighbors: Vec<NodeId>,
+    pub filter: Option<Box<dyn OutboundFilter>>,
+}
+
+/// See `journal/priorities.md` for the measurements behind this table.
+fn get_priority(message: &Message) -> Priority {
+    match message {
+        Message::Configuration(_) => Priority::Background,
+        Message::Order(_) => Priority::Normal,
+        Message::Hello(_) | Message::Echo(_) | Message::LinkReport(..) | Message::Iterate(_) => {
+            Priority::Urgent
+        }
+        Message::Routed(Envelope { is_repetition: true, .. }) => Priority::Urgent,
+        Message::Routed(Envelope { item, route, .. }) => match item {
+            Item::Nonce(_)
+            | Item::WriteReceipt(_)
+            | Item::Attestation(..)
+            | Item::FetchOutcome
+            | Item::OwnRecords(_) => Priority::Normal,
+            Item::Record { .. }
+            | Item::Confirmation(_)
+            | Item::Decision(_)
+            | Item::Vote(_)
+            | Item::Commit(_) => Priority::Urgent,
+            Item::Request(signed)
+                if matches!(signed.content.body, RequestBody::Table(_, TableRequest::Entries { .. })) =>
+            {
+                Priority::Urgent
+            }
+            Item::Outcome(..) if route.len() < TRUNK_ROUTE_LENGTH => Priority::Urgent,
+            _ => Priority::Critical,
+        },
+    }
+}
+
+/// Returns the link slot of `message`. A newer message replaces an unsent one in the same slot.
+fn get_slot_key(message: &Message) -> u64 {
+    let digest = match message {
+        Message::Hello(_) => return 0,
+        Message::Echo(_) => return 1,
+        Message::Configuration(_) => return 2,
+        Message::LinkReport(report, _) => Digest::compute("report slot", &report.content.node),
+        Message::Order(order) => Digest::compute("order slot", &order.get_key()),
+        Message::Iterate(iterate) => Digest::compute("iterate slot", &(iterate.stage_index, iterate.units)),
+        Message::Routed(Envelope { item: Item::Iterate(signed), route, .. }) => {
+            Digest::compute("routed iterate slot", &(route, signed.content.stage_index, signed.content.units))
+        }
+        Message::Routed(Envelope { item, route, trail, .. }) => {
+            Digest::compute("item slot", &(route, trail, item))
+        }
+    };
+    digest.to_short()
+}
+
+impl LinkSlots {
+    pub fn new(config: &AgentConfig, now: Instant) -> Self {
+        let (manifest, neighbors) = (config.mesh.get_manifest(), config.mesh.get_neighbors(config.node));
+        let peers: Vec<PeerConfig> = neighbors
+            .iter()
+            .map(|neighbor| {
+                let link = &manifest.links[neighbor.link_index as usize];
+                PeerConfig {
+                    public_key: manifest.devices[neighbor.node.to_index()].link_key,
+                    expected_delay: Duration::from_micros((link.delay_ms * 1e3) as u64),
+                    expected_loss: link.loss,
+                }
+            })
+            .collect();
+        Self {
+            links: Links::new(manifest.radio, config.keys.link_secret, &peers, config.seed, now),
+            neighbors: neighbors.iter().map(|neighbor| neighbor.node).collect(),
+            filter: None,
+        }
+    }
+
+    pub fn get_link_index(&self, neighbor: NodeId) -> Option<usize> {
+        self.neighbors.iter().position(|other| *other == neighbor)
+    }
+
+    pub fn send_message(&mut self, now: Instant, mesh: &Mesh, index: usize, message: Message) {
+        let (mut slot_key, priority) = (get_slot_key(&message), get_priority(&message));
+        let messages = match &mut self.filter {
+            Some(filter) => filter.filter_message(now, self.neighbors[index], message),
+            None => Vec::from([message]),
+        };
+        for message in messages {
+            self.links.send_message(now, index, slot_key, priority, message.encode(mesh).into());
+            slot_key = Digest::compute("next slot", &slot_key).to_short();
+        }
+    }
+
+    pub fn send_transfer_message(&mut self, now: Instant, index: usize, message: TransferMessage) {
+        let messages = match &mut self.filter {
+            Some(filter) => filter.filter_transfer_message(message),
+            None => Vec::from([message]),
+        };
+        for message in messages {
+            let (slot_key, priority) = message.get_link_slot();
+            self.links.send_message(now, index, slot_key, priority, message.encode().into());
+        }
+    }
+
+    /// Removes the envelopes that wait on a link, so that they can take a detour.
+    pub fn take_envelopes(&mut self, mesh: &Mesh, index: usize) -> Vec<Envelope> {
+        let mut envelopes = Vec::new();
+        self.links.take_pending_messages(index, |bytes| {
+            let Ok(Message::Routed(envelope)) = Message::decode(mesh, bytes) else { return false };
+            envelopes.push(envelope);
+            true
+        });
+        envelopes
+    }
+}

@@ -1,0 +1,148 @@
+//! The agent's calls for applications: submissions, answers and the status.
+
+use alloc::vec::Vec;
+
+use super::{Agent, NeighborStatus, Status, Ticket};
+use crate::input::{InputError, Order, SignedParameter, SignedSuspension, validate_input};
+use crate::time::Duration;
+use crate::wire::Reading;
+use crate::{Answer, Instant, Round};
+
+impl Agent {
+    fn submit_reading(&mut self, now: Instant, values: Option<Vec<f64>>) -> Ticket {
+        let runtime = &mut self.protocol.runtime;
+        runtime.environment.now = now;
+        runtime.store.submit_reading(Reading::new(values, runtime.environment.get_mesh_time().as_secs()))
+    }
+
+    /// Submits an input, in the order of the workflow's fields. An [`Event::Submission`](super::Event::Submission)
+    /// follows when it is stored, and another when it is acknowledged.
+    pub fn submit_input(&mut self, now: Instant, values: &[f64]) -> Result<Ticket, InputError> {
+        validate_input(self.get_mesh(), self.get_node(), values)?;
+        Ok(self.submit_reading(now, Some(values.into())))
+    }
+
+    /// Replaces the input by none, as a submission like any other.
+    pub fn delete_input(&mut self, now: Instant) -> Ticket {
+        self.submit_reading(now, None)
+    }
+
+    fn submit_order(&mut self, now: Instant, order: Order) -> Result<Ticket, InputError> {
+        let runtime = &mut self.protocol.runtime;
+        runtime.environment.now = now;
+        order.validate(&runtime.environment.mesh, &*runtime.environment.verifier)?;
+        runtime.store.submit_order(order)
+    }
+
+    /// Submits a parameter. The same events follow as for an input.
+    pub fn submit_parameter(
+        &mut self,
+        now: Instant,
+        parameter: SignedParameter,
+    ) -> Result<Ticket, InputError> {
+        self.submit_order(now, Order::Parameter(parameter))
+    }
+
+    /// Submits the list of suspended devices. The same events follow as for a parameter.
+    pub fn submit_suspension(
+        &mut self,
+        now: Instant,
+        suspension: SignedSuspension,
+    ) -> Result<Ticket, InputError> {
+        self.submit_order(now, Order::Suspension(suspension))
+    }
+
+    /// Returns how long a client should wait for an acknowledgment in this mesh.
+    pub fn get_acknowledgment_timeout(&self) -> Duration {
+        self.protocol.runtime.environment.timing.get_round_timeout()
+    }
+
+    /// Tells the agent that a client waits for an answer that uses everything submitted here. That starts a round
+    /// even while inputs keep arriving elsewhere.
+    pub fn request_round(&mut self, now: Instant) {
+        self.run_protocol(now, |agent| {
+            agent.protocol.participant.add_waiting_client(&mut agent.protocol.runtime);
+            agent.protocol.runtime.environment.request_pass();
+        });
+    }
+
+    /// Starts rounds until one provably began after this call, and returns a token for [`Self::get_fresh_round`].
+    pub fn request_fresh_round(&mut self, now: Instant) -> u64 {
+        self.run_protocol(now, |agent| {
+            agent.protocol.runtime.environment.request_pass();
+            agent.protocol.participant.freshness.add_call()
+        })
+    }
+
+    /// Returns a round that provably began after the call that returned `token`, once there is one. All later
+    /// rounds did too.
+    pub fn get_fresh_round(&self, token: u64) -> Option<Round> {
+        self.protocol.participant.freshness.get_fresh_round(token)
+    }
+
+    /// Returns the current answer of each stage.
+    pub fn get_answers(&self) -> &[Answer] {
+        &self.protocol.participant.labels.answers
+    }
+
+    /// Returns each stage's answer in the binding round of the current cycle, or none while that round is not known.
+    /// A newer input does not make them partial.
+    pub fn get_binding_answers(&self) -> &[Answer] {
+        &self.protocol.participant.labels.binding_answers
+    }
+
+    /// Returns a stage's last settled answer in this boot.
+    pub fn get_last_settled_answer(&self, stage_index: usize) -> Option<&Answer> {
+        self.protocol.participant.labels.last_settled.get(stage_index)?.as_ref()
+    }
+
+    /// Returns a snapshot for diagnosis.
+    pub fn get_status(&self, now: Instant) -> Status {
+        let (runtime, participant, links) =
+            (&self.protocol.runtime, &self.protocol.participant, &self.slots.links);
+        let (environment, device, configuration) =
+            (&runtime.environment, runtime.get_device_state(), runtime.get_configuration());
+        let replicas = &configuration
+            .get_terms(&environment.mesh, environment.mesh.get_node_region(environment.node))[0]
+            .committee;
+        let reachable =
+            replicas.members.iter().filter(|member| runtime.transport.is_reachable(environment, **member));
+        let (reading, time) = (
+            device.reading.as_ref().filter(|reading| reading.values.is_some()),
+            environment.get_mesh_time() + (now - environment.now),
+        );
+        let neighbors =
+            runtime.transport.forwarder.neighbors.as_slice().iter().enumerate().map(|(index, neighbor)| {
+                NeighborStatus {
+                    node: neighbor.node,
+                    is_responsive: links.is_responsive(index),
+                    has_sent_corrupt_data: neighbor.has_sent_corrupt_data(),
+                    link: links.get_link_statistics(index),
+                }
+            });
+        let is_confirmed = participant.client.get_confirmed_incarnation().is_some();
+        Status {
+            round: Round(runtime.get_known_round().0 - 1),
+            incarnation: participant.client.get_incarnation(),
+            is_catching_up: !is_confirmed,
+            is_in_contact: is_confirmed && reachable.count() >= replicas.quorum.into(),
+            input: reading.and_then(|reading| reading.values.clone()),
+            input_age: reading.map(|reading| time.saturating_sub(Duration::from_secs(reading.submitted_s))),
+            stored_version: device.get_input().map(|input| input.version),
+            acknowledged_version: participant.client.get_acknowledged_version(),
+            parameters: device
+                .orders
+                .iter()
+                .filter_map(|order| {
+                    if let Order::Parameter(parameter) = order { Some(parameter.clone()) } else { None }
+                })
+                .collect(),
+            suspension: device.orders.iter().find_map(|order| {
+                if let Order::Suspension(list) = order { Some(list.clone()) } else { None }
+            }),
+            neighbors: neighbors.collect(),
+            pending_bytes: links.get_pending_bytes(),
+            configuration,
+        }
+    }
+}
