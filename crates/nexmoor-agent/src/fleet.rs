@@ -5,7 +5,6 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -71,7 +70,7 @@ pub(crate) struct Fleet {
     registry: Registry,
     /// The data directory, whose manifest has the same name and format as that of the device directory.
     directory: DeviceDirectory,
-    udp_address: Option<SocketAddr>,
+    udp_address: Option<String>,
     /// Holds at most one task, so that an older manifest never overwrites a newer one.
     writes: JoinSet<StoreOutcome>,
     stored: Option<RunnableManifest>,
@@ -98,7 +97,7 @@ impl Fleet {
             identity,
             registry: registry.clone(),
             directory: DeviceDirectory::new(&options.data_directory),
-            udp_address: options.udp_address,
+            udp_address: options.udp_address.clone(),
             writes: JoinSet::new(),
             stored: None,
             failure: None,

@@ -22,7 +22,7 @@ use crate::driver::Driver;
 use crate::fleet::Fleet;
 use crate::handle::AgentHandle;
 use crate::storage::{Store, Writer};
-use crate::udp::{UdpLinks, get_bind_address};
+use crate::udp::UdpLinks;
 use crate::{DEFAULT_API_ADDRESS, DeviceDirectory, DeviceName, FileError, Hooks};
 
 /// How long requests in progress, and then the last write, may delay a shutdown.
@@ -40,7 +40,7 @@ pub struct AgentOptions {
     /// The bearer token of the HTTP API, which is required unless `api_address` is a loopback address.
     pub api_token: Option<String>,
     /// The UDP address to bind, if not the device's address in the manifest.
-    pub udp_address: Option<SocketAddr>,
+    pub udp_address: Option<String>,
 }
 
 impl AgentOptions {
@@ -128,7 +128,7 @@ impl AgentServer {
         let (newest, manifest_damage) = fleet.read_newest_manifest(&options.device_directory)?;
         let config = AgentConfig { stored_state: recovery.state, ..fleet.build_config(newest)? };
         let (mesh, node) = (config.mesh.clone(), config.node);
-        let links = bind_links(options.udp_address, &hooks, &mesh, node)?;
+        let links = bind_links(options.udp_address.clone(), &hooks, &mesh, node)?;
         let listener = api::bind_listener(options.api_address).map_err(|cause| ServerError::Bind {
             socket: "HTTP API",
             address: options.api_address.to_string(),
@@ -188,14 +188,14 @@ impl AgentServer {
 }
 
 pub(crate) fn bind_links(
-    udp_address: Option<SocketAddr>,
+    udp_address: Option<String>,
     hooks: &dyn Hooks,
     mesh: &Mesh,
     node: NodeId,
 ) -> Result<UdpLinks, ServerError> {
-    let address = udp_address.map(|address| address.to_string()).or_else(|| hooks.get_address(mesh, node));
+    let address = udp_address.or_else(|| hooks.get_address(mesh, node));
     let address = address.ok_or_else(|| ServerError::MissingAddress(DeviceName::from_node(mesh, node).0))?;
-    let links = get_bind_address(&address).and_then(UdpLinks::bind);
+    let links = UdpLinks::bind(&address);
     links.map_err(|cause| ServerError::Bind { socket: "UDP socket", address, cause })
 }
 

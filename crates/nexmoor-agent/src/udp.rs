@@ -2,6 +2,9 @@
 //!
 //! A datagram is one frame, and its source address names the neighbor; the link layer authenticates it. Any
 //! send or receive error is a lost frame.
+//!
+//! The zone of a link-local address, as in `[fe80::1%wpan0]:4700`, names an interface of the device that has the
+//! address. So a socket that is bound to an interface sends through it, whatever the neighbor's zone is.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
@@ -19,15 +22,28 @@ pub(crate) struct UdpLinks {
     /// `None` once it is closed.
     socket: Option<UdpSocket>,
     local_address: SocketAddr,
+    /// The text of the bound address, if it has a zone.
+    zoned_address: Option<String>,
     neighbors: Vec<(NodeId, watch::Receiver<Option<SocketAddr>>)>,
     /// One task for each neighbor that has a host name. Dropping the set aborts them.
     resolvers: JoinSet<()>,
 }
 
+/// Splits `[ip%zone]:port` into the address without its zone, and `ip%zone`, which the system's resolver takes.
+fn split_zoned_address(address: &str) -> Option<(SocketAddr, &str)> {
+    let (host, port) = address.strip_prefix('[')?.split_once("]:")?;
+    Some((SocketAddr::new(host.split_once('%')?.0.parse().ok()?, port.parse().ok()?), host))
+}
+
 /// Returns the address to bind for a device whose manifest address is `address`.
-pub(crate) fn get_bind_address(address: &str) -> io::Result<SocketAddr> {
+fn get_bind_address(address: &str) -> io::Result<SocketAddr> {
     if let Ok(literal) = address.parse() {
         return Ok(literal);
+    }
+    if let Some((literal, host)) = split_zoned_address(address) {
+        let resolved = (host, literal.port()).to_socket_addrs().into_iter().flatten().next();
+        return resolved
+            .ok_or_else(|| io::Error::other("its zone is not a network interface of this device"));
     }
     // A host often resolves its own name to loopback, so only the IP version and the port are kept.
     let resolved = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
@@ -49,9 +65,16 @@ fn convert_address(local: SocketAddr, remote: SocketAddr) -> Option<SocketAddr> 
 
 async fn resolve_periodically(local: SocketAddr, address: String, sender: watch::Sender<Option<SocketAddr>>) {
     loop {
-        let candidates = lookup_host(&address).await.into_iter().flatten();
+        let candidates: Vec<_> = match split_zoned_address(&address) {
+            Some((literal, host)) => {
+                lookup_host((host, literal.port())).await.into_iter().flatten().collect()
+            }
+            None => lookup_host(&address).await.into_iter().flatten().collect(),
+        };
         // The lowest address is a stable choice when the resolver rotates its records.
-        if let Some(resolved) = candidates.filter_map(|remote| convert_address(local, remote)).min() {
+        if let Some(resolved) =
+            candidates.into_iter().filter_map(|remote| convert_address(local, remote)).min()
+        {
             sender.send_replace(Some(resolved));
         }
         let is_resolved = sender.borrow().is_some();
@@ -59,16 +82,41 @@ async fn resolve_periodically(local: SocketAddr, address: String, sender: watch:
     }
 }
 
+fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = UdpSocket::bind(address)?;
+    socket.set_nonblocking(true)?;
+    Ok(socket)
+}
+
 impl UdpLinks {
-    pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address)?;
-        socket.set_nonblocking(true)?;
+    pub fn bind(address: &str) -> io::Result<Self> {
+        let socket = bind_socket(get_bind_address(address)?)?;
         Ok(Self {
             local_address: socket.local_addr()?,
+            zoned_address: split_zoned_address(address).map(|_| address.into()),
             socket: Some(socket),
             neighbors: Vec::new(),
             resolvers: JoinSet::new(),
         })
+    }
+
+    /// Binds again if the zone's interface has a new index, as it does after its radio's daemon restarts.
+    fn rebind_socket(&mut self) -> io::Result<()> {
+        let Some(address) = self.zoned_address.as_deref().filter(|_| self.socket.is_some()) else {
+            return Ok(());
+        };
+        let mut current = get_bind_address(address)?;
+        current.set_port(self.local_address.port());
+        if current != self.local_address {
+            (self.socket, self.local_address) = (Some(bind_socket(current)?), current);
+        }
+        Ok(())
+    }
+
+    /// Returns the index of the interface that the socket is bound to, if any.
+    fn get_scope_id(&self) -> Option<u32> {
+        let SocketAddr::V6(local) = self.local_address else { return None };
+        Some(local.scope_id()).filter(|scope_id| *scope_id != 0)
     }
 
     /// Releases the address. Every later frame is lost.
@@ -89,7 +137,8 @@ impl UdpLinks {
         self.resolvers = JoinSet::new();
         self.neighbors.clear();
         for (node, address) in neighbors {
-            let literal = address.parse().ok();
+            let unzoned = self.get_scope_id().and(split_zoned_address(&address)).map(|parts| parts.0);
+            let literal = unzoned.or_else(|| address.parse().ok());
             let (sender, receiver) =
                 watch::channel(literal.and_then(|remote| convert_address(self.local_address, remote)));
             if literal.is_none() {
@@ -100,13 +149,24 @@ impl UdpLinks {
     }
 
     pub fn get_address(&self, neighbor: NodeId) -> Option<SocketAddr> {
-        self.neighbors.iter().find(|(node, _)| *node == neighbor).and_then(|(_, address)| *address.borrow())
+        let mut address = (*self.neighbors.iter().find(|(node, _)| *node == neighbor)?.1.borrow())?;
+        if let (SocketAddr::V6(remote), Some(scope_id)) = (&mut address, self.get_scope_id())
+            && remote.ip().is_unicast_link_local()
+        {
+            remote.set_scope_id(scope_id);
+        }
+        Some(address)
     }
 
     /// Returns whether the kernel accepted the frame.
-    pub fn send_frame(&self, neighbor: NodeId, frame: &[u8]) -> bool {
+    pub fn send_frame(&mut self, neighbor: NodeId, frame: &[u8]) -> bool {
         let route = self.socket.as_ref().zip(self.get_address(neighbor));
-        route.is_some_and(|(socket, address)| socket.send_to(frame, address).is_ok())
+        let is_sent = route.is_some_and(|(socket, address)| socket.send_to(frame, address).is_ok());
+        if !is_sent {
+            // If the interface or its address is still missing, the next frame retries.
+            let _ = self.rebind_socket();
+        }
+        is_sent
     }
 
     /// Returns the sender and length of the next datagram, or `None` unless there is one from a neighbor.
@@ -130,8 +190,8 @@ mod tests {
     }
 
     async fn exchange_frame(bind_address: &str, host: &str) {
-        let mut first = UdpLinks::bind(bind_address.parse().unwrap()).unwrap();
-        let mut second = UdpLinks::bind(bind_address.parse().unwrap()).unwrap();
+        let mut first = UdpLinks::bind(bind_address).unwrap();
+        let mut second = UdpLinks::bind(bind_address).unwrap();
         let format_address = |links: &UdpLinks| format!("{host}:{}", links.get_local_address().port());
         first.set_neighbors([(NodeId(2), format_address(&second))].into_iter());
         first.neighbors[0].1.wait_for(Option::is_some).await.unwrap();

@@ -25,7 +25,7 @@ pub(super) struct Arguments {
     token: TokenArguments,
     /// The UDP address to bind [default: the device's address in the manifest]
     #[arg(long, env = "NEXMOOR_UDP_ADDRESS", value_name = "IP:PORT")]
-    udp_address: Option<SocketAddr>,
+    udp_address: Option<String>,
     /// off, error, warn, info or debug
     #[arg(long, env = "NEXMOOR_LOG_LEVEL", value_name = "LEVEL", default_value = "info")]
     log_level: LevelFilter,

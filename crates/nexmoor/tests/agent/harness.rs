@@ -54,15 +54,19 @@ impl TestMesh {
     }
 
     pub fn with_settings(device_count: usize, settings: &[(&str, &str)]) -> Self {
-        let directory = TestDirectory::new();
-        let write_file = |name, content: &str| std::fs::write(directory.get_path(name), content).unwrap();
         // A random loopback address keeps parallel tests from taking a port while its agent is down.
         let [second, third, ..] = nexmoor::agent::generate_secret().unwrap();
         let sockets: Vec<_> = (0..device_count)
             .map(|_| UdpSocket::bind(format!("127.{second}.{third}.2:0")).unwrap())
             .collect();
-        let nodes =
-            (0..).zip(sockets).map(|(name, socket)| format!("{name},{}\n", socket.local_addr().unwrap()));
+        let addresses: Vec<_> = sockets.into_iter().map(|socket| socket.local_addr().unwrap()).collect();
+        Self::with_addresses(&addresses, settings)
+    }
+
+    pub fn with_addresses(addresses: &[impl std::fmt::Display], settings: &[(&str, &str)]) -> Self {
+        let (directory, device_count) = (TestDirectory::new(), addresses.len());
+        let write_file = |name, content: &str| std::fs::write(directory.get_path(name), content).unwrap();
+        let nodes = (0..).zip(addresses).map(|(name, address)| format!("{name},{address}\n"));
         write_file("nodes.csv", &format!("node_id,address\n{}", nodes.collect::<String>()));
         let link_count = if device_count > 2 { device_count } else { device_count - 1 };
         let links = (0..link_count).map(|index| format!("{index},{},0,1\n", (index + 1) % device_count));

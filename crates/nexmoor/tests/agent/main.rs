@@ -8,6 +8,7 @@ mod durability;
 mod fleet;
 mod harness;
 mod limits;
+mod link_local;
 mod pubsub;
 mod submissions;
 mod upgrade;
