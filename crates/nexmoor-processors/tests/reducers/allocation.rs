@@ -10,26 +10,19 @@ use num::{One, Zero};
 use rand::Rng;
 
 use crate::driver::{Driver, Inputs, StageRun};
-use crate::exact::{Exact, Response, check_bounds, solve_responses, to_exact};
+use crate::exact::{Exact, Response, check_bounds, find_level, to_exact};
 use crate::readings::{
     Distribution, IRRIGATION_FIELDS, build_level_workflow, compute_quota, create_generator,
 };
 
-const QUADRATIC: &str = "";
-const FAIRNESS: &str = "cost = 'proportional_fairness'";
+pub const QUADRATIC: &str = "";
+pub const FAIRNESS: &str = "cost = 'proportional_fairness'";
 
 fn run_workflow(workflow: &str, inputs: &Inputs, quota: f64) -> Result<StageRun, StageError> {
     Driver::new(workflow, inputs.len(), &build_registry()).unwrap().run_round(inputs, &[Some(quota)])
 }
 
-/// Checks `run` against the exact allocation for `get_demand`, and returns its largest relative error bound.
-fn check_shares(
-    run: &StageRun,
-    inputs: &Inputs,
-    quota: f64,
-    settings: &str,
-    get_demand: impl Fn(&[Exact]) -> Exact,
-) -> f64 {
+fn build_responses(inputs: &Inputs, settings: &str, get_demand: impl Fn(&[Exact]) -> Exact) -> Vec<Response> {
     let responses = inputs.iter().map(|input| {
         let values: Vec<Exact> =
             input.as_deref().unwrap_or(&[0.0, 1.0, 0.0, 0.0]).iter().copied().map(to_exact).collect();
@@ -39,24 +32,33 @@ fn check_shares(
             if settings.contains(FAIRNESS) { (Exact::zero(), weight) } else { (demand, weight.recip()) };
         Response { intercept, slope, lower, upper }
     });
-    let shares = solve_responses(&responses.collect::<Vec<_>>(), &to_exact(quota));
-    check_bounds(run.estimates.iter().zip(shares.chunks(1)), &format!("quota {quota}, {settings}"))
+    responses.collect()
 }
 
-fn check_level_shares(run: &StageRun, inputs: &Inputs, quota: f64, settings: &str, reference: &Exact) -> f64 {
-    check_shares(run, inputs, quota, settings, |values| {
+fn build_level_responses(inputs: &Inputs, settings: &str, reference: &Exact) -> Vec<Response> {
+    build_responses(inputs, settings, |values| {
         let fraction =
             (to_exact(0.5) + (reference - &values[0]) / to_exact(0.2)).clamp(Exact::zero(), Exact::one());
         &values[2] + (&values[3] - &values[2]) * fraction
     })
 }
 
+pub fn build_irrigation_responses(inputs: &Inputs, settings: &str) -> Vec<Response> {
+    let levels: Vec<Exact> = inputs.iter().flatten().map(|input| to_exact(input[0])).collect();
+    build_level_responses(inputs, settings, &(levels.iter().sum::<Exact>() / to_exact(levels.len() as f64)))
+}
+
+/// Checks `run` against the exact allocation for `responses`, and returns its largest relative error bound.
+fn check_shares(run: &StageRun, quota: f64, responses: &[Response]) -> f64 {
+    let level = find_level(responses, &to_exact(quota));
+    let shares: Vec<Exact> = responses.iter().map(|response| response.compute_share(&level)).collect();
+    check_bounds(run.estimates.iter().zip(shares.chunks(1)), &format!("quota {quota}"))
+}
+
 /// Runs the irrigation stages, asserts that their bounds hold, and returns the largest relative bound.
 fn check_irrigation_bounds(inputs: &Inputs, quota: f64, settings: &str) -> (StageRun, f64) {
     let run = run_workflow(&build_level_workflow(settings), inputs, quota).unwrap();
-    let levels: Vec<Exact> = inputs.iter().flatten().map(|input| to_exact(input[0])).collect();
-    let mean = levels.iter().sum::<Exact>() / to_exact(levels.len() as f64);
-    let bound = check_level_shares(&run, inputs, quota, settings, &mean);
+    let bound = check_shares(&run, quota, &build_irrigation_responses(inputs, settings));
     (run, bound)
 }
 
@@ -67,7 +69,7 @@ fn check_irrigation(inputs: &Inputs, quota: f64, settings: &str) -> StageRun {
     run
 }
 
-fn get_values(run: &StageRun) -> Vec<f64> {
+pub fn get_values(run: &StageRun) -> Vec<f64> {
     run.estimates.iter().map(|estimate| estimate.values[0]).collect()
 }
 
@@ -172,7 +174,10 @@ fn a_wrong_hint_costs_only_sweeps() {
         let quota = compute_quota(&inputs, 0.9);
         let run = run_workflow(&workflow, &inputs, quota).unwrap();
         let reference = inputs.iter().flatten().map(|input| input[0]).fold(0.0, f64::max);
-        assert!(check_level_shares(&run, &inputs, quota, QUADRATIC, &to_exact(reference)) < 1e-6);
+        assert!(
+            check_shares(&run, quota, &build_level_responses(&inputs, QUADRATIC, &to_exact(reference)))
+                < 1e-6
+        );
         assert!((2..=4).contains(&run.sweeps.len()), "{distribution:?}: {:?}", run.sweeps);
     }
 }
@@ -199,6 +204,33 @@ fn a_quota_of_the_minimums_gives_the_minimums() {
     assert_eq!(get_values(&check_irrigation(&inputs, 0.3, QUADRATIC)), [0.1, 0.0, 0.2]);
     let error = run_workflow(&build_level_workflow(""), &inputs, 0.3 - 1e-12).unwrap_err();
     assert_eq!(error.reason, Reason::Infeasible);
+}
+
+#[test]
+fn an_infeasible_quota_names_the_devices_that_cause_it() {
+    let mut inputs = vec![Some(vec![0.3, 1.0, 0.1, 900.0]); 100];
+    inputs[3] = Some(vec![0.3, 1.0, 70.0, 900.0]);
+    inputs[77] = Some(vec![0.3, 1.0, 500.0, 900.0]);
+    for (settings, quota, expected) in [
+        (QUADRATIC, 80.0, "they fit without device 77 (minimum 500)"),
+        ("method = 'bisection'", 45.0, "they fit without device 77 (minimum 500), device 3 (minimum 70)"),
+        (
+            FAIRNESS,
+            2.0,
+            "the largest: device 77 (minimum 500), device 3 (minimum 70), device 0 (minimum 0.1), device 1 \
+             (minimum 0.1), device 2 (minimum 0.1)",
+        ),
+    ] {
+        let error = run_workflow(&build_level_workflow(settings), &inputs, quota).unwrap_err();
+        assert_eq!(error.reason, Reason::Infeasible);
+        assert_eq!(
+            error.message,
+            format!("the minimums add up to 579.8, above quota_m3 = {quota}; {expected}")
+        );
+    }
+    inputs[77] = Some(vec![0.3, 1.0, 500.0, 6.0]);
+    let error = run_workflow(&build_level_workflow(""), &inputs, 1e4).unwrap_err();
+    assert_eq!(error.message, "the minimum 500 of device 77 exceeds its maximum 6");
 }
 
 #[test]
@@ -253,13 +285,15 @@ fn demand_comes_from_a_field_or_an_upstream_stage() {
             quota,
         )
         .unwrap();
-        assert!(check_shares(&run, &inputs, quota, cost, |values| values[0].clone()) < 1e-9);
+        assert!(
+            check_shares(&run, quota, &build_responses(&inputs, cost, |values| values[0].clone())) < 1e-9
+        );
         assert_eq!(run.sweeps.len(), 1);
 
         let settings = format!("upstream = ['mean_moisture']\ndemand = 'mean_moisture'\n{cost}");
         let run = run_workflow(&build_direct_workflow("allocation", &settings), &inputs, quota).unwrap();
         let mean = inputs.iter().flatten().map(|input| to_exact(input[0])).sum::<Exact>() / to_exact(80.0);
-        assert!(check_shares(&run, &inputs, quota, cost, |_| mean.clone()) < 1e-9);
+        assert!(check_shares(&run, quota, &build_responses(&inputs, cost, |_| mean.clone())) < 1e-9);
         assert_eq!(run.sweeps.len(), 2);
     }
 }

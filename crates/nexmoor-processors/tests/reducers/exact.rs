@@ -35,7 +35,8 @@ pub fn check_bounds<'a>(
     largest_bound
 }
 
-/// share = clamp(intercept + slope * t, lower, upper), with a positive slope.
+/// share = clamp(intercept + slope * level, lower, upper), with a positive slope.
+#[derive(Clone)]
 pub struct Response {
     pub intercept: Exact,
     pub slope: Exact,
@@ -43,18 +44,16 @@ pub struct Response {
     pub upper: Exact,
 }
 
-/// Returns the shares at the `t` where they add up to `quota`, or the nearest limit, by sorting the breakpoints.
-pub fn solve_responses(responses: &[Response], quota: &Exact) -> Vec<Exact> {
-    let compute_shares = |t: &Exact| -> Vec<Exact> {
-        responses
-            .iter()
-            .map(|response| {
-                (&response.intercept + &response.slope * t)
-                    .clamp(response.lower.clone(), response.upper.clone())
-            })
-            .collect()
-    };
-    let compute_total = |t: &Exact| compute_shares(t).iter().sum::<Exact>();
+impl Response {
+    pub fn compute_share(&self, level: &Exact) -> Exact {
+        (&self.intercept + &self.slope * level).clamp(self.lower.clone(), self.upper.clone())
+    }
+}
+
+/// Returns the level at which the shares add up to `quota`, or the nearest limit, by sorting the breakpoints.
+pub fn find_level(responses: &[Response], quota: &Exact) -> Exact {
+    let compute_total =
+        |level: &Exact| responses.iter().map(|response| response.compute_share(level)).sum::<Exact>();
     let breakpoints = responses.iter().flat_map(|response| {
         [&response.lower, &response.upper].map(|limit| (limit - &response.intercept) / &response.slope)
     });
@@ -63,9 +62,9 @@ pub fn solve_responses(responses: &[Response], quota: &Exact) -> Vec<Exact> {
     breakpoints.dedup();
     let index = breakpoints.partition_point(|t| compute_total(t) < *quota);
     if index == 0 || index == breakpoints.len() {
-        return compute_shares(&breakpoints[index.saturating_sub(1)]);
+        return breakpoints[index.saturating_sub(1)].clone();
     }
     let (low, high) = (&breakpoints[index - 1], &breakpoints[index]);
     let (low_total, high_total) = (compute_total(low), compute_total(high));
-    compute_shares(&(low + (high - low) * (quota - &low_total) / (high_total - &low_total)))
+    low + (high - low) * (quota - &low_total) / (high_total - &low_total)
 }

@@ -2,6 +2,8 @@
 
 mod allocation;
 mod ball;
+mod caps;
+mod districts;
 mod driver;
 mod exact;
 mod readings;

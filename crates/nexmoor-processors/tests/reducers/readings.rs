@@ -121,12 +121,17 @@ impl Distribution {
     }
 }
 
-/// Returns the quota that lies `fraction` of the way from the sum of the minimums to the sum of the demands.
-pub fn compute_quota(inputs: &[Option<Vec<f64>>], fraction: f64) -> f64 {
+/// Returns the shares that lie `fraction` of the way from each device's minimum to its demand.
+pub fn compute_shares(inputs: &[Option<Vec<f64>>], fraction: f64) -> Vec<f64> {
     let readings = || inputs.iter().flatten();
     let mean = readings().map(|reading| reading[0]).sum::<f64>() / readings().count() as f64;
-    let shares = readings().map(|reading| {
+    let compute_share = |reading: &Vec<f64>| {
         reading[2] + fraction * (reading[3] - reading[2]) * (0.5 + (mean - reading[0]) / 0.2).clamp(0.0, 1.0)
-    });
-    shares.sum()
+    };
+    inputs.iter().map(|input| input.as_ref().map_or(0.0, compute_share)).collect()
+}
+
+/// Returns the quota that lies `fraction` of the way from the sum of the minimums to the sum of the demands.
+pub fn compute_quota(inputs: &[Option<Vec<f64>>], fraction: f64) -> f64 {
+    compute_shares(inputs, fraction).iter().sum()
 }

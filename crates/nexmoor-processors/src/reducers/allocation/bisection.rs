@@ -1,11 +1,13 @@
 //! Finds the price for any [`ConvexCost`], by evaluating the total share at several prices in each sweep.
 
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::ops::Add;
 
 use nexmoor_core::stage::{Context, Estimate, Member, Outcome, Reducer, StageError};
 
 use super::bracket::Bracket;
+use super::groups::ROOT_GROUP;
 use super::solution::{Price, Solution, Totals, get_target_error};
 use super::{Claim, ConvexCost, Problem};
 use crate::reducers::Ball;
@@ -15,7 +17,7 @@ use crate::reducers::statistic::merge_elements;
 const MAX_HALVING_COUNT: usize = 80;
 
 pub(super) struct Bisection<C> {
-    pub problem: Problem,
+    pub problem: Arc<Problem>,
     pub cost: C,
 }
 
@@ -70,11 +72,11 @@ impl<C: ConvexCost> Reducer for Bisection<C> {
 
     fn map(
         &self,
-        _: &Context<'_>,
+        context: &Context<'_>,
         query: &Self::Query,
         member: &Member<'_>,
     ) -> Result<Self::Term, StageError> {
-        let claim = self.problem.read_claim(member)?;
+        let claim = self.problem.read_claim(context, member)?;
         let totals =
             Totals { lowest: claim.minimum, highest: self.compute_share(member, &claim, Ball::ZERO)? };
         let shares = list_prices(query.as_ref())
@@ -93,7 +95,7 @@ impl<C: ConvexCost> Reducer for Bisection<C> {
         query: Self::Query,
         (totals, shares): Self::Term,
     ) -> Result<Outcome<Self::Query, Solution>, StageError> {
-        let quota = context.get_parameter(self.problem.quota_index)?;
+        let quota = self.problem.get_cap(context, ROOT_GROUP)?;
         if let Some(solution) = totals.solve_at_limits(context, quota)? {
             return Ok(Outcome::Done(solution));
         }
@@ -127,11 +129,11 @@ impl<C: ConvexCost> Reducer for Bisection<C> {
 
     fn evaluate(
         &self,
-        _: &Context<'_>,
+        context: &Context<'_>,
         solution: Solution,
         member: &Member<'_>,
     ) -> Result<Estimate, StageError> {
-        solution.evaluate_share(&self.problem, member, "bisection", |claim, price| {
+        solution.evaluate_share(context, &self.problem, member, "bisection", |claim, price| {
             self.compute_share(member, claim, if let Price::At(price) = price { price } else { Ball::ZERO })
         })
     }

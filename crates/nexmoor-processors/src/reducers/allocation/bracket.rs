@@ -15,7 +15,7 @@ const ESTIMATE_SHIFTS: [u32; 5] = [2, 4, 7, 11, 16];
 /// 32 powers of 2, as a number of `f64` values. No estimate is expected to be further off.
 const MAX_ESTIMATE_SPAN: u64 = 32 << 52;
 /// Products of this price with a weight or a share do not overflow.
-const HIGHEST_PRICE: f64 = 1e150;
+pub(super) const HIGHEST_PRICE: f64 = 1e150;
 
 /// The excess is a non-increasing function of the price that is 0 at the optimal price.
 #[derive(Clone, Copy)]

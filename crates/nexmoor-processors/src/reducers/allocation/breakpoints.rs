@@ -4,12 +4,14 @@
 //! the root is not in it, the next sweep centers on a Newton step and also probes the remaining bracket. The window
 //! decides only how many sweeps are needed: every result is proven from the summary alone.
 
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use nexmoor_core::stage::{
     Context, Estimate, Member, Outcome, Payload, PayloadValue, Reducer, StageError, Survey,
 };
 
+use super::groups::ROOT_GROUP;
 use super::problem::{Demand, LevelRule};
 use super::sketch::{Hint, Sketch};
 use super::solution::{Price, Solution, get_target_error};
@@ -19,7 +21,7 @@ use crate::reducers::Ball;
 use crate::reducers::short_real::ShortPair;
 
 pub(super) struct BreakpointSearch {
-    pub problem: Problem,
+    pub problem: Arc<Problem>,
     pub cost: BuiltInCost,
 }
 
@@ -123,12 +125,12 @@ impl BreakpointSearch {
         (is_known && rule.reference.has_upstream() && self.cost == BuiltInCost::Quadratic).then_some(rule)
     }
 
-    fn sketch_claim(&self, member: &Member<'_>) -> Result<Sketch, StageError> {
-        Ok(Sketch::from_ramp(&self.cost.build_ramp(&self.problem.read_claim(member)?)?, None))
+    fn sketch_claim(&self, context: &Context<'_>, member: &Member<'_>) -> Result<Sketch, StageError> {
+        Ok(Sketch::from_ramp(&self.cost.build_ramp(&self.problem.read_claim(context, member)?)?, None))
     }
 
     fn compute_hint(&self, context: &Context<'_>, sketch: &Sketch) -> Result<Hint, StageError> {
-        let quota = context.get_parameter(self.problem.quota_index)?;
+        let quota = self.problem.get_cap(context, ROOT_GROUP)?;
         Ok(sketch.compute_hint(quota, self.cost.get_excess_sign(), context.contributor_count))
     }
 
@@ -138,7 +140,7 @@ impl BreakpointSearch {
         window: &Window,
         summary: &Summary,
     ) -> Result<Outcome<Option<Window>, Solution>, StageError> {
-        let quota = context.get_parameter(self.problem.quota_index)?;
+        let quota = self.problem.get_cap(context, ROOT_GROUP)?;
         if let Some(solution) = summary.totals.solve_at_limits(context, quota)? {
             return Ok(Outcome::Done(solution));
         }
@@ -165,11 +167,11 @@ impl BreakpointSearch {
 }
 
 impl Survey for BreakpointSearch {
-    fn map(&self, _: &Context<'_>, member: &Member<'_>) -> Result<Payload, StageError> {
+    fn map(&self, context: &Context<'_>, member: &Member<'_>) -> Result<Payload, StageError> {
         let Some(rule) = self.get_sketchable_rule() else {
-            return Ok(self.sketch_claim(member)?.to_payload());
+            return Ok(self.sketch_claim(context, member)?.to_payload());
         };
-        let ramp = self.cost.build_ramp(&self.problem.read_limits(member)?)?;
+        let ramp = self.cost.build_ramp(&self.problem.read_limits(context, member)?)?;
         Ok(Sketch::from_ramp(&ramp, Some(rule.level.read_scalar(member)?.value / rule.ramp_width))
             .to_payload())
     }
@@ -196,20 +198,23 @@ impl Reducer for BreakpointSearch {
     }
 
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Option<Window>, StageError> {
-        context.get_parameter(self.problem.quota_index)?;
+        self.problem.get_cap(context, ROOT_GROUP)?;
         Ok(survey.map(Hint::from_payload).transpose()?.map(|hint| hint.to_window(context.contributor_count)))
     }
 
     fn map(
         &self,
-        _: &Context<'_>,
+        context: &Context<'_>,
         query: &Option<Window>,
         member: &Member<'_>,
     ) -> Result<Self::Term, StageError> {
-        let Some(window) = query else { return Ok((Some(self.sketch_claim(member)?), None)) };
+        let Some(window) = query else { return Ok((Some(self.sketch_claim(context, member)?), None)) };
         Ok((
             None,
-            Some(Summary::from_ramp(&self.cost.build_ramp(&self.problem.read_claim(member)?)?, window)),
+            Some(Summary::from_ramp(
+                &self.cost.build_ramp(&self.problem.read_claim(context, member)?)?,
+                window,
+            )),
         ))
     }
 
@@ -243,11 +248,11 @@ impl Reducer for BreakpointSearch {
 
     fn evaluate(
         &self,
-        _: &Context<'_>,
+        context: &Context<'_>,
         solution: Solution,
         member: &Member<'_>,
     ) -> Result<Estimate, StageError> {
-        solution.evaluate_share(&self.problem, member, "breakpoints", |claim, price| {
+        solution.evaluate_share(context, &self.problem, member, "breakpoints", |claim, price| {
             let ramp = self.cost.build_ramp(claim)?;
             Ok(if let Price::At(price) = price { ramp.compute_share(price) } else { ramp.upper })
         })

@@ -7,8 +7,11 @@
 mod bisection;
 mod bracket;
 mod breakpoints;
+mod caps;
 mod cost;
 mod grid;
+mod groups;
+mod infeasibility;
 mod problem;
 mod ramp;
 mod sketch;
@@ -23,7 +26,9 @@ use nexmoor_core::stage::{Algorithm, Reducer, SettingError, Settings};
 
 use self::bisection::Bisection;
 use self::breakpoints::BreakpointSearch;
+use self::caps::CappedAllocation;
 pub use self::cost::{BuiltInCost, ConvexCost};
+use self::infeasibility::DiagnosedAllocation;
 pub use self::problem::Claim;
 use self::problem::Problem;
 
@@ -37,15 +42,30 @@ pub(super) fn build_allocation(mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn 
     if settings.get_choice("method", &[("breakpoints", false), ("bisection", true)])?.unwrap_or(false) {
         return build_allocation_with_cost(settings, cost);
     }
-    Ok(BreakpointSearch { problem: Problem::from_settings(settings)?, cost }.into_algorithm(spec))
+    let problem = Arc::new(Problem::from_settings(settings)?);
+    let method: Arc<dyn Algorithm> = if problem.tree.has_caps() {
+        Arc::new(CappedAllocation { problem: problem.clone(), cost })
+    } else {
+        BreakpointSearch { problem: problem.clone(), cost }.into_algorithm(spec)
+    };
+    Ok(Arc::new(DiagnosedAllocation { problem, method }))
 }
 
 /// Builds an allocation stage with any separable convex cost. Read the cost's own keys from `settings` first;
-/// this function reads those of `allocation`, except `cost` and `method`, and refuses all others.
+/// this function reads those of `allocation`, except `caps`, `cost` and `method`, and refuses all others.
 pub fn build_allocation_with_cost(
     settings: Settings<'_>,
     cost: impl ConvexCost,
 ) -> Result<Arc<dyn Algorithm>, SettingError> {
     let spec = settings.get_spec();
-    Ok(Bisection { problem: Problem::from_settings(settings)?, cost }.into_algorithm(spec))
+    let problem = Arc::new(Problem::from_settings(settings)?);
+    if problem.tree.has_caps() {
+        return Err(SettingError::new(
+            spec,
+            "caps",
+            "caps need a built-in cost and method = \"breakpoints\"",
+        ));
+    }
+    let method = Bisection { problem: problem.clone(), cost }.into_algorithm(spec);
+    Ok(Arc::new(DiagnosedAllocation { problem, method }))
 }

@@ -3,8 +3,9 @@
 use alloc::format;
 
 use nexmoor_core::Reason;
-use nexmoor_core::stage::{Member, Operand, SettingError, Settings, StageError};
+use nexmoor_core::stage::{Context, Member, Operand, SettingError, Settings, StageError};
 
+use super::groups::GroupTree;
 use crate::reducers::Ball;
 
 /// What one contributor asks of an allocation.
@@ -33,7 +34,7 @@ pub(super) enum Demand {
 }
 
 pub(super) struct Problem {
-    pub quota_index: usize,
+    pub tree: GroupTree,
     pub demand: Demand,
     weight: Operand,
     minimum: Operand,
@@ -54,7 +55,7 @@ fn read_level_rule(settings: &mut Settings<'_>, level: Operand) -> Result<LevelR
 
 impl Problem {
     pub(super) fn from_settings(mut settings: Settings<'_>) -> Result<Self, SettingError> {
-        let quota_index = settings.require("quota", Settings::get_parameter)?;
+        let tree = GroupTree::from_settings(&mut settings)?;
         let weight = settings.get_scalar_operand("weight")?.unwrap_or(1.0.into());
         if let Some(&[(minimum, _)]) = weight.get_limits().as_deref()
             && minimum <= 0.0
@@ -73,7 +74,12 @@ impl Problem {
             (demand, None) => Demand::Direct(demand.unwrap_or_else(|| maximum.clone())),
         };
         settings.refuse_unknown_keys()?;
-        Ok(Self { quota_index, demand, weight, minimum, maximum })
+        Ok(Self { tree, demand, weight, minimum, maximum })
+    }
+
+    /// Returns this round's cap of `group`. That of the root group is the quota.
+    pub(super) fn get_cap(&self, context: &Context<'_>, group: usize) -> Result<f64, StageError> {
+        context.get_parameter(self.tree.groups[group].parameter_index)
     }
 
     /// Returns whether the weight or a limit comes from an upstream stage.
@@ -91,7 +97,11 @@ impl Problem {
     }
 
     /// Returns the claim of `member` as if it demanded its maximum.
-    pub(super) fn read_limits(&self, member: &Member<'_>) -> Result<Claim, StageError> {
+    pub(super) fn read_limits(
+        &self,
+        context: &Context<'_>,
+        member: &Member<'_>,
+    ) -> Result<Claim, StageError> {
         let weight = Ball::from(self.weight.read_scalar(member)?);
         let minimum = Ball::from(self.minimum.read_scalar(member)?);
         let maximum = Ball::from(self.maximum.read_scalar(member)?);
@@ -102,15 +112,17 @@ impl Problem {
         // Without the setting `maximum`, a demand below the minimum is no contradiction.
         let is_implied = matches!(&self.demand, Demand::Direct(demand) if *demand == self.maximum);
         if !is_implied && (maximum - minimum).is_negative() {
-            let message = format!("minimum {} exceeds maximum {}", minimum.get_value(), maximum.get_value());
+            let name = &context.mesh.get_manifest().devices[member.node.to_index()].name;
+            let [minimum, maximum] = [minimum, maximum].map(Ball::get_value);
+            let message = format!("the minimum {minimum} of device {name} exceeds its maximum {maximum}");
             return Err(StageError::new(Reason::Infeasible, message));
         }
         let maximum = maximum.max(minimum);
         Ok(Claim { weight, minimum, maximum, demand: maximum })
     }
 
-    pub(super) fn read_claim(&self, member: &Member<'_>) -> Result<Claim, StageError> {
-        let claim = self.read_limits(member)?;
+    pub(super) fn read_claim(&self, context: &Context<'_>, member: &Member<'_>) -> Result<Claim, StageError> {
+        let claim = self.read_limits(context, member)?;
         let demand = match &self.demand {
             Demand::Direct(demand) => demand.read_scalar(member)?.into(),
             Demand::FromLevel(LevelRule { level, reference, ramp_width }) => {

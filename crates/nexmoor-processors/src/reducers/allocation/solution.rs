@@ -1,7 +1,5 @@
 //! The output of an allocation, the cases that need no price, and each device's share with its error bound.
 
-use alloc::format;
-
 use nexmoor_core::stage::{Bounded, Context, Estimate, Member, StageError};
 use nexmoor_core::{Reason, impl_payload_value};
 
@@ -48,6 +46,17 @@ fn compute_mean_share(context: &Context<'_>, total: Ball) -> f64 {
     (total / Ball::from(f64::from(context.contributor_count.max(1)))).get_min_magnitude()
 }
 
+/// Returns a lower bound on the largest of the shares that add up to `total`.
+pub(super) fn bound_largest_share(context: &Context<'_>, total: Ball) -> f32 {
+    let bound = round_toward_zero(compute_mean_share(context, total).min(f32::MAX.into()), 4) as f32;
+    if bound.is_normal() { bound } else { 0.0 }
+}
+
+/// Returns whether `minimum_total` certainly exceeds `cap` by more than [`QUOTA_RESOLUTION`].
+pub(super) fn exceeds_cap(minimum_total: Ball, cap: f64) -> bool {
+    (Ball::from(cap) - minimum_total).get_upper_bound() < -QUOTA_RESOLUTION * cap.abs()
+}
+
 /// Returns the error of a share at which the search for the price may end.
 pub(super) fn get_target_error(context: &Context<'_>, quota: f64) -> f64 {
     TARGET_ERROR * compute_mean_share(context, quota.into())
@@ -64,17 +73,12 @@ impl Totals {
         context: &Context<'_>,
         quota: f64,
     ) -> Result<Option<Solution>, StageError> {
-        let resolution = QUOTA_RESOLUTION * quota.abs();
-        let (surplus, shortage) = (Ball::from(quota) - self.lowest, self.highest - quota.into());
-        if surplus.get_upper_bound() < -resolution {
-            let message = format!(
-                "the minimums add up to {}, which exceeds the quota {quota}",
-                self.lowest.get_value()
-            );
-            return Err(StageError::new(Reason::Infeasible, message));
+        if exceeds_cap(self.lowest, quota) {
+            return Err(StageError::new(Reason::Infeasible, "the minimums exceed the quota"));
         }
+        let (surplus, shortage) = (Ball::from(quota) - self.lowest, self.highest - quota.into());
         // A smaller gap is within the error that a search would leave.
-        let resolution = resolution.max(get_target_error(context, quota) / 1000.0);
+        let resolution = (QUOTA_RESOLUTION * quota.abs()).max(get_target_error(context, quota) / 1000.0);
         let (is_free, total, gap) = match (surplus, shortage) {
             (_, shortage) if shortage.get_upper_bound() <= 0.0 => (true, self.highest, shortage),
             (surplus, _) if surplus.get_lower_bound() <= resolution => (false, self.lowest, surplus),
@@ -93,15 +97,13 @@ impl Solution {
     /// `price` contains the optimal price, and `total` the optimal total share. The exact shares at the midpoint
     /// of `price` add up to within `total_error` of the optimal total.
     pub(super) fn new(context: &Context<'_>, price: Option<Ball>, total: Ball, total_error: f64) -> Self {
-        let largest_share =
-            round_toward_zero(compute_mean_share(context, total).min(f32::MAX.into()), 4) as f32;
         Self {
             price: price.map(Ball::get_midpoint),
             errors: ShortPair(
                 round_bound_up(price.map_or(0.0, Ball::get_radius)),
                 round_bound_up(total_error),
             ),
-            largest_share: if largest_share.is_normal() { largest_share } else { 0.0 },
+            largest_share: bound_largest_share(context, total),
             is_free: false,
         }
     }
@@ -109,6 +111,7 @@ impl Solution {
     /// Returns the share of `member`. `compute_share` encloses a claim's shares at all prices in a ball.
     pub(super) fn evaluate_share(
         &self,
+        context: &Context<'_>,
         problem: &Problem,
         member: &Member<'_>,
         method: &'static str,
@@ -117,7 +120,8 @@ impl Solution {
         if member.input.is_none() {
             return Ok(Estimate::from_elements(&[0.0.into()], method));
         }
-        let (claim, ShortPair(price_error, total_error)) = (problem.read_claim(member)?, self.errors);
+        let (claim, ShortPair(price_error, total_error)) =
+            (problem.read_claim(context, member)?, self.errors);
         let share = match self.price {
             _ if self.is_free => compute_share(&claim, Price::Free)?,
             Some(price) => compute_share(&claim, Price::At(price))?,
