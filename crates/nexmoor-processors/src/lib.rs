@@ -6,6 +6,7 @@ extern crate alloc;
 pub mod iterations;
 pub mod linear;
 pub mod reducers;
+mod samples;
 
 use nexmoor_core::stage::Registry;
 

@@ -9,7 +9,8 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Iteration, IterationPlan, IterationStart, Member};
+use super::{Context, Forecast, Iteration, IterationPlan, IterationStart, Member};
+use crate::manifest::StageSpec;
 use crate::{Mesh, NodeId, Reason, ZoneId};
 
 /// A value that travels over the radio. Each real takes 8 bytes.
@@ -141,6 +142,12 @@ pub trait Algorithm: Send + Sync {
     /// Called once when the agent of `node` starts, so that data which its rounds will need is not computed on
     /// their critical path. Skipping it must not change any result.
     fn prepare_device(&self, _mesh: &Mesh, _node: NodeId) {}
+
+    /// Predicts the exchanges between neighbors for the planner's report, if the stage `spec` has any. An error says
+    /// why they cannot be predicted.
+    fn forecast_iterations(&self, _mesh: &Mesh, _spec: &StageSpec) -> Result<Option<Forecast>, StageError> {
+        Ok(None)
+    }
 
     /// Returns the first step, once all upstream stages are settled and at least one device contributes.
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError>;

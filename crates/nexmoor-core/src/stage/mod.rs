@@ -19,7 +19,9 @@ pub use self::context::{Context, Member, Settled};
 pub use self::encoding::{PayloadReader, PayloadValue};
 pub use self::iteration::{Iteration, IterationPlan, IterationStart, Placement, Publication, Sample, Update};
 pub use self::operand::Operand;
-pub use self::processor::{Candidate, Device, Inbox, Message, Processor, Progress, Residual, Scope};
+pub use self::processor::{
+    Candidate, Device, Forecast, Inbox, Message, Processor, Progress, Residual, Scope,
+};
 pub use self::reducer::{Outcome, Reducer};
 pub use self::registry::{Factory, Registry, SettingError};
 pub use self::settings::Settings;

@@ -23,15 +23,17 @@ enum Source {
     Constant(f64),
 }
 
-/// One or several input fields, upstream stages or constants, read in order as one vector.
+/// One or several input fields, arrays, upstream stages or constants, read in order as one vector. The array `x` is
+/// the input fields `x_0`, `x_1` and so on.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Operand {
-    sources: Vec<Source>,
+    /// The sources of each item of the setting. Only an array has more than one.
+    items: Vec<Vec<Source>>,
 }
 
 impl From<f64> for Operand {
     fn from(value: f64) -> Self {
-        Self { sources: vec![Source::Constant(value)] }
+        Self { items: vec![vec![Source::Constant(value)]] }
     }
 }
 
@@ -63,6 +65,17 @@ fn parse_source(mesh: &Mesh, spec: &StageSpec, setting: &Setting) -> Result<Sour
     }
 }
 
+/// Returns the source that `setting` names or, if there is none, the elements of the array of that name.
+fn parse_item(mesh: &Mesh, spec: &StageSpec, setting: &Setting) -> Result<Vec<Source>, String> {
+    parse_source(mesh, spec, setting).map(|source| vec![source]).or_else(|error| {
+        let Setting::Text(name) = setting else { return Err(error) };
+        let parse_element =
+            |index: usize| parse_source(mesh, spec, &Setting::Text(format!("{name}_{index}"))).ok();
+        let elements: Vec<Source> = (0..).map_while(parse_element).collect();
+        if elements.is_empty() { Err(error) } else { Ok(elements) }
+    })
+}
+
 impl Source {
     fn read<'a>(&'a self, member: &'a Member<'_>) -> Result<(&'a [f64], f64), StageError> {
         match self {
@@ -89,25 +102,38 @@ impl Operand {
         if items.is_empty() {
             return Err("the list is empty; expected at least one input field or upstream stage".into());
         }
-        Ok(Self {
-            sources: items.iter().map(|item| parse_source(mesh, spec, item)).collect::<Result<_, _>>()?,
-        })
+        Ok(Self { items: items.iter().map(|item| parse_item(mesh, spec, item)).collect::<Result<_, _>>()? })
     }
 
     /// Returns the operand that reads the stage at `index` in [`StageSpec::upstream`].
     pub fn from_upstream(index: usize) -> Self {
-        Self { sources: vec![Source::Upstream(index)] }
+        Self { items: vec![vec![Source::Upstream(index)]] }
+    }
+
+    /// Returns the length of the operand's longest array, or 1 if it has none.
+    pub fn get_array_length(&self) -> usize {
+        self.items.iter().map(Vec::len).fold(1, usize::max)
+    }
+
+    /// Returns the operand with each array replaced by its element at `index`, or `None` if an array's length is not
+    /// `sample_count`. If `sample_count` is 1, the only sample is the whole operand.
+    pub fn select_sample(&self, index: usize, sample_count: usize) -> Option<Self> {
+        let select_sources = |item: &Vec<Source>| match item.len() {
+            length if length == 1 || sample_count == 1 => Some(item.clone()),
+            length => item.get(index).filter(|_| length == sample_count).map(|source| vec![*source]),
+        };
+        Some(Self { items: self.items.iter().map(select_sources).collect::<Option<_>>()? })
     }
 
     /// Returns whether the operand reads an upstream stage, and so is unknown during the census.
     pub fn has_upstream(&self) -> bool {
-        self.sources.iter().any(|source| matches!(source, Source::Upstream(_)))
+        self.items.iter().flatten().any(|source| matches!(source, Source::Upstream(_)))
     }
 
     /// Returns the smallest and largest valid value of each element, or `None` if the operand reads an upstream
     /// stage, whose length and limits are unknown when planning.
     pub fn get_limits(&self) -> Option<Vec<(f64, f64)>> {
-        let limits = self.sources.iter().map(|source| match *source {
+        let limits = self.items.iter().flatten().map(|source| match *source {
             Source::Field { minimum, maximum, .. } => Some((minimum, maximum)),
             Source::Upstream(_) => None,
             Source::Constant(value) => Some((value, value)),
@@ -117,8 +143,8 @@ impl Operand {
 
     /// Returns the elements at `member`. Fails on an input field of a device that is not a contributor.
     pub fn read_vector(&self, member: &Member<'_>) -> Result<Vec<Bounded>, StageError> {
-        let mut elements = Vec::with_capacity(self.sources.len());
-        for source in &self.sources {
+        let mut elements = Vec::with_capacity(self.items.len());
+        for source in self.items.iter().flatten() {
             let (values, absolute_error) = source.read(member)?;
             elements.extend(values.iter().map(|value| Bounded { value: *value, absolute_error }));
         }
@@ -127,7 +153,8 @@ impl Operand {
 
     /// Returns the only element at `member`, and fails if there are several.
     pub fn read_scalar(&self, member: &Member<'_>) -> Result<Bounded, StageError> {
-        if let [source] = self.sources.as_slice()
+        if let [item] = self.items.as_slice()
+            && let [source] = item.as_slice()
             && let (&[value], absolute_error) = source.read(member)?
         {
             return Ok(Bounded { value, absolute_error });

@@ -203,12 +203,17 @@ impl<'a> Settings<'a> {
             .map_err(|message| self.build_error(key, message))
     }
 
-    /// Returns an operand that is not a list, for [`Operand::read_scalar`].
+    /// Returns an operand that is neither a list nor an array, for [`Operand::read_scalar`].
     pub fn get_scalar_operand(&mut self, key: &'static str) -> Optional<Operand> {
         self.convert_setting(key, "one input field, upstream stage or number", |setting| {
             matches!(setting, Setting::Text(_) | Setting::Number(_)).then_some(())
         })?;
-        self.get_operand(key)
+        match self.get_operand(key)? {
+            Some(operand) if operand.get_array_length() > 1 => {
+                Err(self.build_error(key, "found an array; expected one of its elements, such as NAME_0"))
+            }
+            operand => Ok(operand),
+        }
     }
 
     /// Fails if the stage has a setting that no `get_*` call asked for.

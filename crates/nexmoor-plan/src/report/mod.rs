@@ -1,6 +1,7 @@
 //! What an operator should know about a plan: weak spots, predicted cost, and the links that would help most.
 
 mod blocks;
+mod iterations;
 mod prediction;
 mod suggestions;
 mod text;
@@ -12,6 +13,7 @@ use nexmoor_core::robustness::find_robust_nodes;
 use serde::Serialize;
 
 use self::blocks::Blocks;
+pub use self::iterations::IterationPrediction;
 pub use self::prediction::Prediction;
 pub use self::text::format_list;
 use crate::Plan;
@@ -83,6 +85,23 @@ pub struct StageReport {
     pub processor: String,
     /// The processor's lines.
     pub notes: Vec<String>,
+    /// The cost of the exchanges between neighbors, if the stage has any that can be predicted.
+    pub iterations: Option<IterationPrediction>,
+}
+
+impl StageReport {
+    fn from_plan(plan: &Plan, stage_index: usize) -> Self {
+        let spec = &plan.mesh.get_manifest().workflow.stages[stage_index];
+        let mut notes = plan.stage_notes[stage_index].clone();
+        let forecast =
+            plan.stages[stage_index].forecast_iterations(&plan.mesh, spec).unwrap_or_else(|error| {
+                notes.push(format!("warning: the prediction leaves out this stage's iterations: {error}"));
+                None
+            });
+        let iterations = forecast.map(|forecast| IterationPrediction::from_forecast(&plan.mesh, &forecast));
+        notes.extend(iterations.as_ref().map(IterationPrediction::format_note));
+        Self { name: spec.name.clone(), processor: spec.processor.clone(), notes, iterations }
+    }
 }
 
 impl<Name> Report<Name> {
@@ -96,7 +115,10 @@ impl<Name> Report<Name> {
         let disconnected_counts = Blocks::find(&graph).disconnected_counts;
         let mut cut_nodes: Vec<_> = nodes.clone().filter(|node| disconnected_counts[*node] > 0).collect();
         cut_nodes.sort_by_key(|node| std::cmp::Reverse(disconnected_counts[*node]));
-        let prediction = Prediction::compute(mesh, &graph, get_name);
+        let stages: Vec<_> =
+            (0..plan.stages.len()).map(|index| StageReport::from_plan(plan, index)).collect();
+        let iterations: Vec<_> = stages.iter().filter_map(|stage| stage.iterations.as_ref()).collect();
+        let prediction = Prediction::compute(mesh, &graph, &iterations, get_name);
 
         let mut warnings = Vec::new();
         let unaddressed_count = manifest.devices.iter().filter(|device| device.address.is_none()).count();
@@ -113,9 +135,8 @@ impl<Name> Report<Name> {
                 "a round takes about {round_s:.0} s, which exceeds the deadline of {deadline_s} s"
             ));
         }
-        let stages = manifest.workflow.stages.iter().zip(&plan.stage_notes).map(|(spec, notes)| {
-            StageReport { name: spec.name.clone(), processor: spec.processor.clone(), notes: notes.clone() }
-        });
+        warnings
+            .extend(stages.iter().filter_map(|stage| stage.iterations.as_ref()?.format_warning(&stage.name)));
         let count_levels = |node| mesh.get_path_to_root(mesh.get_cell(node)).count();
         let regions: BTreeSet<_> =
             mesh.get_nodes().filter_map(|node| mesh.get_region(mesh.get_cell(node))).collect();
@@ -140,7 +161,7 @@ impl<Name> Report<Name> {
                 .collect(),
             prediction,
             suggested_links: suggestions::suggest_links(mesh, graph, get_name),
-            stages: stages.collect(),
+            stages,
             warnings,
         }
     }

@@ -1,11 +1,12 @@
 //! A model of a round's time and airtime, from the planned routes and sites.
 //!
-//! It assumes one sweep per stage, messages of typical size, and no failed device. Iterations are not included:
-//! their processors report them.
+//! It assumes one sweep per stage, messages of typical size, and no failed device. Iterative stages without an
+//! upstream stage run side by side, so the slowest adds its time and all add their bytes.
 
 use nexmoor_core::{Mesh, NodeId};
 use serde::Serialize;
 
+use super::IterationPrediction;
 use crate::graph::{Graph, Search};
 use crate::layout::SITE_HOP_COUNT;
 
@@ -65,13 +66,21 @@ fn model_inward_pass(mesh: &Mesh, graph: &Graph) -> (f64, Vec<f64>) {
 }
 
 impl<Name> Prediction<Name> {
-    pub(super) fn compute(mesh: &Mesh, graph: &Graph, get_name: impl Fn(usize) -> Name) -> Self {
+    pub(super) fn compute(
+        mesh: &Mesh,
+        graph: &Graph,
+        iterations: &[&IterationPrediction],
+        get_name: impl Fn(usize) -> Name,
+    ) -> Self {
         let manifest = mesh.get_manifest();
         let radius_us =
             graph.compute_distances(manifest.zones[0].site[0].to_index()).into_iter().max().unwrap_or(0);
         let (inward_us, message_counts) = model_inward_pass(mesh, graph);
         let sweep_s = (inward_us + radius_us as f64) / 1e6;
         let sweep_count = manifest.workflow.stages.len().max(1) as f64;
+        let iteration_bytes = iterations.iter().map(|stage| stage.sent_bytes).sum::<u64>() as f64;
+        let mean_degree = 2.0 * manifest.links.len().max(1) as f64 / mesh.get_node_count() as f64;
+        let iteration_messages_per_link = iteration_bytes / mean_degree / f64::from(MESSAGE_BYTES);
 
         let count_transmissions = |node: NodeId| {
             let neighbors = mesh.get_neighbors(node);
@@ -81,7 +90,8 @@ impl<Name> Prediction<Name> {
             let flood_count = neighbors.len().saturating_sub(1) as f64;
             let message_count = sweep_count * (message_counts[node.to_index()] + flood_count)
                 + NEIGHBOR_MESSAGE_COUNT * neighbors.len() as f64;
-            (message_count / (1.0 - mean_loss), node.to_index())
+            let iteration_message_count = iteration_messages_per_link * neighbors.len() as f64;
+            (message_count / (1.0 - mean_loss) + iteration_message_count, node.to_index())
         };
         let mut transmissions: Vec<(f64, usize)> = mesh.get_nodes().map(count_transmissions).collect();
         transmissions.sort_by(|a, b| a.0.total_cmp(&b.0));
@@ -92,7 +102,7 @@ impl<Name> Prediction<Name> {
         Self {
             radius_s: radius_us as f64 / 1e6,
             sweep_s,
-            round_s: sweep_count * sweep_s,
+            round_s: sweep_count * sweep_s + iterations.iter().map(|stage| stage.time_s).fold(0.0, f64::max),
             median_sent_bytes: (median.0 * f64::from(MESSAGE_BYTES)) as u64,
             median_duty_cycle: median.0 * message_duty_cycle,
             busiest_device: get_name(busiest.1),

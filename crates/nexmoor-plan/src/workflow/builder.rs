@@ -8,7 +8,7 @@ use nexmoor_core::manifest::{InputField, ParameterField, Policy, Setting, StageS
 use crate::PlanError;
 
 /// The largest number of inputs, of parameters and of stages.
-const MAX_ENTRY_COUNT: usize = 256;
+pub(super) const MAX_ENTRY_COUNT: usize = 256;
 const MAX_NAME_BYTES: usize = 64;
 
 /// Why a workflow is invalid.

@@ -10,6 +10,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use toml::{Table, Value};
 
+use super::builder::MAX_ENTRY_COUNT;
 use super::options::{Options, convert_value};
 use super::system::SystemFiles;
 use super::{StageBuilder, WorkflowBuilder, WorkflowLines};
@@ -86,6 +87,19 @@ impl<'a> Entry<'a> {
     fn take_range(&mut self) -> Result<RangeInclusive<f64>, PlanError> {
         let minimum = self.take_optional("minimum")?.unwrap_or(f64::NEG_INFINITY);
         Ok(minimum..=self.take_optional("maximum")?.unwrap_or(f64::INFINITY))
+    }
+
+    /// Returns the input's name or, if it has a `length`, the names of that array's elements.
+    fn take_field_names(&mut self) -> Result<Vec<String>, PlanError> {
+        match self.take_optional("length")? {
+            None => Ok(vec![self.name.clone()]),
+            Some(length @ 1..=MAX_ENTRY_COUNT) => {
+                Ok((0..length).map(|index| format!("{}_{index}", self.name)).collect())
+            }
+            Some(length) => {
+                Err(self.build_error("length", &format!("{length} is not from 1 to {MAX_ENTRY_COUNT}")))
+            }
+        }
     }
 
     fn refuse_other_keys(&self, expected_keys: &str) -> Result<(), PlanError> {
@@ -206,14 +220,21 @@ pub(crate) fn parse_document(
     }
     let mut builder = WorkflowBuilder::default().set_policy(options.policy);
     let mut maximum_columns = Vec::new();
-    for (index, mut entry) in inputs.into_iter().enumerate() {
-        let range = entry.take_range()?;
-        builder = builder.add_input(&entry.name, range);
-        if let Some(other) = entry.take_optional::<String>("at_most")? {
-            builder = builder.limit_input(&entry.name, &other);
+    let mut field_count = 0_usize;
+    for mut entry in inputs {
+        let (range, names) = (entry.take_range()?, entry.take_field_names()?);
+        let at_most = entry.take_optional::<String>("at_most")?;
+        let maximum_column = entry.take_optional::<String>("device_maximum")?;
+        entry.refuse_other_keys("length, at_most, device_maximum")?;
+        // One field past the limit is enough for the builder to refuse the workflow.
+        for name in names.iter().take((MAX_ENTRY_COUNT + 1).saturating_sub(field_count)) {
+            builder = builder.add_input(name, range.clone());
+            if let Some(other) = &at_most {
+                builder = builder.limit_input(name, other);
+            }
+            maximum_columns.extend(maximum_column.clone().map(|column| (field_count as u16, column)));
+            field_count += 1;
         }
-        maximum_columns.extend(entry.take_optional("device_maximum")?.map(|column| (index as u16, column)));
-        entry.refuse_other_keys("at_most, device_maximum")?;
     }
     for mut entry in parameters {
         let (range, default) = (entry.take_range()?, entry.take_optional("default")?);

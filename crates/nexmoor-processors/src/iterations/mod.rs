@@ -17,13 +17,14 @@ use nexmoor_core::Mesh;
 use nexmoor_core::stage::{Member, Operand, Registry, SettingError, Settings, StageError};
 
 pub use self::mean::build_mean;
+use crate::samples::check_element_count;
 
 /// Keeps the longest message under 800 bytes.
 const MAX_DIMENSION: usize = 32;
 
 pub(crate) fn register(registry: &mut Registry) {
     registry.register("admm", admm::build_admm);
-    registry.register("gradient_tracking", tracking::build_tracking);
+    registry.register("gradient_tracking", tracking::TrackingFactory);
     registry.register("cola", cola::build_cola);
     registry.register("power_method", power::build_power_method);
 }
@@ -53,10 +54,13 @@ impl Fields {
         max_count: usize,
     ) -> Result<Self, SettingError> {
         let operand = settings.require(key, Settings::get_operand)?;
-        let limits = operand.get_limits().filter(|limits| limits.len() <= max_count).ok_or_else(|| {
-            let message =
-                alloc::format!("expected at most {max_count} input fields or numbers, and no stage");
-            settings.build_error(key, message)
+        check_element_count(settings, key, &operand, max_count)?;
+        Self::from_operand(settings, key, operand)
+    }
+
+    fn from_operand(settings: &Settings<'_>, key: &str, operand: Operand) -> Result<Self, SettingError> {
+        let limits = (operand.get_limits()).ok_or_else(|| {
+            settings.build_error(key, "found an upstream stage; expected input fields or numbers")
         })?;
         Ok(Self { operand, limits })
     }

@@ -1,5 +1,5 @@
 //! The problem that ADMM and gradient tracking solve: minimize over x the sum, over the contributors, of
-//! loss(features . x, target) + ridge / 2 * |x|^2.
+//! ridge / 2 * |x|^2 plus, for each of their samples, weight * loss(features . x, target).
 //!
 //! The mean cost is `ridge`-strongly convex, so |x - optimum| <= |mean gradient at x| / ridge for any x.
 
@@ -9,8 +9,12 @@ use alloc::vec::Vec;
 use nexmoor_core::stage::{Candidate, Context, Member, Residual, SettingError, Settings, StageError};
 
 use super::{
-    Fields, MAX_DIMENSION, add_scaled, compute_dot, compute_norm, get_rounding_factor, scale_vector,
+    Fields, add_scaled, compute_distance, compute_dot, compute_norm, get_rounding_factor, scale_vector,
 };
+use crate::samples::{SampleOperands, read_sample_operands};
+
+/// Bounds the time of a proximal step. With a default penalty or step size, it ends after a few dozen passes.
+const MAX_PASS_COUNT: usize = 5000;
 
 #[derive(Clone, Copy)]
 enum Loss {
@@ -36,107 +40,154 @@ impl Loss {
     }
 }
 
+struct Sample {
+    features: Vec<f64>,
+    target: f64,
+    weight: f64,
+}
+
 /// One device's term of the cost. It is zero at a device without an input.
 pub(super) struct Cost {
     loss: Loss,
-    features: Vec<f64>,
-    target: f64,
+    samples: Vec<Sample>,
     ridge: f64,
 }
 
 impl Cost {
+    /// Returns the derivative of the sample's weighted loss with respect to its prediction.
+    fn compute_slope(&self, sample: &Sample, point: &[f64]) -> f64 {
+        sample.weight * self.loss.compute_slope(compute_dot(&sample.features, point), sample.target)
+    }
+
+    fn get_sample_curvature(&self, sample: &Sample) -> f64 {
+        sample.weight * self.loss.get_max_curvature() * compute_dot(&sample.features, &sample.features)
+    }
+
     pub fn compute_gradient(&self, point: &[f64]) -> Vec<f64> {
         let mut gradient = scale_vector(self.ridge, point);
-        let slope = self.loss.compute_slope(compute_dot(&self.features, point), self.target);
-        add_scaled(&mut gradient, slope, &self.features);
+        for sample in &self.samples {
+            add_scaled(&mut gradient, self.compute_slope(sample, point), &sample.features);
+        }
         gradient
     }
 
     /// Returns a Lipschitz constant of the gradient.
-    pub fn get_max_curvature(&self) -> f64 {
-        self.loss.get_max_curvature() * compute_dot(&self.features, &self.features) + self.ridge
+    fn get_max_curvature(&self) -> f64 {
+        self.samples.iter().map(|sample| self.get_sample_curvature(sample)).sum::<f64>() + self.ridge
+    }
+
+    /// Returns the magnitude that the rounding error of the gradient at `point` scales with.
+    fn compute_gradient_magnitude(&self, point: &[f64]) -> f64 {
+        let slope_offset = f64::from(matches!(self.loss, Loss::Logistic));
+        let terms = (self.samples.iter()).map(|sample| {
+            sample.weight * (sample.target.abs() + slope_offset) * compute_norm(&sample.features)
+        });
+        self.get_max_curvature() * compute_norm(point) + terms.sum::<f64>()
     }
 
     /// Returns the x that minimizes cost(x) + penalty / 2 * |x|^2 - linear . x.
     pub fn minimize_proximal(&self, penalty: f64, linear: &[f64]) -> Vec<f64> {
         let inverse = 1.0 / (penalty + self.ridge).max(f64::MIN_POSITIVE);
         let mut point = scale_vector(inverse, linear);
-        // The minimizer is point - inverse * slope * features, where the slope is the loss's at the minimizer.
-        // That scalar equation is monotone, and its root lies between 0 and the slope at `point`.
-        let prediction = compute_dot(&self.features, &point);
-        let gain = inverse * compute_dot(&self.features, &self.features);
-        let first_slope = self.loss.compute_slope(prediction, self.target);
-        let (mut low, mut high) = (first_slope.min(0.0), first_slope.max(0.0));
-        for _ in 0..64 {
-            let slope = low.midpoint(high);
-            if slope < self.loss.compute_slope(prediction - gain * slope, self.target) {
-                low = slope;
-            } else {
-                high = slope;
+        let resolution =
+            f64::EPSILON * (compute_norm(&point) + inverse * self.compute_gradient_magnitude(&point));
+        // The minimizer is inverse * (linear - sum of slope * features), with each slope taken at the minimizer. This
+        // is coordinate ascent on those slopes, and the largest curvature gives a step that never overshoots.
+        let mut slopes = vec![0.0; self.samples.len()];
+        for _ in 0..MAX_PASS_COUNT {
+            let previous = point.clone();
+            for (sample, slope) in self.samples.iter().zip(&mut slopes) {
+                let damping = 1.0 + inverse * self.get_sample_curvature(sample);
+                let step = (self.compute_slope(sample, &point) - *slope) / damping;
+                *slope += step;
+                add_scaled(&mut point, -inverse * step, &sample.features);
+            }
+            if compute_distance(&previous, &point) <= resolution {
+                break;
             }
         }
-        add_scaled(&mut point, -inverse * low, &self.features);
         point
     }
 }
 
-/// The settings that define the problem.
-pub(super) struct Regression {
+struct SampleFields {
     features: Fields,
     target: Fields,
+    weight: Fields,
+}
+
+/// The settings that define the problem.
+pub(super) struct Regression {
+    /// Not empty.
+    samples: Vec<SampleFields>,
     loss: Loss,
-    pub ridge: f64,
+    ridge: f64,
 }
 
 impl Regression {
     pub fn from_settings(settings: &mut Settings<'_>) -> Result<Self, SettingError> {
-        let features = Fields::from_setting(settings, "features", MAX_DIMENSION)?;
-        let target = Fields::from_setting(settings, "target", 1)?;
+        let mut samples = Vec::new();
+        for SampleOperands { features, target, weight } in read_sample_operands(settings)? {
+            samples.push(SampleFields {
+                features: Fields::from_operand(settings, "features", features)?,
+                target: Fields::from_operand(settings, "target", target)?,
+                weight: Fields::from_operand(settings, "weight", weight)?,
+            });
+        }
+        let mut target_limits = samples.iter().flat_map(|sample| &sample.target.limits);
         let ridge = settings.require("ridge", Settings::get_positive_number)?;
         let losses = [("squared", Loss::Squared), ("logistic", Loss::Logistic), ("huber", Loss::Huber(0.0))];
         let loss = match settings.get_choice("loss", &losses)?.unwrap_or(Loss::Squared) {
             Loss::Huber(_) => {
                 Loss::Huber(settings.require("huber_threshold", Settings::get_positive_number)?)
             }
-            Loss::Logistic if target.limits.iter().any(|(low, high)| *low < 0.0 || *high > 1.0) => {
+            Loss::Logistic if target_limits.any(|(low, high)| *low < 0.0 || *high > 1.0) => {
                 return Err(settings.build_error("target", "the logistic loss needs limits within 0 to 1"));
             }
             loss => loss,
         };
-        Ok(Self { features, target, loss, ridge })
+        Ok(Self { samples, loss, ridge })
     }
 
     pub fn get_dimension(&self) -> usize {
-        self.features.limits.len()
+        self.samples[0].features.limits.len()
     }
 
     /// Returns the largest [`Cost::get_max_curvature`] of any valid input.
     pub fn get_curvature_limit(&self) -> f64 {
-        let features = self.features.limits.iter().map(|(low, high)| low.abs().max(high.abs())).collect();
-        Cost { loss: self.loss, features, target: 0.0, ridge: self.ridge }.get_max_curvature()
+        let get_magnitude = |(low, high): &(f64, f64)| low.abs().max(high.abs());
+        let samples = self.samples.iter().map(|fields| Sample {
+            features: fields.features.limits.iter().map(get_magnitude).collect(),
+            target: 0.0,
+            weight: get_magnitude(&fields.weight.limits[0]),
+        });
+        Cost { loss: self.loss, samples: samples.collect(), ridge: self.ridge }.get_max_curvature()
     }
 
     pub fn read_cost(&self, member: &Member<'_>) -> Result<Cost, StageError> {
-        let loss = self.loss;
-        Ok(match self.features.read_values(member)?.zip(self.target.read_values(member)?) {
-            Some((features, target)) => Cost { loss, features, target: target[0], ridge: self.ridge },
-            None => Cost { loss, features: vec![0.0; self.get_dimension()], target: 0.0, ridge: 0.0 },
-        })
+        let mut samples = Vec::new();
+        for SampleFields { features, target, weight } in &self.samples {
+            if let (Some(features), Some(target), Some(weight)) =
+                (features.read_values(member)?, target.read_values(member)?, weight.read_values(member)?)
+            {
+                samples.push(Sample { features, target: target[0], weight: weight[0] });
+            }
+        }
+        Ok(Cost { loss: self.loss, samples, ridge: member.input.map_or(0.0, |_| self.ridge) })
     }
 
     /// Returns the gradient at the candidate, followed by the magnitude that its rounding error scales with.
     pub fn check(&self, candidate: &Candidate<'_>) -> Result<Residual, StageError> {
         let cost = self.read_cost(candidate.member)?;
         let mut sums = cost.compute_gradient(candidate.value);
-        let prediction_magnitude = cost.get_max_curvature() * compute_norm(candidate.value);
-        let slope_magnitude = cost.target.abs() + f64::from(matches!(self.loss, Loss::Logistic));
-        sums.push(prediction_magnitude + slope_magnitude * compute_norm(&cost.features));
+        sums.push(cost.compute_gradient_magnitude(candidate.value));
         Ok(Residual { sums, maximums: Vec::new() })
     }
 
     pub fn get_error_bound(&self, context: &Context<'_>, total: &Residual) -> f64 {
         let Some((magnitude, gradient)) = total.sums.split_last() else { return f64::INFINITY };
-        let rounding_factor = get_rounding_factor(context.mesh) + self.get_dimension() as f64 * f64::EPSILON;
+        let operation_count = self.get_dimension() + self.samples.len();
+        let rounding_factor = get_rounding_factor(context.mesh) + operation_count as f64 * f64::EPSILON;
         (compute_norm(gradient) + rounding_factor * magnitude)
             / (self.ridge * f64::from(context.contributor_count))
     }

@@ -3,6 +3,7 @@
 //! A device averages its point with its neighbors' and steps against its share of the mesh's total gradient. The
 //! shares move by push-sum, so they add up to the sum of the current local gradients even after a restart.
 
+use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
@@ -10,8 +11,8 @@ use alloc::vec::Vec;
 use nexmoor_core::Mesh;
 use nexmoor_core::manifest::StageSpec;
 use nexmoor_core::stage::{
-    Algorithm, Candidate, Context, Device, Inbox, Processor, Progress, Residual, Scope, SettingError,
-    Settings, StageError,
+    Algorithm, Candidate, Context, Device, Factory, Inbox, Processor, Progress, Residual, Scope,
+    SettingError, Settings, StageError,
 };
 
 use super::mixing::{Mixer, RunningSums};
@@ -39,14 +40,25 @@ const METHODS: [(&str, Method); 3] = [
     ("gradient_descent", Method::GradientDescent),
 ];
 
-pub(super) fn build_tracking(mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn Algorithm>, SettingError> {
-    let mut settings = Settings::new(mesh, spec);
-    let problem = Regression::from_settings(&mut settings)?;
-    let method = settings.get_choice("method", &METHODS)?.unwrap_or(Method::Sonata);
-    // The best step size falls with the mesh's spectral gap, about 1 / n; see journal/neighbor-iterations.md.
-    let default_step_size = (4.0 / mesh.get_node_count() as f64).min(0.3) / problem.get_curvature_limit();
-    let step_size = settings.get_positive_number("step_size")?.unwrap_or(default_step_size);
-    Tracking { problem, method, step_size }.into_algorithm(settings)
+pub(super) struct TrackingFactory;
+
+impl Factory for TrackingFactory {
+    fn prepare(&self, mesh: &Mesh, spec: &mut StageSpec) -> Result<Vec<String>, SettingError> {
+        let warning = "warning: gradient_descent is biased, so it cannot settle unless all devices have the same \
+                       optimum; use method = \"sonata\" or processor = \"admm\"";
+        let method = Settings::new(mesh, spec).get_choice("method", &METHODS)?;
+        Ok((method == Some(Method::GradientDescent)).then(|| warning.into()).into_iter().collect())
+    }
+
+    fn build(&self, mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn Algorithm>, SettingError> {
+        let mut settings = Settings::new(mesh, spec);
+        let problem = Regression::from_settings(&mut settings)?;
+        let method = settings.get_choice("method", &METHODS)?.unwrap_or(Method::Sonata);
+        // The best step size falls with the mesh's spectral gap, about 1 / n; see journal/neighbor-iterations.md.
+        let default_step_size = (4.0 / mesh.get_node_count() as f64).min(0.3) / problem.get_curvature_limit();
+        let step_size = settings.get_positive_number("step_size")?.unwrap_or(default_step_size);
+        Tracking { problem, method, step_size }.into_algorithm(settings)
+    }
 }
 
 struct Tracking {

@@ -11,25 +11,31 @@ use nexmoor_core::stage::{Member, Operand, Settings, StageError};
 use nexmoor_core::{Mesh, Reason};
 
 use super::Ball;
-use super::statistic::{BuildResult, Statistic, Weight, merge_elements, read_elements, require_operand};
+use super::statistic::{BuildResult, Statistic, Weight, merge_elements, read_elements};
+use crate::samples::{MAX_FEATURE_COUNT, SampleOperands, read_sample_operands};
 
-/// Keeps the term, which grows with the square of this number, within one payload.
-const MAX_FEATURE_COUNT: usize = 32;
-
-struct LeastSquares {
+struct Sample {
     features: Operand,
     target: Operand,
     weight: Weight,
+}
+
+/// The lower triangle of X'WX by rows, and X'Wy.
+type NormalEquations = (Vec<Ball>, Vec<Ball>);
+
+struct LeastSquares {
+    /// Not empty.
+    samples: Vec<Sample>,
     ridge: f64,
     has_intercept: bool,
 }
 
 pub(super) fn build_least_squares(mesh: &Mesh, spec: &StageSpec) -> BuildResult {
     let mut settings = Settings::new(mesh, spec);
+    let to_sample =
+        |SampleOperands { features, target, weight }| Sample { features, target, weight: Weight(weight) };
     LeastSquares {
-        features: require_operand(&mut settings, "features", MAX_FEATURE_COUNT)?,
-        target: settings.require("target", Settings::get_scalar_operand)?,
-        weight: Weight::from_settings(&mut settings)?,
+        samples: read_sample_operands(&mut settings)?.into_iter().map(to_sample).collect(),
         ridge: settings.get_number_in("ridge", 0.0..=f64::INFINITY)?.unwrap_or(0.0),
         has_intercept: settings.get_flag("intercept")?.unwrap_or(false),
     }
@@ -61,12 +67,9 @@ fn multiply_matrix(matrix: &[Vec<Ball>], vector: &[Ball]) -> Vec<Ball> {
     matrix.iter().map(|row| row.iter().zip(vector).map(|(entry, element)| *entry * *element).sum()).collect()
 }
 
-impl Statistic for LeastSquares {
-    /// The lower triangle of X'WX by rows, and X'Wy.
-    type Term = (Vec<Ball>, Vec<Ball>);
-
-    fn map(&self, member: &Member<'_>) -> Result<Self::Term, StageError> {
-        let mut features = read_elements(&self.features, member)?;
+impl LeastSquares {
+    fn map_sample(&self, sample: &Sample, member: &Member<'_>) -> Result<NormalEquations, StageError> {
+        let mut features = read_elements(&sample.features, member)?;
         if features.len() > MAX_FEATURE_COUNT {
             let message =
                 format!("features has {} elements; the limit is {MAX_FEATURE_COUNT}", features.len());
@@ -74,7 +77,7 @@ impl Statistic for LeastSquares {
         }
         features.extend(self.has_intercept.then_some(Ball::ONE));
         let (weight, target) =
-            (self.weight.read_weight(member)?, Ball::from(self.target.read_scalar(member)?));
+            (sample.weight.read_weight(member)?, Ball::from(sample.target.read_scalar(member)?));
         let (mut triangle, mut right_side) = (Vec::new(), Vec::new());
         for (row, feature) in features.iter().enumerate() {
             let weighted = weight * *feature;
@@ -82,6 +85,17 @@ impl Statistic for LeastSquares {
             right_side.push(weighted * target);
         }
         Ok((triangle, right_side))
+    }
+}
+
+impl Statistic for LeastSquares {
+    type Term = NormalEquations;
+
+    fn map(&self, member: &Member<'_>) -> Result<Self::Term, StageError> {
+        let first = self.map_sample(&self.samples[0], member)?;
+        self.samples[1..]
+            .iter()
+            .try_fold(first, |total, sample| self.merge(total, self.map_sample(sample, member)?))
     }
 
     fn merge(&self, left: Self::Term, right: Self::Term) -> Result<Self::Term, StageError> {

@@ -11,6 +11,7 @@ use nexmoor_core::stage::{
 };
 
 use super::Ball;
+use crate::samples::{check_element_count, check_weight_limits};
 
 /// The longest vector of an elementwise statistic, which keeps its term within one payload.
 const MAX_ELEMENT_COUNT: usize = 256;
@@ -78,12 +79,8 @@ pub(super) fn require_operand(
     max_count: usize,
 ) -> Result<Operand, SettingError> {
     let operand = settings.require(key, Settings::get_operand)?;
-    match operand.get_limits().map(|limits| limits.len()).filter(|count| *count > max_count) {
-        Some(count) => {
-            Err(settings.build_error(key, format!("found {count} elements; the limit is {max_count}")))
-        }
-        None => Ok(operand),
-    }
+    check_element_count(settings, key, &operand, max_count)?;
+    Ok(operand)
 }
 
 pub(super) fn require_field(settings: &mut Settings<'_>) -> Result<Operand, SettingError> {
@@ -95,17 +92,13 @@ pub(super) fn read_elements(operand: &Operand, member: &Member<'_>) -> Result<Ve
 }
 
 /// The setting `weight`: a non-negative scalar that defaults to 1.
-pub(super) struct Weight(Operand);
+pub(super) struct Weight(pub Operand);
 
 impl Weight {
     pub(super) fn from_settings(settings: &mut Settings<'_>) -> Result<Self, SettingError> {
         let operand = settings.get_scalar_operand("weight")?.unwrap_or(1.0.into());
-        match operand.get_limits().as_deref() {
-            Some([(minimum, _)]) if *minimum < 0.0 => {
-                Err(settings.build_error("weight", format!("its minimum is {minimum}; expected at least 0")))
-            }
-            _ => Ok(Self(operand)),
-        }
+        check_weight_limits(settings, &operand)?;
+        Ok(Self(operand))
     }
 
     pub(super) fn read_weight(&self, member: &Member<'_>) -> Result<Ball, StageError> {

@@ -10,15 +10,17 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::attempt::Attempt;
+use super::forecast::{Forecast, compute_forecast};
 use super::runner::{Commit, Runner};
 use super::summary::{Tally, Verdict, get_magnitudes};
 use super::{Candidate, Processor, Scope, get_active_neighbors};
 use crate::crypto::Digest;
+use crate::manifest::StageSpec;
 use crate::stage::{
     Algorithm, Bounded, Context, Estimate, Iteration, IterationStart, Member, Payload, PayloadValue, Query,
     Reduction, SettingError, Settings, StageError, Step,
 };
-use crate::{NodeId, Reason, ZoneId};
+use crate::{Mesh, NodeId, Reason, ZoneId};
 
 /// A stage that another one reads aims this far below the tolerance, since the reader may amplify its error.
 const UPSTREAM_MARGIN: f64 = 1e-4;
@@ -86,7 +88,7 @@ impl<P: Processor> Adapter<P> {
         participants.collect()
     }
 
-    fn check_device(
+    pub fn check_device(
         &self,
         context: &Context<'_>,
         candidate: &Candidate<'_>,
@@ -138,7 +140,7 @@ impl<P: Processor> Adapter<P> {
     }
 
     /// Returns the stage's result and its largest relative error, if the check covered one whole candidate.
-    fn conclude_check(
+    pub fn conclude_check(
         &self,
         context: &Context<'_>,
         attempt: &Attempt,
@@ -178,6 +180,13 @@ fn find_snapshot(cell_result: &Payload, node: NodeId) -> Option<Vec<f64>> {
 impl<P: Processor> Algorithm for Adapter<P> {
     fn is_verifiable(&self) -> bool {
         self.processor.is_verifiable()
+    }
+
+    fn forecast_iterations(&self, mesh: &Mesh, spec: &StageSpec) -> Result<Option<Forecast>, StageError> {
+        if !spec.upstream.is_empty() {
+            return Err("the values of its upstream stages are unknown when planning".into());
+        }
+        compute_forecast(self, mesh).map(Some)
     }
 
     fn begin(&self, context: &Context<'_>, _survey: Option<&Payload>) -> Result<Step, StageError> {

@@ -44,14 +44,18 @@ pub(super) struct Attempt {
 impl_payload_value!(Attempt { schedule, candidate, last_check });
 
 impl Attempt {
+    /// Returns the time that all attempts of a stage may take.
+    pub fn get_time_limit(mesh: &Mesh) -> Duration {
+        mesh.get_policy().period.mul_f64(CYCLE_FRACTION)
+    }
+
     pub fn new(mesh: &Mesh, target_error: f64) -> Self {
-        let budget = mesh.get_policy().period.mul_f64(CYCLE_FRACTION);
         let schedule = Schedule {
             index: 0,
             is_checking: false,
             is_timed_out: false,
             timeout_hops: FIRST_TIMEOUT_HOPS,
-            remaining_hops: convert_to_hops(mesh, budget),
+            remaining_hops: convert_to_hops(mesh, Self::get_time_limit(mesh)),
             threshold: (0.1 * target_error) as f32,
         };
         Self { schedule, candidate: Vec::new(), last_check: None }

@@ -5,6 +5,7 @@
 
 mod adapter;
 mod attempt;
+mod forecast;
 mod runner;
 mod summary;
 
@@ -12,6 +13,7 @@ use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
 
+pub use self::forecast::Forecast;
 use super::{Algorithm, Context, Member, SettingError, Settings, StageError};
 use crate::time::Duration;
 use crate::{NodeId, Version};

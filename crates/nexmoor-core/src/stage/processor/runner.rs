@@ -58,6 +58,24 @@ fn validate_reals(name: &str, values: &[f64], length: usize) -> Result<(), Stage
     }
 }
 
+/// Validates `progress`, and returns its message for each of `neighbors` that gets one.
+pub(super) fn take_messages(
+    processor: &impl Processor,
+    progress: &mut Progress,
+    neighbors: &[NodeId],
+) -> Result<Vec<(NodeId, Vec<f64>)>, StageError> {
+    validate_reals("the value", &progress.value, processor.get_dimension())?;
+    let broadcast = || neighbors.iter().map(|neighbor| (*neighbor, progress.value.clone())).collect();
+    let messages = progress.messages.take().unwrap_or_else(broadcast);
+    for (neighbor, message) in &messages {
+        validate_reals("a message", message, processor.get_message_length())?;
+        if !neighbors.contains(neighbor) {
+            return Err("a message is addressed to a device that is not an active neighbor".into());
+        }
+    }
+    Ok(messages)
+}
+
 impl<P: Processor> Runner<P> {
     pub fn new(
         processor: Arc<P>,
@@ -99,17 +117,10 @@ impl<P: Processor> Runner<P> {
 
     fn apply_rule(&mut self, attempt: &Attempt, messages: &[Message<'_>]) -> Result<(), StageError> {
         let state = self.state.as_mut().map_err(|error| error.clone())?;
-        let Progress { value, distance, messages: replies } =
+        let mut progress =
             self.processor.update(state, &Inbox { messages, last_check: attempt.last_check.as_ref() })?;
-        validate_reals("the value", &value, self.processor.get_dimension())?;
-        let broadcast = || self.neighbors.iter().map(|neighbor| (*neighbor, value.clone())).collect();
-        for (neighbor, reply) in replies.unwrap_or_else(broadcast) {
-            validate_reals("a message", &reply, self.processor.get_message_length())?;
-            if !self.neighbors.contains(&neighbor) {
-                return Err("a message is addressed to a device that is not an active neighbor".into());
-            }
-            self.messages.insert(neighbor, reply);
-        }
+        self.messages.extend(take_messages(&*self.processor, &mut progress, &self.neighbors)?);
+        let Progress { value, distance, .. } = progress;
         let magnitude = value.iter().fold(0.0, |largest, element| element.abs().max(largest));
         self.is_converged = messages.len() == self.neighbors.len()
             && distance <= f64::from(attempt.schedule.threshold) * magnitude;
