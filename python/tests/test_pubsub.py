@@ -1,4 +1,6 @@
 import itertools
+import subprocess
+import sys
 from contextlib import closing
 
 import numpy
@@ -63,3 +65,25 @@ def test_jacobi_as_an_update_rule_converges_to_the_central_solution(irrigation, 
     expected = numpy.linalg.solve(matrix, constant)
     steps = itertools.islice(zip(*rules, strict=True), 5000)
     assert any(numpy.allclose(values, expected, rtol=1e-6, atol=0) for values in steps)
+
+
+def test_numpy_values_arrive_as_json(mesh):
+    value = {"matrix": numpy.eye(2), "count": numpy.int64(3), "flags": [numpy.True_, numpy.float32(0.5)]}
+    mesh.agents[FIRST].publish_value("arrays", value)
+    expected = {"matrix": [[1, 0], [0, 1]], "count": 3, "flags": [True, 0.5]}
+    assert mesh.agents[LAST].read_value(str(FIRST), "arrays").value == expected
+
+
+def test_an_update_rule_on_arrays_receives_arrays(mesh):
+    def update(value, deliveries):
+        for delivery in deliveries.values():
+            value = delivery.value.clip(min=value)
+        return value
+
+    rows = zip(mesh.agents.values(), numpy.eye(len(mesh.agents)), strict=True)
+    rules = [nexmoor.iterate_update_rule(agent, "seen", row, update, interval_s=0) for agent, row in rows]
+    assert any(numpy.all(values) for values in itertools.islice(zip(*rules, strict=True), 5000))
+
+
+def test_importing_the_package_does_not_import_numpy():
+    subprocess.run([sys.executable, "-c", "import nexmoor, sys; assert 'numpy' not in sys.modules"], check=True)

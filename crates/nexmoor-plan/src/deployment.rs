@@ -134,6 +134,7 @@ impl Deployment {
         document.lines.data_files = data_files.take();
         let derived_file = SystemReader { directory, reader, devices: &topology.device_index, previous }
             .read_systems(&mut document)?;
+        topology.read_caps(directory, reader, &mut document.workflow)?;
         for (field_index, column) in &document.maximum_columns {
             topology.read_limit_column(column, &document.workflow.inputs[usize::from(*field_index)])?;
         }

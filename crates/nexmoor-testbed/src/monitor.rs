@@ -8,10 +8,11 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use nexmoor_core::manifest::StageSpec;
 use nexmoor_core::metering::{Work, record_work};
 use nexmoor_core::stage::{
-    Algorithm, Context, Estimate, Iteration, IterationStart, Member, Payload, Query, Reduction, Sample,
-    StageError, Step, Survey, Update,
+    Algorithm, Context, Estimate, Forecast, Iteration, IterationStart, Member, Payload, Query, Reduction,
+    Sample, StageError, Step, Survey, Update,
 };
 use nexmoor_core::{Mesh, NodeId, Round, Version, ZoneId};
 
@@ -142,6 +143,10 @@ impl Algorithm for MonitoredAlgorithm {
 
     fn prepare_device(&self, mesh: &Mesh, node: NodeId) {
         self.inner.prepare_device(mesh, node);
+    }
+
+    fn forecast_iterations(&self, mesh: &Mesh, spec: &StageSpec) -> Result<Option<Forecast>, StageError> {
+        self.inner.forecast_iterations(mesh, spec)
     }
 
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError> {

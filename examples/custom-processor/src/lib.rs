@@ -1,13 +1,14 @@
-//! A noise map from street microphones: one reducer and one processor.
+//! A noise map from street microphones: one reducer and two processors.
 
 mod loudness;
 mod smoothing;
+mod spectrum;
 
 use nexmoor::manifest::StageSpec;
 use nexmoor::stage::{Processor, Reducer, Settings};
 use nexmoor::{Mesh, Registry};
 
-/// Returns the built-in processors, `loudness` and `smoothing`.
+/// Returns the built-in processors, `loudness`, `smoothing` and `spectrum`.
 pub fn build_registry() -> Registry {
     let mut registry = nexmoor::build_registry();
     registry.register("loudness", |mesh: &Mesh, spec: &StageSpec| {
@@ -21,6 +22,11 @@ pub fn build_registry() -> Registry {
         let level = settings.require("level", Settings::get_scalar_operand)?;
         let fallback = settings.require("fallback", Settings::get_scalar_operand)?;
         smoothing::Smoothing { level, fallback }.into_algorithm(settings)
+    });
+    registry.register("spectrum", |mesh: &Mesh, spec: &StageSpec| {
+        let mut settings = Settings::new(mesh, spec);
+        let bands = settings.require("bands", Settings::get_operand)?;
+        spectrum::Spectrum { bands }.into_algorithm(settings)
     });
     registry
 }

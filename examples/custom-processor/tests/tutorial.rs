@@ -11,8 +11,8 @@ use serde_json::Value;
 const TUTORIAL: &str = include_str!("../../../docs/tutorial.md");
 const NODE_COUNT: usize = 16;
 
-/// Returns the district's level and each device's smoothed level, computed centrally.
-fn solve_centrally() -> (f64, Vec<f64>) {
+/// Returns the district's level, each device's smoothed level and the mean spectrum, computed centrally.
+fn solve_centrally() -> (f64, Vec<f64>, Vec<f64>) {
     let scenario = Scenario::read_directory(Path::new("noise-map"), &[]).unwrap();
     let power: f64 = scenario.readings.iter().map(|reading| 10f64.powf(reading.values[0] / 10.0)).sum();
     let district = 10.0 * (power / scenario.readings.len() as f64).log10();
@@ -28,7 +28,11 @@ fn solve_centrally() -> (f64, Vec<f64>) {
         }
         values = levels.iter().zip(totals).map(|(level, (sum, count))| (level + sum / count) / 2.0).collect();
     }
-    (district, values)
+    let compute_mean = |field: usize| {
+        scenario.readings.iter().map(|reading| reading.values[field]).sum::<f64>()
+            / scenario.readings.len() as f64
+    };
+    (district, values, (1..=3).map(compute_mean).collect())
 }
 
 /// Runs the tutorial's command that starts with `subcommand`, and checks its history.
@@ -44,27 +48,40 @@ fn check_command(subcommand: &str) {
         .unwrap();
     assert!(output.status.success(), "{output:?}");
 
-    let (district, map) = solve_centrally();
+    let (district, map, spectrum) = solve_centrally();
     let mut settled_answers = BTreeSet::new();
     for line in read_to_string(history_path).unwrap().lines() {
         let event: Value = serde_json::from_str(line).unwrap();
         if event["label"] == "settled" {
-            let (index, is_map) = (event["node"].as_u64().unwrap() as usize, event["stage"] == "map");
-            let expected = if is_map { map[index] } else { district };
-            assert!(
-                (event["value"].as_f64().unwrap() / expected - 1.0).abs() <= 1e-6,
-                "expected {expected}: {line}"
-            );
-            settled_answers.insert((index, is_map));
+            let (index, stage) = (event["node"].as_u64().unwrap() as usize, event["stage"].as_str().unwrap());
+            let pairs = match stage {
+                "district" => vec![(&event["value"], district)],
+                "map" => vec![(&event["value"], map[index])],
+                _ => (0..3).map(|band| (&event["value"][band], spectrum[band])).collect(),
+            };
+            for (actual, expected) in pairs {
+                assert!(
+                    (actual.as_f64().unwrap() / expected - 1.0).abs() <= 1e-6,
+                    "expected {expected}: {line}"
+                );
+            }
+            settled_answers.insert((index, stage.to_string()));
         }
     }
-    assert_eq!(settled_answers.len(), 2 * NODE_COUNT, "{}", String::from_utf8_lossy(&output.stdout));
+    assert_eq!(settled_answers.len(), 3 * NODE_COUNT, "{}", String::from_utf8_lossy(&output.stdout));
 }
 
 #[test]
 fn the_listings_are_the_source() {
-    let paths =
-        ["src/loudness.rs", "src/smoothing.rs", "src/lib.rs", "src/main.rs", "noise-map/workflow.toml"];
+    let paths = [
+        "Cargo.toml",
+        "src/loudness.rs",
+        "src/smoothing.rs",
+        "src/spectrum.rs",
+        "src/lib.rs",
+        "src/main.rs",
+        "noise-map/workflow.toml",
+    ];
     let blocks = TUTORIAL.split("```").skip(1).step_by(2).filter_map(|block| block.split_once('\n'));
     let listings: Vec<_> = blocks.filter(|(language, _)| *language != "sh").collect();
     assert_eq!(listings.len(), paths.len());

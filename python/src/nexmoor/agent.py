@@ -9,6 +9,7 @@ from .binary import run_command
 from .documents import Answer, Delivery, DeviceName, Receipt, Schedule, Status, Version, select_fields
 from .errors import RefusedError
 from .transport import Transport, encode_value
+from .values import InputValues, flatten_input
 
 
 class Agent:
@@ -26,10 +27,10 @@ class Agent:
     def address(self) -> str:
         return self._transport.address
 
-    def submit_input(self, values: Mapping[str, float]) -> Receipt:
+    def submit_input(self, values: InputValues) -> Receipt:
         """Replaces the device's input, and returns once it is durable. An invalid one raises RefusedError."""
         # JSON has no NaN. The agent refuses null with a message that names the field and its limits.
-        body = {name: float(value) if math.isfinite(value) else None for name, value in values.items()}
+        body = {name: float(value) if math.isfinite(value) else None for name, value in flatten_input(values).items()}
         receipt: Receipt = self._transport.request_json("POST", "/v1/input", encode_value(body))["receipt"]
         return receipt
 
@@ -79,7 +80,7 @@ class Agent:
             yield Answer.from_json(document)
 
     def publish_value(self, tag: str, value: object) -> Version | None:
-        """Replaces the value of this device's `tag` by bytes or any JSON value.
+        """Replaces the value of this device's `tag` by bytes, an array or any JSON value.
 
         Returns None while the agent is catching up after a start, which delays the publication.
         """

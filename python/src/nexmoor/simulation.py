@@ -10,6 +10,7 @@ from typing import Any, Literal
 from .binary import run_command
 from .deployment import Deployment, format_table
 from .documents import DeviceName, select_fields
+from .values import InputValues, flatten_input
 
 
 @dataclass(frozen=True)
@@ -43,7 +44,7 @@ class SimulationResult:
 
 def simulate(
     deployment: Deployment,
-    inputs: Mapping[Any, Mapping[str, float]],
+    inputs: Mapping[Any, InputValues],
     parameters: Mapping[str, float] | None = None,
     *,
     faults: Sequence[Mapping[str, object]] = (),
@@ -52,8 +53,9 @@ def simulate(
     input_window_s: float = 20.0,
 ) -> SimulationResult:
     """Submits each node's entry of `inputs` within the input window. `faults` are entries of faults.json."""
-    fields = dict.fromkeys(name for values in inputs.values() for name in values)
-    readings = ({**values, "cycle": 0, "node_id": node} for node, values in inputs.items())
+    flat_inputs = {node: flatten_input(values) for node, values in flat_inputs.items()}
+    fields = dict.fromkeys(name for values in flat_inputs.values() for name in values)
+    readings = ({**values, "cycle": 0, "node_id": node} for node, values in flat_inputs.items())
     settings = {"cycle_duration_s": duration_s, "input_window_s": input_window_s}
     parameter_lists = {name: [float(value)] for name, value in (parameters or {}).items()}
     with tempfile.TemporaryDirectory(prefix="nexmoor-") as directory_name:

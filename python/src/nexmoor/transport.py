@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from .documents import Answer
 from .errors import NoReplyError, RefusedError, WaitTimeoutError
+from .values import convert_to_builtin
 
 # The agent sends a comment on an idle stream this often.
 KEEPALIVE_INTERVAL_S = 15.0
@@ -23,10 +24,11 @@ class Content(NamedTuple):
 
 
 def encode_value(value: object) -> Content:
-    """Leaves bytes as they are, and encodes anything else as JSON."""
+    """Leaves bytes as they are, and encodes anything else as JSON, with arrays as lists."""
     if isinstance(value, bytes):
         return Content("application/octet-stream", value)
-    return Content("application/json", json.dumps(value, allow_nan=False, separators=(",", ":")).encode())
+    text = json.dumps(value, allow_nan=False, separators=(",", ":"), default=convert_to_builtin)
+    return Content("application/json", text.encode())
 
 
 @dataclass(frozen=True)

@@ -8,7 +8,9 @@ use serde::Serialize;
 const MESSAGE_OVERHEAD_BYTES: u32 = 40;
 /// An iteration takes this many times the mean link delay plus a device's airtime. It is fitted to simulations; see
 /// `journal/iteration-forecast.md`.
-const ITERATION_TIME_FACTOR: f64 = 2.0;
+const ITERATION_TIME_FACTOR: f64 = 2.2;
+/// A device sends to each neighbor this many times in one iteration, since it does not wait for replies. Also fitted.
+const SENDS_PER_ITERATION: f64 = 2.2;
 
 /// The predicted cost of one iterative stage.
 #[derive(Clone, Debug, Serialize)]
@@ -45,7 +47,7 @@ impl IterationPrediction {
             iteration_s,
             is_settling: forecast.iteration_count <= max_count,
             time_s: run_count * iteration_s,
-            sent_bytes: (run_count * mean_degree * frame_bytes) as u64,
+            sent_bytes: (SENDS_PER_ITERATION * run_count * mean_degree * frame_bytes) as u64,
         }
     }
 

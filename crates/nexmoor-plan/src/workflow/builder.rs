@@ -132,7 +132,7 @@ impl WorkflowBuilder {
     pub fn build(self) -> Result<Workflow, WorkflowError> {
         let Self { mut workflow, input_limits, stages } = self;
         let inputs = Names::index("input", workflow.inputs.iter().map(|field| &field.name))?;
-        Names::index("parameter", workflow.parameters.iter().map(|field| &field.name))?;
+        check_parameter_names(&workflow.parameters)?;
         for field in &workflow.inputs {
             check_range("input", &field.name, field.minimum..=field.maximum, None)?;
         }
@@ -147,6 +147,11 @@ impl WorkflowBuilder {
         workflow.stages = sort_stages(&stages)?;
         Ok(workflow)
     }
+}
+
+/// Refuses too many parameters, and an invalid or repeated name.
+pub(crate) fn check_parameter_names(parameters: &[ParameterField]) -> Result<(), WorkflowError> {
+    Names::index("parameter", parameters.iter().map(|field| &field.name)).map(drop)
 }
 
 /// The names of one section, with their indexes.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use nexmoor_core::manifest::{Setting, SparseMatrix, Workflow};
 
+pub(crate) use self::builder::check_parameter_names;
 pub use self::builder::{StageBuilder, WorkflowBuilder, WorkflowError};
 pub(crate) use self::document::{FileReference, parse_document};
 pub use self::lines::WorkflowLines;

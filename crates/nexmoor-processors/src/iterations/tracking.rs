@@ -55,7 +55,7 @@ impl Factory for TrackingFactory {
         let problem = Regression::from_settings(&mut settings)?;
         let method = settings.get_choice("method", &METHODS)?.unwrap_or(Method::Sonata);
         // The best step size falls with the mesh's spectral gap, about 1 / n; see journal/neighbor-iterations.md.
-        let default_step_size = (4.0 / mesh.get_node_count() as f64).min(0.3) / problem.get_curvature_limit();
+        let default_step_size = (2.6 / mesh.get_node_count() as f64).min(0.3) / problem.get_curvature_limit();
         let step_size = settings.get_positive_number("step_size")?.unwrap_or(default_step_size);
         Tracking { problem, method, step_size }.into_algorithm(settings)
     }

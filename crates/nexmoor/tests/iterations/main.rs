@@ -1,9 +1,11 @@
 //! The neighbor iterations in the simulator, against central solutions.
 
 mod adapter;
+mod forecast;
 mod mean;
 mod optimization;
 mod power;
+mod samples;
 
 use nexmoor::plan::{Deployment, parse_workflow};
 use nexmoor::testbed::fault::{Fault, FaultKind};

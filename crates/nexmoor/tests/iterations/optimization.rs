@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use crate::*;
 
-const REGRESSION: &str = "features = ['a', 'b', 1]\ntarget = 'y'\nridge = 0.05";
+pub const REGRESSION: &str = "features = ['a', 'b', 1]\ntarget = 'y'\nridge = 0.05";
 
 /// Minimizes the mean cost over rows of two features and a target, by central gradient descent.
-fn solve_regression(inputs: &[Vec<f64>], ridge: f64, compute_slope: fn(f64, f64) -> f64) -> Vec<f64> {
+pub fn solve_regression(inputs: &[Vec<f64>], ridge: f64, compute_slope: fn(f64, f64) -> f64) -> Vec<f64> {
     let mut point = [0.0; 3];
     for _ in 0..20_000 {
         let mut gradient = point.map(|element| ridge * element);

@@ -70,7 +70,7 @@ struct Channel {
 impl Channel {
     fn receive_message(&mut self, publisher: NodeId, generator: &mut Generator) -> Option<Message<'_>> {
         let arrived = self.pending.take_if(|_| generator.sample_fraction() >= self.loss);
-        let is_new = arrived.is_some() && arrived != self.delivered;
+        let is_new = arrived.is_some();
         if is_new {
             self.delivered = arrived;
             self.version.sequence += 1;

@@ -1,5 +1,6 @@
 //! Reads nodes.csv and links.csv into a connected mesh.
 
+mod caps;
 mod links;
 mod nodes;
 mod positions;
