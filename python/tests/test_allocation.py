@@ -11,7 +11,9 @@ from nexmoor.binary import find_binary
 
 def wait_for_shares(mesh):
     first = mesh.agents[0].wait_for_answer("allocation", fresh=True)
-    return [agent.wait_for_answer("allocation", min_round=first.round).value for agent in mesh.agents.values()]
+    return [
+        agent.wait_for_answer("allocation", min_round=first.round).value for agent in mesh.agents.values()
+    ]
 
 
 def test_caps_change_like_the_quota_and_an_infeasible_cap_names_its_device():
@@ -37,4 +39,6 @@ def test_caps_change_like_the_quota_and_an_infeasible_cap_names_its_device():
         assert answer.detail.endswith("above cap_farm_mill = 1; they fit without device 1 (minimum 500)")
         for subcommand in ["answer", "status"]:
             command = [find_binary(), subcommand, "--agent", observer.address]
-            assert answer.detail in subprocess.run(command, capture_output=True, text=True).stdout
+            assert (
+                answer.detail in subprocess.run(command, check=False, capture_output=True, text=True).stdout
+            )

@@ -86,4 +86,6 @@ def test_an_update_rule_on_arrays_receives_arrays(mesh):
 
 
 def test_importing_the_package_does_not_import_numpy():
-    subprocess.run([sys.executable, "-c", "import nexmoor, sys; assert 'numpy' not in sys.modules"], check=True)
+    subprocess.run(
+        [sys.executable, "-c", "import nexmoor, sys; assert 'numpy' not in sys.modules"], check=True
+    )

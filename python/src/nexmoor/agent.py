@@ -1,7 +1,7 @@
 """The client of one agent."""
 
 import math
-from collections.abc import Generator, Mapping
+from collections.abc import Generator
 from pathlib import Path
 from urllib.parse import quote, urlencode
 
@@ -30,7 +30,10 @@ class Agent:
     def submit_input(self, values: InputValues) -> Receipt:
         """Replaces the device's input, and returns once it is durable. An invalid one raises RefusedError."""
         # JSON has no NaN. The agent refuses null with a message that names the field and its limits.
-        body = {name: float(value) if math.isfinite(value) else None for name, value in flatten_input(values).items()}
+        body = {
+            name: float(value) if math.isfinite(value) else None
+            for name, value in flatten_input(values).items()
+        }
         receipt: Receipt = self._transport.request_json("POST", "/v1/input", encode_value(body))["receipt"]
         return receipt
 

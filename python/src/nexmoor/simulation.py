@@ -53,7 +53,7 @@ def simulate(
     input_window_s: float = 20.0,
 ) -> SimulationResult:
     """Submits each node's entry of `inputs` within the input window. `faults` are entries of faults.json."""
-    flat_inputs = {node: flatten_input(values) for node, values in flat_inputs.items()}
+    flat_inputs = {node: flatten_input(values) for node, values in inputs.items()}
     fields = dict.fromkeys(name for values in flat_inputs.values() for name in values)
     readings = ({**values, "cycle": 0, "node_id": node} for node, values in flat_inputs.items())
     settings = {"cycle_duration_s": duration_s, "input_window_s": input_window_s}

@@ -25,5 +25,5 @@ def flatten_input(values: InputValues) -> dict[str, float]:
             fields[name] = plain
     for name, element in fields.items():
         if isinstance(element, list):
-            raise ValueError(f"input {name} is a list; expected an array of one dimension")
+            raise TypeError(f"input {name} is a list; expected an array of one dimension")
     return fields

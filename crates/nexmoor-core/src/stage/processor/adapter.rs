@@ -35,10 +35,10 @@ pub(super) fn read_target_error(settings: &mut Settings<'_>) -> Result<f64, Sett
 }
 
 /// The stage's result.
-struct Conclusion {
-    absolute_error: f64,
+pub(super) struct Conclusion {
+    pub absolute_error: f64,
     /// The largest magnitude of any device's answer.
-    largest: f64,
+    pub largest: f64,
     candidate: Vec<f64>,
     total_answer: Option<Vec<f64>>,
 }

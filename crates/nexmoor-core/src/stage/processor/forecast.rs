@@ -5,13 +5,13 @@
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
-use super::adapter::Adapter;
+use super::adapter::{Adapter, Conclusion};
 use super::attempt::Attempt;
 use super::runner::take_messages;
 use super::summary::{Tally, Verdict};
 use super::{Candidate, Device, Inbox, Message, Processor, Residual, Scope, get_active_neighbors};
 use crate::manifest::InputField;
-use crate::stage::{Context, Member, StageError};
+use crate::stage::{Context, Member, PayloadValue, StageError};
 use crate::time::Duration;
 use crate::{Mesh, NodeId, Version};
 
@@ -159,8 +159,8 @@ impl<'a, P: Processor> Model<'a, P> {
 
     /// Returns the iteration count, and whether it is extrapolated from the second half of the run.
     fn count_iterations(&mut self) -> Result<(f64, bool), StageError> {
-        let Adapter { processor, target_error } = self.adapter;
-        let attempt = Attempt::new(self.context.mesh, *target_error);
+        let target_error = self.adapter.target_error;
+        let attempt = Attempt::new(self.context.mesh, target_error);
         let max_count = (MAX_UPDATE_COUNT / self.devices.len()).clamp(2, MAX_ITERATION_COUNT);
         let (mut count, mut attempt_end) = (0, FIRST_ATTEMPT_ITERATION_COUNT);
         let (mut halfway_count, mut halfway_error) = (0, 0.0);
@@ -170,9 +170,11 @@ impl<'a, P: Processor> Model<'a, P> {
                 count += 1;
             }
             let verdict = self.check_values()?;
-            let (_, relative_error) = self.adapter.conclude_check(&self.context, &attempt, &verdict)?;
-            let absolute_error = processor.get_error_bound(&self.context, &verdict.residual);
-            if relative_error <= *target_error {
+            let (result, _) = self.adapter.conclude_check(&self.context, &attempt, &verdict)?;
+            let Conclusion { absolute_error, largest, .. } = Conclusion::from_payload(&result)?;
+            // Random inputs put some elements near 0 by chance, so the error is taken relative to the largest.
+            let relative_error = absolute_error / largest.max(f64::MIN_POSITIVE);
+            if relative_error <= target_error {
                 return Ok((count as f64, false));
             } else if count >= max_count {
                 let decay_rate = libm::log(halfway_error / absolute_error) / (count - halfway_count) as f64;
