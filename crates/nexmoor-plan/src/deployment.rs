@@ -20,7 +20,7 @@ use crate::{IRRIGATION_WORKFLOW, LayoutSettings, PlanError, RADIO_PROFILES, Radi
 
 /// The largest mesh that is planned.
 pub const MAX_DEVICE_COUNT: usize = 50_000;
-const MAX_WORKFLOW_BYTES: u64 = 2 << 20;
+const MAX_WORKFLOW_BYTES: u64 = 1 << 20;
 /// The loss of a link for which none is given.
 pub(crate) const DEFAULT_LOSS: f32 = 0.2;
 /// The delay of a link for which none is given.
@@ -224,7 +224,9 @@ fn load_setting(
         FileReference::Vector { column: Some(column), .. } => {
             Setting::Vector(read_device_column(reader, path, Column::new_number(&column), devices)?.into())
         }
-        FileReference::Vector { vector_file, .. } if vector_file.to_lowercase().ends_with(".csv") => {
+        FileReference::Vector { vector_file, .. }
+            if vector_file.to_lowercase().trim_end_matches(".gz").ends_with(".csv") =>
+        {
             return Err(PlanError::new(format!("add column = \"...\" to name the column of {vector_file}")));
         }
         FileReference::Vector { .. } => Setting::Vector(read_vector(path)?.into()),

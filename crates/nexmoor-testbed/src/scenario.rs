@@ -19,7 +19,8 @@ use crate::names::DeviceNames;
 
 /// The largest number of cycles in a scenario.
 pub const MAX_CYCLE_COUNT: usize = 1_000_000;
-const MAX_JSON_BYTES: u64 = 16 << 20;
+const MAX_SETTINGS_BYTES: u64 = 4 << 20;
+const MAX_FAULTS_BYTES: u64 = 8 << 20;
 
 /// One input that a device's client submits.
 #[derive(Clone, Debug, PartialEq)]
@@ -125,7 +126,7 @@ impl Scenario {
             )));
         }
         let settings_path = directory.join("scenario.json");
-        let settings_text = read_text(&settings_path, MAX_JSON_BYTES)?;
+        let settings_text = read_text(&settings_path, MAX_SETTINGS_BYTES)?;
         let mut scenario = Self::new(Deployment::read_with_reader(directory, overrides, reader)?);
         scenario
             .apply_settings(&settings_text, overrides)
@@ -134,7 +135,7 @@ impl Scenario {
         let faults_path = directory.join("faults.json");
         if faults_path.symlink_metadata().is_ok() {
             scenario.faults =
-                parse_faults(&read_text(&faults_path, MAX_JSON_BYTES)?, &scenario.get_device_names())
+                parse_faults(&read_text(&faults_path, MAX_FAULTS_BYTES)?, &scenario.get_device_names())
                     .map_err(|error| PlanError::from_file(&faults_path, error))?;
         }
         scenario.validate()?;

@@ -38,17 +38,20 @@ fn parse_banner(line: &str) -> Result<Banner, String> {
         return Err("expected a banner such as \"%%MatrixMarket matrix coordinate real general\"".into());
     };
     if !matches!(field, "real" | "double" | "integer" | "unsigned-integer") {
-        return Err(format!("the field is {field}; expected real or integer"));
+        return Err(format!("the field is {}; expected real or integer", quote_text(field)));
     }
     if !matches!(format, "coordinate" | "array") {
-        return Err(format!("the format is {format}; expected coordinate or array"));
+        return Err(format!("the format is {}; expected coordinate or array", quote_text(format)));
     }
     let mirror_factor = match symmetry {
         "general" => None,
         "symmetric" | "hermitian" => Some(1.0),
         "skew-symmetric" => Some(-1.0),
         _ => {
-            return Err(format!("the symmetry is {symmetry}; expected general, symmetric or skew-symmetric"));
+            return Err(format!(
+                "the symmetry is {}; expected general, symmetric or skew-symmetric",
+                quote_text(symmetry)
+            ));
         }
     };
     Ok(Banner { is_array: format == "array", mirror_factor })
@@ -97,7 +100,7 @@ fn parse_coordinate(line: &str, row_count: usize, column_count: usize) -> Result
     };
     let parse_index = |text: &str, name: &str, count: usize| match text.parse::<u32>() {
         Ok(index) if (1..=count).contains(&(index as usize)) => Ok(index - 1),
-        _ => Err(format!("the {name} is {text}; it must be from 1 to {count}")),
+        _ => Err(format!("the {name} is {}; it must be from 1 to {count}", quote_text(text))),
     };
     Ok((
         parse_index(row, "row", row_count)?,

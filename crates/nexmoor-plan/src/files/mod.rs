@@ -14,7 +14,7 @@ pub(crate) use self::matrix_market::MAX_VALUE_COUNT;
 pub use self::matrix_market::{read_matrix, read_vector};
 pub use self::table::{Column, Encoding, Row, Table, TableReader};
 pub use self::text::read_text;
-pub(crate) use self::text::{count_lines, quote_text};
+pub(crate) use self::text::{count_lines, normalize_label, quote_text};
 pub(crate) use self::topology::Topology;
 use crate::PlanError;
 
@@ -32,16 +32,18 @@ impl DeviceIndex {
     /// Indexes `names`, which are in device order.
     pub fn new<'a>(names: impl IntoIterator<Item = &'a str>) -> Self {
         let names: Vec<String> = names.into_iter().map(String::from).collect();
-        Self { nodes: names.iter().cloned().zip((0..).map(NodeId)).collect(), names }
+        // An exact name comes later, so it overrides another device's normalized one.
+        let normalized = names.iter().map(|name| normalize_label(name)).zip((0..).map(NodeId));
+        Self { nodes: normalized.chain(names.iter().cloned().zip((0..).map(NodeId))).collect(), names }
     }
 
     pub(crate) fn get_names(&self) -> &[String] {
         &self.names
     }
 
-    /// Returns the id of the device called `name`.
+    /// Returns the id of the device called `name`, or else of one whose name differs only in typography.
     pub fn get_node(&self, name: &str) -> Option<NodeId> {
-        self.nodes.get(name).copied()
+        self.nodes.get(name).or_else(|| self.nodes.get(&normalize_label(name))).copied()
     }
 }
 

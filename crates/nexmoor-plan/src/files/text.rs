@@ -6,6 +6,7 @@ use std::path::Path;
 
 use encoding_rs::{Encoding, UTF_8};
 use flate2::read::MultiGzDecoder;
+use unicode_normalization::UnicodeNormalization;
 
 use crate::PlanError;
 
@@ -54,6 +55,18 @@ pub fn read_text(path: &Path, max_bytes: u64) -> Result<String, PlanError> {
 /// Returns the line, counted from 1, that holds the byte at `offset`.
 pub(crate) fn count_lines(text: &str, offset: usize) -> usize {
     1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count()
+}
+
+/// Returns one spelling for labels that look alike: composed accents, single plain spaces, and ASCII quotes and dashes.
+pub(crate) fn normalize_label(text: &str) -> String {
+    let text = text.split_whitespace().collect::<Vec<_>>().join(" ");
+    let replace_character = |character| match character {
+        '‘' | '’' => '\'',
+        '“' | '”' => '"',
+        '\u{2010}'..='\u{2014}' | '\u{2212}' => '-',
+        _ => character,
+    };
+    text.nfc().filter(|character| !character.is_control()).map(replace_character).collect()
 }
 
 /// Returns `text` for a message: quoted, truncated, and with control characters escaped.

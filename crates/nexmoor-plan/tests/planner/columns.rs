@@ -41,6 +41,9 @@ fn units_in_cells_headings_and_a_units_row_are_converted() {
     let nodes =
         "node_id,farm,X (km),y_m,Capacity (L)\nV-1,Река,0,0.5,7500\nV-2,北,1.20025,0,\nV-3,北,0.2,0,9 m³";
     assert_equals_clean_file("nodes.csv", nodes);
+    assert_equals_clean_file("recharge.csv", "node_id,Recharge (m³)\nV-1,1.5\nV-2,2500 L\nV-3,3.5");
+    let error = read_with("recharge.csv", &RECHARGE.replace("recharge", "Recharge (mm)")).unwrap_err();
+    assert_error(error, &["no column recharge", "\"Recharge (mm)\""]);
     let links = read_with("links.csv", "node_a,node_b,Loss %\nV-1,V-2,0.5\nV-2,V-3,1").unwrap().links;
     assert_eq!((links[0].loss, links[1].loss), (0.005, 0.01));
 }

@@ -91,6 +91,18 @@ fn integer_names_may_be_exported_as_floats() {
 }
 
 #[test]
+fn names_that_differ_only_in_typography_are_equal() {
+    let (deployment, _) = read_files(&[
+        ("nodes.csv", "node_id,farm\nV–1,O’Brien\u{a0}Pen\u{303}a\nPozo ñ,O'Brien Peña"),
+        ("links.csv", "node_a,node_b\nV-1,Pozo\u{a0}n\u{303}"),
+        ("workflow.toml", "stage = []"),
+    ])
+    .unwrap();
+    let labels: Vec<_> = deployment.devices.iter().map(|device| (&*device.name, &*device.group)).collect();
+    assert_eq!(labels, [("V–1", "O'Brien Peña"), ("Pozo ñ", "O'Brien Peña")]);
+}
+
+#[test]
 fn loss_and_delay_are_optional() {
     let link = read_with("links.csv", "node_a,node_b\nV-1,V-2\nV-3,V-2").unwrap().links[1];
     assert_eq!((link.loss, link.delay_ms), (0.2, 30.0));
@@ -146,6 +158,7 @@ fn a_number_with_two_readings_needs_evidence_from_the_file() {
     let cases = [
         ("a,b\n1.234,1", 1.234),
         ("a;b\n1,234;1", 1.234),
+        ("a;b\n1.234;3,5 inch valve", 1.234),
         ("a\tb\n1,234\t0,5", 1.234),
         ("a;b\n1.234,5;1", 1234.5),
     ];

@@ -22,7 +22,7 @@ fn content_past_a_limit_is_refused_with_the_limit() {
             "line 1: the row has 1025 cells; the limit is 1024",
         ),
         ("links.csv", format!("{LINKS}{}", "1\n".repeat(4_000_000)), "the limit of 4000000 rows"),
-        ("workflow.toml", "#".repeat((2 << 20) + 1), "the limit of 2 MiB"),
+        ("workflow.toml", "#".repeat((1 << 20) + 1), "the limit of 1 MiB"),
     ];
     for (name, content, cause) in cases {
         assert_error(read_with(name, &content).unwrap_err(), &[name, cause]);

@@ -68,7 +68,12 @@ impl Column {
         {
             return Self { stem: stem.clone(), unit: Some(unit), ..column };
         }
-        Self { unit: Some(Unit::FRACTION), ..column }
+        let symbol = match name {
+            "latitude" | "longitude" => "deg",
+            "recharge" => "m3",
+            _ => "fraction",
+        };
+        Self { unit: Unit::from_symbol(symbol), ..column }
     }
 
     /// Lets the table omit the column.
@@ -79,11 +84,6 @@ impl Column {
     /// Lets the table omit the column, unless it has a heading that resembles it.
     pub(crate) fn make_limit(self) -> Self {
         Self { role: Role::Limit, ..self }
-    }
-
-    /// Sets the unit of a column whose name has none. Returns `None` if `unit` is unknown.
-    pub(crate) fn set_unit(self, unit: &str) -> Option<Self> {
-        Some(Self { unit: Some(Unit::from_symbol(&split_words(unit).concat())?), ..self })
     }
 
     pub(crate) fn get_name(&self) -> &str {

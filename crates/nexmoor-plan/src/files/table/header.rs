@@ -49,13 +49,17 @@ impl Header {
             }));
         }
         let count_matches = |header: &Self| {
-            let matched = columns.iter().filter(|column| header.list_matches(column).next().is_some());
+            let matched = columns.iter().filter(|column| header.has_match(column));
             let roles: Vec<_> = matched.map(|column| column.role).collect();
             (roles.iter().filter(|role| **role == Role::Required).count(), roles.len())
         };
         let best = candidates.into_iter().min_by_key(|header| (Reverse(count_matches(header)), header.line));
         best.filter(|header| first_error.is_none() || count_matches(header).0 > 0)
             .ok_or_else(|| first_error.unwrap_or_else(|| PlanError::from_file(path, "the file is empty")))
+    }
+
+    pub(super) fn has_match(&self, column: &Column) -> bool {
+        self.list_matches(column).next().is_some()
     }
 
     fn list_matches(&self, column: &Column) -> impl Iterator<Item = (MatchRank, usize, Option<Conversion>)> {

@@ -47,7 +47,7 @@ impl<'a> Table<'a> {
         reader: &'a TableReader,
         path: &Path,
         text: &str,
-        columns: Vec<Column>,
+        mut columns: Vec<Column>,
     ) -> Result<Self, PlanError> {
         check_line_lengths(path, text)?;
         let header = Header::find_in_text(path, text, &columns)?;
@@ -71,6 +71,8 @@ impl<'a> Table<'a> {
         }
         reader.add_headings(&table.path, &table.header.headings);
         table.add_line_note("read as the units row", table.units_record.iter().map(|record| record.line));
+        // Absent columns come last, so that the heading of a present one is not taken for their near miss.
+        columns.sort_by_key(|column| !table.header.has_match(column));
         columns.into_iter().try_for_each(|column| table.add_column(column))?;
         Ok(table)
     }

@@ -2,7 +2,7 @@
 //!
 //! A value such as `1,234` has two readings. It is accepted only if the rest of the file decides between them.
 
-use super::unit::split_quantity;
+use super::unit::{is_unit_or_empty, split_quantity};
 
 const GROUPING_MARKS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
 
@@ -19,7 +19,10 @@ impl NumberFormat {
     pub(super) fn from_cells<'a>(cells: impl Iterator<Item = &'a str>, delimiter: u8) -> Self {
         let mut format = Self { is_semicolon_delimited: delimiter == b';', ..Self::default() };
         for cell in cells.filter(|cell| cell.contains(['.', ','])) {
-            let (cell, _) = split_quantity(cell);
+            let (cell, unit) = split_quantity(cell);
+            if !is_unit_or_empty(unit) {
+                continue;
+            }
             if cell.contains('.') && !format.has_decimal_point {
                 format.has_decimal_point = parse_with(cell, '.').is_some() && parse_with(cell, ',').is_none();
             }

@@ -60,10 +60,15 @@ pub(super) fn split_quantity(text: &str) -> (&str, &str) {
     }
 }
 
-impl Unit {
-    /// The unit of a plain number.
-    pub(super) const FRACTION: Self = Self { dimension: Dimension::Ratio, factor: 1.0, exponent: 0 };
+/// Returns whether `text` is empty or a known unit.
+pub(super) fn is_unit_or_empty(text: &str) -> bool {
+    text.is_empty() || {
+        let spelling = split_words(text).concat();
+        UNITS.iter().any(|entry| entry.0.contains(&spelling.as_str()))
+    }
+}
 
+impl Unit {
     /// Returns the unit whose first spelling is `symbol`.
     pub(super) fn from_symbol(symbol: &str) -> Option<Self> {
         let &(_, dimension, factor, exponent) = UNITS.iter().find(|entry| entry.0[0] == symbol)?;

@@ -98,6 +98,9 @@ pub(super) fn read_links(
 ) -> Result<Vec<Link>, PlanError> {
     let mut measurements =
         table.get_rows().map(|row| read_measurement(row, devices)).collect::<Result<Vec<_>, _>>()?;
+    if measurements.is_empty() && devices.names.len() > 1 {
+        return Err(table.build_error("there is no link below the header".into()));
+    }
     measurements.sort_by_key(|measurement| (measurement.nodes, measurement.is_reversed));
     let groups = measurements.chunk_by(|a, b| a.nodes == b.nodes);
     let (all_links, rows): (Vec<_>, Vec<_>) =

@@ -13,7 +13,7 @@ use nexmoor_core::manifest::{InputField, Link};
 
 use super::{Column, DeviceIndex, Table, TableReader};
 use crate::deployment::check_device_count;
-use crate::{DeviceSpec, PlanError};
+use crate::{DeviceSpec, MAX_DEVICE_COUNT, PlanError};
 
 /// The devices and links of a directory.
 pub(crate) struct Topology<'a> {
@@ -27,6 +27,14 @@ impl<'a> Topology<'a> {
     pub(crate) fn read_directory(directory: &Path, reader: &'a TableReader) -> Result<Self, PlanError> {
         let (nodes_path, links_path) = (directory.join("nodes.csv"), directory.join("links.csv"));
         let mut nodes_table = reader.read_table_with_summary_rows(&nodes_path, nodes::list_columns())?;
+        let check_row_count = |table: &Table| {
+            check_device_count(table.get_rows().len())
+                .map_err(|cause| PlanError::from_file(&nodes_path, cause))
+        };
+        // Not even a subtotal for every device explains this many rows, so links.csv need not be read.
+        if nodes_table.get_rows().len() > 3 * MAX_DEVICE_COUNT {
+            check_row_count(&nodes_table)?;
+        }
         let mut links_table = reader.read_table_with_summary_rows(&links_path, links::list_columns())?;
         // A row named `Total` is a device only if a link joins it to another.
         let listed_names = collect_names(&nodes_table, &["node_id"]);
@@ -34,8 +42,7 @@ impl<'a> Topology<'a> {
         let linked_names = collect_names(&links_table, &["node_a", "node_b"]);
         nodes_table.remove_summary_rows(|name| linked_names.contains(name));
 
-        check_device_count(nodes_table.get_rows().len())
-            .map_err(|cause| PlanError::from_file(&nodes_path, cause))?;
+        check_row_count(&nodes_table)?;
         let devices = nodes::read_devices(&mut nodes_table)?;
         let device_index = DeviceIndex::new(devices.iter().map(|device| device.name.as_str()));
         let links = links::read_links(&links_table, &nodes_table, &device_index)?;

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::positions::read_positions;
 use crate::address::Address;
-use crate::files::{Column, Row, Table, quote_text};
+use crate::files::{Column, Row, Table, normalize_label, quote_text};
 use crate::{DeviceSpec, PlanError};
 
 const MAX_NAME_BYTES: usize = 64;
@@ -49,7 +49,7 @@ pub(super) fn read_devices(table: &mut Table) -> Result<Vec<DeviceSpec>, PlanErr
         }
         devices.push(DeviceSpec {
             name: name.into(),
-            group: group.into(),
+            group: normalize_label(group),
             position,
             address: address.map(String::from),
             ..DeviceSpec::default()

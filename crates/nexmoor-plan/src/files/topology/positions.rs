@@ -11,8 +11,7 @@ pub(super) fn read_positions(table: &mut Table) -> Result<Vec<[f32; 2]>, PlanErr
     const PLANAR: [&str; 2] = ["x_m", "y_m"];
     const GEOGRAPHIC: [&str; 2] = ["latitude", "longitude"];
     if !PLANAR.iter().any(|name| table.has_column(name)) {
-        let mut columns = GEOGRAPHIC.iter().filter_map(|name| Column::new_number(name).set_unit("deg"));
-        columns.try_for_each(|column| table.add_column(column.make_optional()))?;
+        GEOGRAPHIC.iter().try_for_each(|name| table.add_column(Column::new_number(name).make_optional()))?;
         if GEOGRAPHIC.iter().any(|name| table.has_column(name)) {
             GEOGRAPHIC
                 .iter()
