@@ -1,6 +1,6 @@
-//! The files that the planner gives a device, and the operator's key file.
+//! The files that the planner gives a device, and the operator's key files.
 //!
-//! Key files are JSON with a format version and mode 0600. No device file holds the operator's private key.
+//! Key files are JSON with a format version and mode 0600. No device file holds a private key of the operator.
 
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
@@ -33,14 +33,14 @@ impl FileError {
 }
 
 /// The content of a device's key file.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct DeviceIdentity {
     /// The device's name in the manifest.
     pub name: String,
     /// The device's private keys.
     pub keys: DeviceKeys,
-    /// The public key whose manifests the device trusts.
-    pub operator_key: PublicKey,
+    /// The one key that the device trusts. It signs manifests, or certifies the operator key that does.
+    pub recovery_key: PublicKey,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,8 +51,8 @@ struct DeviceKeyFile {
     signing_secret: [u8; 32],
     #[serde(with = "hex")]
     link_secret: [u8; 32],
-    #[serde(with = "hex")]
-    operator_public_key: PublicKey,
+    #[serde(with = "hex", rename = "operator_public_key")]
+    recovery_key: PublicKey,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -101,7 +101,7 @@ impl DeviceDirectory {
             device_name: identity.name.clone(),
             signing_secret: identity.keys.signing_secret,
             link_secret: identity.keys.link_secret,
-            operator_public_key: identity.operator_key,
+            recovery_key: identity.recovery_key,
         });
         replace_file(&self.get_key_path(), &content, 0o600)
     }
@@ -125,7 +125,7 @@ impl DeviceDirectory {
     pub fn read_identity(&self) -> Result<DeviceIdentity, FileError> {
         let file: DeviceKeyFile = read_key_file(&self.get_key_path(), "device")?;
         let keys = DeviceKeys { signing_secret: file.signing_secret, link_secret: file.link_secret };
-        Ok(DeviceIdentity { name: file.device_name, keys, operator_key: file.operator_public_key })
+        Ok(DeviceIdentity { name: file.device_name, keys, recovery_key: file.recovery_key })
     }
 
     /// Logs a warning if other users can access the key file, as after a copy that did not preserve its mode.
@@ -142,17 +142,17 @@ impl DeviceDirectory {
         }
     }
 
-    /// Reads the manifest and verifies that `operator_key` signed it.
-    pub fn read_manifest(&self, operator_key: &PublicKey) -> Result<Manifest, FileError> {
-        let manifest = self.read_signed_manifest(operator_key)?.to_manifest();
+    /// Reads the manifest and verifies that `trusted_key` is its operator key or its recovery key.
+    pub fn read_manifest(&self, trusted_key: &PublicKey) -> Result<Manifest, FileError> {
+        let manifest = self.read_signed_manifest(trusted_key)?.to_manifest();
         manifest.map_err(|error| FileError::new(&self.get_manifest_path(), error))
     }
 
     /// Reads and verifies the manifest, without parsing its content.
-    pub fn read_signed_manifest(&self, operator_key: &PublicKey) -> Result<SignedManifest, FileError> {
+    pub fn read_signed_manifest(&self, trusted_key: &PublicKey) -> Result<SignedManifest, FileError> {
         let path = self.get_manifest_path();
         let bytes = fs::read(&path).map_err(|error| FileError::new(&path, error))?;
-        SignedManifest::decode(bytes, operator_key).map_err(|error| FileError::new(&path, error))
+        SignedManifest::decode(bytes, trusted_key).map_err(|error| FileError::new(&path, error))
     }
 }
 
@@ -174,7 +174,7 @@ pub fn generate_secret() -> io::Result<[u8; 32]> {
     Ok(secret)
 }
 
-/// Durably creates the operator's key file. An existing file is an error, since a lost key is irreplaceable.
+/// Durably creates the file of a recovery, operator or daily key. An existing file is an error.
 pub fn write_operator_key(path: &Path, key: &SigningKey) -> Result<(), FileError> {
     let content = encode_key_file(&OperatorKeyFile {
         format_version: KEY_FORMAT_VERSION,
@@ -189,7 +189,7 @@ pub fn write_operator_key(path: &Path, key: &SigningKey) -> Result<(), FileError
     write_file().map_err(|error| FileError::new(path, error))
 }
 
-/// Reads the operator's key file.
+/// Reads the file of a recovery, operator or daily key.
 pub fn read_operator_key(path: &Path) -> Result<SigningKey, FileError> {
     read_key_file(path, "operator").map(|file: OperatorKeyFile| SigningKey::from_bytes(&file.operator_secret))
 }

@@ -104,8 +104,13 @@ impl Fleet {
         }
     }
 
-    pub fn get_operator_key(&self) -> PublicKey {
-        self.identity.operator_key
+    pub fn get_recovery_key(&self) -> PublicKey {
+        self.identity.recovery_key
+    }
+
+    /// Returns the mesh of the manifest that is stored and not yet running.
+    pub fn get_pending_mesh(&self) -> Option<&Mesh> {
+        self.stored.as_ref().map(|manifest| &*manifest.mesh)
     }
 
     /// Returns the newer of the installed and the stored manifest, and the damage if the stored one is unreadable.
@@ -113,10 +118,10 @@ impl Fleet {
         &self,
         installed: &DeviceDirectory,
     ) -> Result<(RunnableManifest, Option<String>), ServerError> {
-        let (mut newest, mut damage) = (installed.read_signed_manifest(&self.identity.operator_key)?, None);
+        let (mut newest, mut damage) = (installed.read_signed_manifest(&self.identity.recovery_key)?, None);
         let mut path = installed.get_manifest_path();
         if self.directory.get_manifest_path().exists() {
-            match self.directory.read_signed_manifest(&self.identity.operator_key) {
+            match self.directory.read_signed_manifest(&self.identity.recovery_key) {
                 Ok(stored) if stored.get_header().version > newest.get_header().version => {
                     (newest, path) = (stored, self.directory.get_manifest_path());
                 }

@@ -114,7 +114,7 @@ pub fn sign_digest(key: &SigningKey, digest: Digest) -> Signature {
 }
 
 /// A device's private keys.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeviceKeys {
     /// The Ed25519 seed.
     pub signing_secret: [u8; 32],

@@ -19,7 +19,7 @@ pub enum InputError {
     ExceedsField { field: String, value: f64, other_field: String, other_value: f64 },
     #[error("the workflow has no parameter named {0}")]
     UnknownParameter(String),
-    #[error("parameter {0} is not signed by this mesh's operator key")]
+    #[error("parameter {0} is not signed by this mesh's operator key or daily key")]
     BadSignature(String),
     #[error("parameter {name} has version {version}; it must exceed the stored version {stored_version}")]
     StaleParameter { name: String, version: u64, stored_version: u64 },
@@ -71,9 +71,14 @@ pub struct SignedParameter {
 }
 
 impl SignedParameter {
+    /// Returns the digest that a parameter's signature covers.
+    pub fn compute_digest(name: &str, version: u64, value: f64) -> Digest {
+        Digest::compute("parameter", &(name, version, value))
+    }
+
     /// Signs a parameter value.
     pub fn sign(operator_key: &SigningKey, name: &str, version: u64, value: f64) -> Self {
-        let signature = sign_digest(operator_key, Digest::compute("parameter", &(name, version, value)));
+        let signature = sign_digest(operator_key, Self::compute_digest(name, version, value));
         Self { name: name.into(), version, value, signature }
     }
 
@@ -85,7 +90,7 @@ impl SignedParameter {
             return Err(InputError::UnknownParameter(self.name.clone()));
         };
         check_range(&self.name, self.value, field.minimum, field.maximum)?;
-        let digest = Digest::compute("parameter", &(&self.name, self.version, self.value));
+        let digest = Self::compute_digest(&self.name, self.version, self.value);
         if !manifest.verify_daily_signature(digest, &self.signature, verifier) {
             return Err(InputError::BadSignature(self.name.clone()));
         }

@@ -94,6 +94,7 @@ impl Layout {
         let manifest = Manifest {
             version: 1,
             operator_key: [0; 32],
+            delegation: Default::default(),
             radio: RADIO_PROFILES[0].1,
             devices: vec![
                 Device { name, group, position, address, signing_key, link_key, input_maximums };

@@ -18,7 +18,7 @@ mod workflow;
 
 pub use deployment::{Deployment, DeviceSpec, MAX_DEVICE_COUNT};
 pub use error::PlanError;
-pub use keys::KeySource;
+pub use keys::{KeyRole, KeySource, Rotation, rotate_daily_key, rotate_operator_key};
 pub use layout::{LayoutSettings, RowPartition, partition_rows};
 pub use plan::{Plan, build_plan};
 pub use radio::{DEFAULT_RADIO_PROFILE, RADIO_PROFILES, RadioSettings, get_radio_profile};

@@ -1,16 +1,15 @@
 //! Turns a deployment into a signed manifest whose every stage is known to build.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use nexmoor_core::crypto::{DeviceKeys, SigningKey};
-use nexmoor_core::link::derive_link_public_key;
 use nexmoor_core::manifest::{Device, MAX_CHUNK_BYTES, SignedManifest, Zone};
 use nexmoor_core::stage::{Algorithm, Registry, SettingError};
 use nexmoor_core::{Manifest, Mesh, NodeId};
 
 use crate::deployment::check_device_count;
-use crate::keys::{Keys, derive_signing_public_key};
+use crate::keys::{DeviceKeyPairs, KeyRole, Keys, get_public_key};
 use crate::layout::build_zones;
 use crate::{Deployment, DeviceSpec, KeySource, PlanError};
 
@@ -28,10 +27,23 @@ pub struct Plan {
     pub signed_manifest: Arc<SignedManifest>,
     /// The key that signs manifests and parameters. It must never reach a device.
     pub operator_key: SigningKey,
-    /// The private keys, in device order.
+    /// The keys that this plan created, other than device keys. A mesh's later plans create none.
+    pub issued_keys: Vec<(KeyRole, SigningKey)>,
+    /// The private keys, in device order. A later plan of a mesh with random keys has only those of the added and
+    /// replaced devices; see [`Self::list_device_keys`].
     pub device_keys: Vec<DeviceKeys>,
     /// The lines that each stage's processor wrote for the [`Report`](crate::Report).
     pub stage_notes: Vec<Vec<String>>,
+}
+
+impl Plan {
+    /// Returns each of `device_keys` with its device.
+    pub fn list_device_keys(&self) -> impl Iterator<Item = (&Device, &DeviceKeys)> {
+        let secrets: HashMap<_, _> =
+            self.device_keys.iter().map(|keys| (get_public_key(&keys.to_signing_key()), keys)).collect();
+        let devices = self.mesh.get_manifest().devices.iter();
+        devices.filter_map(move |device| Some((device, *secrets.get(&device.signing_key)?)))
+    }
 }
 
 /// Issues keys, computes zones and sites, lets each processor prepare its data, and signs the manifest.
@@ -62,14 +74,21 @@ pub fn build_plan(
     let mesh = Arc::new(index_manifest(manifest)?);
     Ok(Plan {
         stages: registry.build_stages(&mesh).map_err(locate)?,
-        signed_manifest: SignedManifest::sign(mesh.get_manifest(), &keys.operator_key, find_chunk_boundary)
-            .map(Arc::new)
-            .map_err(|error| PlanError::new(error.to_string()))?,
+        signed_manifest: Arc::new(sign_manifest(mesh.get_manifest(), &keys.operator_key)?),
         operator_key: keys.operator_key,
-        device_keys: keys.device_keys,
+        issued_keys: keys.issued_keys,
+        device_keys: keys.devices.into_iter().filter_map(|keys| keys.secrets).collect(),
         stage_notes,
         mesh,
     })
+}
+
+pub(crate) fn sign_manifest(
+    manifest: &Manifest,
+    operator_key: &SigningKey,
+) -> Result<SignedManifest, PlanError> {
+    SignedManifest::sign(manifest, operator_key, find_chunk_boundary)
+        .map_err(|error| PlanError::new(error.to_string()))
 }
 
 fn find_chunk_boundary(bytes: &[u8]) -> usize {
@@ -89,13 +108,13 @@ fn check_devices(devices: &[DeviceSpec]) -> Result<(), PlanError> {
 }
 
 fn build_manifest(deployment: &Deployment, keys: &Keys) -> Manifest {
-    let build_device = |(device, keys): (&DeviceSpec, &DeviceKeys)| Device {
+    let build_device = |(device, keys): (&DeviceSpec, &DeviceKeyPairs)| Device {
         name: device.name.as_str().into(),
         group: device.group.as_str().into(),
         position: device.position,
         address: device.address.as_deref().map(Into::into),
-        signing_key: derive_signing_public_key(keys),
-        link_key: derive_link_public_key(&keys.link_secret),
+        signing_key: keys.signing_key,
+        link_key: keys.link_key,
         input_maximums: (deployment.maximum_columns.iter())
             .filter_map(|(field_index, column)| Some((*field_index, *device.columns.get(column)?)))
             .collect(),
@@ -103,9 +122,10 @@ fn build_manifest(deployment: &Deployment, keys: &Keys) -> Manifest {
     let members = (0..deployment.devices.len() as u32).map(NodeId).collect();
     Manifest {
         version: keys.version,
-        operator_key: keys.operator_key.verifying_key().to_bytes(),
+        operator_key: get_public_key(&keys.operator_key),
+        delegation: keys.delegation.clone(),
         radio: deployment.radio,
-        devices: deployment.devices.iter().zip(&keys.device_keys).map(build_device).collect(),
+        devices: deployment.devices.iter().zip(&keys.devices).map(build_device).collect(),
         links: deployment.links.clone(),
         zones: vec![Zone { children: Vec::new(), members, site: vec![NodeId(0)] }],
         workflow: deployment.workflow.clone(),

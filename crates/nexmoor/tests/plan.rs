@@ -57,7 +57,7 @@ impl Project {
     fn read_device(&self, file_name: &str) -> (u32, String) {
         let directory = DeviceDirectory::new(self.get_path("mesh/devices").join(file_name));
         let identity = directory.read_identity().unwrap();
-        let manifest = directory.read_manifest(&identity.operator_key).unwrap();
+        let manifest = directory.read_manifest(&identity.recovery_key).unwrap();
         let device = manifest.devices.iter().find(|device| device.name == identity.name).unwrap();
         assert_eq!(device.signing_key, identity.keys.to_signing_key().verifying_key().to_bytes());
         (manifest.version, device.address.clone().unwrap_or_default().into_string())
@@ -73,7 +73,9 @@ fn a_first_plan_writes_private_keys_and_shares_the_manifest() {
     assert_eq!(report["warnings"], json!([]));
     assert_eq!(project.read_device("%2E%2E%2Fup"), (1, "127.0.0.1:47001".into()));
     assert_eq!(project.read_device("Клапан%201"), (1, "127.0.0.1:47002".into()));
-    for name in ["mesh", "mesh/operator.key", "mesh/devices/17/device.key"] {
+    for name in
+        ["mesh", "mesh/recovery.key", "mesh/operator.key", "mesh/daily.key", "mesh/devices/17/device.key"]
+    {
         assert_eq!(project.get_path(name).metadata().unwrap().permissions().mode() & 0o077, 0, "{name}");
     }
     assert_eq!(project.get_path("mesh/manifest.bin").metadata().unwrap().nlink(), 4);
@@ -95,7 +97,7 @@ fn a_spreadsheet_export_sets_capacities_and_its_ignored_columns_are_reported() {
     let notes = report["input_notes"].as_array().unwrap();
     assert!(notes.contains(&json!("nodes.csv: ignored columns: \"Dueño\"")), "{notes:?}");
     let directory = DeviceDirectory::new(project.get_path("mesh/devices/1"));
-    let manifest = directory.read_manifest(&directory.read_identity().unwrap().operator_key).unwrap();
+    let manifest = directory.read_manifest(&directory.read_identity().unwrap().recovery_key).unwrap();
     assert_eq!(manifest.devices[1].input_maximums, [(3, 7.5)]);
 }
 
@@ -107,7 +109,6 @@ fn the_next_plan_keeps_keys_and_addresses_and_archives_the_rest() {
     let expected_kept = project.read_files(&kept_files);
     let expected_archive =
         project.read_files(&["manifest.bin", "devices/retired/device.key", "devices/replaced/device.key"]);
-    fs::remove_dir_all(project.get_path("mesh/devices/kept")).unwrap();
 
     project.write_chain(&["added", "kept", "replaced"]);
     let report = project.run_plan(&["--base-port", "47000", "--replace", "replaced"]).unwrap();
@@ -177,4 +178,34 @@ fn refused_plans_and_dry_runs_write_nothing() {
     fs::remove_file(project.get_path("mesh/operator.key")).unwrap();
     assert!(project.run_plan(&[]).unwrap_err().contains("operator.key is missing"));
     assert_eq!(project.read_files(&files[1..]), expected[1..]);
+}
+
+#[test]
+fn the_operator_key_does_not_reveal_device_keys_and_a_plan_does_not_need_them() {
+    let project = Project::new(&["1", "2"]);
+    project.run_plan(&[]).unwrap();
+    fs::rename(project.get_path("mesh/devices/1"), project.get_path("field")).unwrap();
+    project.run_plan(&[]).unwrap();
+    assert!(!project.get_path("mesh/devices/1").exists());
+    fs::rename(project.get_path("field"), project.get_path("mesh/devices/1")).unwrap();
+    project.run_plan(&[]).unwrap();
+    assert_eq!(project.read_device("1").0, 3);
+}
+
+#[test]
+fn an_interrupted_plan_is_discarded_before_its_commit_and_finished_after_it() {
+    let project = Project::new(&["1", "2"]);
+    fs::create_dir_all(project.get_path("mesh/.staging")).unwrap();
+    project.write_file("mesh/.staging/operator.key", "{");
+    project.run_plan(&[]).unwrap();
+    let key_files =
+        ["recovery.key", "operator.key", "daily.key", "devices/1/device.key", "devices/2/device.key"];
+    let expected_keys = project.read_files(&key_files);
+    fs::create_dir_all(project.get_path("mesh/.committed/devices")).unwrap();
+    for name in ["operator.key", "devices/2"] {
+        fs::rename(project.get_path("mesh").join(name), project.get_path("mesh/.committed").join(name))
+            .unwrap();
+    }
+    project.run_plan(&[]).unwrap();
+    assert_eq!((project.read_files(&key_files), project.read_device("2").0), (expected_keys, 2));
 }

@@ -74,8 +74,8 @@ async fn store_manifest(handle: &AgentHandle, request: Request) -> Result<Json<M
         return Err(ManifestError::TooLarge.into());
     }
     let _permit = UPLOAD_PERMITS.acquire().await;
-    let operator_key = handle.call_driver(|driver| driver.fleet.get_operator_key()).await?;
-    let signed = SignedManifest::decode(read_body(request.into_body(), &operator_key).await?, &operator_key)?;
+    let recovery_key = handle.call_driver(|driver| driver.fleet.get_recovery_key()).await?;
+    let signed = SignedManifest::decode(read_body(request.into_body(), &recovery_key).await?, &recovery_key)?;
     let version = signed.get_header().version;
     handle.call_driver(|driver| driver.submit_manifest(signed)).await?.await.map_err(|_| Stopping)??;
     let update = handle.call_driver(|driver| driver.report_update()).await?;

@@ -31,6 +31,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         name: parameter.name,
         version: parameter.version,
         value: parameter.value,
+        signature: parameter.signature.to_bytes().into(),
     });
     let neighbors = status.neighbors.iter().map(|neighbor| NeighborReport {
         device: DeviceName::from_node(mesh, neighbor.node),

@@ -5,8 +5,10 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use nexmoor_core::Mesh;
 use nexmoor_core::agent::{Receipt, Ticket};
-use nexmoor_core::input::InputError;
+use nexmoor_core::crypto::SoftwareVerifier;
+use nexmoor_core::input::{InputError, SignedParameter};
 use nexmoor_core::manifest::InputField;
 use serde_json::{Map, Value};
 use utoipa_axum::routes;
@@ -55,9 +57,26 @@ async fn submit_parameter(
     JsonBody(parameter): JsonBody<ParameterRequest>,
 ) -> Reply {
     wait_for_receipt(&handle, move |driver| {
-        Ok(driver.agent.submit_parameter(driver.get_now(), parameter.into())?)
+        let parameter = SignedParameter::from(parameter);
+        refuse_during_rotation(driver, &parameter)?;
+        Ok(driver.agent.submit_parameter(driver.get_now(), parameter)?)
     })
     .await
+}
+
+/// Refuses a parameter whose key is valid under only one of the running and the pending manifest. The switch would
+/// drop a value of the former key after its acknowledgment.
+fn refuse_during_rotation(driver: &Driver, parameter: &SignedParameter) -> Result<(), ApiError> {
+    let digest = SignedParameter::compute_digest(&parameter.name, parameter.version, parameter.value);
+    let is_valid = |mesh: &Mesh| {
+        mesh.get_manifest().verify_daily_signature(digest, &parameter.signature, &SoftwareVerifier)
+    };
+    if driver.fleet.get_pending_mesh().is_some_and(|pending| is_valid(pending) != is_valid(driver.get_mesh()))
+    {
+        let message = "the keys are being rotated; submit the parameter with the new key after the switch";
+        return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "busy", message));
+    }
+    Ok(())
 }
 
 async fn wait_for_receipt(

@@ -54,6 +54,10 @@ pub struct ParameterReport {
     pub version: u64,
     /// The stored value.
     pub value: f64,
+    /// The stored signature, as 128 hexadecimal digits.
+    #[serde(default, with = "hex")]
+    #[schema(value_type = String)]
+    pub signature: Vec<u8>,
 }
 
 /// One neighbor, as this device sees it.

@@ -190,7 +190,7 @@ impl Distribution {
     }
 
     fn verify_header(&self, header: &ManifestHeader) -> bool {
-        header.verify(&self.mesh.get_manifest().operator_key, &*self.verifier)
+        header.verify(&self.mesh.get_manifest().get_recovery_key(), &*self.verifier)
     }
 
     pub fn list_conflicting_parts(&self, peer: usize) -> Vec<&'static str> {

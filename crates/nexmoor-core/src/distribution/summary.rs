@@ -39,7 +39,7 @@ impl ManifestSummary {
             manifest;
         let device_keys = hash_devices(devices, |device| (device.signing_key, device.link_key));
         Self([
-            hash_part(&(manifest.operator_key, device_keys)),
+            hash_part(&(manifest.operator_key, &manifest.delegation, device_keys)),
             hash_devices(devices, |device| {
                 (&device.name, &device.group, device.position, &device.input_maximums)
             }),

@@ -1,5 +1,6 @@
 //! The operator-signed description of a mesh: devices, links, zones and the workflow.
 
+mod delegation;
 mod extent;
 mod flood_order;
 mod format_v1;
@@ -15,6 +16,7 @@ use alloc::vec::Vec;
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
+pub use self::delegation::{Delegation, OperatorCertificate, VERSIONS_PER_GENERATION};
 pub(crate) use self::extent::Extent;
 pub(crate) use self::flood_order::FloodRole;
 pub use self::mesh::{Mesh, Neighbor};
@@ -25,7 +27,7 @@ pub(crate) use self::signed::{compute_chunk_digest, list_children};
 pub use self::workflow::{
     InputField, ParameterField, Policy, Setting, SparseMatrix, StageSpec, WeakNodePolicy, Workflow,
 };
-use crate::crypto::{Digest, PublicKey, Signature, Verifier};
+use crate::crypto::PublicKey;
 use crate::{NodeId, ZoneId};
 
 /// The format in which manifests are written. Every earlier format is still read.
@@ -40,8 +42,10 @@ pub const MAX_SITE_SIZE: usize = 8;
 pub struct Manifest {
     /// Starts at 1 and increases with every fleet change.
     pub version: u32,
-    /// The key that signs manifests and parameters. It identifies the mesh.
+    /// The key that signs manifests and parameters.
     pub operator_key: PublicKey,
+    /// The recovery key and the daily key.
+    pub delegation: Delegation,
     /// The radio that all devices use.
     pub radio: Radio,
     /// The devices, indexed by [`NodeId`].
@@ -117,18 +121,8 @@ pub enum ManifestError {
 }
 
 impl Manifest {
-    /// Returns whether `signature` on `digest` is by a key that may sign parameters and suspensions.
-    pub fn verify_daily_signature(
-        &self,
-        digest: Digest,
-        signature: &Signature,
-        verifier: &dyn Verifier,
-    ) -> bool {
-        verifier.verify_signature(&self.operator_key, digest, signature)
-    }
-
     /// Decodes the output of [`SignedManifest::get_bytes`], verifying the signature before the content is parsed.
-    pub fn decode_signed(bytes: &[u8], operator_key: &PublicKey) -> Result<Self, ManifestError> {
-        SignedManifest::decode(bytes.into(), operator_key)?.to_manifest()
+    pub fn decode_signed(bytes: &[u8], trusted_key: &PublicKey) -> Result<Self, ManifestError> {
+        SignedManifest::decode(bytes.into(), trusted_key)?.to_manifest()
     }
 }

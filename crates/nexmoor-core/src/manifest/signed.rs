@@ -11,7 +11,7 @@ use core::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::format_v1::ManifestV1;
-use super::{Link, MANIFEST_FORMAT_VERSION, Manifest, ManifestError};
+use super::{Link, MANIFEST_FORMAT_VERSION, Manifest, ManifestError, OperatorCertificate};
 use crate::NodeId;
 use crate::crypto::{
     Digest, PublicKey, Signature, SigningKey, SoftwareVerifier, Verifier, decode_value, encode_value,
@@ -47,33 +47,65 @@ pub struct ManifestHeader {
     pub root: Digest,
     /// The operator's signature on the other fields.
     pub signature: Signature,
-}
-
-fn compute_header_digest(format_version: u8, version: u32, chunk_count: u32, root: Digest) -> Digest {
-    Digest::compute("manifest", &(format_version, version, chunk_count, root))
+    /// The certificate in the content, repeated so that the header verifies by itself. Format version 1 has none.
+    pub certificate: Option<OperatorCertificate>,
 }
 
 impl ManifestHeader {
     /// An upper bound on the size of an encoded header.
     pub const MAX_ENCODED_BYTES: usize = 256;
 
-    /// Decodes and verifies the header at the start of a signed manifest.
-    pub fn decode(bytes: &[u8], operator_key: &PublicKey) -> Result<Self, ManifestError> {
-        let format_version = bytes.first().ok_or(ManifestError::Malformed)?;
-        if !(1..=MANIFEST_FORMAT_VERSION).contains(format_version) {
-            return Err(ManifestError::UnsupportedFormat(*format_version));
-        }
-        let header = postcard::from_bytes::<Self>(bytes).map_err(|_| ManifestError::Malformed)?;
-        if !header.verify(operator_key, &SoftwareVerifier) {
-            return Err(ManifestError::BadSignature);
-        }
-        Ok(header)
+    /// Decodes the header at the start of a signed manifest, and [verifies](Self::verify) it.
+    pub fn decode(bytes: &[u8], trusted_key: &PublicKey) -> Result<Self, ManifestError> {
+        let header = match *bytes.first().ok_or(ManifestError::Malformed)? {
+            1 => {
+                postcard::from_bytes(bytes).map(|(format_version, version, chunk_count, root, signature)| {
+                    Self { format_version, version, chunk_count, root, signature, certificate: None }
+                })
+            }
+            MANIFEST_FORMAT_VERSION => postcard::from_bytes(bytes),
+            format_version => return Err(ManifestError::UnsupportedFormat(format_version)),
+        };
+        let header = header.map_err(|_| ManifestError::Malformed)?;
+        header.verify(trusted_key, &SoftwareVerifier).then_some(header).ok_or(ManifestError::BadSignature)
     }
 
-    /// Returns whether `operator_key` signed this header.
-    pub fn verify(&self, operator_key: &PublicKey, verifier: &dyn Verifier) -> bool {
-        let digest = compute_header_digest(self.format_version, self.version, self.chunk_count, self.root);
-        verifier.verify_signature(operator_key, digest, &self.signature)
+    /// Returns the first bytes of the signed manifest.
+    fn encode_prefix(&self) -> Vec<u8> {
+        match self.format_version {
+            1 => encode_value(&(
+                self.format_version,
+                self.version,
+                self.chunk_count,
+                self.root,
+                self.signature,
+            )),
+            _ => encode_value(self),
+        }
+    }
+
+    fn compute_digest(&self) -> Digest {
+        let fields = (self.format_version, self.version, self.chunk_count, self.root);
+        match self.certificate {
+            None => Digest::compute("manifest", &fields),
+            Some(certificate) => Digest::compute("certified manifest", &(fields, certificate)),
+        }
+    }
+
+    /// Returns whether `trusted_key` signed this header, or certified its signer for its version.
+    pub fn verify(&self, trusted_key: &PublicKey, verifier: &dyn Verifier) -> bool {
+        let is_authorized = self.certificate.is_none_or(|certificate| {
+            [certificate.recovery_key, certificate.operator_key].contains(trusted_key)
+                && certificate.covers_version(self.version)
+                && certificate.verify_signature(verifier)
+        });
+        let signer = self.certificate.map_or(*trusted_key, |certificate| certificate.operator_key);
+        is_authorized && verifier.verify_signature(&signer, self.compute_digest(), &self.signature)
+    }
+
+    fn matches_content(&self, manifest: &Manifest) -> bool {
+        (self.version, self.certificate) == (manifest.version, manifest.delegation.certificate)
+            && self.certificate.is_none_or(|certificate| certificate.operator_key == manifest.operator_key)
     }
 }
 
@@ -133,20 +165,21 @@ impl SignedManifest {
             chunks.splice(..0, core::mem::replace(&mut level, parents));
         }
         chunks.splice(..0, level);
-        let (version, chunk_count, root) =
-            (manifest.version, chunks.len() as u32, compute_chunk_digest(&chunks[0]));
-        let format_version = MANIFEST_FORMAT_VERSION;
-        let signature =
-            sign_digest(operator_key, compute_header_digest(format_version, version, chunk_count, root));
-        Self::from_chunks(
-            ManifestHeader { format_version, version, chunk_count, root, signature },
-            chunks.iter().map(Vec::as_slice),
-        )
+        let mut header = ManifestHeader {
+            format_version: MANIFEST_FORMAT_VERSION,
+            version: manifest.version,
+            chunk_count: chunks.len() as u32,
+            root: compute_chunk_digest(&chunks[0]),
+            signature: Signature::from_bytes(&[0; 64]),
+            certificate: manifest.delegation.certificate,
+        };
+        header.signature = sign_digest(operator_key, header.compute_digest());
+        Self::from_chunks(header, chunks.iter().map(Vec::as_slice))
     }
 
     /// Verifies the output of [`Self::get_bytes`]. The content is not parsed.
-    pub fn decode(bytes: Vec<u8>, operator_key: &PublicKey) -> Result<Self, ManifestError> {
-        Self::from_bytes(ManifestHeader::decode(&bytes, operator_key)?, bytes)
+    pub fn decode(bytes: Vec<u8>, trusted_key: &PublicKey) -> Result<Self, ManifestError> {
+        Self::from_bytes(ManifestHeader::decode(&bytes, trusted_key)?, bytes)
     }
 
     /// Verifies `chunks` against `header`, whose signature the caller has verified.
@@ -154,7 +187,7 @@ impl SignedManifest {
         header: ManifestHeader,
         chunks: impl Iterator<Item = &'a [u8]>,
     ) -> Result<Self, ManifestError> {
-        let mut bytes = encode_value(&header);
+        let mut bytes = header.encode_prefix();
         chunks.for_each(|chunk| bytes.extend(encode_value(chunk)));
         Self::from_bytes(header, bytes)
     }
@@ -164,7 +197,7 @@ impl SignedManifest {
         if bytes.len() > MAX_MANIFEST_BYTES {
             return Err(ManifestError::TooLarge);
         }
-        let prefix = encode_value(&header);
+        let prefix = header.encode_prefix();
         let mut rest = bytes.strip_prefix(&prefix[..]).ok_or(ManifestError::Malformed)?;
         let (mut expected_digests, mut chunk_ranges) = (vec![header.root], Vec::new());
         while !rest.is_empty() {
@@ -197,7 +230,7 @@ impl SignedManifest {
             format_version => return Err(ManifestError::UnsupportedFormat(format_version)),
         };
         let (manifest, ends, qualities) = content
-            .filter(|(manifest, ..)| manifest.version == self.header.version)
+            .filter(|(manifest, ..)| self.header.matches_content(manifest))
             .ok_or(ManifestError::Malformed)?;
         let links =
             ends.into_iter().zip(qualities).map(|(nodes, [loss, delay_ms])| Link { nodes, loss, delay_ms });

@@ -64,6 +64,7 @@ impl Driver {
         let manifest = Manifest {
             version: 1,
             operator_key: [0; 32],
+            delegation: Default::default(),
             radio: RADIO_PROFILES[0].1,
             devices: (0..node_count).map(build_device).collect(),
             links: Vec::new(),

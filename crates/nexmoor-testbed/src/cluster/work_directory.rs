@@ -8,7 +8,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use nexmoor_agent::{DeviceDirectory, DeviceIdentity, write_operator_key};
-use nexmoor_plan::Plan;
+use nexmoor_plan::{KeyRole, Plan};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tempfile::{NamedTempFile, TempDir};
@@ -19,7 +19,6 @@ use super::{ClusterError, describe_path};
 const FORMAT_VERSION: u32 = 2;
 const LOCK_NAME: &str = "cluster.lock";
 const STATE_NAME: &str = "cluster.json";
-const OPERATOR_KEY_NAME: &str = "operator.key";
 
 /// What a resumed run must keep.
 #[derive(Serialize, Deserialize)]
@@ -67,8 +66,8 @@ impl WorkDirectory {
         };
         DirBuilder::new().recursive(true).mode(0o700).create(&path).map_err(describe_path(&path))?;
         let has_entry = |name: &str| path.join(name).symlink_metadata().is_ok();
-        if !has_entry(LOCK_NAME) && [OPERATOR_KEY_NAME, "manifest.bin", "devices"].into_iter().any(has_entry)
-        {
+        let key_names = [KeyRole::Recovery, KeyRole::Operator, KeyRole::Daily].map(KeyRole::get_file_name);
+        if !has_entry(LOCK_NAME) && key_names.into_iter().chain(["manifest.bin", "devices"]).any(has_entry) {
             let message = "holds a plan that no cluster wrote; choose another work directory";
             return Err(ClusterError::Invalid(format!("{} {message}", path.display())));
         }
@@ -84,7 +83,7 @@ impl WorkDirectory {
     }
 
     pub fn get_operator_key_path(&self) -> PathBuf {
-        self.path.join(OPERATOR_KEY_NAME)
+        self.path.join(KeyRole::Operator.get_file_name())
     }
 
     /// Returns the format version and the state of the run to resume, if there is one.
@@ -134,23 +133,30 @@ impl WorkDirectory {
         replace_file(&path, &content).map_err(describe_path(&path))
     }
 
-    /// Writes the operator's key and the directories of the devices with `is_local`. It replaces those of a
+    /// Writes the operator's keys and the directories of the devices with `is_local`. It replaces those of a
     /// launcher that was interrupted before any agent ran.
     pub fn write_plan(&self, plan: &Plan, is_local: impl Fn(usize) -> bool) -> Result<(), ClusterError> {
         let ignore_absence = |result: io::Result<()>| match result {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(describe_path(&self.path)(error)),
             _ => Ok(()),
         };
-        ignore_absence(fs::remove_file(self.get_operator_key_path()))?;
         ignore_absence(fs::remove_dir_all(self.path.join("devices")))?;
-        write_operator_key(&self.get_operator_key_path(), &plan.operator_key)?;
+        for (role, key) in &plan.issued_keys {
+            let path = self.path.join(role.get_file_name());
+            ignore_absence(fs::remove_file(&path))?;
+            write_operator_key(&path, key)?;
+        }
         let root = DeviceDirectory::new(&self.path);
         root.write_manifest(plan.signed_manifest.get_bytes())?;
         let manifest = plan.mesh.get_manifest();
         for (index, device) in manifest.devices.iter().enumerate().filter(|(index, _)| is_local(*index)) {
             let directory = DeviceDirectory::from_plan(&self.path, &device.name);
             let (name, keys) = (device.name.to_string(), plan.device_keys[index].clone());
-            directory.write_identity(&DeviceIdentity { name, keys, operator_key: manifest.operator_key })?;
+            directory.write_identity(&DeviceIdentity {
+                name,
+                keys,
+                recovery_key: manifest.get_recovery_key(),
+            })?;
             directory.link_manifest(&root.get_manifest_path(), plan.signed_manifest.get_bytes())?;
         }
         Ok(())

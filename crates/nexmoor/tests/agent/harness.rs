@@ -79,10 +79,10 @@ impl TestMesh {
         let mesh = Self { directory, plan };
         write_operator_key(&mesh.get_path("operator.key"), &mesh.plan.operator_key).unwrap();
         for (index, keys) in mesh.plan.device_keys.iter().cloned().enumerate() {
-            let operator_key = mesh.plan.mesh.get_manifest().operator_key;
+            let recovery_key = mesh.plan.mesh.get_manifest().get_recovery_key();
             let device_directory = DeviceDirectory::new(mesh.get_path(&index.to_string()));
             device_directory
-                .write_identity(&DeviceIdentity { name: index.to_string(), keys, operator_key })
+                .write_identity(&DeviceIdentity { name: index.to_string(), keys, recovery_key })
                 .unwrap();
             device_directory.write_manifest(mesh.plan.signed_manifest.get_bytes()).unwrap();
         }

@@ -7,6 +7,7 @@ mod directory;
 mod durability;
 mod fleet;
 mod harness;
+mod keys;
 mod limits;
 mod link_local;
 mod pubsub;

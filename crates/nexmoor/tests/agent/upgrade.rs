@@ -83,6 +83,27 @@ async fn agents_keep_their_values_after_a_plan_into_the_stored_directory() {
 }
 
 #[tokio::test]
+async fn the_stored_operator_key_becomes_the_recovery_key() {
+    let (_lock, directory) = copy_fixture();
+    let agents = start_agents(&directory);
+    let read_key = |name: &str| fs::read(directory.get_path("plan").join(name)).ok();
+    let former_key = read_key("operator.key");
+    agents[0].wait_for_status(|status| status.is_in_contact && !status.is_catching_up).await;
+    let rotation = format!("rotate-key operator plan --agent {}", agents[0].address);
+    directory.run_checked(&rotation, 0, "Retained parameters: quota_m3=18");
+    assert_eq!((&read_key("recovery.key"), read_key("archive/1/operator.key")), (&former_key, None));
+    assert_ne!(read_key("operator.key"), former_key);
+    fs::remove_file(directory.get_path("plan/recovery.key")).unwrap();
+    fs::remove_dir_all(directory.get_path("plan/devices")).unwrap();
+    directory.run_checked("plan district --out plan", 0, "Manifest version 100002");
+    assert!(!directory.get_path("plan/devices").exists());
+    directory.update_manifest("plan", &agents, 100_002).await;
+    assert_stored_values(&directory, list_clients(&agents)).await;
+    let submission = format!("set-parameter quota_m3=20 --key plan/daily.key --agent {}", agents[0].address);
+    directory.run_checked(&submission, 0, "saved");
+}
+
+#[tokio::test]
 async fn a_cluster_resumes_in_the_stored_work_directory() {
     let (_lock, directory) = copy_fixture();
     // A launcher waits for time 0, so it must be in the past whatever this machine's clock shows.

@@ -9,6 +9,8 @@ mod generate;
 mod input_files;
 mod interruption;
 mod plan;
+mod plan_directory;
+mod rotate_key;
 mod search;
 mod set_parameter;
 mod simulate;
@@ -30,6 +32,8 @@ enum Command {
     Device(device::DeviceCommand),
     /// Sign a parameter, such as the quota, and submit it at any agent
     SetParameter(set_parameter::Arguments),
+    /// Replace the daily key or the operator key of a plan, for `update-manifest` to spread
+    RotateKey(rotate_key::Arguments),
     /// Run a scenario in virtual time, with the real agents and a modelled radio
     Simulate(simulate::Arguments),
     /// Solve a sparse system from Matrix Market files on a local mesh
@@ -56,6 +60,7 @@ impl Command {
             Self::Plan(arguments) => plan::run_command(arguments, context),
             Self::Device(command) => command.run_command(context),
             Self::SetParameter(arguments) => set_parameter::run_command(arguments, context),
+            Self::RotateKey(arguments) => rotate_key::run_command(arguments, context),
             Self::Simulate(arguments) => simulate::run_command(arguments, context),
             Self::Solve(arguments) => solve::run_command(arguments, context),
             Self::Generate(arguments) => generate::run_command(arguments, context),

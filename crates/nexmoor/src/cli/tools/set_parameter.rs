@@ -1,4 +1,4 @@
-//! `nexmoor set-parameter`: signs a parameter with the operator's key and submits it at any agent.
+//! `nexmoor set-parameter`: signs a parameter with the daily or operator key and submits it at any agent.
 
 use std::path::PathBuf;
 use std::time::SystemTime;
@@ -11,16 +11,16 @@ use super::connection::{ConnectionArguments, parse_assignment, print_submission}
 use super::{Context, Outcome};
 
 /// How far a default version may exceed the clock.
-const MAX_CLOCK_LEAD_MS: u64 = 60_000;
+pub(super) const MAX_CLOCK_LEAD_MS: u64 = 60_000;
 
 #[derive(clap::Args)]
 pub(super) struct Arguments {
     /// The parameter and its value, such as quota_m3=1800
     #[arg(value_name = "NAME=NUMBER", value_parser = parse_assignment)]
     assignment: (String, f64),
-    /// The operator's key file from `nexmoor plan`. The key is not sent
-    #[arg(long, env = "NEXMOOR_OPERATOR_KEY", value_name = "FILE")]
-    operator_key: PathBuf,
+    /// daily.key or operator.key from `nexmoor plan`. The key is not sent
+    #[arg(long, visible_alias = "operator-key", env = "NEXMOOR_OPERATOR_KEY", value_name = "FILE")]
+    key: PathBuf,
     /// The highest version in the mesh wins [default: Unix time in milliseconds, or one above the agent's]
     #[arg(long, value_name = "INTEGER")]
     parameter_version: Option<u64>,
@@ -31,10 +31,14 @@ pub(super) struct Arguments {
     connection: ConnectionArguments,
 }
 
+pub(super) fn get_unix_time_ms() -> anyhow::Result<u64> {
+    Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?)
+}
+
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
     let (name, value) = &arguments.assignment;
-    let key = read_operator_key(&arguments.operator_key)?;
-    let unix_time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
+    let key = read_operator_key(&arguments.key)?;
+    let unix_time_ms = get_unix_time_ms()?;
     let sign_parameter = |default_version| {
         SignedParameter::sign(&key, name, arguments.parameter_version.unwrap_or(default_version), *value)
     };

@@ -1,7 +1,6 @@
 //! `nexmoor plan`: from an operator's files to keys, a signed manifest and one directory per device.
 
 mod changes;
-mod output;
 
 use std::collections::{HashMap, HashSet};
 use std::num::NonZeroU16;
@@ -14,8 +13,8 @@ use nexmoor_plan::{DerivedFile, DeviceSpec, KeySource, Report, build_plan};
 use serde::Serialize;
 
 use self::changes::FleetChanges;
-use self::output::OutputDirectory;
 use super::input_files::InputArguments;
+use super::plan_directory::PlanDirectory;
 use super::spinner::start_spinner;
 use super::{Context, Outcome};
 
@@ -112,8 +111,9 @@ fn fill_addresses(
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
     let Arguments { input_directory, output_directory, input, replaced, base_port, dry_run } = arguments;
     let spinner = start_spinner("planning");
-    let output = output_directory.as_deref().map(OutputDirectory::open).transpose()?;
-    let previous = output.as_ref().and_then(OutputDirectory::get_previous_plan);
+    let output = output_directory.as_deref().map(PlanDirectory::open).transpose()?;
+    let previous = output.as_ref().map(PlanDirectory::read_plan).transpose()?.flatten();
+    let previous = previous.as_ref();
     ensure!(
         previous.is_some() || replaced.is_empty(),
         "--replace needs an earlier plan in the directory that --out names"
@@ -135,7 +135,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         derived_wells.iter().try_for_each(DerivedFile::write_file)?;
         let obsolete = changes.iter().flat_map(|changes| changes.replaced.iter().chain(&changes.retired));
         output
-            .write_plan(&plan, obsolete)
+            .write_plan(&plan, previous.map(|(_, manifest)| manifest), obsolete)
             .context("the plan is incomplete; fix the cause and run the command again")?;
     }
     let summary = Summary {
@@ -146,6 +146,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         output_directory: output_directory.filter(|_| !dry_run).map(|path| path.display().to_string()),
     };
     spinner.finish_and_clear();
-    context.print_result(&summary, || summary.format_text())?;
+    let warning = output.map(|output| output.format_recovery_key_warning()).unwrap_or_default();
+    context.print_result(&summary, || summary.format_text() + &warning)?;
     Ok(Outcome::Success)
 }

@@ -1,0 +1,70 @@
+//! Signs the next manifest of a mesh with nothing changed but the operator's keys.
+
+use nexmoor_core::Manifest;
+use nexmoor_core::crypto::{Digest, SigningKey};
+use nexmoor_core::manifest::{OperatorCertificate, SignedManifest, VERSIONS_PER_GENERATION};
+
+use super::{KeyRole, compute_next_version, generate_key, get_public_key};
+use crate::PlanError;
+use crate::plan::sign_manifest;
+
+/// The result of a key rotation.
+pub struct Rotation {
+    /// The manifest that revokes the former keys.
+    pub signed_manifest: SignedManifest,
+    /// The keys that have a new role.
+    pub issued_keys: Vec<(KeyRole, SigningKey)>,
+}
+
+/// Replaces the daily key. Of the signatures by former keys, only `retained_signatures` stay valid.
+pub fn rotate_daily_key(
+    previous: &Manifest,
+    operator_key: &SigningKey,
+    retained_signatures: Vec<Digest>,
+) -> Result<Rotation, PlanError> {
+    let manifest = Manifest { version: compute_next_version(operator_key, previous)?, ..previous.clone() };
+    issue_daily_key(manifest, operator_key, retained_signatures)
+}
+
+/// Replaces the operator key and the daily key. Of the signatures by former keys, only `retained_signatures` stay
+/// valid.
+pub fn rotate_operator_key(
+    previous: &Manifest,
+    recovery_key: &SigningKey,
+    retained_signatures: Vec<Digest>,
+) -> Result<Rotation, PlanError> {
+    if get_public_key(recovery_key) != previous.get_recovery_key() {
+        return Err(PlanError::new(
+            "the operator key can be rotated only with the recovery key; pass --recovery-key",
+        ));
+    }
+    let generation = previous.version / VERSIONS_PER_GENERATION + 1;
+    let base_version = (generation.checked_mul(VERSIONS_PER_GENERATION))
+        .ok_or_else(|| PlanError::new("the manifest version overflows"))?;
+    let operator_key = generate_key()?;
+    let mut manifest = Manifest {
+        version: base_version + 1,
+        operator_key: get_public_key(&operator_key),
+        ..previous.clone()
+    };
+    manifest.delegation.certificate =
+        Some(OperatorCertificate::sign(recovery_key, manifest.operator_key, generation));
+    let mut rotation = issue_daily_key(manifest, &operator_key, retained_signatures)?;
+    rotation.issued_keys.push((KeyRole::Operator, operator_key));
+    if previous.delegation.certificate.is_none() {
+        rotation.issued_keys.push((KeyRole::Recovery, recovery_key.clone()));
+    }
+    Ok(rotation)
+}
+
+fn issue_daily_key(
+    mut manifest: Manifest,
+    operator_key: &SigningKey,
+    retained_signatures: Vec<Digest>,
+) -> Result<Rotation, PlanError> {
+    let daily_key = generate_key()?;
+    manifest.delegation.daily_key = Some(get_public_key(&daily_key));
+    manifest.delegation.retained_signatures = retained_signatures;
+    let signed_manifest = sign_manifest(&manifest, operator_key)?;
+    Ok(Rotation { signed_manifest, issued_keys: vec![(KeyRole::Daily, daily_key)] })
+}

@@ -1,0 +1,140 @@
+//! `nexmoor rotate-key`: writes new keys, and the manifest that revokes the former ones, to a plan directory.
+
+use std::path::PathBuf;
+
+use anyhow::{Context as _, ensure};
+use nexmoor_agent::types::ParameterReport;
+use nexmoor_agent::{DeviceDirectory, read_operator_key};
+use nexmoor_core::Manifest;
+use nexmoor_core::crypto::{Digest, Signature, SoftwareVerifier};
+use nexmoor_core::input::SignedParameter;
+use nexmoor_core::manifest::Delegation;
+use nexmoor_plan::{KeyRole, rotate_daily_key, rotate_operator_key};
+use serde::Serialize;
+
+use super::connection::ConnectionArguments;
+use super::plan_directory::PlanDirectory;
+use super::set_parameter::{MAX_CLOCK_LEAD_MS, get_unix_time_ms};
+use super::{Context, Outcome};
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum RotatedKey {
+    /// Replace the daily key, using the operator key
+    Daily,
+    /// Replace the operator key and the daily key, using the recovery key
+    Operator,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Arguments {
+    key: RotatedKey,
+    /// The output directory of `nexmoor plan`
+    plan_directory: PathBuf,
+    /// The recovery key's file, if it is not in the plan directory. It is only read
+    #[arg(long, value_name = "FILE")]
+    recovery_key: Option<PathBuf>,
+    /// Contact no agent, and retain no parameter value that a former key signed
+    #[arg(long)]
+    drop_parameters: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Default, Serialize)]
+struct Summary {
+    manifest_version: u32,
+    key_files: Vec<String>,
+    retained_parameters: Vec<ParameterReport>,
+    /// The agent's parameters that [`compute_retention_digest`] refused.
+    dropped_parameters: Vec<ParameterReport>,
+}
+
+fn format_parameters(parameters: &[ParameterReport]) -> String {
+    let assignments = parameters.iter().map(|parameter| format!("{}={}", parameter.name, parameter.value));
+    assignments.reduce(|list, item| list + ", " + &item).unwrap_or_else(|| "none".into())
+}
+
+/// Returns `None` if the signature is invalid under `manifest`, or if the version exceeds `max_version` and would
+/// thus block later values.
+fn compute_retention_digest(
+    manifest: &Manifest,
+    report: &ParameterReport,
+    max_version: u64,
+) -> Option<Digest> {
+    let digest = SignedParameter::compute_digest(&report.name, report.version, report.value);
+    let signature = Signature::from_bytes(report.signature.as_slice().try_into().ok()?);
+    (report.version <= max_version && manifest.verify_daily_signature(digest, &signature, &SoftwareVerifier))
+        .then(|| Delegation::compute_retention_digest(digest, &signature))
+}
+
+fn fetch_parameters(connection: ConnectionArguments) -> anyhow::Result<Vec<ParameterReport>> {
+    let status = connection.call_agent(async |client| client.get_status().await)?;
+    ensure!(status.is_in_contact && !status.is_catching_up, "the agent is out of contact or catching up");
+    ensure!(
+        status.parameters.iter().all(|parameter| !parameter.signature.is_empty()),
+        "the agent's release cannot rotate keys; upgrade every device first"
+    );
+    Ok(status.parameters)
+}
+
+pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
+    let Arguments { key, plan_directory, recovery_key, drop_parameters, connection } = arguments;
+    let directory = PlanDirectory::open(&plan_directory)?;
+    let recovery_path = match key {
+        RotatedKey::Daily => None,
+        RotatedKey::Operator => {
+            recovery_key.or(Some(directory.get_key_path(KeyRole::Recovery)).filter(|path| path.exists()))
+        }
+    };
+    // In a mesh without an operator certificate, operator.key is also the recovery key.
+    let signing_key = read_operator_key(&recovery_path.unwrap_or(directory.get_key_path(KeyRole::Operator)))?;
+    let previous =
+        DeviceDirectory::new(&plan_directory).read_manifest(signing_key.verifying_key().as_bytes())?;
+
+    let (mut summary, mut retained_signatures) = (Summary::default(), Vec::new());
+    if !drop_parameters {
+        let max_version = get_unix_time_ms()? + MAX_CLOCK_LEAD_MS;
+        for parameter in fetch_parameters(connection)
+            .context("cannot read the parameters to retain; pass another --agent, or --drop-parameters")?
+        {
+            let digest = compute_retention_digest(&previous, &parameter, max_version);
+            retained_signatures.extend(digest);
+            match digest {
+                Some(_) => summary.retained_parameters.push(parameter),
+                None => summary.dropped_parameters.push(parameter),
+            }
+        }
+    }
+    let rotation = match key {
+        RotatedKey::Daily => rotate_daily_key(&previous, &signing_key, retained_signatures),
+        RotatedKey::Operator => rotate_operator_key(&previous, &signing_key, retained_signatures),
+    }?;
+    directory
+        .write_rotation(&rotation, &previous)
+        .context("the rotation is incomplete; fix the cause and run the command again")?;
+    summary.manifest_version = rotation.signed_manifest.get_header().version;
+    summary.key_files = rotation
+        .issued_keys
+        .iter()
+        .map(|(role, _)| directory.get_key_path(*role).display().to_string())
+        .collect();
+    context.print_result(&summary, || {
+        let dropped = if drop_parameters {
+            "all that a former key signed".into()
+        } else {
+            format_parameters(&summary.dropped_parameters)
+        };
+        format!(
+            "Wrote manifest version {} and {}.\n\
+             Retained parameters: {}\n\
+             Dropped parameters, to be set again after the switch: {dropped}\n\
+             Run `nexmoor update-manifest {} --wait` now, and set no parameter until it returns.{}",
+            summary.manifest_version,
+            summary.key_files.join(", "),
+            format_parameters(&summary.retained_parameters),
+            plan_directory.display(),
+            directory.format_recovery_key_warning()
+        )
+    })?;
+    Ok(Outcome::Success)
+}
