@@ -45,4 +45,5 @@ and the manifest version that issued them; the planner finds that version by com
 - `operator.key` and `manifest.bin` are the whole state, and an interrupted plan is repaired by running it again.
 - A replaced device, or a retired name that returns, gets new keys, because the version differs.
 - Whoever has the operator key can compute device keys. They could already sign a manifest with keys of their own.
+  That argument ended once the operator key could be rotated; see [keys.md](keys.md).
 - The search costs one key generation per version before the issuing one, for each device that was added late.

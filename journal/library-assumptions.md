@@ -16,7 +16,7 @@ a suspension, so the driver also handles an expired timeout before it serves a r
 | --- | --- | --- |
 | `fdatasync` also flushes a changed file size | fsync(2) | a slot file grows with the state |
 | a new file or a rename needs `fsync` on its directory | fsync(2) | done for slot files, the data directory, the operator's key and both places that replace a manifest |
-| tempfile's `persist` syncs nothing | its documentation | the operator's key is synced around it. Device directories are not, and a second `nexmoor plan` writes them again |
+| tempfile's `persist` syncs nothing | its documentation | the operator's key is synced around it. New device keys are synced before the plan commits |
 | a failed write is never retried by `fsync` alone | the code rewrites every byte, so it needs no assumption about dirty pages | `storage/mod.rs` |
 | a datagram larger than the buffer is truncated | udp(7) | the buffer has 65,535 bytes |
 | a send or receive error does not end the socket | udp(7) | every error counts as a lost frame. The socket is not connected, so one neighbor's errors cannot block another's frames |

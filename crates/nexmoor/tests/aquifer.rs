@@ -121,7 +121,7 @@ impl District {
     fn update_plan(&self) {
         self.run_command(PLAN_ARGUMENTS).unwrap();
         let directory = DeviceDirectory::new(self.0.path().join("plan/devices/V-00"));
-        let mut manifest = directory.read_manifest(&directory.read_identity().unwrap().operator_key).unwrap();
+        let mut manifest = directory.read_manifest(&directory.read_identity().unwrap().recovery_key).unwrap();
         manifest.workflow.stages[2].settings.remove("planner_data");
         let expected = Deployment::read_directory(self.0.path(), &[]).unwrap();
         assert_eq!(manifest.workflow.stages[2], expected.workflow.stages[2]);
