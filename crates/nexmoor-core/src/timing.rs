@@ -13,6 +13,8 @@ const SLACK: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 pub(crate) struct Timing {
     extent: Extent,
+    /// The mean number of devices in a region.
+    region_size: u32,
     /// How many times longer a hop takes while its neighborhood is busy.
     contention_factor: u32,
 }
@@ -24,7 +26,11 @@ impl Timing {
             Medium::Hopping => 2,
             Medium::Shared => 8,
         };
-        Self { extent: mesh.get_extent(), contention_factor }
+        Self {
+            extent: mesh.get_extent(),
+            region_size: (mesh.get_node_count() / mesh.get_regions().len()) as u32,
+            contention_factor,
+        }
     }
 
     /// Returns the usual time of `hop_count` hops on an idle radio.
@@ -47,9 +53,9 @@ impl Timing {
         self.get_timeout(40)
     }
 
-    /// Returns how long a replica gathers requests that share one certificate. It is a small part of the way to it.
+    /// Returns how long a replica gathers requests that share one certificate.
     pub fn get_batch_interval(&self) -> Duration {
-        self.add_contention(self.get_hop_time(self.extent.radius_hops.min(48)) / 2)
+        self.add_contention(self.get_hop_time((self.region_size / 4).clamp(1, 32)))
     }
 
     /// Returns a generous time for one phase: from the root to the regions and back.

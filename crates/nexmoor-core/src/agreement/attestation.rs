@@ -141,7 +141,7 @@ impl BootAttestation {
             .members;
         runtime.transport.publish_topic(Topic::Nonce, Digest::compute("nonce topic", relays), || {
             Publication {
-                response_time: runtime.environment.timing.get_phase_timeout() / 2,
+                response_time: runtime.environment.timing.get_batch_interval() * 5,
                 ..Publication::new(Audience::Any, relays.clone(), Item::Nonce(self.nonce))
             }
         });

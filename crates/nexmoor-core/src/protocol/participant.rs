@@ -43,7 +43,7 @@ impl Participant {
             labels: Labels::default(),
             freshness: Freshness::default(),
             start_time: now
-                + timing.get_batch_interval()
+                + timing.get_batch_interval() / 4
                 + runtime.environment.generate_jitter(timing.get_batch_interval()),
             poll: None,
             poller: None,

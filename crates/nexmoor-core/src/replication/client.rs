@@ -294,11 +294,7 @@ impl Client {
         }
         if needs_receipt {
             let timing = runtime.environment.timing;
-            let response_time = if self.is_confirmed {
-                timing.get_batch_interval() * 2
-            } else {
-                timing.get_phase_timeout() / 2
-            };
+            let response_time = timing.get_batch_interval() * if self.is_confirmed { 3 } else { 5 };
             runtime.transport.publish_topic(
                 Topic::Record,
                 Digest::compute("record topic", &(record.content.version, replicas)),

@@ -44,16 +44,12 @@ impl Route {
         Some(index)
     }
 
-    /// Adds a path from a device of the tree to a target.
+    /// Adds the target at the end of `path`, and as much of the path as it takes to join the tree.
     pub fn add_path(&mut self, mesh: &Mesh, path: &[NodeId]) -> Option<()> {
-        let mut index = self.0.iter().position(|hop| Some(&hop.node) == path.first())?;
-        for node in &path[1..] {
-            index = match self.0[index].children.iter().find(|child| self.0[**child].node == *node) {
-                Some(child) => *child,
-                None => {
-                    self.add_hop(mesh, index, mesh.find_neighbor_index(self.0[index].node, *node)? as u8)?
-                }
-            };
+        let find_hop = |(position, node)| Some((position, self.0.iter().position(|hop| hop.node == node)?));
+        let (position, mut index) = path.iter().copied().enumerate().rev().find_map(find_hop)?;
+        for node in &path[position + 1..] {
+            index = self.add_hop(mesh, index, mesh.find_neighbor_index(self.0[index].node, *node)? as u8)?;
         }
         self.0[index].is_target = true;
         Some(())
