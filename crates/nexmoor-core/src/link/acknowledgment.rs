@@ -87,6 +87,7 @@ impl AckSchedule {
 
 pub(super) struct SentFrame {
     pub number: u64,
+    pub frame_bytes: usize,
     pub departure: Instant,
     /// `None` after the timeout.
     pub deadline: Option<Instant>,
@@ -129,7 +130,7 @@ impl SentLog {
     pub fn expire_frames(&mut self, now: Instant, outbox: &mut Outbox) {
         for frame in &mut self.frames {
             if frame.deadline.take_if(|deadline| *deadline <= now).is_some() {
-                frame.fragments.iter().for_each(|fragment| outbox.expire_fragment(*fragment, frame.number));
+                frame.fragments.iter().for_each(|fragment| outbox.expire_fragment(fragment, frame.number));
             }
         }
         self.update_deadline();
@@ -167,20 +168,20 @@ impl SentLog {
         largest: u64,
         ack: &Ack,
         outbox: &mut Outbox,
-        estimator: &mut Estimator,
+        mut record_outcome: impl FnMut(&SentFrame, bool),
     ) -> bool {
         self.frames.retain(|frame| {
             let Some(distance) = largest.checked_sub(frame.number) else { return true };
             let is_covered = distance <= ack.bitmap_bytes as u64 * 8;
             let is_received = distance == 0 || (is_covered && ack.bitmap >> (distance - 1) & 1 == 1);
             if is_received {
-                frame.fragments.iter().for_each(|fragment| outbox.acknowledge_fragment(*fragment));
+                frame.fragments.iter().for_each(|fragment| outbox.acknowledge_fragment(fragment));
             } else if frame.deadline.is_some() {
                 // A later frame may have overtaken this one.
                 return true;
             }
             if is_covered {
-                estimator.record_delivery(!is_received);
+                record_outcome(frame, !is_received);
             }
             false
         });

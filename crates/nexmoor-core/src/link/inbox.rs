@@ -5,6 +5,7 @@
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use super::MAX_MESSAGE_BYTES;
 use super::session::NumberWindow;
@@ -13,8 +14,8 @@ use super::wire::Data;
 /// Lane `k` below this count belongs to priority `k` and takes any message. The others are shared.
 pub(super) const RESERVED_LANE_COUNT: usize = 4;
 const SHARED_LANE_BYTES: usize = 4096;
-/// Every fragment but the last is at least this long, which bounds the number of fragments.
-const MIN_FRAGMENT_BYTES: usize = 16;
+/// Every fragment but a whole message is at least this long, which bounds the number of received ranges.
+pub(super) const MIN_FRAGMENT_BYTES: usize = 8;
 /// Duplicates are recognized among the last `128 * WINDOW_COUNT` message ids.
 const WINDOW_COUNT: u64 = 8;
 
@@ -26,9 +27,28 @@ pub(super) fn get_lane_capacity(lane: usize) -> usize {
 struct Lane {
     message_id: u64,
     is_closed: bool,
-    fragments: BTreeMap<usize, Vec<u8>>,
-    last_index: Option<usize>,
-    byte_count: usize,
+    buffer: Vec<u8>,
+    /// The received ranges of `buffer`. They neither overlap nor touch.
+    ranges: Vec<Range<usize>>,
+    message_bytes: Option<usize>,
+}
+
+impl Lane {
+    /// Stores `bytes` at `offset`, and returns the received range that contains them.
+    fn insert_bytes(&mut self, offset: usize, bytes: &[u8]) -> Range<usize> {
+        let mut merged = offset..offset + bytes.len();
+        self.buffer.resize(self.buffer.len().max(merged.end), 0);
+        self.buffer[merged.clone()].copy_from_slice(bytes);
+        self.ranges.retain(|range| {
+            let is_disjoint = range.end < merged.start || merged.end < range.start;
+            if !is_disjoint {
+                merged = merged.start.min(range.start)..merged.end.max(range.end);
+            }
+            is_disjoint
+        });
+        self.ranges.push(merged.clone());
+        merged
+    }
 }
 
 #[derive(Default)]
@@ -53,25 +73,25 @@ impl Inbox {
         if message_id > lane.message_id {
             *lane = Lane { message_id, ..Lane::default() };
         }
-        let capacity = get_lane_capacity(header.lane);
+        let end = header.offset.saturating_add(data.bytes.len());
+        let is_too_short = data.bytes.len() < MIN_FRAGMENT_BYTES && header.offset > 0;
         if message_id < lane.message_id
             || lane.is_closed
-            || header.index > capacity / MIN_FRAGMENT_BYTES
-            || lane.byte_count + data.bytes.len() > capacity
-            || lane.fragments.contains_key(&header.index)
+            || is_too_short
+            || end > get_lane_capacity(header.lane)
         {
             return None;
         }
-        lane.byte_count += data.bytes.len();
-        lane.fragments.insert(header.index, data.bytes.to_vec());
+        let received = lane.insert_bytes(header.offset, data.bytes);
         if header.is_last {
-            lane.last_index = Some(header.index);
+            lane.message_bytes = Some(end);
         }
-        let last_index = lane.last_index?;
-        if lane.fragments.len() != last_index + 1 || *lane.fragments.last_key_value()?.0 != last_index {
+        if received != (0..lane.message_bytes?) {
             return None;
         }
-        lane.is_closed = true;
-        Some(core::mem::take(&mut lane.fragments).into_values().collect::<Vec<_>>().concat())
+        let mut message =
+            core::mem::replace(lane, Lane { message_id, is_closed: true, ..Lane::default() }).buffer;
+        message.truncate(received.end);
+        Some(message)
     }
 }

@@ -6,6 +6,7 @@
 
 mod acknowledgment;
 mod estimator;
+mod frame_size;
 mod handshake;
 mod inbox;
 mod liveness;

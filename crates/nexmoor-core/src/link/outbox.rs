@@ -6,6 +6,7 @@
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use super::inbox::{RESERVED_LANE_COUNT, get_lane_capacity};
 use super::pacer::Pacer;
@@ -29,11 +30,10 @@ const BACKGROUND_LANE_END: usize = 12;
 /// every hop, which then costs more than a frame's overhead. See `journal/way-down.md`.
 const MAX_PACKED_BYTES: usize = 280;
 
-#[derive(Clone, Copy)]
 pub(super) struct FragmentId {
     key: SlotKey,
     message_id: u64,
-    index: usize,
+    range: Range<usize>,
 }
 
 struct Slot {
@@ -102,16 +102,35 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub fn new(pacer: &Pacer) -> Self {
-        let priorities = [Priority::Critical, Priority::Urgent, Priority::Normal, Priority::Background];
         Self {
             slots: BTreeMap::new(),
             queues: Default::default(),
-            capacities: priorities.map(|priority| pacer.get_payload_capacity(priority)),
+            capacities: pacer.list_payload_capacities(pacer.get_max_frame_bytes()),
             used_lanes: 0,
             next_message_id: 0,
             pending_bytes: 0,
             throttle_deadline: None,
         }
+    }
+
+    pub fn get_capacity(&self, priority: Priority) -> usize {
+        self.capacities[priority as usize]
+    }
+
+    /// Changes the plaintext capacities. A message without a lane that no longer fits one frame is restarted.
+    pub fn set_capacities(&mut self, capacities: [usize; 4]) {
+        if core::mem::replace(&mut self.capacities, capacities) == capacities {
+            return;
+        }
+        let oversized_slots = self.slots.iter().filter(|(_, slot)| {
+            slot.transfer.as_ref().is_some_and(|transfer| {
+                let capacity = capacities[slot.priority as usize];
+                transfer.lane.is_none()
+                    && Transfer::is_fragmented(transfer.message_id, slot.message.len(), capacity)
+            })
+        });
+        let keys: Vec<_> = oversized_slots.map(|(key, _)| *key).collect();
+        keys.into_iter().for_each(|key| self.promote_successor(key));
     }
 
     pub fn get_pending_bytes(&self) -> usize {
@@ -236,7 +255,7 @@ impl Outbox {
             .flatten();
         if lane.is_some() || !is_fragmented {
             self.used_lanes |= lane.map_or(0, |lane| 1 << lane);
-            slot.transfer = Some(Transfer::new(self.next_message_id, lane, slot.message.len(), capacity));
+            slot.transfer = Some(Transfer::new(self.next_message_id, lane, slot.message.len()));
             self.next_message_id += 1;
         }
         slot.update_queue(key, &mut self.queues);
@@ -247,9 +266,9 @@ impl Outbox {
     fn release_lane(&mut self, lane: Option<usize>) {
         let Some(lane) = lane else { return };
         self.used_lanes &= !(1 << lane);
-        let mut waiting_keys = self.queues[LANE_QUEUE].iter();
-        if let Some(&key) =
-            waiting_keys.find(|key| self.slots.get(key).is_some_and(|slot| is_lane_usable(lane, slot)))
+        // After the frame size grew, a waiting slot may start without a lane.
+        while self.used_lanes >> lane & 1 == 0
+            && let Some(&key) = (self.queues[LANE_QUEUE].iter()).find(|key| self.slots.get(key).is_some_and(|slot| is_lane_usable(lane, slot)))
         {
             self.start_transfer(key);
         }
@@ -295,6 +314,7 @@ impl Outbox {
         class: Class,
         frame_number: u64,
         writer: &mut PayloadWriter,
+        is_packing: bool,
         compute_copy_count: impl Fn(usize, usize) -> u8,
     ) -> Vec<FragmentId> {
         let mut fragments = Vec::new();
@@ -303,19 +323,16 @@ impl Outbox {
             && let Some(transfer) = &mut slot.transfer
             && let Some((index, _)) = transfer.find_next_fragment()
             && !transfer.is_in_frame(index, frame_number)
+            && let Some(range) = transfer.write_fragment(index, &slot.message, class.to_priority(), writer)
         {
-            let chunk = transfer.build_chunk(index, &slot.message, class.to_priority());
-            if !writer.push_data(chunk) {
-                break;
-            }
-            let is_frame_complete = class <= Class::Urgent && chunk.bytes.len() > MAX_PACKED_BYTES;
+            let is_frame_complete = !is_packing && class <= Class::Urgent && range.len() > MAX_PACKED_BYTES;
             let copy_count = if class == Class::Critical {
-                compute_copy_count(transfer.unacknowledged_count, chunk.bytes.len())
+                compute_copy_count(transfer.count_pending_frames(writer.get_capacity()), range.len())
             } else {
                 0
             };
             transfer.record_transmission(index, frame_number, copy_count);
-            fragments.push(FragmentId { key, message_id: transfer.message_id, index });
+            fragments.push(FragmentId { key, message_id: transfer.message_id, range });
             slot.send_time = now;
             slot.move_to_queue(key, None, &mut self.queues);
             slot.update_queue(key, &mut self.queues);
@@ -327,7 +344,7 @@ impl Outbox {
     }
 
     /// Applies `update` to the transfer of `fragment`, unless that transfer has ended.
-    fn update_transfer(&mut self, fragment: FragmentId, update: impl FnOnce(&mut Transfer)) {
+    fn update_transfer(&mut self, fragment: &FragmentId, update: impl FnOnce(&mut Transfer)) {
         let key = fragment.key;
         let Some(slot) = self.slots.get_mut(&key) else { return };
         let Some(transfer) =
@@ -336,7 +353,7 @@ impl Outbox {
             return;
         };
         update(transfer);
-        if transfer.unacknowledged_count > 0 {
+        if !transfer.is_complete() {
             slot.update_queue(key, &mut self.queues);
         } else if slot.successor.is_some() {
             self.promote_successor(key);
@@ -345,12 +362,12 @@ impl Outbox {
         }
     }
 
-    pub fn acknowledge_fragment(&mut self, fragment: FragmentId) {
-        self.update_transfer(fragment, |transfer| transfer.acknowledge_fragment(fragment.index));
+    pub fn acknowledge_fragment(&mut self, fragment: &FragmentId) {
+        self.update_transfer(fragment, |transfer| transfer.acknowledge_range(&fragment.range));
     }
 
-    pub fn expire_fragment(&mut self, fragment: FragmentId, frame_number: u64) {
-        self.update_transfer(fragment, |transfer| transfer.expire_fragment(fragment.index, frame_number));
+    pub fn expire_fragment(&mut self, fragment: &FragmentId, frame_number: u64) {
+        self.update_transfer(fragment, |transfer| transfer.expire_range(&fragment.range, frame_number));
     }
 }
 

@@ -39,15 +39,14 @@ impl Pacer {
         usize::from(self.radio.max_frame_bytes).max(MIN_FRAME_BYTES)
     }
 
-    /// Returns the largest plaintext of a frame that carries messages of `priority`.
-    pub fn get_payload_capacity(&self, priority: Priority) -> usize {
-        let limit = match (priority, self.radio.bits_per_second) {
-            (Priority::Background, Some(rate)) => {
-                (rate as usize / 8000 * BACKGROUND_AIRTIME_MILLIS).max(MIN_BACKGROUND_FRAME_BYTES)
-            }
-            _ => usize::MAX,
-        };
-        self.get_max_frame_bytes().min(limit) - FRAME_OVERHEAD_BYTES
+    /// Returns the largest plaintext of a frame of at most `max_frame_bytes`, for each priority.
+    pub fn list_payload_capacities(&self, max_frame_bytes: usize) -> [usize; 4] {
+        let mut limits = [max_frame_bytes; 4];
+        if let Some(rate) = self.radio.bits_per_second {
+            let limit = (rate as usize / 8000 * BACKGROUND_AIRTIME_MILLIS).max(MIN_BACKGROUND_FRAME_BYTES);
+            limits[Priority::Background as usize] = limit.min(max_frame_bytes);
+        }
+        limits.map(|limit| limit - FRAME_OVERHEAD_BYTES)
     }
 
     /// Returns `frame_bytes` plus the radio's overhead.

@@ -8,6 +8,7 @@ use alloc::vec::Vec;
 
 use super::acknowledgment::{AckSchedule, SentFrame, SentLog};
 use super::estimator::Estimator;
+use super::frame_size::FrameSize;
 use super::handshake::{Handshake, HandshakeFrame, INITIATION_TAG, Identity, RESPONSE_TAG};
 use super::inbox::Inbox;
 use super::liveness::Liveness;
@@ -34,6 +35,7 @@ pub(super) struct Peer {
     sent: SentLog,
     inbox: Inbox,
     liveness: Liveness,
+    frame_size: FrameSize,
     last_ack_time: Option<Instant>,
     pub outbox: Outbox,
     pub estimator: Estimator,
@@ -49,6 +51,7 @@ impl Peer {
             sent: SentLog::default(),
             inbox: Inbox::default(),
             liveness: Liveness::start_probing(),
+            frame_size: FrameSize::new(pacer.get_max_frame_bytes()),
             last_ack_time: None,
             outbox: Outbox::new(pacer),
             estimator: Estimator::new(config, pacer),
@@ -64,7 +67,7 @@ impl Peer {
             loss: self.estimator.get_loss(),
             bits_per_second: pacer.get_bits_per_second(),
             backoff: Duration::ZERO,
-            max_frame_bytes: pacer.get_max_frame_bytes(),
+            max_frame_bytes: self.frame_size.get_limit(),
             round_trip_time: self.estimator.get_round_trip_time(),
             has_rejected_handshake: self.handshake.rejected_initiation_count >= 3,
         }
@@ -111,6 +114,7 @@ impl Peer {
     }
 
     pub fn handle_timeout(&mut self, now: Instant, events: &mut VecDeque<LinkEvent>) {
+        self.frame_size.raise_limit(now);
         let is_expired = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
         if is_expired(self.sent.deadline) {
             self.sent.expire_frames(now, &mut self.outbox);
@@ -249,7 +253,11 @@ impl Peer {
         if let Some(hold_time) = ack.hold_time {
             self.sent.measure_round_trip(largest, hold_time, now, airtime, &mut self.estimator, pacer);
         }
-        if self.sent.handle_ack(largest, ack, &mut self.outbox, &mut self.estimator) {
+        let record_outcome = |frame: &SentFrame, is_lost| {
+            self.estimator.record_delivery(is_lost);
+            self.frame_size.record_outcome(now, frame.frame_bytes, is_lost);
+        };
+        if self.sent.handle_ack(largest, ack, &mut self.outbox, record_outcome) {
             self.handshake.cancel_initiation();
             self.last_ack_time = Some(now);
             if core::mem::take(&mut self.liveness).is_unresponsive {
@@ -294,7 +302,8 @@ impl Peer {
         let session = self.session.as_mut()?;
         let number = session.next_number;
         let priority = selection.class.map_or(Priority::Critical, Class::to_priority);
-        let mut writer = PayloadWriter::new(pacer.get_payload_capacity(priority));
+        self.outbox.set_capacities(pacer.list_payload_capacities(self.frame_size.get_limit()));
+        let mut writer = PayloadWriter::new(self.outbox.get_capacity(priority));
         let ack = self.acks.build_ack(pacer.get_start_time(now), &session.received);
         let write_control = |writer: &mut PayloadWriter| {
             (ack.is_some_and(|ack| writer.push_ack(ack)), self.liveness.is_probe_due && writer.push_probe())
@@ -307,7 +316,7 @@ impl Peer {
             )
         };
         let fragments = selection.class.map_or(Vec::new(), |class| {
-            self.outbox.write_fragments(now, class, number, &mut writer, compute_copy_count)
+            self.outbox.write_fragments(now, class, number, &mut writer, false, compute_copy_count)
         });
         let (has_ack, has_probe) = early_control.unwrap_or_else(|| write_control(&mut writer));
 
@@ -321,6 +330,7 @@ impl Peer {
             let timeout = self.estimator.compute_timeout(ack_delay, pacer);
             self.sent.record_frame(SentFrame {
                 number,
+                frame_bytes: frame.len(),
                 departure,
                 deadline: Some(departure + timeout),
                 ack_delay,

@@ -3,7 +3,7 @@
 //! ```text
 //! acknowledgment  0000 nnnn   largest: u16   hold time: u8   bitmap: n bytes
 //! probe           0001 0000
-//! data            1fzl ddii   id >> 2: varint   [f: index << 5 | lane: varint]   [l: length: varint]   bytes
+//! data            1fzl ddii   id >> 2: varint   [f: offset << 5 | lane: varint]   [l: length: varint]   bytes
 //! ```
 //! `f` marks a fragment and `z` the last one, `dd` is the [`AckDelay`] and `ii` the low bits of the message
 //! id. A data chunk without `l` extends to the end of the frame.
@@ -58,7 +58,7 @@ pub(super) struct Ack {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct FragmentHeader {
     pub lane: usize,
-    pub index: usize,
+    pub offset: usize,
     pub is_last: bool,
 }
 
@@ -93,8 +93,8 @@ fn decode_varint(input: &mut &[u8]) -> Option<u64> {
 }
 
 /// Returns the header size of a data chunk that ends its frame.
-pub(super) fn count_header_bytes(message_id: u64, fragment_index: Option<usize>) -> usize {
-    let position_bytes = fragment_index.map_or(0, |index| count_varint_bytes((index as u64) << LANE_BITS));
+pub(super) fn count_header_bytes(message_id: u64, fragment_offset: Option<usize>) -> usize {
+    let position_bytes = fragment_offset.map_or(0, |offset| count_varint_bytes((offset as u64) << LANE_BITS));
     1 + count_varint_bytes(message_id >> 2) + position_bytes
 }
 
@@ -122,7 +122,7 @@ pub(super) fn decode_chunk<'a>(input: &mut &'a [u8]) -> Option<Chunk<'a>> {
         let position = usize::try_from(decode_varint(input)?).ok()?;
         let is_last = tag & LAST_FLAG != 0;
         fragment =
-            Some(FragmentHeader { lane: position % LANE_COUNT, index: position / LANE_COUNT, is_last });
+            Some(FragmentHeader { lane: position % LANE_COUNT, offset: position / LANE_COUNT, is_last });
     }
     let length =
         if tag & LENGTH_FLAG == 0 { input.len() } else { usize::try_from(decode_varint(input)?).ok()? };
@@ -140,6 +140,16 @@ pub(super) struct PayloadWriter {
 impl PayloadWriter {
     pub fn new(capacity: usize) -> Self {
         Self { capacity, bytes: Vec::with_capacity(capacity.min(512)), last_data: None }
+    }
+
+    pub fn get_capacity(&self) -> usize {
+        self.capacity
+    }
+
+    /// Returns the size of the largest data chunk that still fits, with its header.
+    pub fn count_free_bytes(&self) -> usize {
+        let length_bytes = self.last_data.map_or(0, |(_, body_bytes)| count_varint_bytes(body_bytes as u64));
+        self.capacity.saturating_sub(self.bytes.len() + length_bytes)
     }
 
     fn push_control(&mut self, chunk: &[u8]) -> bool {
@@ -167,9 +177,8 @@ impl PayloadWriter {
     }
 
     pub fn push_data(&mut self, data: Data) -> bool {
-        let header_bytes = count_header_bytes(data.message_id, data.fragment.map(|fragment| fragment.index));
-        let length_bytes = self.last_data.map_or(0, |(_, body_bytes)| count_varint_bytes(body_bytes as u64));
-        if self.bytes.len() + length_bytes + header_bytes + data.bytes.len() > self.capacity {
+        let header_bytes = count_header_bytes(data.message_id, data.fragment.map(|fragment| fragment.offset));
+        if header_bytes + data.bytes.len() > self.count_free_bytes() {
             return false;
         }
         let buffer = &mut [0; 10];
@@ -185,7 +194,7 @@ impl PayloadWriter {
         self.bytes.extend_from_slice(encode_varint(data.message_id >> 2, buffer));
         if let Some(fragment) = data.fragment {
             self.bytes.extend_from_slice(encode_varint(
-                (fragment.index * LANE_COUNT + fragment.lane) as u64,
+                (fragment.offset * LANE_COUNT + fragment.lane) as u64,
                 buffer,
             ));
         }

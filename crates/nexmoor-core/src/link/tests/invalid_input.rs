@@ -84,8 +84,9 @@ fn arbitrary_authenticated_plaintext_causes_no_panic() {
 fn lane_refuses_a_message_beyond_its_capacity() {
     for (fragment_count, is_delivered) in [(4, true), (5, false)] {
         let mut inbox = Inbox::default();
-        let insert_fragment = |index| {
-            let fragment = Some(FragmentHeader { lane: 9, index, is_last: index + 1 == fragment_count });
+        let insert_fragment = |index: usize| {
+            let fragment =
+                Some(FragmentHeader { lane: 9, offset: index * 1024, is_last: index + 1 == fragment_count });
             inbox.insert_data(Data { message_id: 0, ack_delay: AckDelay::Long, fragment, bytes: &[0; 1024] })
         };
         assert_eq!((0..fragment_count).find_map(insert_fragment).is_some(), is_delivered);

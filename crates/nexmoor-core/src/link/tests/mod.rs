@@ -2,6 +2,7 @@
 
 mod connection;
 mod delivery;
+mod frame_size;
 mod invalid_input;
 mod measurement;
 mod network;

@@ -70,6 +70,8 @@ pub struct Network {
     pub nodes: Vec<Node>,
     pub delay: Duration,
     pub jitter: f64,
+    /// Longer frames are lost.
+    pub max_delivered_bytes: usize,
     pub duplicate_probability: f64,
     pub bit_flip_probability: f64,
     pub mean_stall_interval: Option<Duration>,
@@ -130,6 +132,7 @@ impl Network {
             nodes,
             delay: DELAY,
             jitter: 0.2,
+            max_delivered_bytes: usize::MAX,
             duplicate_probability: 0.0,
             bit_flip_probability: 0.0,
             mean_stall_interval: None,
@@ -227,7 +230,7 @@ impl Network {
         let receiver_peer =
             self.nodes[receiver].neighbors.iter().position(|neighbor| *neighbor == index).unwrap();
         for _ in 0..=usize::from(self.random.draw_fraction() < self.duplicate_probability) {
-            if self.random.draw_fraction() >= loss {
+            if self.random.draw_fraction() >= loss && frame.len() <= self.max_delivered_bytes {
                 let delay = self.delay.mul_f64(1.0 + self.jitter * (2.0 * self.random.draw_fraction() - 1.0));
                 self.inject_frame(departure + delay, receiver, receiver_peer, frame.clone());
             }
