@@ -12,8 +12,6 @@ use super::session::NumberWindow;
 use super::wire::{Ack, AckDelay, MAX_BITMAP_BYTES};
 use crate::time::{Duration, Instant};
 
-/// Bounds the bursts on a radio without a rate limit, and keeps the frames in flight inside one bitmap.
-const MAX_FRAMES_IN_FLIGHT: usize = 48;
 /// Frames are remembered beyond their timeout, as a late acknowledgment still saves a retransmission.
 const MAX_SENT_FRAMES: usize = 128;
 /// A frame is reported in this many acknowledgments, as they are lost too.
@@ -99,17 +97,14 @@ pub(super) struct SentFrame {
 #[derive(Default)]
 pub(super) struct SentLog {
     frames: VecDeque<SentFrame>,
-    in_flight_count: usize,
+    pub in_flight_count: usize,
+    pub in_flight_bytes: usize,
     /// One more than the largest acknowledged frame number.
     acknowledged_end: u64,
     pub deadline: Option<Instant>,
 }
 
 impl SentLog {
-    pub fn is_window_open(&self) -> bool {
-        self.in_flight_count < MAX_FRAMES_IN_FLIGHT
-    }
-
     pub fn record_frame(&mut self, frame: SentFrame) {
         if self.frames.len() >= MAX_SENT_FRAMES
             && let Some(index) = self.frames.iter().position(|frame| frame.deadline.is_none())
@@ -121,19 +116,24 @@ impl SentLog {
     }
 
     fn update_deadline(&mut self) {
-        let deadlines = self.frames.iter().filter_map(|frame| frame.deadline);
-        self.in_flight_count = deadlines.clone().count();
-        self.deadline = deadlines.min();
+        let in_flight = self.frames.iter().filter(|frame| frame.deadline.is_some());
+        self.in_flight_count = in_flight.clone().count();
+        self.in_flight_bytes = in_flight.clone().map(|frame| frame.frame_bytes).sum();
+        self.deadline = in_flight.filter_map(|frame| frame.deadline).min();
     }
 
-    /// Schedules the fragments of the frames that timed out for retransmission.
-    pub fn expire_frames(&mut self, now: Instant, outbox: &mut Outbox) {
+    /// Schedules the fragments of the frames that timed out for retransmission. Returns the size of the longest
+    /// such frame that carried data.
+    pub fn expire_frames(&mut self, now: Instant, outbox: &mut Outbox) -> Option<usize> {
+        let mut expired_bytes = None;
         for frame in &mut self.frames {
-            if frame.deadline.take_if(|deadline| *deadline <= now).is_some() {
+            if frame.deadline.take_if(|deadline| *deadline <= now).is_some() && !frame.fragments.is_empty() {
+                expired_bytes = expired_bytes.max(Some(frame.frame_bytes));
                 frame.fragments.iter().for_each(|fragment| outbox.expire_fragment(fragment, frame.number));
             }
         }
         self.update_deadline();
+        expired_bytes
     }
 
     /// Returns the full number of `ack.largest`, given the number of the next frame to send.
@@ -151,11 +151,13 @@ impl SentLog {
         arrival: Instant,
         airtime: Duration,
         estimator: &mut Estimator,
-        pacer: &Pacer,
+        pacer: &mut Pacer,
     ) {
         if let Ok(index) = self.frames.binary_search_by_key(&largest, |frame| frame.number) {
             let frame = &self.frames[index];
-            estimator.record_round_trip((arrival - frame.departure).saturating_sub(hold_time + airtime));
+            let sample = (arrival - frame.departure).saturating_sub(hold_time + airtime);
+            pacer.contention.record_round_trip(arrival, sample, estimator.get_round_trip_time());
+            estimator.record_round_trip(sample);
             estimator.record_ack_latency(
                 hold_time.saturating_sub(pacer.compute_ack_delay(frame.ack_delay)) + airtime,
             );

@@ -5,12 +5,14 @@
 use super::PeerConfig;
 use super::pacer::{ACK_FRAME_BYTES, Pacer};
 use super::wire::AckDelay;
-use crate::time::Duration;
+use crate::time::{Duration, Instant};
 
 const SAMPLE_COUNT: usize = 15;
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(20);
 /// Covers the timer granularity of both drivers.
 const TIMER_MARGIN: Duration = Duration::from_millis(2);
+/// The fraction by which carrier sense lengthens an exchange at a load of 1.
+const DEFERRAL_MARGIN_PER_LOAD: f32 = 0.6;
 /// The number of frames that `expected_loss` counts as, and the number that the estimate averages over.
 const PRIOR_LOSS_WEIGHT: f32 = 12.0;
 const MAX_LOSS_WEIGHT: f32 = 96.0;
@@ -35,6 +37,7 @@ pub(super) struct Estimator {
 impl Estimator {
     pub fn new(config: &PeerConfig, pacer: &Pacer) -> Self {
         let ack_airtime = pacer.compute_airtime(ACK_FRAME_BYTES);
+        let attempt_loss = if config.expected_loss > 0.0 { config.expected_loss.min(0.9) } else { 0.0 };
         let mut estimator = Self {
             samples: [Duration::ZERO; SAMPLE_COUNT],
             sample_count: 0,
@@ -42,7 +45,7 @@ impl Estimator {
             jitter_margin: Duration::ZERO,
             ack_latency: ack_airtime,
             ack_airtime,
-            loss: if config.expected_loss > 0.0 { config.expected_loss.min(0.9) } else { 0.0 },
+            loss: libm::powf(attempt_loss, f32::from(pacer.get_mac_retry_count()) + 1.0),
             loss_weight: PRIOR_LOSS_WEIGHT,
         };
         estimator.record_round_trip(config.expected_delay.saturating_mul(2));
@@ -89,9 +92,18 @@ impl Estimator {
 
     /// Returns the retransmission timeout from a frame's departure. Frames that tolerate a delayed
     /// acknowledgment also wait longer for a busy peer, as a spurious retransmission costs bytes.
-    pub fn compute_timeout(&self, ack_delay: AckDelay, pacer: &Pacer) -> Duration {
-        let busy_margin = self.ack_latency.saturating_sub(self.ack_airtime) * ack_delay as u32;
-        self.get_base_timeout() + pacer.compute_ack_delay(ack_delay) + busy_margin
+    pub fn compute_timeout(
+        &self,
+        now: Instant,
+        frame_bytes: usize,
+        ack_delay: AckDelay,
+        pacer: &Pacer,
+    ) -> Duration {
+        let busy_margin = self.ack_latency.saturating_sub(self.ack_airtime) * (ack_delay as u32).min(2);
+        let timeout = self.get_base_timeout() + pacer.compute_ack_delay(ack_delay) + busy_margin;
+        let deferral_margin =
+            timeout.mul_f32(DEFERRAL_MARGIN_PER_LOAD * pacer.contention.get_colliding_load(now));
+        timeout + deferral_margin + pacer.compute_retry_time(frame_bytes)
     }
 
     /// Returns how many redundant copies to send of each of `fragment_count` frames of `airtime`.

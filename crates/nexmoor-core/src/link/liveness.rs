@@ -4,16 +4,35 @@
 //! retransmission timeouts, small probes replace the data. The detector counts unanswered probes instead of
 //! elapsed time, so a pause of this process or a busy transmitter raises no alarm.
 
+use super::MIN_FRAME_BYTES;
+use super::pacer::Pacer;
 use crate::time::{Duration, Instant};
 
 /// Probes in this first part of a silence do not count, as stalls of both ends and some of a third explain
 /// it. See `journal/link-sessions-and-slots.md`.
 const STALL_ALLOWANCE: Duration = Duration::from_millis(750);
+/// The range of the random part of a probe interval on a quiet radio, and its relative growth at a load of 1.
+const PROBE_PAUSE_RANGE: Duration = Duration::from_millis(100);
+const PROBE_PAUSE_PER_LOAD: f32 = 20.0;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(20);
-/// The longest probe interval during the first [`EARLY_PERIOD`] of a silence, and after it.
-const EARLY_MAX_INTERVAL: Duration = Duration::from_secs(2);
-const LATE_MAX_INTERVAL: Duration = Duration::from_secs(5);
-const EARLY_PERIOD: Duration = Duration::from_secs(60);
+/// The longest probe interval of a silence that has lasted at least the first duration.
+const MAX_PROBE_INTERVALS: [(Duration, Duration); 3] = [
+    (Duration::ZERO, Duration::from_secs(2)),
+    (Duration::from_secs(60), Duration::from_secs(5)),
+    (Duration::from_secs(600), Duration::from_secs(8)),
+];
+
+/// Returns the random part of a probe interval. It grows with the device's load, so that probes and handshakes cannot
+/// sustain the congestion that caused them.
+pub(super) fn draw_probe_pause(now: Instant, is_session_confirmed: bool, pacer: &mut Pacer) -> Duration {
+    // Handshakes precede the round trips that reveal contention, so they assume it.
+    let load = match is_session_confirmed {
+        true => pacer.contention.get_colliding_load(now),
+        false => pacer.contention.get_load(now),
+    };
+    let range = PROBE_PAUSE_RANGE + pacer.compute_retry_time(MIN_FRAME_BYTES) / 2;
+    range.mul_f32((1.0 + PROBE_PAUSE_PER_LOAD * load) * pacer.draw_fraction())
+}
 
 #[derive(Default)]
 pub(super) struct Liveness {
@@ -52,7 +71,8 @@ impl Liveness {
         };
         if is_probe {
             let silence = departure - silence_start;
-            let max_interval = if silence < EARLY_PERIOD { EARLY_MAX_INTERVAL } else { LATE_MAX_INTERVAL };
+            let limit = MAX_PROBE_INTERVALS.iter().rfind(|(min_silence, _)| silence >= *min_silence);
+            let max_interval = limit.map_or(Duration::ZERO, |(_, interval)| *interval);
             let backoff = if self.is_unresponsive { (silence / 6).min(max_interval) } else { Duration::ZERO };
             self.probe_count = self.probe_count.saturating_add(u32::from(silence >= STALL_ALLOWANCE));
             self.probe_time = Some(departure + interval.max(backoff).max(MIN_PROBE_INTERVAL));

@@ -1,10 +1,13 @@
-//! Authenticated, paced and loss-repairing links to the radio neighbors.
+//! Authenticated, congestion-controlled and loss-repairing links to the radio neighbors.
 //!
 //! A link sends state, not a queue: each (peer, key) slot holds one message, which is delivered at least
 //! once unless it is replaced, cancelled or evicted. Order is not guaranteed. A frame is built only when
 //! the radio can take it, and an idle link sends nothing.
 
 mod acknowledgment;
+mod backoff;
+mod budget;
+mod contention;
 mod estimator;
 mod frame_size;
 mod handshake;
@@ -24,9 +27,11 @@ use alloc::collections::VecDeque;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+pub use budget::compute_airtime_budget;
 use handshake::Identity;
 pub use handshake::derive_link_public_key;
 use pacer::Pacer;
+pub use pacer::estimate_occupancy;
 use peer::Peer;
 use scheduler::Scheduler;
 
@@ -57,7 +62,8 @@ pub struct PeerConfig {
 /// The order in which messages get the radio, and how many bytes are spent on their latency.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug)]
 pub enum Priority {
-    /// On the critical path with no other route: acknowledged at once, and sent redundantly on lossy links.
+    /// On the critical path with no other route: acknowledged at once, and sent redundantly on lossy links whose
+    /// frames do not collide.
     Critical,
     /// Flooded on many paths: sent early, without redundancy.
     Urgent,
@@ -90,7 +96,7 @@ pub struct LinkStatistics {
     pub loss: f32,
     /// The rate at which congestion control lets the link send, or `None` on a radio without a rate limit.
     pub bits_per_second: Option<u32>,
-    /// The mean pause that congestion control inserts after a frame of `max_frame_bytes`.
+    /// The mean pause that congestion control inserts after a timeout. An acknowledgment resets it to zero.
     pub backoff: Duration,
     /// The largest frame that the link sends at present.
     pub max_frame_bytes: usize,
@@ -114,7 +120,7 @@ impl Links {
     /// must differ on every start.
     pub fn new(radio: Radio, secret: [u8; 32], peers: &[PeerConfig], seed: [u8; 32], now: Instant) -> Self {
         let identity = Identity::new(secret, seed, now);
-        let pacer = Pacer::new(radio, now);
+        let pacer = Pacer::new(radio, &seed, now);
         let peers =
             peers.iter().enumerate().map(|(index, config)| Peer::new(index, config, &identity, &pacer));
         Self {
@@ -173,24 +179,24 @@ impl Links {
     /// Handles a frame that claims to come from `peer`. A garbled or replayed frame is a lost frame.
     pub fn handle_frame(&mut self, now: Instant, peer: usize, frame: &[u8]) {
         if let Some(peer) = self.peers.get_mut(peer) {
-            peer.handle_frame(now, frame, &mut self.identity, &self.pacer, &mut self.events);
+            peer.handle_frame(now, frame, &mut self.identity, &mut self.pacer, &mut self.events);
         }
     }
 
     /// Handles the expiry of the time from [`Self::poll_timeout`]. An early call has no effect.
     pub fn handle_timeout(&mut self, now: Instant) {
         for peer in &mut self.peers {
-            peer.handle_timeout(now, &mut self.events);
+            peer.handle_timeout(now, &mut self.pacer, &mut self.events);
         }
     }
 
     /// Returns the next frame and its peer, if the radio can take it.
     pub fn poll_frame(&mut self, now: Instant) -> Option<(usize, Vec<u8>)> {
-        if now < self.pacer.get_release_time() {
+        if now < self.pacer.get_release_time(None) {
             return None;
         }
         loop {
-            let selection = self.scheduler.select_frame(now, &self.peers)?;
+            let selection = self.scheduler.select_frame(now, &self.peers, &self.pacer)?;
             let peer = &mut self.peers[selection.peer];
             if let Some(frame) = peer.build_frame(now, selection, &mut self.identity, &mut self.pacer) {
                 self.scheduler.record_frame(selection, frame.len(), self.pacer.get_max_frame_bytes());
@@ -206,8 +212,7 @@ impl Links {
 
     /// Returns when to call [`Self::handle_timeout`] and then [`Self::poll_frame`].
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let release_time = self.pacer.get_release_time();
-        self.peers.iter().filter_map(|peer| peer.get_deadline(release_time)).min()
+        self.peers.iter().filter_map(|peer| peer.get_deadline(&self.pacer)).min()
     }
 
     /// Returns whether `peer` has a session and is not unresponsive.

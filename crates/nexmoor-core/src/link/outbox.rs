@@ -12,7 +12,7 @@ use super::inbox::{RESERVED_LANE_COUNT, get_lane_capacity};
 use super::pacer::Pacer;
 use super::scheduler::{CLASS_COUNT, Class};
 use super::transfer::Transfer;
-use super::wire::{LANE_COUNT, PayloadWriter};
+use super::wire::{AckDelay, LANE_COUNT, PayloadWriter};
 use super::{MAX_PENDING_SLOTS, Priority, SlotKey};
 use crate::time::{Duration, Instant};
 
@@ -268,7 +268,8 @@ impl Outbox {
         self.used_lanes &= !(1 << lane);
         // After the frame size grew, a waiting slot may start without a lane.
         while self.used_lanes >> lane & 1 == 0
-            && let Some(&key) = (self.queues[LANE_QUEUE].iter()).find(|key| self.slots.get(key).is_some_and(|slot| is_lane_usable(lane, slot)))
+            && let Some(&key) = (self.queues[LANE_QUEUE].iter())
+                .find(|key| self.slots.get(key).is_some_and(|slot| is_lane_usable(lane, slot)))
         {
             self.start_transfer(key);
         }
@@ -314,7 +315,7 @@ impl Outbox {
         class: Class,
         frame_number: u64,
         writer: &mut PayloadWriter,
-        is_packing: bool,
+        ack_delay: AckDelay,
         compute_copy_count: impl Fn(usize, usize) -> u8,
     ) -> Vec<FragmentId> {
         let mut fragments = Vec::new();
@@ -323,9 +324,9 @@ impl Outbox {
             && let Some(transfer) = &mut slot.transfer
             && let Some((index, _)) = transfer.find_next_fragment()
             && !transfer.is_in_frame(index, frame_number)
-            && let Some(range) = transfer.write_fragment(index, &slot.message, class.to_priority(), writer)
+            && let Some(range) = transfer.write_fragment(index, &slot.message, ack_delay, writer)
         {
-            let is_frame_complete = !is_packing && class <= Class::Urgent && range.len() > MAX_PACKED_BYTES;
+            let is_frame_complete = class <= Class::Urgent && range.len() > MAX_PACKED_BYTES;
             let copy_count = if class == Class::Critical {
                 compute_copy_count(transfer.count_pending_frames(writer.get_capacity()), range.len())
             } else {
@@ -368,6 +369,15 @@ impl Outbox {
 
     pub fn expire_fragment(&mut self, fragment: &FragmentId, frame_number: u64) {
         self.update_transfer(fragment, |transfer| transfer.expire_range(&fragment.range, frame_number));
+        // A retransmission precedes the slots that were updated later.
+        if let Some(slot) = self.slots.get(&fragment.key)
+            && let Some(queue) = slot.queue.map(|index| &mut self.queues[index])
+            && queue.pop_back_if(|key| *key == fragment.key).is_some()
+        {
+            let older_count =
+                queue.iter().take_while(|key| self.slots[key].update_time <= slot.update_time).count();
+            queue.insert(older_count, fragment.key);
+        }
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! Frames are released just before the radio is free, so the driver's queue stays near empty.
 
+use super::budget::Budget;
+use super::contention::Contention;
+use super::scheduler::Class;
 use super::session::FRAME_OVERHEAD_BYTES;
 use super::wire::AckDelay;
 use super::{MIN_FRAME_BYTES, Priority};
@@ -17,18 +20,60 @@ const MIN_BACKGROUND_FRAME_BYTES: usize = 200;
 /// The size of an acknowledgment frame with a one-byte bitmap.
 pub(super) const ACK_FRAME_BYTES: usize = FRAME_OVERHEAD_BYTES + 5;
 
+/// The airtime of a MAC acknowledgment, in bytes.
+const MAC_ACK_BYTES: usize = 70;
+/// The typical number of attempts of a MAC that retries, under loss and collisions.
+const MAC_ATTEMPT_COUNT: u32 = 2;
+/// The channel access time of one attempt at a frame and one at its acknowledgment frame.
+const MAC_ACCESS_TIME: Duration = Duration::from_millis(20);
+
 pub(super) struct Pacer {
     radio: Radio,
     release_lead: Duration,
     idle_time: Instant,
+    budget: Budget,
+    pub contention: Contention,
+    random_stream: blake3::OutputReader,
+}
+
+fn compute_airtime(radio: &Radio, frame_bytes: usize) -> Duration {
+    let bits = (frame_bytes as u64 + u64::from(radio.frame_overhead_bytes)) * 8;
+    Duration::from_micros(
+        radio.bits_per_second.map_or(0, |rate| (bits * 1_000_000).div_ceil(rate.max(1).into())),
+    )
+}
+
+/// Returns the expected time for which a frame occupies `radio`, with its MAC retries and MAC acknowledgment. The
+/// airtime budget is charged this time.
+pub fn estimate_occupancy(radio: &Radio, frame_bytes: usize) -> Duration {
+    match radio.mac_retry_count {
+        0 => compute_airtime(radio, frame_bytes),
+        _ => compute_airtime(radio, frame_bytes + MAC_ACK_BYTES) * MAC_ATTEMPT_COUNT,
+    }
 }
 
 impl Pacer {
-    pub fn new(mut radio: Radio, now: Instant) -> Self {
+    pub fn new(mut radio: Radio, seed: &[u8; 32], now: Instant) -> Self {
         radio.bits_per_second = radio.bits_per_second.filter(|rate| *rate > 0);
-        let mut pacer = Self { radio, release_lead: Duration::ZERO, idle_time: now };
-        pacer.release_lead = MAX_RELEASE_LEAD.min(pacer.compute_airtime(ACK_FRAME_BYTES) * 3);
-        pacer
+        Self {
+            radio,
+            release_lead: MAX_RELEASE_LEAD.min(compute_airtime(&radio, ACK_FRAME_BYTES) * 3),
+            idle_time: now,
+            budget: Budget::new(&radio, estimate_occupancy(&radio, radio.max_frame_bytes.into())),
+            contention: Contention::new(radio.medium),
+            random_stream: blake3::Hasher::new_derive_key("nexmoor link backoff").update(seed).finalize_xof(),
+        }
+    }
+
+    /// Returns a uniform sample of [0, 1).
+    pub fn draw_fraction(&mut self) -> f32 {
+        let mut bytes = [0; 2];
+        self.random_stream.fill(&mut bytes);
+        f32::from(u16::from_le_bytes(bytes)) / 65_536.0
+    }
+
+    pub fn get_mac_retry_count(&self) -> u8 {
+        self.radio.mac_retry_count
     }
 
     pub fn get_bits_per_second(&self) -> Option<u32> {
@@ -55,10 +100,18 @@ impl Pacer {
     }
 
     pub fn compute_airtime(&self, frame_bytes: usize) -> Duration {
-        let bits = self.count_radio_bytes(frame_bytes) as u64 * 8;
-        Duration::from_micros(
-            self.radio.bits_per_second.map_or(0, |rate| (bits * 1_000_000).div_ceil(rate.into())),
-        )
+        compute_airtime(&self.radio, frame_bytes)
+    }
+
+    pub fn estimate_occupancy(&self, frame_bytes: usize) -> Duration {
+        estimate_occupancy(&self.radio, frame_bytes)
+    }
+
+    /// Returns the time that the MAC's retries can add to a frame and to its acknowledgment frame.
+    pub fn compute_retry_time(&self, frame_bytes: usize) -> Duration {
+        let attempt_time = self.compute_airtime(frame_bytes + MAC_ACK_BYTES)
+            + self.compute_airtime(ACK_FRAME_BYTES + MAC_ACK_BYTES);
+        (attempt_time + MAC_ACCESS_TIME) * self.radio.mac_retry_count.into()
     }
 
     /// Returns how long a receiver may wait for a frame to share. It depends only on the radio, so both ends
@@ -69,11 +122,14 @@ impl Pacer {
             AckDelay::Immediate => Duration::ZERO,
             AckDelay::Short => long_delay / 2,
             AckDelay::Long => long_delay,
+            AckDelay::Extended => long_delay * 4,
         }
     }
 
-    pub fn get_release_time(&self) -> Instant {
-        Instant(self.idle_time.0.saturating_sub(self.release_lead.as_micros() as u64))
+    /// Returns when the radio and the budget take a frame of `class`, or a control frame if that is `None`.
+    pub fn get_release_time(&self, class: Option<Class>) -> Instant {
+        let radio_time = Instant(self.idle_time.0.saturating_sub(self.release_lead.as_micros() as u64));
+        radio_time.max(self.budget.get_release_time(class))
     }
 
     /// Returns when the first bit of a frame that is released at `now` leaves.
@@ -83,7 +139,10 @@ impl Pacer {
 
     /// Occupies the radio with a frame, and returns its departure: the time at which its last bit leaves.
     pub fn reserve_airtime(&mut self, now: Instant, frame_bytes: usize) -> Instant {
-        self.idle_time = self.get_start_time(now) + self.compute_airtime(frame_bytes);
-        self.idle_time
+        let (start_time, occupancy) = (self.get_start_time(now), self.estimate_occupancy(frame_bytes));
+        self.idle_time = start_time + occupancy;
+        self.budget.record_airtime(now, occupancy);
+        self.contention.record_airtime(now, occupancy);
+        start_time + self.compute_airtime(frame_bytes)
     }
 }

@@ -7,14 +7,15 @@ use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
 use super::acknowledgment::{AckSchedule, SentFrame, SentLog};
+use super::backoff::Backoff;
 use super::estimator::Estimator;
 use super::frame_size::FrameSize;
 use super::handshake::{Handshake, HandshakeFrame, INITIATION_TAG, Identity, RESPONSE_TAG};
 use super::inbox::Inbox;
-use super::liveness::Liveness;
+use super::liveness::{Liveness, draw_probe_pause};
 use super::outbox::Outbox;
 use super::pacer::Pacer;
-use super::scheduler::{Class, Selection};
+use super::scheduler::{CLASSES, Class, Selection};
 use super::session::{FRAME_OVERHEAD_BYTES, Session};
 use super::wire::{Ack, AckDelay, Chunk, PayloadWriter, decode_chunk};
 use super::{LinkEvent, LinkStatistics, MIN_FRAME_BYTES, PeerConfig, Priority};
@@ -35,6 +36,7 @@ pub(super) struct Peer {
     sent: SentLog,
     inbox: Inbox,
     liveness: Liveness,
+    backoff: Backoff,
     frame_size: FrameSize,
     last_ack_time: Option<Instant>,
     pub outbox: Outbox,
@@ -52,6 +54,7 @@ impl Peer {
             inbox: Inbox::default(),
             liveness: Liveness::start_probing(),
             frame_size: FrameSize::new(pacer.get_max_frame_bytes()),
+            backoff: Backoff::default(),
             last_ack_time: None,
             outbox: Outbox::new(pacer),
             estimator: Estimator::new(config, pacer),
@@ -63,10 +66,15 @@ impl Peer {
     }
 
     pub fn get_statistics(&self, pacer: &Pacer) -> LinkStatistics {
+        let (backoff, airtime) =
+            (self.backoff.get_mean_pause(), pacer.compute_airtime(self.frame_size.get_limit()));
+        let frame_interval = pacer.estimate_occupancy(self.frame_size.get_limit()) + backoff;
         LinkStatistics {
             loss: self.estimator.get_loss(),
-            bits_per_second: pacer.get_bits_per_second(),
-            backoff: Duration::ZERO,
+            bits_per_second: pacer
+                .get_bits_per_second()
+                .map(|rate| (f64::from(rate) * airtime.div_duration_f64(frame_interval)) as u32),
+            backoff,
             max_frame_bytes: self.frame_size.get_limit(),
             round_trip_time: self.estimator.get_round_trip_time(),
             has_rejected_handshake: self.handshake.rejected_initiation_count >= 3,
@@ -84,12 +92,20 @@ impl Peer {
     }
 
     /// Returns a bitmap whose bit `k` is set if a fragment of class `k` can be sent.
-    pub fn get_ready_classes(&self) -> u8 {
+    pub fn get_ready_classes(&self, pacer: &Pacer) -> u8 {
         let is_blocked = self.outbox.is_empty()
             || self.session.is_none()
             || self.liveness.is_data_suspended
-            || !self.sent.is_window_open();
-        if is_blocked { 0 } else { self.outbox.get_ready_classes() }
+            || !self.backoff.is_window_open(self.sent.in_flight_count, pacer.contention.is_detected());
+        if is_blocked {
+            return 0;
+        }
+        // Nagle's rule: small messages that are not urgent wait for the frames in flight, and then share one.
+        let is_coalescing = pacer.contention.is_detected()
+            && self.sent.in_flight_count > 0
+            && self.outbox.get_pending_bytes() < self.sent.in_flight_bytes + self.frame_size.get_limit();
+        let class_count = if is_coalescing { Class::Normal as usize } else { CLASSES.len() };
+        self.outbox.get_ready_classes() & ((1 << class_count) - 1)
     }
 
     pub fn is_control_due(&self, now: Instant) -> bool {
@@ -102,23 +118,35 @@ impl Peer {
         self.acks.is_repeat_due
     }
 
-    /// Returns the earliest timer, given the time at which the radio takes the next frame.
-    pub fn get_deadline(&self, release_time: Instant) -> Option<Instant> {
-        let has_frame =
-            self.is_control_due(release_time) || self.acks.is_repeat_due || self.get_ready_classes() != 0;
-        let frame_time = if has_frame { Some(release_time) } else { self.acks.deadline };
-        [frame_time, self.sent.deadline, self.liveness.probe_time, self.outbox.throttle_deadline]
-            .into_iter()
-            .flatten()
-            .min()
+    /// Returns the earliest timer, or the time at which `pacer` takes a frame that is ready.
+    pub fn get_deadline(&self, pacer: &Pacer) -> Option<Instant> {
+        let (release_time, ready_classes) = (pacer.get_release_time(None), self.get_ready_classes(pacer));
+        let has_control_frame = self.is_control_due(release_time) || self.acks.is_repeat_due;
+        let control_time = if has_control_frame { Some(release_time) } else { self.acks.deadline };
+        let classes = CLASSES.into_iter().filter(|class| class.is_in_set(ready_classes));
+        let data_time = classes.map(|class| pacer.get_release_time(Some(class))).min();
+        [
+            control_time,
+            data_time,
+            self.backoff.pause_end,
+            self.sent.deadline,
+            self.liveness.probe_time,
+            self.outbox.throttle_deadline,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
-    pub fn handle_timeout(&mut self, now: Instant, events: &mut VecDeque<LinkEvent>) {
+    pub fn handle_timeout(&mut self, now: Instant, pacer: &mut Pacer, events: &mut VecDeque<LinkEvent>) {
         self.frame_size.raise_limit(now);
         let is_expired = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
-        if is_expired(self.sent.deadline) {
-            self.sent.expire_frames(now, &mut self.outbox);
+        if is_expired(self.sent.deadline)
+            && let Some(frame_bytes) = self.sent.expire_frames(now, &mut self.outbox)
+        {
+            self.backoff.record_timeout(now, frame_bytes, self.estimator.get_round_trip_time(), pacer);
         }
+        self.backoff.pause_end.take_if(|time| *time <= now);
         if is_expired(self.outbox.throttle_deadline) {
             self.outbox.release_throttled_slots();
         }
@@ -132,9 +160,8 @@ impl Peer {
                 self.liveness = Liveness::default();
                 return;
             }
-            // Handshake retries are a timeout apart. Probes are half that, so the last one cannot be answered yet.
-            let probe_limit = self.estimator.compute_probe_limit();
-            let probe_limit = if is_confirmed { probe_limit + 1 } else { probe_limit.div_ceil(2) };
+            // The last probe may be too recent for an answer.
+            let probe_limit = self.estimator.compute_probe_limit() + 1;
             if self.liveness.expire_probe(probe_limit, is_confirmed) {
                 events.push_back(LinkEvent::Unresponsive(self.index));
             }
@@ -142,7 +169,9 @@ impl Peer {
     }
 
     fn compute_handshake_timeout(&self, pacer: &Pacer) -> Duration {
-        self.estimator.get_base_timeout() + pacer.compute_airtime(MIN_FRAME_BYTES)
+        self.estimator.get_base_timeout()
+            + pacer.compute_airtime(MIN_FRAME_BYTES)
+            + pacer.compute_retry_time(MIN_FRAME_BYTES)
     }
 
     fn start_session(&mut self, session: Session, events: &mut VecDeque<LinkEvent>) {
@@ -158,9 +187,10 @@ impl Peer {
         now: Instant,
         frame: &[u8],
         identity: &mut Identity,
-        pacer: &Pacer,
+        pacer: &mut Pacer,
         events: &mut VecDeque<LinkEvent>,
     ) {
+        pacer.contention.record_airtime(now, pacer.estimate_occupancy(frame.len()));
         match <&HandshakeFrame>::try_from(frame) {
             // The peer is about to adopt this end's new session. Offering it a second one would let both ends
             // promote a candidate at once, and so swap sessions.
@@ -210,7 +240,7 @@ impl Peer {
         now: Instant,
         number: u64,
         mut payload: &[u8],
-        pacer: &Pacer,
+        pacer: &mut Pacer,
         events: &mut VecDeque<LinkEvent>,
     ) {
         let frame_bytes = payload.len() + FRAME_OVERHEAD_BYTES;
@@ -234,7 +264,7 @@ impl Peer {
         }
         // Under one-way loss, each of the peer's probes arrives here. Its acknowledgment carries this end's probe.
         self.liveness.advance_probe(now, self.estimator.get_base_timeout());
-        self.handle_timeout(now, events);
+        self.handle_timeout(now, pacer, events);
     }
 
     fn handle_ack(
@@ -242,7 +272,7 @@ impl Peer {
         now: Instant,
         ack: &Ack,
         airtime: Duration,
-        pacer: &Pacer,
+        pacer: &mut Pacer,
         events: &mut VecDeque<LinkEvent>,
     ) {
         let Some(largest) =
@@ -253,7 +283,10 @@ impl Peer {
         if let Some(hold_time) = ack.hold_time {
             self.sent.measure_round_trip(largest, hold_time, now, airtime, &mut self.estimator, pacer);
         }
-        let record_outcome = |frame: &SentFrame, is_lost| {
+        let record_outcome = |frame: &SentFrame, is_lost: bool| {
+            if !is_lost && !frame.fragments.is_empty() {
+                self.backoff = Backoff::default();
+            }
             self.estimator.record_delivery(is_lost);
             self.frame_size.record_outcome(now, frame.frame_bytes, is_lost);
         };
@@ -285,7 +318,7 @@ impl Peer {
                 && self.liveness.probe_count % period == period - 1
                 && self.acks.deadline.is_none();
             if self.liveness.is_probe_due && (self.session.is_none() || is_session_suspect) {
-                let timeout = self.compute_handshake_timeout(pacer);
+                let timeout = self.compute_handshake_timeout(pacer) + draw_probe_pause(now, false, pacer);
                 self.liveness.record_request(pacer.reserve_airtime(now, MIN_FRAME_BYTES), timeout, timeout);
                 return self.handshake.build_initiation(now, identity).map(Vec::from);
             }
@@ -309,14 +342,16 @@ impl Peer {
             (ack.is_some_and(|ack| writer.push_ack(ack)), self.liveness.is_probe_due && writer.push_probe())
         };
         let early_control = selection.is_control.then(|| write_control(&mut writer));
-        let compute_copy_count = |fragment_count, fragment_bytes| {
-            self.estimator.compute_copy_count(
+        let compute_copy_count = |fragment_count, fragment_bytes| match pacer.contention.is_detected() {
+            true => 0,
+            false => self.estimator.compute_copy_count(
                 fragment_count,
                 pacer.compute_airtime(fragment_bytes + FRAME_OVERHEAD_BYTES),
-            )
+            ),
         };
+        let ack_delay = AckDelay::from_priority(priority, pacer.contention.is_detected());
         let fragments = selection.class.map_or(Vec::new(), |class| {
-            self.outbox.write_fragments(now, class, number, &mut writer, false, compute_copy_count)
+            self.outbox.write_fragments(now, class, number, &mut writer, ack_delay, compute_copy_count)
         });
         let (has_ack, has_probe) = early_control.unwrap_or_else(|| write_control(&mut writer));
 
@@ -326,8 +361,8 @@ impl Peer {
             self.acks.record_ack(self.estimator.get_loss(), pacer);
         }
         if has_probe || !fragments.is_empty() {
-            let ack_delay = if has_probe { AckDelay::Immediate } else { priority.into() };
-            let timeout = self.estimator.compute_timeout(ack_delay, pacer);
+            let ack_delay = if has_probe { AckDelay::Immediate } else { ack_delay };
+            let timeout = self.estimator.compute_timeout(now, frame.len(), ack_delay, pacer);
             self.sent.record_frame(SentFrame {
                 number,
                 frame_bytes: frame.len(),
@@ -336,15 +371,12 @@ impl Peer {
                 ack_delay,
                 fragments,
             });
-            if session.is_confirmed() {
-                self.liveness.record_request(
-                    departure,
-                    timeout * DATA_TIMEOUT_COUNT,
-                    self.estimator.get_base_timeout() / 2,
-                );
-            } else {
-                self.liveness.record_request(departure, timeout, timeout);
-            }
+            let pause = draw_probe_pause(now, session.is_confirmed(), pacer);
+            let (first_timeout, interval) = match session.is_confirmed() {
+                true => (timeout * DATA_TIMEOUT_COUNT, self.estimator.get_base_timeout() / 2 + pause),
+                false => (timeout + pause, timeout + pause),
+            };
+            self.liveness.record_request(departure, first_timeout, interval);
         }
         Some(frame)
     }

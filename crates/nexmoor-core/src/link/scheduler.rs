@@ -4,6 +4,7 @@
 //! frames nor a higher class can starve anything.
 
 use super::Priority;
+use super::pacer::Pacer;
 use super::peer::Peer;
 use crate::time::Instant;
 
@@ -21,7 +22,7 @@ pub(super) enum Class {
     Background,
 }
 
-const CLASSES: [Class; CLASS_COUNT] =
+pub(super) const CLASSES: [Class; CLASS_COUNT] =
     [Class::Critical, Class::Copy, Class::Urgent, Class::Normal, Class::Background];
 
 impl From<Priority> for Class {
@@ -31,6 +32,11 @@ impl From<Priority> for Class {
 }
 
 impl Class {
+    /// Returns whether the bitmap `classes` has this class's bit.
+    pub fn is_in_set(self, classes: u8) -> bool {
+        classes >> self as usize & 1 == 1
+    }
+
     pub fn to_priority(self) -> Priority {
         match self {
             Self::Critical | Self::Copy => Priority::Critical,
@@ -70,22 +76,24 @@ fn find_peer(peers: &[Peer], start: usize, predicate: impl Fn(&Peer) -> bool) ->
 }
 
 impl Scheduler {
-    pub fn select_frame(&self, now: Instant, peers: &[Peer]) -> Option<Selection> {
-        let ready_classes = peers.iter().fold(0, |classes, peer| classes | peer.get_ready_classes());
-        let is_ready = |classes: u8, class: Class| classes >> class as usize & 1 == 1;
+    pub fn select_frame(&self, now: Instant, peers: &[Peer], pacer: &Pacer) -> Option<Selection> {
+        let mut ready_classes = peers.iter().fold(0, |classes, peer| classes | peer.get_ready_classes(pacer));
+        for class in CLASSES.into_iter().filter(|class| now < pacer.get_release_time(Some(*class))) {
+            ready_classes &= !(1 << class as usize);
+        }
         let class =
-            self.starved_class.into_iter().chain(CLASSES).find(|class| is_ready(ready_classes, *class));
+            self.starved_class.into_iter().chain(CLASSES).find(|class| class.is_in_set(ready_classes));
         // A relay forwards before it acknowledges, which saves the acknowledgment's airtime on every hop.
         let is_forwarding = class == Some(Class::Critical) && !self.was_critical;
         if (class.is_none() || (self.control_frame_count < peers.len() && !is_forwarding))
             && let Some(peer) = find_peer(peers, self.next_control_peer, |peer| peer.is_control_due(now))
         {
-            let class = class.filter(|class| is_ready(peers[peer].get_ready_classes(), *class));
+            let class = class.filter(|class| class.is_in_set(peers[peer].get_ready_classes(pacer)));
             return Some(Selection { peer, class, is_control: true, ready_classes });
         }
         let peer = match class {
             Some(class) => find_peer(peers, self.next_peers[class as usize], |peer| {
-                is_ready(peer.get_ready_classes(), class)
+                class.is_in_set(peer.get_ready_classes(pacer))
             }),
             None => find_peer(peers, self.next_control_peer, Peer::is_ack_repeat_due),
         }?;

@@ -6,9 +6,8 @@ use alloc::vec;
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use super::Priority;
 use super::inbox::MIN_FRAGMENT_BYTES;
-use super::wire::{Data, FragmentHeader, PayloadWriter, count_header_bytes};
+use super::wire::{AckDelay, Data, FragmentHeader, PayloadWriter, count_header_bytes};
 
 /// A fragment leaves this many bytes for an acknowledgment in a plaintext of more than [`MIN_SHARED_CAPACITY`].
 const ACK_RESERVE_BYTES: usize = 6;
@@ -103,7 +102,7 @@ impl Transfer {
         &mut self,
         index: usize,
         message: &[u8],
-        priority: Priority,
+        ack_delay: AckDelay,
         writer: &mut PayloadWriter,
     ) -> Option<Range<usize>> {
         if self.lane.is_some() {
@@ -113,7 +112,7 @@ impl Transfer {
         let is_last = range.end == message.len();
         let data = Data {
             message_id: self.message_id,
-            ack_delay: priority.into(),
+            ack_delay,
             fragment: self.lane.map(|lane| FragmentHeader { lane, offset: range.start, is_last }),
             bytes: &message[range.clone()],
         };

@@ -31,14 +31,18 @@ pub(super) enum AckDelay {
     Immediate,
     Short,
     Long,
+    Extended,
 }
 
-impl From<Priority> for AckDelay {
-    fn from(priority: Priority) -> Self {
-        match priority {
-            Priority::Critical => Self::Immediate,
-            Priority::Urgent => Self::Short,
-            Priority::Normal | Priority::Background => Self::Long,
+impl AckDelay {
+    /// Returns the delay for data of `priority`. Under contention a sender asks for fewer acknowledgments, as each
+    /// can destroy a frame that it is receiving.
+    pub fn from_priority(priority: Priority, has_contention: bool) -> Self {
+        match (priority, has_contention) {
+            (Priority::Critical, _) => Self::Immediate,
+            (Priority::Urgent, false) => Self::Short,
+            (_, false) => Self::Long,
+            (_, true) => Self::Extended,
         }
     }
 }
@@ -115,7 +119,8 @@ pub(super) fn decode_chunk<'a>(input: &mut &'a [u8]) -> Option<Chunk<'a>> {
     if tag & DATA_FLAG == 0 {
         return (tag == PROBE_TAG).then_some(Chunk::Probe);
     }
-    let ack_delay = *[AckDelay::Immediate, AckDelay::Short, AckDelay::Long].get(usize::from(tag >> 2 & 3))?;
+    let ack_delay = *[AckDelay::Immediate, AckDelay::Short, AckDelay::Long, AckDelay::Extended]
+        .get(usize::from(tag >> 2 & 3))?;
     let message_id = decode_varint(input)?.checked_mul(4)? | u64::from(tag & 3);
     let mut fragment = None;
     if tag & FRAGMENT_FLAG != 0 {

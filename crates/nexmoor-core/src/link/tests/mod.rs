@@ -1,5 +1,6 @@
 //! Tests of the link layer in virtual time.
 
+mod budget;
 mod connection;
 mod delivery;
 mod frame_size;

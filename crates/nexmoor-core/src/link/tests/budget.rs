@@ -1,0 +1,40 @@
+//! The airtime budget.
+
+use std::vec::Vec;
+
+use super::network::{HEADLINE_RADIO, Network};
+use crate::link::LinkEvent::Unresponsive;
+use crate::link::Priority::{Background, Critical, Normal};
+use crate::manifest::Radio;
+use crate::time::Duration;
+
+const LIMITED_RADIO: Radio = Radio { duty_cycle_ppm: Some(10_000), ..HEADLINE_RADIO };
+
+#[test]
+fn saturated_device_keeps_its_duty_cycle_in_every_hour_and_stays_responsive() {
+    for (radio, duty_cycle) in [(LIMITED_RADIO, 0.01), (Radio::new(Some(20_000), 1200), 0.25)] {
+        let mut network = Network::new(radio, 0, &[(0, 1, 0.2)]);
+        let mut totals_by_minute = Vec::new();
+        for _ in 0..130 {
+            totals_by_minute.push(network.nodes[0].sent_bytes);
+            (0..8).for_each(|key| network.send_message(key % 2, 0, key as u64, Normal, &[0; 30_000]));
+            network.run_for(Duration::from_secs(60));
+        }
+        let hourly_limit = duty_cycle * 3600.0 * f64::from(radio.bits_per_second.unwrap()) / 8.0;
+        for totals in totals_by_minute.windows(61) {
+            let share = (totals[60] - totals[0]) as f64 / hourly_limit;
+            assert!((0.75..=1.0).contains(&share), "{radio:?} {share}");
+        }
+        assert!((0..2).all(|node| network.count_events(node, &Unresponsive(0)) == 0));
+    }
+}
+
+#[test]
+fn background_traffic_leaves_budget_for_other_priorities() {
+    let mut network = Network::connect_nodes(LIMITED_RADIO, 0, &[(0, 1, 0.0), (0, 2, 0.0)]);
+    (0..15).for_each(|key| network.send_message(0, 0, key, Background, &[0; 60_000]));
+    network.run_for(Duration::from_secs(300));
+    assert!(network.nodes[0].links.get_pending_bytes() > 0);
+    network.send_message(0, 1, 0, Critical, &[0; 50_000]);
+    assert!(network.run_until(|network| network.get_messages(2).count() == 1) < Duration::from_secs(4));
+}
