@@ -14,6 +14,7 @@ const STALL_ALLOWANCE: Duration = Duration::from_millis(750);
 /// The range of the random part of a probe interval on a quiet radio, and its relative growth at a load of 1.
 const PROBE_PAUSE_RANGE: Duration = Duration::from_millis(100);
 const PROBE_PAUSE_PER_LOAD: f32 = 20.0;
+const MAX_HANDSHAKE_BACKOFF: Duration = Duration::from_secs(1);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// The longest probe interval of a silence that has lasted at least the first duration.
 const MAX_PROBE_INTERVALS: [(Duration, Duration); 3] = [
@@ -21,18 +22,6 @@ const MAX_PROBE_INTERVALS: [(Duration, Duration); 3] = [
     (Duration::from_secs(60), Duration::from_secs(5)),
     (Duration::from_secs(600), Duration::from_secs(8)),
 ];
-
-/// Returns the random part of a probe interval. It grows with the device's load, so that probes and handshakes cannot
-/// sustain the congestion that caused them.
-pub(super) fn draw_probe_pause(now: Instant, is_session_confirmed: bool, pacer: &mut Pacer) -> Duration {
-    // Handshakes precede the round trips that reveal contention, so they assume it.
-    let load = match is_session_confirmed {
-        true => pacer.contention.get_colliding_load(now),
-        false => pacer.contention.get_load(now),
-    };
-    let range = PROBE_PAUSE_RANGE + pacer.compute_retry_time(MIN_FRAME_BYTES) / 2;
-    range.mul_f32((1.0 + PROBE_PAUSE_PER_LOAD * load) * pacer.draw_fraction())
-}
 
 #[derive(Default)]
 pub(super) struct Liveness {
@@ -53,6 +42,19 @@ impl Liveness {
     /// Returns the state of a link that must get an answer before it may be idle.
     pub fn start_probing() -> Self {
         Self { is_probe_due: true, is_answer_required: true, ..Self::default() }
+    }
+
+    /// Returns the random part of a probe interval. It grows with the device's load, so that probes and handshakes
+    /// cannot sustain the congestion that caused them.
+    pub fn draw_pause(&self, now: Instant, is_session_confirmed: bool, pacer: &mut Pacer) -> Duration {
+        // Handshakes precede the round trips that reveal contention, so they assume it and back off exponentially.
+        let (load, backoff) = match is_session_confirmed {
+            true => (pacer.contention.get_colliding_load(now), Duration::ZERO),
+            false => (pacer.contention.get_load(now), now - self.silence_start.unwrap_or(now)),
+        };
+        let range = PROBE_PAUSE_RANGE + pacer.compute_retry_time(MIN_FRAME_BYTES) / 2;
+        let range = range.mul_f32(1.0 + PROBE_PAUSE_PER_LOAD * load) + backoff.min(MAX_HANDSHAKE_BACKOFF);
+        range.mul_f32(pacer.draw_fraction())
     }
 
     /// Starts probing, unless a frame is already unanswered.

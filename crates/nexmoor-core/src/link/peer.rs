@@ -12,7 +12,7 @@ use super::estimator::Estimator;
 use super::frame_size::FrameSize;
 use super::handshake::{Handshake, HandshakeFrame, INITIATION_TAG, Identity, RESPONSE_TAG};
 use super::inbox::Inbox;
-use super::liveness::{Liveness, draw_probe_pause};
+use super::liveness::Liveness;
 use super::outbox::Outbox;
 use super::pacer::Pacer;
 use super::scheduler::{CLASSES, Class, Selection};
@@ -160,8 +160,9 @@ impl Peer {
                 self.liveness = Liveness::default();
                 return;
             }
-            // The last probe may be too recent for an answer.
-            let probe_limit = self.estimator.compute_probe_limit() + 1;
+            // The last probe may be too recent for an answer. Handshake retries are further apart, so fewer are awaited.
+            let probe_limit = self.estimator.compute_probe_limit();
+            let probe_limit = if is_confirmed { probe_limit + 1 } else { probe_limit.div_ceil(2) };
             if self.liveness.expire_probe(probe_limit, is_confirmed) {
                 events.push_back(LinkEvent::Unresponsive(self.index));
             }
@@ -318,7 +319,8 @@ impl Peer {
                 && self.liveness.probe_count % period == period - 1
                 && self.acks.deadline.is_none();
             if self.liveness.is_probe_due && (self.session.is_none() || is_session_suspect) {
-                let timeout = self.compute_handshake_timeout(pacer) + draw_probe_pause(now, false, pacer);
+                let timeout =
+                    self.compute_handshake_timeout(pacer) + self.liveness.draw_pause(now, false, pacer);
                 self.liveness.record_request(pacer.reserve_airtime(now, MIN_FRAME_BYTES), timeout, timeout);
                 return self.handshake.build_initiation(now, identity).map(Vec::from);
             }
@@ -371,7 +373,7 @@ impl Peer {
                 ack_delay,
                 fragments,
             });
-            let pause = draw_probe_pause(now, session.is_confirmed(), pacer);
+            let pause = self.liveness.draw_pause(now, session.is_confirmed(), pacer);
             let (first_timeout, interval) = match session.is_confirmed() {
                 true => (timeout * DATA_TIMEOUT_COUNT, self.estimator.get_base_timeout() / 2 + pause),
                 false => (timeout + pause, timeout + pause),

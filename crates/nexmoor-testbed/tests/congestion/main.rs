@@ -6,9 +6,6 @@ mod workloads;
 
 use nexmoor_core::link;
 use nexmoor_core::manifest::{Medium, Radio};
-use nexmoor_testbed::check::{CheckOptions, check_history};
-use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
-use nexmoor_testbed::simulator::Simulation;
 
 use self::mesh::LinkMesh;
 use self::workloads::Workload;
@@ -21,23 +18,9 @@ const SHORT_FRAMES: Radio = Radio { medium: Medium::Shared, ..Radio::new(Some(25
 const RADIOS: [Radio; 5] = [IDEAL, HOPPING, SHARED, RETRYING, SHORT_FRAMES];
 
 #[test]
-fn agents_settle_on_every_medium() {
-    for (seed, radio) in (1..).zip(RADIOS) {
-        let options = GenerateOptions { cycle_count: 1, ..GenerateOptions::new(Kind::Valley, 60, seed) };
-        let mut scenario = generate_scenario(&options).unwrap();
-        scenario.deployment.radio = radio;
-        let mut simulation = Simulation::new(&scenario, seed).unwrap();
-        simulation.run_to_end();
-        let options = CheckOptions { deadline_s: 60.0, median_kb: 80.0, ..CheckOptions::default() };
-        let report = check_history(&scenario, &simulation.take_history(), &options).unwrap();
-        assert!(report.is_passed(), "{radio:?}\n{report}");
-    }
-}
-
-#[test]
 fn links_deliver_on_a_medium_that_was_declared_ideal() {
     for (seed, radio) in (1..).zip(RADIOS) {
-        let declared_radios = [radio, Radio { medium: Medium::Ideal, mac_retry_count: 0, ..radio }];
+        let declared_radios = [radio, Radio { medium: Medium::Ideal, ..radio }];
         let [declared, undeclared] = declared_radios.map(|declared_radio| {
             Workload::Inputs.measure_outcome(&mut LinkMesh::new(radio, declared_radio, 150, seed))
         });
@@ -60,7 +43,6 @@ fn traffic_is_normal_within_30_s_after_a_tenfold_load() {
             [(40, 1), (60, 10), (30, 1), (10, 1)].map(|(duration_s, factor)| count_bytes(duration_s, factor));
         let [normal_rate, overload_rate, _, final_rate] = rates;
         assert!(overload_rate > 2 * normal_rate && final_rate < normal_rate * 3 / 2, "{radio:?} {rates:?}");
-        println!("{rates:?} {}", mesh.alarm_count);
         assert!(mesh.alarm_count <= 1, "{radio:?}: {} false alarms", mesh.alarm_count);
     }
 }

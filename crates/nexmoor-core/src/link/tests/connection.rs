@@ -114,7 +114,7 @@ fn reports_a_peer_that_never_answers_the_handshake() {
     let mut network = Network::new(HEADLINE_RADIO, 0, &[(0, 1, 0.2)]);
     network.nodes[1].losses[0] = 1.0;
     let elapsed = network.run_until(|network| network.count_events(0, &Unresponsive(0)) == 1);
-    assert!((1500..3000).contains(&elapsed.as_millis()), "{elapsed:?}");
+    assert!((1500..4000).contains(&elapsed.as_millis()), "{elapsed:?}");
     network.run_for(Duration::from_secs(20));
     network.nodes[1].losses[0] = 0.0;
     network.nodes[0].losses[0] = 0.0;

@@ -158,7 +158,13 @@ impl RegionRole {
                 self.leader.handle_inventory(runtime, header, &list_nodes(nodes), hashes)
             }
             TableRequest::Write { round, nodes, has_new_input } => {
-                return self.replica.handle_write(runtime, header, *round, &list_nodes(nodes), *has_new_input);
+                return self.replica.handle_write(
+                    runtime,
+                    header,
+                    *round,
+                    &list_nodes(nodes),
+                    *has_new_input,
+                );
             }
             TableRequest::Read { collection, read_s } => {
                 return self.replica.handle_read(runtime, header, collection, *read_s);
