@@ -1,7 +1,9 @@
 //! Tests of the link layer in virtual time.
 
+mod budget;
 mod connection;
 mod delivery;
+mod frame_size;
 mod invalid_input;
 mod measurement;
 mod network;
