@@ -23,6 +23,7 @@ mod queue;
 mod scheduler;
 mod summary;
 mod verifier;
+mod workers;
 
 use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
@@ -40,6 +41,7 @@ use self::queue::Action;
 use self::scheduler::Scheduler;
 pub use self::summary::{CycleSummary, StageSummary};
 use self::verifier::SharedVerifier;
+use self::workers::WorkerPool;
 pub use crate::check::Percentiles;
 use crate::cpu::CpuProfile;
 use crate::fault::{Fault, group_faults_by_node};
@@ -146,7 +148,7 @@ struct Environment {
 pub struct Simulation {
     environment: Arc<Environment>,
     scheduler: Scheduler,
-    thread_pool: Option<rayon::ThreadPool>,
+    workers: WorkerPool,
     now: Microseconds,
     end_s: f64,
     completed_cycle_count: usize,
@@ -178,12 +180,9 @@ impl Simulation {
         channel: Option<Box<dyn Channel>>,
     ) -> Result<Self, PlanError> {
         scenario.validate()?;
-        let thread_pool = (options.thread_count > 1)
-            .then(|| rayon::ThreadPoolBuilder::new().num_threads(options.thread_count).build())
-            .transpose()
-            .map_err(|error| {
-                PlanError::new(format!("cannot start {} threads: {error}", options.thread_count))
-            })?;
+        let workers = WorkerPool::new(options.thread_count).map_err(|error| {
+            PlanError::new(format!("cannot start {} threads: {error}", options.thread_count))
+        })?;
         let workload = Workload::new(scenario, options.seed);
         let min_delay_ms =
             plan.mesh.get_manifest().links.iter().map(|link| link.delay_ms).fold(1e3, f32::min);
@@ -229,7 +228,7 @@ impl Simulation {
         let mut simulation = Self {
             environment,
             scheduler,
-            thread_pool,
+            workers,
             now,
             end_s,
             completed_cycle_count: 0,
@@ -247,10 +246,7 @@ impl Simulation {
             let cycle_end =
                 to_microseconds((cycle + 1) as f64 * self.get_mesh().get_policy().period.as_secs_f64());
             self.now = end.min(cycle_end);
-            match &self.thread_pool {
-                Some(thread_pool) => thread_pool.install(|| self.scheduler.run_until(self.now, true)),
-                None => self.scheduler.run_until(self.now, false),
-            }
+            self.scheduler.run_until(self.now, &self.workers);
             if self.now == cycle_end {
                 self.completed_cycle_count += 1;
                 for node in self.get_mesh().get_nodes() {

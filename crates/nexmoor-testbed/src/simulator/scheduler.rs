@@ -8,14 +8,11 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use nexmoor_core::NodeId;
-use rayon::prelude::*;
 
 use super::device::{Device, Output};
+use super::workers::WorkerPool;
 use crate::radio::{Channel, Delivery, DeviceRadio, FrameOutcome, Stations};
 use crate::time::{Microseconds, to_microseconds};
-
-/// A window with fewer active devices runs on the calling thread, since waking others would take longer.
-const MIN_PARALLEL_DEVICE_COUNT: usize = 12;
 
 pub(super) struct Scheduler {
     /// A device is `None` only while it runs in a window.
@@ -109,8 +106,8 @@ impl Scheduler {
         self.agenda.peek().map_or(channel_time, |Reverse((time, _))| channel_time.min(*time))
     }
 
-    /// Handles every event before `end`. With `is_parallel`, it uses the current rayon thread pool.
-    pub fn run_until(&mut self, end: Microseconds, is_parallel: bool) {
+    /// Handles every event before `end`.
+    pub fn run_until(&mut self, end: Microseconds, workers: &WorkerPool) {
         let (mut active_devices, mut active_nodes) = (Vec::new(), Vec::new());
         while let Some(start) = Some(self.get_next_time()).filter(|start| *start < end) {
             let window_end = end.min(start + self.lookahead);
@@ -125,12 +122,9 @@ impl Scheduler {
                     active_nodes.push(node);
                 }
             }
-            if is_parallel && active_devices.len() >= MIN_PARALLEL_DEVICE_COUNT {
-                active_devices.par_iter_mut().for_each(|device| device.run_until(window_end));
-            } else {
-                active_devices.iter_mut().for_each(|device| device.run_until(window_end));
-            }
-            for (node, device) in active_nodes.iter().zip(active_devices.drain(..)) {
+            workers.run_devices(&mut active_devices, window_end);
+            for device in active_devices.drain(..) {
+                let node = device.node;
                 self.devices[node.to_index()] = Some(device);
             }
             active_nodes.drain(..).for_each(|node| self.collect_output(node));
