@@ -9,7 +9,7 @@ const STAGE: &str = "[[stage]]\nname = 'water'\nprocessor = 'allocation'\n";
 
 fn read_district(workflow: &str, caps: &str) -> Result<Deployment, PlanError> {
     let directory = write_files(&[
-        ("nodes.csv", "node_id,Farm,Canal\na,Old Mill,1\nb,old mill,1.0\nc,Mean Creek,1\nd,,\n"),
+        ("nodes.csv", "node_id,Farm,Canal\na,Old Mill,1\nb,old\u{a0}mill,1.0\nc,Mean Creek,1\nd,,\n"),
         ("links.csv", "node_a,node_b\na,b\nb,c\nc,d\n"),
         ("workflow.toml", workflow),
         ("caps.csv", caps),

@@ -9,7 +9,7 @@ use nexmoor_core::manifest::{ParameterField, Setting, Workflow};
 
 use super::Topology;
 use crate::PlanError;
-use crate::files::{Column, Row, TableReader, quote_text};
+use crate::files::{Column, Row, TableReader, normalize_label, quote_text};
 use crate::workflow::check_parameter_names;
 
 const DEFAULT_FILE_NAME: &str = "caps.csv";
@@ -67,7 +67,8 @@ impl Topology<'_> {
 
     /// Appends the row's parameter to `parameters`, and returns its name with the indexes of the group's devices.
     fn read_cap(&mut self, row: &Row, parameters: &mut Vec<ParameterField>) -> Result<Setting, PlanError> {
-        let (column, group) = (&row.get_text("group_by")?.to_lowercase(), row.get_name("group")?);
+        let (column, group) =
+            (&row.get_text("group_by")?.to_lowercase(), &normalize_label(row.get_name("group")?));
         let (name, cap) = (build_parameter_name(row, column, group), row.get_number("cap_m3")?);
         if cap < 0.0 {
             return Err(row.build_error(format!("cap_m3 is {cap}; it must be at least 0")));
@@ -85,8 +86,9 @@ impl Topology<'_> {
             self.nodes_table.add_default_note(column, &format!("no cap by {column} applies"));
         }
         let lowercase_group = group.to_lowercase();
-        let is_in_group =
-            |device: &Row| device.get_name(column).is_ok_and(|cell| cell.to_lowercase() == lowercase_group);
+        let is_in_group = |device: &Row| {
+            device.get_name(column).is_ok_and(|cell| normalize_label(cell).to_lowercase() == lowercase_group)
+        };
         let devices = self.nodes_table.get_rows().enumerate().filter(|(_, device)| is_in_group(device));
         let indexes: Vec<f64> = devices.map(|(index, _)| index as f64).collect();
         if indexes.is_empty() {
