@@ -1,7 +1,7 @@
 //! The hash that a resumed run must share with the run in its work directory.
 
 use nexmoor_core::crypto::Digest;
-use nexmoor_core::manifest::{Policy, Workflow};
+use nexmoor_core::manifest::{Link, Manifest, Policy, Workflow};
 use serde::Serialize;
 
 use super::ClusterOptions;
@@ -11,16 +11,25 @@ use crate::scenario::Scenario;
 /// Returns the hash of the scenario and of the options that define the run.
 pub(super) fn compute_identity(scenario: &Scenario, options: &ClusterOptions) -> String {
     let reading_times_s: Vec<_> = scenario.readings.iter().map(|row| row.at_s).collect();
-    hash_run(scenario, options, &(scenario.deployment.radio, &scenario.deployment.workflow, reading_times_s))
+    hash_run(
+        scenario,
+        options,
+        &scenario.deployment.links,
+        &(scenario.deployment.radio, &scenario.deployment.workflow, reading_times_s),
+    )
 }
 
 /// Returns the hash as in format version 1 of `cluster.json`, which covers the fields of manifest format version 1.
-/// A setting that is at its default takes the value in `stored_policy`, since defaults differ between releases.
+/// A setting that is at its default takes the value in `stored`, since defaults differ between releases.
+/// So do the links, unless one was added, since that release ignored some columns and kept links with loss 1.
 pub(super) fn compute_identity_v1(
     scenario: &Scenario,
     options: &ClusterOptions,
-    stored_policy: &Policy,
+    stored: &Manifest,
 ) -> String {
+    let (stored_policy, links) = (&stored.workflow.policy, &scenario.deployment.links);
+    let is_stored = |link: &Link| stored.links.iter().any(|other| other.nodes == link.nodes);
+    let links = if links.iter().all(is_stored) { &stored.links } else { links };
     let Workflow { inputs, parameters, stages, policy, .. } = &scenario.deployment.workflow;
     let (radio, default_policy) = (scenario.deployment.radio, Policy::default());
     macro_rules! select_fields {
@@ -34,14 +43,19 @@ pub(super) fn compute_identity_v1(
         select_fields!(assume_no_corrupt_devices, tolerance, deadline),
     );
     let radio_fields = (radio.bits_per_second, radio.max_frame_bytes, radio.frame_overhead_bytes);
-    hash_run(scenario, options, &(radio_fields, inputs, parameters, stages, policy_fields))
+    hash_run(scenario, options, links, &(radio_fields, inputs, parameters, stages, policy_fields))
 }
 
-fn hash_run(scenario: &Scenario, options: &ClusterOptions, versioned_fields: &impl Serialize) -> String {
+fn hash_run(
+    scenario: &Scenario,
+    options: &ClusterOptions,
+    links: &[Link],
+    versioned_fields: &impl Serialize,
+) -> String {
     let deployment = &scenario.deployment;
     let names: Vec<_> = deployment.devices.iter().map(|device| &device.name).collect();
     let readings: Vec<_> = scenario.readings.iter().map(|row| (row.cycle, row.node, &row.values)).collect();
-    let mesh = (names, &deployment.links, versioned_fields);
+    let mesh = (names, links, versioned_fields);
     let workload =
         (readings, &scenario.parameters, format_faults(&scenario.faults, &scenario.get_device_names()));
     let settings =

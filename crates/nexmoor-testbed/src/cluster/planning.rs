@@ -35,7 +35,7 @@ pub(super) fn prepare_run(
         let manifest =
             DeviceDirectory::new(&directory.path).read_manifest(operator_key.verifying_key().as_bytes())?;
         let identity = match format_version {
-            1 => compute_identity_v1(scenario, options, &manifest.workflow.policy),
+            1 => compute_identity_v1(scenario, options, &manifest),
             _ => identity,
         };
         if state.identity != identity {

@@ -113,6 +113,10 @@ async fn a_cluster_resumes_in_the_stored_work_directory() {
     state["run"]["epoch_s"] = state["run"]["epoch_s"].as_f64().unwrap().min(latest_epoch_s).into();
     fs::write(state_path, state.to_string()).unwrap();
 
+    // Link values may differ from the stored ones, as they do for a column that version 0.1.0 ignored.
+    let links_path = directory.get_path("district/links.csv");
+    fs::write(&links_path, fs::read_to_string(&links_path).unwrap().replace(",0,1", ",0,2")).unwrap();
+
     let command_line = "cluster up district --work-directory cluster --base-port 14611 --json";
     directory.run_checked(&format!("{command_line} --set quorum=0.8"), 1, "the run has another scenario");
     let (mut launcher, report): (_, Value) =
