@@ -53,6 +53,32 @@ The acceptance checker has the same rule, and fails its own `storm` at 40 device
 The first sweep also failed every mesh of 2 devices with one corrupt, which has no quorum. Below 4 devices, the generator now
 adds a corrupt device only on request.
 
+## Finality and the on-time share
+
+The contract then gained final rounds, binding rounds, replica reads and suspensions. Stored inputs now always complete a cycle, since the acknowledged share
+catches a device that only answers 202. Three of this checker's rules were too lenient, which the scenarios with few faults had hidden:
+
+- A dead link counted as an outage of both its devices, so they did not have to settle. With 5% dead links that excuses about a sixth of the mesh.
+- Any partition, anywhere, excused every absence.
+- A device with a dead neighbor and fewer than three live ones did not have to settle.
+
+`simulate` had its own copy of the settling logic, which required a seal from every device. It now shares the checker's index, which works for any workflow.
+
+I repeated the comparison with 90 mutations each of `valley`, `storm`, `streaming` and `calm` at 40 devices, with binding rounds marked and, in `calm`, with
+replica reads and absent devices. The four originals give the same counts, times and shares in both checkers.
+
+| acceptance checker | `nexmoor check` | histories |
+| --- | --- | --- |
+| fails | fails | 279 |
+| passes | passes | 60 |
+| passes | fails | 21 |
+| fails | passes | 0 |
+
+The 21 are a misattributed traffic event (16), an error above the stated bound (3) and a quota's altered submission time (2).
+
+Every answer of a round repeats its lists of excluded and absent devices, up to 600 ids in `dusk`. The format converts each distinct list once and
+shares it between events, and the checker compares lists where it used to hash them.
+
 ## The generator
 
 Links come from a path loss model with shadowing and a penalty between farms, strongest first, with the strongest remaining

@@ -12,7 +12,8 @@ signatures, and still finish three cycles of 4,000 devices in 30 s. A failure ha
 - **Conservative windows.** No frame arrives sooner than 0.8 times the shortest link delay, about 10 ms. Devices with
   events inside such a window run in parallel, and their frames are distributed afterwards. Windows without events are
   skipped. A test compares one thread and one long step with three threads and steps of 13.7 ms, event for event.
-- **A frame's fate is decided when it is queued.** That is one event for each frame that arrives and none for a lost one.
+- **On the ideal medium, a frame's outcome is decided when it is queued** ([radio-media.md](radio-media.md) has the others).
+  That is one event for each frame that arrives and none for a lost one.
   The cost is that a killed device's queued frames, at most 8, still arrive.
 - **Stalls come from their own random stream**, independent of the traffic. The flood measurement therefore meets the
   same stalls as the round that it is compared with.
@@ -35,6 +36,28 @@ I expected 16 threads to beat 4, and they do not. The likely cause is that a win
 costs as much as it saves: the 40,000-device run spent 140 s in the kernel, with 16 million context switches. The default
 was one thread for every 250 devices, and is now one for every 500, up to 16. That value is interpolated, not measured. A
 lookahead for each link would lengthen the windows and is the next thing to try.
+
+## Polling workers
+
+An hour of `field` at 4,000 devices has to take under 5 minutes, so I timed every device in every window of one `valley` cycle at that size. It has
+4,506 windows and 12.5 s of work, and a barrier after each window allows 3.8 s on 4 threads, 2.7 s on 8 and 2.1 s on any number. Of the last, 1.5 s are
+single devices that take over 1 ms. So the windows are long enough, and I did not build the lookahead for each link. The loss was in the thread pool: rayon's
+workers sleep between windows, and a wake-up is expensive in a virtual machine.
+
+The workers now take single devices from one lock-free queue and poll for 1 ms before they park. Two cycles with planning and handshakes, one run
+each, on a machine with a load of 20 to 36:
+
+| threads | 1 | 4 | 8 |
+| --- | --- | --- | --- |
+| rayon | 35.1 s | 16.6 and 20.1 s | 17.8 s |
+| polling workers | | 14.2 and 15.7 s | 12.4 s |
+| mimalloc, preloaded (1: rayon build; 4: polling) | 33.5 s | 13.1 s | |
+
+Polling costs CPU time, 69 s against 51 s on 8 threads, so a batch of seeds should use one thread each. I expected more of mimalloc, since glibc's allocator
+is 10% of the profile. It gains 4 to 7%, which does not justify a C dependency in the binary that also runs the agents.
+
+I also expected the event queues and the fault lookups to matter. Faults are grouped by device at the start, and the simulator's own code is under 10% of
+the profile, mostly the first touch of a device's memory. The rest is the agent, so further speed has to come from the protocol.
 
 `--messages` is off by default because it encodes each message a second time.
 

@@ -14,6 +14,23 @@ fn run_nexmoor(directory: &Path, arguments: &str) -> Output {
 }
 
 #[test]
+fn only_the_simulator_applies_a_medium_and_a_cpu_profile() {
+    let directory = tempfile::tempdir().unwrap();
+    for arguments in [
+        "generate streaming --nodes 4 --cycles 1 --cycle-s 40 --medium hopping --cpu cortex_a --out mesh",
+        "simulate mesh --history run.jsonl",
+    ] {
+        let output = run_nexmoor(directory.path(), arguments);
+        assert!(output.status.success(), "{arguments}: {output:?}");
+    }
+    let output = run_nexmoor(directory.path(), "cluster run mesh --history run.jsonl");
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("the scenario has medium \"hopping\""));
+    let history = std::fs::read_to_string(directory.path().join("run.jsonl")).unwrap();
+    assert!(history.starts_with(r#"{"type":"run","medium":"hopping","cpu_profile":"cortex_a"}"#));
+}
+
+#[test]
 fn writes_a_reproducible_history_that_passes_the_check() {
     let directory = tempfile::tempdir().unwrap();
     let run_successfully = |arguments| {
