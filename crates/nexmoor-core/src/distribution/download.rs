@@ -96,6 +96,12 @@ impl Download {
         });
     }
 
+    /// Returns whether a chunk with the content of the one at `index` is requested. A uniform vector repeats chunks.
+    fn is_requested(&self, index: u32) -> bool {
+        let digest = self.digests.get(index as usize);
+        self.requests.iter().flatten().any(|request| self.digests.get(request.index as usize) == digest)
+    }
+
     /// Returns the neighbor that is expected to deliver the chunk at `index` first.
     fn select_peer(&self, index: u32, prefix_lengths: &[u32]) -> Option<usize> {
         (0..prefix_lengths.len()).filter(|peer| prefix_lengths[*peer] > index).min_by_key(|peer| {
@@ -126,7 +132,7 @@ impl Download {
                 let peer = self.select_peer(request.index, prefix_lengths);
                 (request.index, peer.filter(|peer| is_overdue || is_better(peer)))
             } else {
-                while self.get_chunk(base, self.next_index).is_some() {
+                while self.get_chunk(base, self.next_index).is_some() || self.is_requested(self.next_index) {
                     self.next_index += 1;
                 }
                 let (index, is_listed) = (self.next_index, (self.next_index as usize) < self.digests.len());
