@@ -1,6 +1,8 @@
 import os
+import re
 import shutil
 from dataclasses import replace
+from pathlib import Path
 
 import numpy
 import pytest
@@ -95,6 +97,18 @@ def test_the_files_of_the_model_are_unchanged(tmp_path):
     expected = read_files()
     import_model(tmp_path, Valley().list_wells(model)).measure_error_m(ALLOCATIONS_M3)
     assert read_files() == expected
+
+
+def test_the_example_of_the_manual_writes_the_aquifer_files(tmp_path, monkeypatch):
+    manual = (Path(__file__).parents[2] / "docs" / "modflow.md").read_text()
+    wells = Valley().list_wells(Valley().write_model(tmp_path / "model"))
+    monkeypatch.chdir(tmp_path)
+    lines = (f"{well.device},{well.x},{well.y}\n" for well in wells)
+    Path("positions.csv").write_text("node_id,x,y\n" + "".join(lines))
+    namespace = {}
+    exec(re.findall(r"```python\n(.*?)```", manual, re.DOTALL)[0], namespace)  # noqa: S102
+    assert namespace["error_m"] < 1e-5
+    assert sorted(os.listdir("district")) == ["aquifer.mtx", "recharge.csv", "wells.csv"]
 
 
 def test_invalid_input_is_refused_with_the_cause(tmp_path):
