@@ -3,13 +3,14 @@
 //! A device averages its point with its neighbors' and steps against its share of the mesh's total gradient. The
 //! shares move by push-sum, so they add up to the sum of the current local gradients even after a restart.
 
+use alloc::format;
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
 
 use nexmoor_core::Mesh;
-use nexmoor_core::manifest::StageSpec;
+use nexmoor_core::manifest::{Setting, StageSpec};
 use nexmoor_core::stage::{
     Algorithm, Candidate, Context, Device, Factory, Inbox, Processor, Progress, Residual, Scope,
     SettingError, Settings, StageError,
@@ -40,23 +41,57 @@ const METHODS: [(&str, Method); 3] = [
     ("gradient_descent", Method::GradientDescent),
 ];
 
+/// The planner tries these multiples of the default step size. journal/iteration-forecast.md has the gain.
+const STEP_SIZE_FACTORS: [f64; 6] = [1.0, 0.5, 0.7, 1.4, 2.0, 2.8];
+/// No step size settles a larger mesh within minutes, so trying them would only slow the planner.
+const MAX_TUNED_NODE_COUNT: usize = 64;
+/// The largest step size that is chosen, as a multiple of the inverse curvature limit.
+const MAX_RELATIVE_STEP_SIZE: f64 = 0.3;
+
+/// The best step size falls with the mesh's spectral gap, about 1 / n; see journal/neighbor-iterations.md.
+fn compute_step_size(mesh: &Mesh, problem: &Regression, factor: f64) -> f64 {
+    (factor * 4.0 / mesh.get_node_count() as f64).min(MAX_RELATIVE_STEP_SIZE) / problem.get_curvature_limit()
+}
+
 pub(super) struct TrackingFactory;
+
+impl TrackingFactory {
+    /// Returns the step size with the fewest predicted iterations, if they can be predicted.
+    fn choose_step_size(&self, mesh: &Mesh, spec: &StageSpec) -> Option<f64> {
+        let problem = Regression::from_settings(&mut Settings::new(mesh, spec)).ok()?;
+        let trials = STEP_SIZE_FACTORS.into_iter().filter_map(|factor| {
+            let (step_size, mut trial_spec) = (compute_step_size(mesh, &problem, factor), spec.clone());
+            trial_spec.settings.insert("step_size".into(), Setting::Number(step_size));
+            let forecast =
+                self.build(mesh, &trial_spec).ok()?.forecast_iterations(mesh, &trial_spec).ok()??;
+            Some((forecast.iteration_count, step_size))
+        });
+        trials.min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, step_size)| step_size)
+    }
+}
 
 impl Factory for TrackingFactory {
     fn prepare(&self, mesh: &Mesh, spec: &mut StageSpec) -> Result<Vec<String>, SettingError> {
-        let warning = "warning: gradient_descent is biased, so it cannot settle unless all devices have the same \
-                       optimum; use method = \"sonata\" or processor = \"admm\"";
-        let method = Settings::new(mesh, spec).get_choice("method", &METHODS)?;
-        Ok((method == Some(Method::GradientDescent)).then(|| warning.into()).into_iter().collect())
+        if Settings::new(mesh, spec).get_choice("method", &METHODS)? == Some(Method::GradientDescent) {
+            let warning = "warning: gradient_descent is biased, so it cannot settle unless all devices have the \
+                           same optimum; use method = \"sonata\" or processor = \"admm\"";
+            return Ok(vec![warning.into()]);
+        }
+        let is_tunable =
+            !spec.settings.contains_key("step_size") && mesh.get_node_count() <= MAX_TUNED_NODE_COUNT;
+        let Some(step_size) = is_tunable.then(|| self.choose_step_size(mesh, spec)).flatten() else {
+            return Ok(Vec::new());
+        };
+        spec.settings.insert("step_size".into(), Setting::Number(step_size));
+        Ok(vec![format!("step_size is {step_size:.3e}, which needs the fewest iterations on this mesh")])
     }
 
     fn build(&self, mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn Algorithm>, SettingError> {
         let mut settings = Settings::new(mesh, spec);
         let problem = Regression::from_settings(&mut settings)?;
         let method = settings.get_choice("method", &METHODS)?.unwrap_or(Method::Sonata);
-        // The best step size falls with the mesh's spectral gap, about 1 / n; see journal/neighbor-iterations.md.
-        let default_step_size = (2.6 / mesh.get_node_count() as f64).min(0.3) / problem.get_curvature_limit();
-        let step_size = settings.get_positive_number("step_size")?.unwrap_or(default_step_size);
+        let step_size =
+            settings.get_positive_number("step_size")?.unwrap_or(compute_step_size(mesh, &problem, 1.0));
         Tracking { problem, method, step_size }.into_algorithm(settings)
     }
 }

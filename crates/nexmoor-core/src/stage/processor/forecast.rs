@@ -18,6 +18,8 @@ use crate::{Mesh, NodeId, Version};
 /// Limits the planner's time to a few seconds. Beyond these counts, the decay of the error is extrapolated.
 const MAX_UPDATE_COUNT: usize = 1_000_000;
 const MAX_ITERATION_COUNT: usize = 10_000;
+/// An update counts once more for each this many input fields, since it may read them all.
+const FIELDS_PER_UPDATE: usize = 32;
 /// The processor sees a check's total after this many iterations, and again whenever their count has grown by half.
 const FIRST_ATTEMPT_ITERATION_COUNT: usize = 64;
 
@@ -161,7 +163,8 @@ impl<'a, P: Processor> Model<'a, P> {
     fn count_iterations(&mut self) -> Result<(f64, bool), StageError> {
         let target_error = self.adapter.target_error;
         let attempt = Attempt::new(self.context.mesh, target_error);
-        let max_count = (MAX_UPDATE_COUNT / self.devices.len()).clamp(2, MAX_ITERATION_COUNT);
+        let update_cost = 1 + self.context.mesh.get_manifest().workflow.inputs.len() / FIELDS_PER_UPDATE;
+        let max_count = (MAX_UPDATE_COUNT / update_cost / self.devices.len()).clamp(2, MAX_ITERATION_COUNT);
         let (mut count, mut attempt_end) = (0, FIRST_ATTEMPT_ITERATION_COUNT);
         let (mut halfway_count, mut halfway_error) = (0, 0.0);
         loop {

@@ -6,10 +6,14 @@
 use alloc::vec::Vec;
 
 use nexmoor_core::impl_payload_value;
+use nexmoor_core::metering::{Work, record_work};
 
 use super::range::PriceRange;
 use crate::reducers::Ball;
 use crate::reducers::allocation::ramp::Ramp;
+
+/// The floating-point operations of a product of balls and three sums, for a simulated processor's time.
+const OPERATIONS_PER_KNOT: usize = 350;
 
 /// The function `slope` * max(0, `breakpoint` - price).
 #[derive(Clone, Copy)]
@@ -120,6 +124,7 @@ pub(super) struct IndexedCurve {
 impl IndexedCurve {
     pub(super) fn new(Curve { minimum, offset, mut hinges }: Curve, range: PriceRange) -> Self {
         hinges.sort_by_cached_key(|hinge| core::cmp::Reverse(hinge.breakpoint.get_upper_bound().to_bits()));
+        record_work(Work::FloatOperation, 3 * OPERATIONS_PER_KNOT * hinges.len());
         let knots = hinges.iter().scan(Knot::default(), |knot, hinge| {
             let price = hinge.breakpoint.get_upper_bound();
             let deficit = Ball::from_interval((hinge.breakpoint - price.into()).get_lower_bound(), 0.0);
@@ -138,6 +143,7 @@ impl IndexedCurve {
     }
 
     pub(super) fn evaluate_at(&self, price: f64) -> Ball {
+        record_work(Work::FloatOperation, OPERATIONS_PER_KNOT);
         let price = self.range.clamp_price(price);
         let nearest_knot = self.knots[..self.knots.partition_point(|knot| knot.price > price)].last();
         let spread_errors = self.clusters.iter().filter_map(|cluster| cluster.compute_spread_error(price));
