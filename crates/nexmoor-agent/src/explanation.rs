@@ -41,7 +41,7 @@ pub fn explain_reason(reason: Reason) -> Explanation {
         }
         Reason::Infeasible => (
             "The problem has no solution, as when the devices' minimums add up to more than the quota.",
-            "Raise the quota or lower the minimums.",
+            "Correct the minimums of the devices that the detail names, or raise the quota or cap.",
         ),
         Reason::NewerInput => (
             "This device holds an input or a parameter that is newer than the answer.",

@@ -11,6 +11,8 @@ const MESSAGE_OVERHEAD_BYTES: u32 = 40;
 const ITERATION_TIME_FACTOR: f64 = 2.2;
 /// A device sends to each neighbor this many times in one iteration, since it does not wait for replies. Also fitted.
 const SENDS_PER_ITERATION: f64 = 2.2;
+/// A stage gets a warning unless it would still settle if it took this many times the predicted time.
+const TIME_MARGIN: f64 = 1.5;
 
 /// The predicted cost of one iterative stage.
 #[derive(Clone, Debug, Serialize)]
@@ -21,8 +23,8 @@ pub struct IterationPrediction {
     pub is_extrapolated: bool,
     /// The time of one iteration.
     pub iteration_s: f64,
-    /// Whether the iterations fit the stage's part of a period.
-    pub is_settling: bool,
+    /// The time after which the stage ends, settled or not.
+    pub time_limit_s: f64,
     /// The time until the stage settles or ends as partial.
     pub time_s: f64,
     /// The bytes that a device with the mean number of neighbors sends in that time.
@@ -38,16 +40,16 @@ impl IterationPrediction {
         let airtime_s = mean_degree * radio.get_airtime(message_bytes).as_secs_f64();
         let iteration_s =
             ITERATION_TIME_FACTOR * (total_delay_s / links.len().max(1) as f64 + airtime_s).max(1e-3);
-        let max_count = forecast.time_limit.as_secs_f64() / iteration_s;
-        let run_count = forecast.iteration_count.min(max_count);
+        let time_limit_s = forecast.time_limit.as_secs_f64();
+        let time_s = (forecast.iteration_count * iteration_s).min(time_limit_s);
         let frame_bytes = f64::from(message_bytes + u32::from(radio.frame_overhead_bytes));
         Self {
             iteration_count: forecast.iteration_count.is_finite().then_some(forecast.iteration_count as u64),
             is_extrapolated: forecast.is_extrapolated,
             iteration_s,
-            is_settling: forecast.iteration_count <= max_count,
-            time_s: run_count * iteration_s,
-            sent_bytes: (SENDS_PER_ITERATION * run_count * mean_degree * frame_bytes) as u64,
+            time_limit_s,
+            time_s,
+            sent_bytes: (SENDS_PER_ITERATION * time_s / iteration_s * mean_degree * frame_bytes) as u64,
         }
     }
 
@@ -65,12 +67,14 @@ impl IterationPrediction {
     }
 
     pub(super) fn format_warning(&self, stage_name: &str) -> Option<String> {
-        (!self.is_settling).then(|| {
+        let verdict =
+            if self.time_s < self.time_limit_s { "may not settle" } else { "is not expected to settle" };
+        (TIME_MARGIN * self.time_s >= self.time_limit_s).then(|| {
             format!(
-                "stage {stage_name} is not expected to settle: {}, and it ends after {:.0} s; choose a faster method \
-                 or a longer period",
+                "stage {stage_name} {verdict}: {}, and it ends after {:.0} s; choose a faster method or a longer \
+                 period",
                 self.describe_count(),
-                self.time_s
+                self.time_limit_s
             )
         })
     }

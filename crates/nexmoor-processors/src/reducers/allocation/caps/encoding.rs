@@ -14,7 +14,7 @@ use super::curve::{Curve, Hinge};
 use crate::reducers::Ball;
 
 /// The grid drops this many of a significand's 52 bits. journal/nested-caps.md compares other values.
-const DROPPED_BIT_COUNT: u32 = 15;
+const DROPPED_BIT_COUNT: u32 = 14;
 /// A code stands for all reals within this many grid steps. The part above 1/2 leaves room for a ball's radius.
 const CODE_RADIUS: f64 = 0.625;
 
