@@ -76,9 +76,10 @@ def solve_round(devices: list[Record], inputs: list[Record], caps: Caps, quota: 
         constraints.tocsc(),
         numpy.concatenate([minimum, [-numpy.inf] * len(groups)]),
         numpy.concatenate([maximum, [quota, *caps.values()]]),
-        eps_abs=1e-12,
+        eps_abs=1e-10,
         eps_rel=1e-15,
         max_iter=200_000,
+        polishing=True,
         verbose=False,
     )
     return solver.solve(raise_error=True).x
