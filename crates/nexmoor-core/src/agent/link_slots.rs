@@ -26,9 +26,8 @@ fn get_priority(message: &Message) -> Priority {
     match message {
         Message::Configuration(_) => Priority::Background,
         Message::Order(_) => Priority::Normal,
-        Message::Hello(_) | Message::Echo(_) | Message::LinkReport(..) | Message::Iterate(_) => {
-            Priority::Urgent
-        }
+        Message::Hello(_) | Message::Echo(_) => Priority::Critical,
+        Message::LinkReport(..) | Message::Iterate(_) => Priority::Urgent,
         Message::Routed(Envelope { is_repetition: true, .. }) => Priority::Urgent,
         Message::Routed(Envelope { item, route, .. }) => match item {
             Item::Nonce(_)
@@ -42,7 +41,15 @@ fn get_priority(message: &Message) -> Priority {
             | Item::Vote(_)
             | Item::Commit(_) => Priority::Urgent,
             Item::Request(signed)
-                if matches!(signed.content.body, RequestBody::Table(_, TableRequest::Entries { .. })) =>
+                if matches!(
+                    signed.content.body,
+                    RequestBody::Table(
+                        _,
+                        TableRequest::Entries { .. }
+                            | TableRequest::Write { .. }
+                            | TableRequest::Inventory { .. }
+                    )
+                ) =>
             {
                 Priority::Urgent
             }

@@ -24,8 +24,8 @@ pub(crate) struct AcceptorState {
 
 #[derive(Default)]
 pub(crate) struct Acceptor {
-    /// The round, and when its current view was entered.
-    view_entry: Option<(Round, Instant)>,
+    /// The round, when its current view was entered, and how many views came before.
+    view_entry: Option<(Round, Instant, u32)>,
 }
 
 fn get_state(runtime: &Runtime) -> AcceptorState {
@@ -148,10 +148,12 @@ impl Acceptor {
         }
         // A view lasts for a timeout, so that a corrupt proposer cannot keep interrupting the others.
         let entry =
-            self.view_entry.filter(|(round, _)| *round == state.round && view > state.voter.get_view());
+            self.view_entry.filter(|(round, ..)| *round == state.round && view > state.voter.get_view());
         let timeout = runtime.environment.timing.get_local_timeout();
         if !runtime.can_vote(&configuration.council, proposal.round)
-            || entry.is_some_and(|(_, time)| !runtime.environment.poll_deadline(time + timeout))
+            || entry.is_some_and(|(_, time, count)| {
+                !runtime.environment.poll_deadline(time + timeout * (1 + count.min(3)))
+            })
             || (justification.get_lock_view().is_none() && !is_current(runtime, proposal))
         {
             return Verdict::Deferred;
@@ -160,7 +162,8 @@ impl Acceptor {
             return Verdict::Done;
         }
         if view > state.voter.get_view() || !state.voter.has_voted() {
-            self.view_entry = Some((state.round, runtime.environment.now));
+            self.view_entry =
+                Some((state.round, runtime.environment.now, entry.map_or(0, |(.., count)| count + 1)));
         }
         let max_view = state.voter.get_view().saturating_add(MAX_VIEW_STEP);
         if view > max_view {

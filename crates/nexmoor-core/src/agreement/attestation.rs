@@ -13,8 +13,8 @@ use crate::transport::{Audience, Publication, Topic};
 use crate::wire::{Attestation, Certificate, Certified, Item, Nonce, RequestBody, Threshold};
 use crate::{Instant, NodeId, Round};
 
-const MAX_BATCH_SIZE: usize = 48;
-const MAX_BATCH_COUNT: usize = 6;
+const MAX_BATCH_SIZE: usize = 128;
+const MAX_BATCH_COUNT: usize = 3;
 
 /// Returns the council's attestation of `nonces`, and optionally of this device's operator values.
 pub(crate) fn poll_attestation(
@@ -82,11 +82,12 @@ pub(crate) struct BootAttestation {
     nonce: Nonce,
     /// No earlier boot knew of this round's decision or a later one.
     round: Option<Round>,
+    has_timed_out: bool,
 }
 
 impl BootAttestation {
     pub fn new(runtime: &mut Runtime) -> Self {
-        Self { nonce: runtime.environment.generate_random(), round: None }
+        Self { nonce: runtime.environment.generate_random(), round: None, has_timed_out: false }
     }
 
     pub fn get_round(&self) -> Option<Round> {
@@ -121,14 +122,16 @@ impl BootAttestation {
         }
     }
 
-    /// A council member asks its peers, and a replica asks its own committee, so that neither depends on another.
+    /// A replica asks its own committee, and a council member finally its peers, so that neither depends on another.
     pub fn advance_request(&mut self, runtime: &mut Runtime) {
         if self.round.is_some() {
             return;
         }
         let (configuration, node, mesh) =
             (runtime.get_configuration(), runtime.environment.node, runtime.environment.mesh.clone());
-        if configuration.council.contains(node) {
+        self.has_timed_out |=
+            runtime.transport.get_slot(Topic::Nonce).is_some_and(|slot| slot.get_timeout_count() > 0);
+        if self.has_timed_out && configuration.council.contains(node) {
             if let Some(attestation) = poll_attestation(runtime, &[self.nonce], false) {
                 self.accept_round(runtime, attestation.round);
             }

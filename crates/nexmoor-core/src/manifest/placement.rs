@@ -16,7 +16,7 @@ const ROOT_COUNT: usize = 2;
 /// Each change of the council lengthens the chain that devices store, so it waits for this many failed members.
 const COUNCIL_REPAIR_THRESHOLD: usize = 2;
 /// How many of the nearest devices are considered as members.
-const CANDIDATE_COUNT: usize = 500;
+const CANDIDATE_COUNT: usize = 300;
 
 /// What a committee should look like.
 struct Shape {
@@ -82,7 +82,11 @@ impl Placement<'_> {
                 self.list_candidates(*members.first().unwrap_or(&shape.anchor)).collect();
             for _ in members.len()..size {
                 let unused = candidates.iter().copied().filter(|node| !members.contains(node));
-                members.extend(unused.min_by_key(|node| self.list_violations(shape, &members, *node)));
+                let ideal =
+                    unused.clone().find(|node| self.list_violations(shape, &members, *node) == [false; 5]);
+                members.extend(
+                    ideal.or_else(|| unused.min_by_key(|node| self.list_violations(shape, &members, *node))),
+                );
             }
         }
         // A failed member is better than a smaller quorum, which would tolerate fewer corrupt members.
@@ -94,9 +98,8 @@ impl Placement<'_> {
         Committee::new(members)
     }
 
-    fn select_replicas(&mut self, region: ZoneId, previous: &[NodeId]) -> Committee {
+    fn select_replicas(&mut self, region: ZoneId, anchor: NodeId, previous: &[NodeId]) -> Committee {
         let size = self.mesh.get_policy().get_replica_count();
-        let anchor = self.mesh.get_anchor(region);
         self.select_committee(
             &Shape { anchor, size, domain_limit: (size / 3).max(2), region: Some(region) },
             previous,
@@ -129,14 +132,25 @@ impl Placement<'_> {
     }
 }
 
+impl Committee {
+    /// Returns the replicas that `region` would have around `anchor`, if there were no other committee.
+    pub fn select_replicas(mesh: &Mesh, region: ZoneId, anchor: NodeId) -> Self {
+        Placement { mesh, is_failed: &|_| false, busy: Vec::new() }.select_replicas(region, anchor, &[])
+    }
+}
+
 impl Configuration {
     /// Returns the first configuration of `mesh`.
     pub(super) fn plan_committees(mesh: &Mesh) -> Self {
         let mut placement = Placement { mesh, is_failed: &|_| false, busy: Vec::new() };
         let mut roots = vec![placement.select_root(&[], &[])];
         let first_round = mesh.get_base_round().get_next();
-        let plan_terms =
-            |region: &ZoneId| vec![Term { first_round, committee: placement.select_replicas(*region, &[]) }];
+        let plan_terms = |region: &ZoneId| {
+            vec![Term {
+                first_round,
+                committee: placement.select_replicas(*region, mesh.get_anchor(*region), &[]),
+            }]
+        };
         let regions = mesh.get_regions().iter().map(plan_terms).collect();
         while roots.len() < ROOT_COUNT && mesh.get_node_count() > COUNCIL_SIZE {
             roots.push(placement.select_root(&roots, &[]));
@@ -165,7 +179,8 @@ impl Configuration {
             *root = placement.select_root(&[], &root.members);
         }
         for (region, terms) in mesh.get_regions().iter().zip(&mut next.regions) {
-            let committee = placement.select_replicas(*region, &terms[0].committee.members);
+            let committee =
+                placement.select_replicas(*region, mesh.get_anchor(*region), &terms[0].committee.members);
             if committee != terms[0].committee || needs_term(*region, &terms[0]) {
                 terms.insert(0, Term { first_round, committee });
             }

@@ -136,7 +136,9 @@ impl Roles {
                 let Some(role) = self.regions.get_mut(&mesh.get_node_region(record.content.node)) else {
                     return Verdict::Deferred;
                 };
-                role.handle_record(runtime, computations, record, *needs_receipt);
+                if !(*needs_receipt && role.redirect_item(runtime, arrival)) {
+                    role.handle_record(runtime, computations, record, *needs_receipt);
+                }
             }
             Item::FetchOutcome => {
                 let role = self.regions.get_mut(&mesh.get_node_region(arrival.source));

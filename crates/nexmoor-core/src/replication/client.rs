@@ -236,7 +236,10 @@ impl Client {
         let record = Record {
             node: runtime.environment.node,
             version,
-            known_answer: compute_known_answer(version.sequence as u8),
+            known_answer: input
+                .iter()
+                .all(|input| input.reading.values.is_none())
+                .then(|| compute_known_answer(version.sequence as u8) as f32),
             input,
             presence,
         };

@@ -185,7 +185,7 @@ impl Leader {
             self.incoming.get_entry(*node).get_latest_record().is_none()
                 && is_complete(table.get_entry(*node), unestablished)
         };
-        self.batch = self.clients.extract_if(.., is_ready).take(10 * CHUNK_SIZE).collect();
+        self.batch = self.clients.extract_if(.., is_ready).take(7 * CHUNK_SIZE).collect();
         if !self.batch.is_empty() {
             self.next_batch = runtime.environment.now + runtime.environment.timing.get_batch_interval();
         }
@@ -283,7 +283,11 @@ impl Leader {
                 (
                     RequestBody::Table(
                         region,
-                        TableRequest::Read { collection: collection.clone(), read_s: summary.read_s },
+                        TableRequest::Read {
+                            collection: collection.clone(),
+                            read_s: summary.read_s,
+                            table: summary.table.to_prefix(),
+                        },
                     ),
                     chain.list_items(),
                 )

@@ -19,7 +19,7 @@ use crate::wire::{
 use crate::{Instant, NodeId, Round, ZoneId};
 
 /// The records in one message, which then fills about one frame.
-pub(super) const CHUNK_SIZE: usize = 7;
+pub(super) const CHUNK_SIZE: usize = 10;
 /// The tables that are kept for each leader, of which a round may have decided on any.
 const SNAPSHOTS_PER_LEADER: usize = 3;
 
@@ -104,6 +104,8 @@ struct Snapshot {
 struct Staging {
     entries: Table,
     last_arrival: Instant,
+    /// The arrival of its latest request of each kind: for some entries, and for all.
+    last_requests: [Instant; 2],
     /// The tables that this replica has signed a read of, newest first.
     snapshots: VecDeque<Snapshot>,
 }
@@ -120,6 +122,11 @@ pub(crate) struct Replica {
 impl Replica {
     pub fn new(region: ZoneId, now: Instant) -> Self {
         Self { region, leaders: BTreeMap::new(), reservation: None, last_input_time: now }
+    }
+
+    /// Returns when `leader` last asked for a vote.
+    pub fn find_last_request(&self, leader: NodeId) -> Option<Instant> {
+        self.leaders.get(&leader)?.last_requests.into_iter().max()
     }
 
     pub fn get_last_input_time(&self) -> Instant {
@@ -189,6 +196,10 @@ impl Replica {
             runtime.environment.poll_deadline(end);
             return None;
         }
+        let (kind, delay) = (
+            usize::from(nodes.is_none()),
+            if header.is_repetition { timing.get_timeout(0) / 2 } else { timing.get_local_timeout() },
+        );
         if nodes.is_none() {
             self.reservation.get_or_insert((header.author, header.arrival + timing.get_local_timeout() / 2));
         }
@@ -196,15 +207,15 @@ impl Replica {
             nodes.unwrap_or(mesh.get_zone_nodes(self.region)),
             self.leaders.entry(header.author).or_default(),
         );
+        staging.last_requests[kind] = staging.last_requests[kind].max(header.arrival);
+        header.is_reported |= header.arrival < staging.last_requests[kind];
         let entries = runtime.get_member_state().table.select_entries(&staging.entries, nodes);
         let Some(statement) =
             compute_statement(runtime, &entries).filter(|statement| *statement == header.statement)
         else {
             // The entries that precede the request may still be on their way.
             if !header.is_reported
-                && runtime
-                    .environment
-                    .poll_deadline(header.arrival.max(staging.last_arrival) + timing.get_timeout(4))
+                && runtime.environment.poll_deadline(header.arrival.max(staging.last_arrival) + delay)
             {
                 let nodes: NodeSet = nodes.iter().copied().collect();
                 let hashes = nodes.iter().map(|node| hash_entry(&entries, header.statement, node)).collect();
@@ -262,8 +273,8 @@ impl Replica {
         &mut self,
         runtime: &mut Runtime,
         header: &mut RequestHeader,
-        collection: &Collection,
-        read_s: u64,
+        (collection, read_s): (&Collection, u64),
+        table_prefix: [u8; 4],
     ) -> Verdict {
         let (mesh, configuration, region) =
             (runtime.environment.mesh.clone(), runtime.get_configuration(), self.region);
@@ -288,6 +299,7 @@ impl Replica {
             return Verdict::Deferred;
         }
         let compute_statement = |runtime: &Runtime, entries: &Table| {
+            (entries.compute_digest(mesh.get_zone_nodes(region)).to_prefix() == table_prefix).then_some(())?;
             let unestablished = get_unestablished_round(runtime, region);
             Some(
                 compute_summary(&runtime.environment, (region, entries), unestablished, collection, read_s)

@@ -52,6 +52,9 @@ impl Entry {
 
     /// Returns the least entry that is at least as new as both.
     pub fn merge_entry(&self, other: &Self) -> Self {
+        if other.0.is_empty() {
+            return self.clone();
+        }
         let mut merged = Self([&self.0[..], &other.0].concat());
         merged.0.sort_by_key(|held| (held.signed.content.version, held.digest));
         merged.0.dedup();

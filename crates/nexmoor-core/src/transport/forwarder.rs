@@ -14,6 +14,7 @@ const MAX_FAILED_LINK_COUNT: usize = 48;
 pub(crate) struct Arrival {
     /// The device at the start of the envelope's trail, to which replies go.
     pub source: NodeId,
+    pub trail: Vec<u8>,
     pub is_repetition: bool,
     pub item: Item,
 }
@@ -63,7 +64,12 @@ impl Forwarder {
         let arrival = path.flatten().filter(|path| path.len() > 1).map(|path| {
             let source = path[path.len() - 1];
             self.router.learn_path(environment, path);
-            Arrival { source, is_repetition: envelope.is_repetition, item: envelope.item.clone() }
+            Arrival {
+                source,
+                trail: envelope.trail.clone(),
+                is_repetition: envelope.is_repetition,
+                item: envelope.item.clone(),
+            }
         });
         self.forward_envelope(environment, route, envelope);
         Ok(arrival)
@@ -123,6 +129,20 @@ impl Forwarder {
                     .push_back((index, Message::Routed(Envelope { route, ..envelope.clone() })));
             }
         }
+    }
+
+    /// Passes an item on to `target`, which then replies along the whole way that it has come.
+    pub fn redirect_item(&mut self, environment: &mut Environment, arrival: &Arrival, target: NodeId) {
+        let Arrival { trail, is_repetition, item, .. } = arrival;
+        let envelope = Envelope {
+            route: Vec::new(),
+            trail: trail.clone(),
+            failed_links: Vec::new(),
+            is_repetition: *is_repetition,
+            item: item.clone(),
+        };
+        let route = self.router.plan_paths(environment, &self.links, &[target]);
+        self.forward_envelope(environment, route, envelope);
     }
 
     /// Sends an item of this device along `route`, which accounts for the known failures.

@@ -243,6 +243,7 @@ impl Transport {
             if targets.contains(&environment.node) {
                 self.local_arrivals.push_back(Arrival {
                     source: environment.node,
+                    trail: Vec::new(),
                     is_repetition,
                     item: item.clone(),
                 });

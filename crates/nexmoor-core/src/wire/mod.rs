@@ -2,6 +2,7 @@
 
 mod certificate;
 mod column;
+mod compact;
 mod decision;
 mod envelope;
 mod iterate;

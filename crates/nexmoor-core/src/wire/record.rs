@@ -4,6 +4,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use super::compact::CompactRecord;
 use super::{Nonce, Signable, Statement, compute_known_answer};
 use crate::crypto::Digest;
 use crate::input::validate_input;
@@ -43,13 +44,14 @@ pub struct Input {
 
 /// A device's latest state. The one with the highest version wins.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "CompactRecord", into = "CompactRecord")]
 pub struct Record {
     /// The device. The signature does not cover it, since another manifest gives the same key another id.
     pub node: NodeId,
     /// Increases with every record of the device.
     pub version: Version,
-    /// The device's result of the known-answer test for `version`.
-    pub known_answer: f64,
+    /// The device's result of the known-answer test for `version`, unless the checksum of `input` serves that purpose.
+    pub known_answer: Option<f32>,
     /// The latest input that has a version.
     pub input: Option<Input>,
     /// `None` until the replicas have confirmed the incarnation, as `input` may come from an old disk until then.
@@ -96,7 +98,8 @@ impl Record {
                 || !reading.is_intact()
                 || (is_current && reading.values.as_ref().is_some_and(is_refused))
         };
-        self.known_answer != compute_known_answer(self.version.sequence as u8)
+        self.known_answer
+            .is_some_and(|answer| answer != compute_known_answer(self.version.sequence as u8) as f32)
             || self.input.as_ref().is_some_and(is_invalid)
     }
 }

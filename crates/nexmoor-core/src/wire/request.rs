@@ -42,7 +42,7 @@ pub enum TableRequest {
     /// Asks for a [`WriteReceipt`](super::WriteReceipt).
     Write { round: Round, nodes: NodeSet, has_new_input: bool },
     /// Asks for a [`Summary`](super::Summary).
-    Read { collection: Collection, read_s: u64 },
+    Read { collection: Collection, read_s: u64, table: [u8; 4] },
     /// Asks for a [`Handover`]. The current term needs the certificates of all earlier ones.
     HandOver { handover: Handover, earlier: Vec<Arc<Certificate<Handover>>> },
 }

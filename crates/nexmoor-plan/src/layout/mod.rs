@@ -1,21 +1,17 @@
-//! The zone tree and the site of each zone. Together they decide how long a sweep takes.
+//! The zone tree and the anchor of each committee. Together they decide how long a round takes.
 
 mod bisect;
 mod partition;
 mod placement;
-mod risk;
 mod rows;
-mod site;
 
 use std::ops::RangeInclusive;
 
-use nexmoor_core::Mesh;
-use nexmoor_core::manifest::{MAX_SITE_SIZE, Zone};
+use nexmoor_core::manifest::Zone;
+use nexmoor_core::{Manifest, Mesh, NodeId, ZoneId};
 
-pub(crate) use self::placement::{TEMPERATURE_HOP_COUNT, compute_soft_maximum};
 pub(crate) use self::rows::assign_rows;
 pub use self::rows::{RowPartition, partition_rows};
-pub(crate) use self::site::SITE_HOP_COUNT;
 use crate::PlanError;
 use crate::graph::Graph;
 
@@ -37,7 +33,7 @@ impl Default for LayoutSettings {
     }
 }
 
-/// Splits the connected `mesh` into zones and chooses their sites.
+/// Splits the connected `mesh` into zones and chooses their anchors.
 pub(crate) fn build_zones(mesh: &Mesh, settings: LayoutSettings) -> Result<Vec<Zone>, PlanError> {
     if !CELL_SIZE_RANGE.contains(&settings.cell_size) || !FAN_OUT_RANGE.contains(&settings.fan_out) {
         return Err(PlanError::new(format!(
@@ -47,8 +43,16 @@ pub(crate) fn build_zones(mesh: &Mesh, settings: LayoutSettings) -> Result<Vec<Z
     let manifest = mesh.get_manifest();
     let graph = Graph::from_links(mesh.get_node_count(), &manifest.links, &manifest.radio);
     let mut zones = partition::partition_mesh(&graph, &manifest.workflow, settings);
-    let site_size =
-        (usize::from(mesh.get_policy().witness_count) + site::SPARE_WITNESS_COUNT).min(MAX_SITE_SIZE);
-    placement::place_sites(&graph, &mut zones, site_size, manifest.workflow.get_region_limit());
+    zones.iter_mut().for_each(|zone| zone.site = vec![NodeId(0)]);
+    let mesh = Mesh::new(Manifest { zones: zones.clone(), ..manifest.clone() })
+        .map_err(|error| PlanError::new(error.to_string()))?;
+    let anchors = placement::choose_anchors(&mesh, graph.compute_mean_weight());
+    for (id, zone) in (0..).zip(&mut zones) {
+        zone.site = mesh
+            .get_path_to_root(ZoneId(id))
+            .find_map(|zone| anchors.get(&zone).copied())
+            .into_iter()
+            .collect();
+    }
     Ok(zones)
 }

@@ -8,7 +8,9 @@ use serde::Serialize;
 
 use super::IterationPrediction;
 use crate::graph::{Graph, Search};
-use crate::layout::SITE_HOP_COUNT;
+
+/// The hops that a committee adds: a request spreads to its members, and their votes return.
+const SITE_HOP_COUNT: f64 = 3.0;
 
 /// The size of a typical message, with the link layer's headers and acknowledgments.
 const MESSAGE_BYTES: u32 = 320;

@@ -19,8 +19,9 @@ use super::computation::Computation;
 use crate::crypto::Digest;
 use crate::replication::{Leader, Replica};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::transport::Arrival;
 use crate::wire::{Certificate, Handover, NodeSet, Record, RequestBody, Signed, Statement, TableRequest};
-use crate::{Event, NodeId, ZoneId};
+use crate::{Event, Instant, NodeId, ZoneId};
 
 pub(crate) struct RegionRole {
     region: ZoneId,
@@ -30,6 +31,8 @@ pub(crate) struct RegionRole {
     demand: Demand,
     /// By the digest of the basis.
     drivers: BTreeMap<Digest, Driver>,
+    /// When each device was first redirected.
+    redirections: BTreeMap<NodeId, Instant>,
 }
 
 impl RegionRole {
@@ -41,6 +44,7 @@ impl RegionRole {
             collector: Collector::new(region),
             demand: Demand::new(runtime, region),
             drivers: BTreeMap::new(),
+            redirections: BTreeMap::new(),
         }
     }
 
@@ -57,6 +61,28 @@ impl RegionRole {
                 .committee
                 .members,
         ) == Some(0)
+    }
+
+    /// Passes a device's item to the first replica, unless the device has come before or that one is idle. A device
+    /// also turns away from a leader that is only congested, and a second leader would double the traffic.
+    pub fn redirect_item(&mut self, runtime: &mut Runtime, arrival: &Arrival) -> bool {
+        let (environment, configuration) = (&runtime.environment, runtime.get_configuration());
+        let (now, timeout) = (environment.now, environment.timing.get_phase_timeout());
+        let members =
+            configuration.get_terms(&environment.mesh, self.region)[0].committee.members.iter().copied();
+        let is_active = |member: &NodeId| {
+            self.replica.find_last_request(*member).is_some_and(|time| now < time + timeout)
+                && runtime.transport.is_reachable(environment, *member)
+        };
+        let Some(leader) = members.take_while(|member| *member != environment.node).find(is_active) else {
+            return false;
+        };
+        self.redirections.retain(|_, time| now < *time + environment.mesh.get_policy().period / 2);
+        let is_redirected = now < *self.redirections.entry(arrival.source).or_insert(now) + timeout;
+        if is_redirected {
+            runtime.transport.forwarder.redirect_item(&mut runtime.environment, arrival, leader);
+        }
+        is_redirected
     }
 
     /// Gives each computation the table that its basis names, if this device is responsible for it and holds it.
@@ -166,8 +192,8 @@ impl RegionRole {
                     *has_new_input,
                 );
             }
-            TableRequest::Read { collection, read_s } => {
-                return self.replica.handle_read(runtime, header, collection, *read_s);
+            TableRequest::Read { collection, read_s, table } => {
+                return self.replica.handle_read(runtime, header, (collection, *read_s), *table);
             }
             TableRequest::HandOver { handover, earlier } => {
                 return self.replica.handle_handover(runtime, header, handover, earlier);

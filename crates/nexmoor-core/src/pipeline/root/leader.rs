@@ -356,7 +356,12 @@ impl RootLeader {
             let collection = self.poll_collection(runtime, computations);
             self.attempt.needed_since =
                 collection.as_ref().map(|_| self.attempt.needed_since.unwrap_or(runtime.environment.now));
-            let is_leader = rank == 0 || self.attempt.request.is_some();
+            let asked_since = self.attempt.needed_since.filter(|_| self.attempt.request.is_some());
+            // Members ask a later proposer only if the earlier ones have failed them, so it gets a turn at once.
+            let is_leader = rank == 0
+                || asked_since.is_some_and(|since| {
+                    runtime.environment.poll_interval_count(since, timing.get_phase_timeout() * 2) == 0
+                });
             let has_turn = |runtime: &mut Runtime, since: Instant, extra_time: Duration| {
                 is_leader
                     || runtime
