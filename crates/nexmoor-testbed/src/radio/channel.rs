@@ -4,7 +4,7 @@ use nexmoor_core::NodeId;
 use nexmoor_core::manifest::{Medium, Radio};
 use serde::Serialize;
 
-use super::contention::ContentionChannel;
+use super::contention::{ContentionChannel, MacParameters};
 use super::{Delivery, DeviceRadio};
 use crate::time::Microseconds;
 
@@ -59,5 +59,6 @@ pub trait Channel: Send {
 
 /// Returns the channel for `radio.medium`. The ideal medium has none: [`DeviceRadio::send_frame`] models it.
 pub fn create_channel(radio: Radio) -> Option<Box<dyn Channel>> {
-    (radio.medium != Medium::Ideal).then(|| Box::new(ContentionChannel::new(radio)) as Box<dyn Channel>)
+    (radio.medium != Medium::Ideal)
+        .then(|| Box::new(ContentionChannel::new(radio, MacParameters::WI_SUN)) as Box<dyn Channel>)
 }

@@ -14,16 +14,34 @@ use super::channel::{Channel, FrameOutcome, Stations};
 use super::transmissions::{Transmission, TransmissionLog};
 use crate::time::{Microseconds, TimeQueue, to_microseconds, to_seconds};
 
-const BACKOFF_UNIT: Microseconds = 1160;
 const MIN_BACKOFF_EXPONENT: u8 = 3;
 const MAX_BACKOFF_EXPONENT: u8 = 5;
-/// The backoffs that may follow a busy channel, as `macMaxCsmaBackoffs` in IEEE 802.15.4.
-const MAX_BACKOFF_COUNT: u8 = 8;
-/// From carrier sense to the start of the transmission.
-const TURNAROUND: Microseconds = 200;
-/// From the end of a frame to the start of its MAC acknowledgment.
-const ACKNOWLEDGMENT_DELAY: Microseconds = 1000;
-const ACKNOWLEDGMENT_BYTES: u64 = 70;
+
+/// The timing of CSMA/CA and of MAC acknowledgments.
+#[derive(Clone, Copy, Debug)]
+pub struct MacParameters {
+    /// A backoff lasts a random multiple of this time.
+    pub backoff_unit: Microseconds,
+    /// The backoffs that may follow a busy channel, as `macMaxCsmaBackoffs` in IEEE 802.15.4.
+    pub max_backoff_count: u8,
+    /// From carrier sense to the start of the transmission.
+    pub turnaround: Microseconds,
+    /// From the end of a frame to the start of its MAC acknowledgment.
+    pub acknowledgment_delay: Microseconds,
+    /// The size of a MAC acknowledgment on the air.
+    pub acknowledgment_bytes: u64,
+}
+
+impl MacParameters {
+    /// The parameters of every scenario, which are typical of Wi-SUN.
+    pub const WI_SUN: Self = Self {
+        backoff_unit: 1160,
+        max_backoff_count: 8,
+        turnaround: 200,
+        acknowledgment_delay: 1000,
+        acknowledgment_bytes: 70,
+    };
+}
 
 enum MacEvent {
     EnqueueFrame(NodeId, Vec<u8>),
@@ -43,8 +61,10 @@ struct Mac {
     is_delivered: bool,
 }
 
-pub(super) struct ContentionChannel {
+/// The `hopping` or the `shared` medium.
+pub struct ContentionChannel {
     profile: Radio,
+    parameters: MacParameters,
     now: Microseconds,
     /// At equal times, the key is the sender, then 0 for its one MAC event or the sequence number of a new frame.
     events: TimeQueue<(NodeId, u64), MacEvent>,
@@ -58,15 +78,20 @@ fn compute_airtime(profile: &Radio, byte_count: u64) -> Microseconds {
 }
 
 impl ContentionChannel {
-    pub fn new(profile: Radio) -> Self {
+    /// Returns an idle channel of `profile.medium`.
+    pub fn new(profile: Radio, parameters: MacParameters) -> Self {
         let max_bytes = u64::from(profile.max_frame_bytes) + u64::from(profile.frame_overhead_bytes);
         Self {
             profile,
+            parameters,
             now: Microseconds::MIN,
             events: TimeQueue::default(),
             frame_count: 0,
             macs: Vec::new(),
-            log: TransmissionLog::new(compute_airtime(&profile, max_bytes.max(ACKNOWLEDGMENT_BYTES))),
+            log: TransmissionLog::new(compute_airtime(
+                &profile,
+                max_bytes.max(parameters.acknowledgment_bytes),
+            )),
         }
     }
 
@@ -108,7 +133,11 @@ impl ContentionChannel {
         let (radio, now_s) = (stations.get_radio(sender), to_seconds(self.now));
         let unit_count = radio.generator.random_range(0..1_i64 << exponent.min(MAX_BACKOFF_EXPONENT));
         let start = to_microseconds(radio.get_transmit_time(now_s));
-        self.events.push_event(start + unit_count * BACKOFF_UNIT, (sender, 0), MacEvent::SenseCarrier);
+        self.events.push_event(
+            start + unit_count * self.parameters.backoff_unit,
+            (sender, 0),
+            MacEvent::SenseCarrier,
+        );
     }
 
     fn sense_carrier(&mut self, sender: NodeId, stations: &mut dyn Stations) {
@@ -123,13 +152,14 @@ impl ContentionChannel {
         if !self.log.is_busy_after(sender, now) && !radio.get_neighbors().any(is_heard) {
             let byte_count = frame.len() as u64 + u64::from(self.profile.frame_overhead_bytes);
             radio.count_bytes(now_s, byte_count);
-            let end = now + TURNAROUND + compute_airtime(&self.profile, byte_count);
-            let transmission = Transmission { start: now + TURNAROUND, end, channel: channels[0] };
+            let end = now + self.parameters.turnaround + compute_airtime(&self.profile, byte_count);
+            let transmission =
+                Transmission { start: now + self.parameters.turnaround, end, channel: channels[0] };
             self.log.add_transmission(now, sender, transmission);
             return self.events.push_event(end, (sender, 0), MacEvent::EndTransmission(transmission));
         }
         let mac = &mut self.macs[sender.to_index()];
-        if mac.backoff_count < MAX_BACKOFF_COUNT {
+        if mac.backoff_count < self.parameters.max_backoff_count {
             mac.backoff_count += 1;
             self.start_backoff(sender, stations);
         } else {
@@ -159,13 +189,13 @@ impl ContentionChannel {
         if self.profile.mac_retry_count == 0 {
             return self.end_attempt(sender, false, stations);
         }
-        let start = self.now + ACKNOWLEDGMENT_DELAY;
-        let end = start + compute_airtime(&self.profile, ACKNOWLEDGMENT_BYTES);
+        let start = self.now + self.parameters.acknowledgment_delay;
+        let end = start + compute_airtime(&self.profile, self.parameters.acknowledgment_bytes);
         let acknowledgment = (outcome == FrameOutcome::Received && !self.log.is_busy_after(receiver, start))
             .then_some(Transmission { start, end, ..transmission });
         if let Some(acknowledgment) = acknowledgment {
             self.log.add_transmission(self.now, receiver, acknowledgment);
-            stations.get_radio(receiver).count_bytes(now_s, ACKNOWLEDGMENT_BYTES);
+            stations.get_radio(receiver).count_bytes(now_s, self.parameters.acknowledgment_bytes);
         }
         self.events.push_event(end, (sender, 0), MacEvent::EndAcknowledgment(acknowledgment));
     }

@@ -17,6 +17,7 @@ use nexmoor_core::{Mesh, NodeId};
 use rand::Rng;
 
 pub use self::channel::{Channel, FrameOutcome, Stations, create_channel};
+pub use self::contention::{ContentionChannel, MacParameters};
 use self::episodes::{Episodes, skip_episodes};
 use crate::fault::{Fault, FaultKind, flip_bits};
 use crate::random::{Generator, create_generator};
