@@ -126,6 +126,16 @@ pub(crate) fn find_problems(status: &StatusReport) -> Vec<Problem> {
             },
         );
     }
+    if status.is_airtime_exhausted {
+        add_problem(
+            "airtime_exhausted",
+            format!(
+                "The device has used up its airtime budget, and {} bytes wait for it.",
+                status.pending_bytes
+            ),
+            "Publish less, lengthen the workflow's period, or raise duty_cycle if the regulations allow it.",
+        );
+    }
     for neighbor in &status.neighbors {
         let name = &neighbor.device;
         if neighbor.address.is_none() {
@@ -157,6 +167,15 @@ pub(crate) fn find_problems(status: &StatusReport) -> Vec<Problem> {
                     "Neighbor {name} runs another manifest with version {version}, which differs in: {parts}."
                 ),
                 "Run `nexmoor plan` again in the plan directory to keep, and then `nexmoor update-manifest`.",
+            );
+        }
+        if let Some(frame_bytes) = neighbor.reduced_frame_bytes {
+            add_problem(
+                "neighbor_loses_long_frames",
+                format!(
+                    "The link to neighbor {name} loses long frames, so they are limited to {frame_bytes} bytes."
+                ),
+                "Check the link's MTU against max_frame_bytes, and its signal strength and interference.",
             );
         }
         if neighbor.is_caught {

@@ -65,6 +65,10 @@ class Neighbor:
     is_responsive: bool
     is_caught: bool
     round_trip_ms: float
+    loss: float
+    bits_per_second: int | None
+    backoff_ms: float
+    reduced_frame_bytes: int | None
 
 
 @dataclass(frozen=True)

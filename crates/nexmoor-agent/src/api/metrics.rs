@@ -72,6 +72,11 @@ fn add_gauges(registry: &Registry, status: &StatusReport) -> prometheus::Result<
         ("round", "The current round", status.round as f64),
         ("catching_up", "1 while the agent recovers its state", status.is_catching_up.into()),
         ("in_contact", "1 while submissions are acknowledged", status.is_in_contact.into()),
+        (
+            "airtime_exhausted",
+            "1 while messages wait for the airtime budget",
+            status.is_airtime_exhausted.into(),
+        ),
         ("pending_bytes", "Bytes that wait for an acknowledgment", status.pending_bytes as f64),
         (
             "storage_damaged",
@@ -98,13 +103,23 @@ fn add_gauges(registry: &Registry, status: &StatusReport) -> prometheus::Result<
             .iter()
             .for_each(|answer| gauge.with_label_values(&[&answer.stage]).set(get_value(answer)));
     }
-    let neighbor_gauges: [Gauge<NeighborReport>; 3] = [
+    let neighbor_gauges: [Gauge<NeighborReport>; 7] = [
         ("neighbor_responsive", "1 if the link acknowledges frames", |neighbor| {
             neighbor.is_responsive.into()
         }),
         ("neighbor_caught", "1 if the neighbor recently sent garbage", |neighbor| neighbor.is_caught.into()),
         ("neighbor_round_trip_seconds", "The smoothed round-trip time", |neighbor| {
             neighbor.round_trip_ms / 1e3
+        }),
+        ("neighbor_loss_ratio", "The estimated fraction of lost frames", |neighbor| neighbor.loss),
+        ("neighbor_rate_bits_per_second", "The rate that backoff and budget allow", |neighbor| {
+            neighbor.bits_per_second.map_or(f64::INFINITY, f64::from)
+        }),
+        ("neighbor_backoff_seconds", "The mean pause before a retransmission", |neighbor| {
+            neighbor.backoff_ms / 1e3
+        }),
+        ("neighbor_frames_reduced", "1 while the link loses long frames", |neighbor| {
+            neighbor.reduced_frame_bytes.is_some().into()
         }),
     ];
     for (name, help, get_value) in neighbor_gauges {

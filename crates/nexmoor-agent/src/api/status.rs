@@ -46,6 +46,11 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
             .map(Into::into)
             .collect(),
         round_trip_ms: neighbor.link.round_trip_time.as_micros() as f64 / 1e3,
+        loss: (f64::from(neighbor.link.loss) * 1e3).round() / 1e3,
+        bits_per_second: neighbor.link.bits_per_second,
+        backoff_ms: neighbor.link.backoff.as_micros() as f64 / 1e3,
+        reduced_frame_bytes: Some(neighbor.link.max_frame_bytes)
+            .filter(|limit| *limit < mesh.get_manifest().radio.max_frame_bytes.into()),
     });
     let mut report = StatusReport {
         device: DeviceName::from_node(mesh, driver.get_node()),
@@ -62,6 +67,8 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         suspects: DeviceName::from_nodes(mesh, &[]),
         neighbors: neighbors.collect(),
         pending_bytes: status.pending_bytes,
+        is_airtime_exhausted: status.pending_bytes > 0
+            && status.neighbors.iter().any(|neighbor| neighbor.link.is_budget_exhausted),
         storage: driver.storage.clone(),
         answers: report_answers(driver),
         problems: Vec::new(),

@@ -37,6 +37,9 @@ pub struct StatusReport {
     pub neighbors: Vec<NeighborReport>,
     /// The bytes of messages that wait for an acknowledgment.
     pub pending_bytes: usize,
+    /// Whether the device has used up its airtime budget, so that messages wait for the refill.
+    #[serde(default)]
+    pub is_airtime_exhausted: bool,
     /// The condition of the data directory.
     pub storage: StorageReport,
     /// The answer of each stage.
@@ -79,6 +82,18 @@ pub struct NeighborReport {
     pub manifest_conflicts: Vec<String>,
     /// The smoothed round-trip time.
     pub round_trip_ms: f64,
+    /// The estimated fraction of the frames to the neighbor that are lost, collisions included.
+    #[serde(default)]
+    pub loss: f64,
+    /// The rate that the backoff and the airtime budget allow, or null on a radio without a rate limit.
+    #[serde(default)]
+    pub bits_per_second: Option<u32>,
+    /// The mean pause before a retransmission. It is 0 after an acknowledgment.
+    #[serde(default)]
+    pub backoff_ms: f64,
+    /// The largest frame that is sent while the link loses longer ones, or null if the radio's limit applies.
+    #[serde(default)]
+    pub reduced_frame_bytes: Option<usize>,
 }
 
 /// The condition of the data directory.

@@ -35,7 +35,7 @@ pub fn compute_airtime_budget(radio: &Radio, period: Duration) -> Duration {
 }
 
 pub(super) struct Budget {
-    refill_rate: f64,
+    pub refill_rate: f64,
     /// The refill time of the largest frame, which must be in the bucket before any frame is built.
     max_frame_time: Duration,
     /// The time at which the bucket is full again.

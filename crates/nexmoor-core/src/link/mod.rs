@@ -94,12 +94,14 @@ pub enum LinkEvent {
 pub struct LinkStatistics {
     /// The estimated fraction of the frames to the peer that are lost.
     pub loss: f32,
-    /// The rate at which congestion control lets the link send, or `None` on a radio without a rate limit.
+    /// The rate at which the backoff and the airtime budget let the link send, or `None` without a rate limit.
     pub bits_per_second: Option<u32>,
     /// The mean pause that congestion control inserts after a timeout. An acknowledgment resets it to zero.
     pub backoff: Duration,
     /// The largest frame that the link sends at present.
     pub max_frame_bytes: usize,
+    /// Whether the device's latest frame exhausted its airtime budget, so that data waits for the refill.
+    pub is_budget_exhausted: bool,
     /// The smoothed round-trip time, without airtime and acknowledgment delay.
     pub round_trip_time: Duration,
     /// Whether the peer's latest 3 handshakes failed authentication. A single failure may be a bit error.

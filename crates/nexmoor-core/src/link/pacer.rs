@@ -76,8 +76,16 @@ impl Pacer {
         self.radio.mac_retry_count
     }
 
-    pub fn get_bits_per_second(&self) -> Option<u32> {
-        self.radio.bits_per_second
+    pub fn is_budget_exhausted(&self) -> bool {
+        self.budget.get_release_time(Some(Class::Normal)) > self.idle_time
+    }
+
+    /// Returns the bit rate of frames of `frame_bytes` that are each followed by `pause`.
+    pub fn compute_bit_rate(&self, frame_bytes: usize, pause: Duration) -> Option<u32> {
+        let (radio_rate, occupancy) = (self.radio.bits_per_second?, self.estimate_occupancy(frame_bytes));
+        let budget_share = if self.is_budget_exhausted() { self.budget.refill_rate } else { 1.0 };
+        let interval = occupancy.div_f64(budget_share).max(occupancy + pause);
+        Some((f64::from(radio_rate) * self.compute_airtime(frame_bytes).div_duration_f64(interval)) as u32)
     }
 
     pub fn get_max_frame_bytes(&self) -> usize {

@@ -66,16 +66,13 @@ impl Peer {
     }
 
     pub fn get_statistics(&self, pacer: &Pacer) -> LinkStatistics {
-        let (backoff, airtime) =
-            (self.backoff.get_mean_pause(), pacer.compute_airtime(self.frame_size.get_limit()));
-        let frame_interval = pacer.estimate_occupancy(self.frame_size.get_limit()) + backoff;
+        let (backoff, max_frame_bytes) = (self.backoff.get_mean_pause(), self.frame_size.get_limit());
         LinkStatistics {
             loss: self.estimator.get_loss(),
-            bits_per_second: pacer
-                .get_bits_per_second()
-                .map(|rate| (f64::from(rate) * airtime.div_duration_f64(frame_interval)) as u32),
+            bits_per_second: pacer.compute_bit_rate(max_frame_bytes, backoff),
             backoff,
-            max_frame_bytes: self.frame_size.get_limit(),
+            max_frame_bytes,
+            is_budget_exhausted: pacer.is_budget_exhausted(),
             round_trip_time: self.estimator.get_round_trip_time(),
             has_rejected_handshake: self.handshake.rejected_initiation_count >= 3,
         }

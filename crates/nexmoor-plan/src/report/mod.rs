@@ -128,6 +128,7 @@ impl<Name> Report<Name> {
                  column to nodes.csv, or pass --base-port to run the mesh on one machine"
             ));
         }
+        warnings.extend(prediction.format_airtime_warning(mesh));
         let deadline_s = mesh.get_policy().deadline.as_secs_f64();
         if prediction.round_s > deadline_s {
             let round_s = prediction.round_s;

@@ -3,6 +3,7 @@
 //! It assumes one sweep per stage, messages of typical size, and no failed device. Iterative stages without an
 //! upstream stage run side by side, so the slowest adds its time and all add their bytes.
 
+use nexmoor_core::link::{compute_airtime_budget, estimate_occupancy};
 use nexmoor_core::{Mesh, NodeId};
 use serde::Serialize;
 
@@ -66,6 +67,19 @@ fn model_inward_pass(mesh: &Mesh, graph: &Graph) -> (f64, Vec<f64>) {
 }
 
 impl<Name> Prediction<Name> {
+    /// Returns a warning if the busiest device needs more airtime in a cycle than its budget gives it.
+    pub(super) fn format_airtime_warning(&self, mesh: &Mesh) -> Option<String> {
+        let period = mesh.get_policy().period;
+        let airtime_s = self.busiest_duty_cycle * period.as_secs_f64();
+        let budget_s = compute_airtime_budget(&mesh.get_manifest().radio, period).as_secs_f64();
+        (airtime_s > budget_s).then(|| {
+            format!(
+                "the busiest device transmits for about {airtime_s:.2} s in a cycle, but duty_cycle allows {budget_s:.2} s, \
+                 so rounds will fall behind; lengthen the period, use fewer stages or use a faster radio"
+            )
+        })
+    }
+
     pub(super) fn compute(
         mesh: &Mesh,
         graph: &Graph,
@@ -97,8 +111,10 @@ impl<Name> Prediction<Name> {
         transmissions.sort_by(|a, b| a.0.total_cmp(&b.0));
         let (median, busiest) =
             (transmissions[transmissions.len() / 2], transmissions[transmissions.len() - 1]);
-        let message_duty_cycle =
-            manifest.radio.get_airtime(MESSAGE_BYTES).div_duration_f64(mesh.get_policy().period);
+        let frame_count = MESSAGE_BYTES.div_ceil(manifest.radio.max_frame_bytes.max(1).into());
+        let message_airtime =
+            estimate_occupancy(&manifest.radio, (MESSAGE_BYTES / frame_count) as usize) * frame_count;
+        let message_duty_cycle = message_airtime.div_duration_f64(mesh.get_policy().period);
         Self {
             radius_s: radius_us as f64 / 1e6,
             sweep_s,

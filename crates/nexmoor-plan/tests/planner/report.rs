@@ -48,3 +48,17 @@ fn witnesses_are_listed_once_for_each_region() {
     assert_eq!(single_region.region_witnesses, [single_region.root_witnesses]);
     assert!(build_report(100).region_witnesses.len() >= 2);
 }
+
+#[test]
+fn warns_if_the_duty_cycle_cannot_carry_the_workflow() {
+    let build_report = |duty_cycle_ppm| {
+        let mut deployment = Deployment::from_edges(40, build_chain(40), Workflow::default());
+        deployment.radio.duty_cycle_ppm = duty_cycle_ppm;
+        Report::build(&plan_deployment(&deployment), String::from)
+    };
+    let required_ppm = (build_report(None).prediction.busiest_duty_cycle * 1e6) as u32;
+    let has_warning = |duty_cycle_ppm| {
+        build_report(duty_cycle_ppm).warnings.iter().any(|warning| warning.contains("duty_cycle allows"))
+    };
+    assert_eq!([None, Some(2 * required_ppm), Some(required_ppm)].map(has_warning), [false, false, true]);
+}

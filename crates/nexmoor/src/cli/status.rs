@@ -27,7 +27,12 @@ fn format_neighbor(neighbor: &NeighborReport) -> String {
     match neighbor {
         NeighborReport { is_caught: true, device, .. } => format!("{device} (corrupt)"),
         NeighborReport { is_responsive: false, device, .. } => format!("{device} (unresponsive)"),
-        NeighborReport { device, round_trip_ms, .. } => format!("{device} ({round_trip_ms:.0} ms)"),
+        NeighborReport { device, round_trip_ms, loss, bits_per_second, backoff_ms, .. } => {
+            let mut parts = vec![format!("{round_trip_ms:.0} ms"), format!("{:.0}% loss", loss * 1e2)];
+            parts.extend(bits_per_second.map(|rate| format!("{:.1} kbit/s", f64::from(rate) / 1e3)));
+            parts.extend((*backoff_ms > 0.0).then(|| format!("backoff {backoff_ms:.0} ms")));
+            format!("{device} ({})", parts.join(", "))
+        }
     }
 }
 
