@@ -10,7 +10,15 @@ use nexmoor_core::manifest::MAX_NEIGHBOR_COUNT;
 use super::SuggestedLink;
 use super::blocks::Blocks;
 use crate::graph::{Graph, Search};
-use crate::layout::{TEMPERATURE_HOP_COUNT, compute_soft_maximum};
+
+/// The soft maximum's temperature, in hops: about the standard deviation of a long path's duration.
+const TEMPERATURE_HOP_COUNT: f64 = 5.0;
+
+/// Returns the soft maximum, which exceeds the maximum by at most `temperature` times the log of the count.
+fn compute_soft_maximum(values: impl Iterator<Item = f64> + Clone, temperature: f64) -> f64 {
+    let maximum = values.clone().fold(f64::MIN, f64::max);
+    maximum + temperature * libm::log(values.map(|value| libm::exp((value - maximum) / temperature)).sum())
+}
 
 /// How many links are suggested for each of the two purposes.
 const LINKS_PER_PURPOSE: usize = 3;

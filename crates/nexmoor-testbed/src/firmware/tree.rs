@@ -35,6 +35,15 @@ fn visit_tree(tree: &mut Tree, field: &str, visit: &mut dyn FnMut(&str, &mut Tre
 pub(super) fn alter_reals<T: Serialize + DeserializeOwned>(value: &mut T, mut alter: impl FnMut(f64) -> f64) {
     let mut visit = |field: &str, tree: &mut Tree| match tree {
         Tree::Float(real) => *real = alter(*real),
+        // A record encodes short decimals as integers.
+        Tree::Map(entries) if entries.iter().any(|(key, _)| key.as_text() == Some("presence")) => {
+            if let Ok(mut record) = tree.deserialized::<nexmoor_core::wire::Record>() {
+                let values =
+                    record.input.iter_mut().flat_map(|input| input.reading.values.iter_mut().flatten());
+                values.for_each(|value| *value = alter(*value));
+                *tree = Tree::serialized(&record).unwrap_or(Tree::Null);
+            }
+        }
         Tree::Array(bytes) if field == "bytes" => {
             if let Some(Tree::Integer(byte)) = bytes.last_mut() {
                 *byte = (u8::try_from(*byte).unwrap_or(0) ^ (alter(1.0).to_bits() % 63 + 1) as u8).into();
