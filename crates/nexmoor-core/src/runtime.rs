@@ -54,6 +54,8 @@ pub(crate) struct Runtime {
     pub known_round: Round,
     /// The values of the stored orders.
     pub operator_values: OperatorValues,
+    /// When to flood a new configuration, and the index of the neighbor that it came from.
+    pub configuration_flood: Option<(Instant, Option<usize>)>,
     signer: RequestSigner,
     /// Votes that wait for the store to make a revision durable.
     delayed_votes: Vec<(u64, NodeId, Digest)>,
@@ -65,6 +67,7 @@ impl Runtime {
             transport: Transport::new(&environment),
             known_round: environment.mesh.get_base_round().get_next(),
             operator_values: Order::collect_values(&environment.mesh, &store.get_state().device.orders),
+            configuration_flood: None,
             signer: RequestSigner::default(),
             delayed_votes: Vec::new(),
             environment,

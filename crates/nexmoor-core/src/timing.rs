@@ -65,7 +65,7 @@ impl Timing {
 
     /// Returns a generous time for a round without iterations.
     pub fn get_round_timeout(&self) -> Duration {
-        self.get_phase_timeout() * 3
+        self.get_phase_timeout() * 3 + self.get_batch_interval() * 3
     }
 
     /// Returns the hops that an envelope may take, detours included.

@@ -13,8 +13,8 @@ use crate::transport::{Audience, Publication, Topic};
 use crate::wire::{Attestation, Certificate, Certified, Item, Nonce, RequestBody, Threshold};
 use crate::{Instant, NodeId, Round};
 
-const MAX_BATCH_SIZE: usize = 128;
-const MAX_BATCH_COUNT: usize = 3;
+const MAX_BATCH_SIZE: usize = 80;
+const MAX_BATCH_COUNT: usize = 4;
 
 /// Returns the council's attestation of `nonces`, and optionally of this device's operator values.
 pub(crate) fn poll_attestation(

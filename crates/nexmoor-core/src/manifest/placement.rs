@@ -3,6 +3,7 @@
 //!
 //! A committee is as compact as it can be while no farm holds more members than it can spare.
 
+use alloc::collections::BTreeSet;
 use alloc::vec;
 use alloc::vec::Vec;
 
@@ -16,7 +17,7 @@ const ROOT_COUNT: usize = 2;
 /// Each change of the council lengthens the chain that devices store, so it waits for this many failed members.
 const COUNCIL_REPAIR_THRESHOLD: usize = 2;
 /// How many of the nearest devices are considered as members.
-const CANDIDATE_COUNT: usize = 300;
+const CANDIDATE_COUNT: usize = 250;
 
 /// What a committee should look like.
 struct Shape {
@@ -40,12 +41,43 @@ impl Placement<'_> {
         &self.mesh.get_manifest().devices[node.to_index()].group
     }
 
-    fn list_candidates(&self, source: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+    /// Returns the path from `source` to each of the nearest devices that have not failed.
+    fn list_candidates(&self, source: NodeId) -> Vec<(NodeId, Vec<NodeId>)> {
         let get_cost = |neighbor: &super::Neighbor| {
             Some(u64::from(neighbor.cost_us) << if (self.is_failed)(neighbor.node) { 10 } else { 0 })
         };
-        let nodes = PathSearch::new(self.mesh, [(source, 0)], get_cost).map(|(node, _)| node);
-        nodes.filter(|node| !(self.is_failed)(*node)).take(CANDIDATE_COUNT)
+        let mut search = PathSearch::new(self.mesh, [(source, 0)], get_cost);
+        let nodes: Vec<NodeId> = search
+            .by_ref()
+            .map(|(node, _)| node)
+            .filter(|node| !(self.is_failed)(*node))
+            .take(CANDIDATE_COUNT)
+            .collect();
+        nodes.into_iter().map(|node| (node, search.trace_path(node))).collect()
+    }
+
+    /// Adds members up to `size`. It first reaches as many farms as the committee needs, and then takes the devices that
+    /// add the least to the leader's multicast tree, since every record crosses each of its links.
+    fn add_members(&self, shape: &Shape, members: &mut Vec<NodeId>, size: usize) {
+        let candidates = self.list_candidates(*members.first().unwrap_or(&shape.anchor));
+        for _ in members.len()..size {
+            let paths = candidates.iter().filter(|(node, _)| members.contains(node)).map(|(_, path)| path);
+            let links: BTreeSet<&[NodeId]> = paths.flat_map(|path| path.windows(2)).collect();
+            let farms: BTreeSet<&str> = members.iter().map(|member| self.get_farm(*member)).collect();
+            let get_rank = |(node, path): &&(NodeId, Vec<NodeId>)| {
+                let shared_count = path.windows(2).take_while(|link| links.contains(link)).count();
+                let sibling_count =
+                    links.iter().filter(|link| link[0] == path[shared_count] && link[0] != *node).count();
+                let tree_cost = shape
+                    .region
+                    .map_or(0, |_| 2 * (path.len() - shared_count) + 3 * sibling_count + path.len());
+                let is_farm_repeated =
+                    farms.len() * shape.domain_limit < shape.size && farms.contains(self.get_farm(*node));
+                (self.list_violations(shape, members, *node), is_farm_repeated, tree_cost)
+            };
+            let best = candidates.iter().filter(|(node, _)| !members.contains(node)).min_by_key(get_rank);
+            members.extend(best.map(|(node, _)| *node));
+        }
     }
 
     /// Returns which preferences `node` would violate as a further member, the most important first.
@@ -75,18 +107,8 @@ impl Placement<'_> {
             previous.iter().copied().filter(|node| !(self.is_failed)(*node)).collect();
         // The first member is near the anchor, and the others are near the first.
         for size in [1, shape.size] {
-            if members.len() >= size {
-                continue;
-            }
-            let candidates: Vec<NodeId> =
-                self.list_candidates(*members.first().unwrap_or(&shape.anchor)).collect();
-            for _ in members.len()..size {
-                let unused = candidates.iter().copied().filter(|node| !members.contains(node));
-                let ideal =
-                    unused.clone().find(|node| self.list_violations(shape, &members, *node) == [false; 5]);
-                members.extend(
-                    ideal.or_else(|| unused.min_by_key(|node| self.list_violations(shape, &members, *node))),
-                );
+            if members.len() < size {
+                self.add_members(shape, &mut members, size);
             }
         }
         // A failed member is better than a smaller quorum, which would tolerate fewer corrupt members.
@@ -115,7 +137,8 @@ impl Placement<'_> {
                 .flat_map(|other| &other.members)
                 .all(|other| self.get_farm(*other) != self.get_farm(*node))
         };
-        let anchor = self.list_candidates(center).find(is_apart).unwrap_or(center);
+        let anchor =
+            self.list_candidates(center).into_iter().map(|(node, _)| node).find(is_apart).unwrap_or(center);
         self.busy.extend(others.iter().flat_map(|other| &other.members));
         self.select_committee(
             &Shape { anchor, size: ROOT_SIZE, domain_limit: ROOT_SIZE, region: None },

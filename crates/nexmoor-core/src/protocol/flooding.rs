@@ -79,6 +79,9 @@ pub(super) fn handle_decision(
 ) -> Verdict {
     let (mesh, proposal) = (runtime.environment.mesh.clone(), &certificate.content.proposal);
     let is_new = runtime.get_chain().is_extended_by(&mesh, proposal);
+    if let (Some(flood), Some(_)) = (&mut runtime.configuration_flood, sender_index) {
+        *flood = (runtime.environment.now, None);
+    }
     if !is_new && !computations.is_decided_by(&certificate.content) {
         // It may have overtaken its configuration or its basis.
         let is_latest = proposal.round.get_next() == runtime.get_next_round();
@@ -101,7 +104,26 @@ pub(super) fn handle_decision(
     }
     if is_new && proposal.configuration.is_some() {
         drop_unused_entries(runtime);
-        flood_message(runtime, &Message::Configuration(certificate.clone()), sender_index);
+        // The members that get the decision first leave the radio to its round for a while.
+        let delay = runtime.environment.timing.get_phase_timeout()
+            * 2
+            * (sender_index.is_none() && proposal.basis.is_some()).into();
+        runtime.configuration_flood = Some((runtime.environment.now + delay, sender_index));
     }
     Verdict::Done
+}
+
+/// Floods the latest configuration once that is due.
+pub(super) fn advance_flood(runtime: &mut Runtime) {
+    let Some((_, sender_index)) =
+        runtime.configuration_flood.take_if(|(time, _)| runtime.environment.poll_deadline(*time))
+    else {
+        return;
+    };
+    let round = runtime.get_chain().get_latest_proposal(&runtime.environment.mesh).configuration_round;
+    if let Some(decision) =
+        runtime.get_chain().find_successor(crate::Round(round.0.saturating_sub(1))).cloned()
+    {
+        flood_message(runtime, &Message::Configuration(decision), sender_index);
+    }
 }

@@ -185,6 +185,7 @@ impl Protocol {
                 flooding::send_hello(runtime, index, false);
             }
             runtime.transport.forwarder.update_links(&mut runtime.environment);
+            flooding::advance_flood(runtime);
             self.roles.advance_roles(runtime);
             let is_abstaining = self.roles.is_abstaining(runtime);
             self.participant.advance_participant(runtime, &mut self.roles.computations, is_abstaining);

@@ -20,7 +20,7 @@ pub(crate) struct Participant {
     pub hosting: Hosting,
     pub labels: Labels,
     pub freshness: Freshness,
-    /// When this device first contacts its replicas. The delay lets it test its neighbors, and spreads a mass start.
+    /// When this device first contacts its replicas. In a mass start, nearby devices then share their multicasts.
     start_time: Instant,
     /// The round and the nonce of the latest poll.
     poll: Option<(Round, Option<Nonce>)>,
@@ -34,7 +34,14 @@ pub(crate) struct Participant {
 
 impl Participant {
     pub fn new(runtime: &mut Runtime) -> Self {
-        let (now, timing) = (runtime.environment.now, runtime.environment.timing);
+        let (now, timing, mesh, node) = (
+            runtime.environment.now,
+            runtime.environment.timing,
+            runtime.environment.mesh.clone(),
+            runtime.environment.node,
+        );
+        let nodes = mesh.get_zone_nodes(mesh.get_node_region(node));
+        let position = nodes.iter().position(|other| *other == node).unwrap_or(0);
         Self {
             attestation: BootAttestation::new(runtime),
             client: Client::new(runtime),
@@ -44,7 +51,7 @@ impl Participant {
             freshness: Freshness::default(),
             start_time: now
                 + timing.get_batch_interval() / 4
-                + runtime.environment.generate_jitter(timing.get_batch_interval()),
+                + timing.get_batch_interval() * 2 * position as u32 / nodes.len() as u32,
             poll: None,
             poller: None,
             unacknowledged_order: None,
@@ -163,7 +170,7 @@ impl Participant {
             let (round, roll_call) = (runtime.get_known_round(), self.poll.and_then(|(_, nonce)| nonce));
             let presence = Presence { round, roll_call, requested_nonce, accused, is_abstaining };
             let roll_call_id = (due_cycle.is_some() || self.poll.is_some())
-                .then(|| Digest::compute("roll call id", &(due_cycle, self.poll)));
+                .then(|| Digest::compute("roll call id", &(due_cycle, self.poll.map(|poll| (poll, round)))));
             self.client.advance_record(runtime, presence, roll_call_id, self.poller.take());
         }
         if let Some((ticket, _)) = self

@@ -136,7 +136,7 @@ impl Roles {
                 let Some(role) = self.regions.get_mut(&mesh.get_node_region(record.content.node)) else {
                     return Verdict::Deferred;
                 };
-                if !(*needs_receipt && role.redirect_item(runtime, arrival)) {
+                if !role.redirect_record(runtime, arrival, &record.content) {
                     role.handle_record(runtime, computations, record, *needs_receipt);
                 }
             }

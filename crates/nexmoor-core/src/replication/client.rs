@@ -276,7 +276,12 @@ impl Client {
             let Record { input: signed_input, presence: signed_presence, .. } = &signed.content;
             let has_changed = get_replicated_part(signed_input.as_ref(), *signed_presence)
                 != get_replicated_part(input.as_ref(), presence);
-            let is_unanswered = roll_call.is_some() && get_answer(*signed_presence) != get_answer(presence);
+            let is_asked = is_new_roll_call
+                || poller.is_some()
+                || (roll_call.is_some()
+                    && (signed_presence.is_none()
+                        || presence.is_some_and(|presence| presence.roll_call.is_some())));
+            let is_unanswered = is_asked && get_answer(*signed_presence) != get_answer(presence);
             self.is_confirmed
                 && (is_unanswered || (has_changed && (is_new_roll_call || !self.needs_receipt())))
         });

@@ -133,17 +133,18 @@ impl Replica {
         self.last_input_time
     }
 
-    /// Returns the table with `digest`, if this replica has read it or holds it now.
-    pub fn find_snapshot(&self, runtime: &Runtime, digest: Digest) -> Option<Arc<Table>> {
+    /// Returns the table whose digest has `prefix`, if this replica has read it or holds it now.
+    pub fn find_snapshot(&self, runtime: &Runtime, prefix: [u8; 12]) -> Option<Arc<Table>> {
         let mut snapshots = self.leaders.values().flat_map(|staging| &staging.snapshots);
-        snapshots.find(|snapshot| snapshot.digest == digest).map(|snapshot| snapshot.table.clone()).or_else(
-            || {
+        snapshots
+            .find(|snapshot| snapshot.digest.to_prefix() == prefix)
+            .map(|snapshot| snapshot.table.clone())
+            .or_else(|| {
                 let (nodes, table) =
                     (runtime.environment.mesh.get_zone_nodes(self.region), &runtime.get_member_state().table);
-                (table.compute_digest(nodes) == digest)
+                (table.compute_digest(nodes).to_prefix() == prefix)
                     .then(|| Arc::new(table.select_entries(&Table::default(), nodes)))
-            },
-        )
+            })
     }
 
     /// Returns when this replica was first asked to read the table with `digest` for `round`.

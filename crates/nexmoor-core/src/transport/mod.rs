@@ -21,8 +21,8 @@ use crate::topology::Route;
 use crate::wire::{Confirmation, Item, Signed, Vote};
 use crate::{Instant, NodeId};
 
-/// An [`Audience::Any`] turns to the next recipient at this suspicion. Silence adds 2 and a mere confirmation 1.
-const SUSPICION_LIMIT: u8 = 4;
+/// An [`Audience::Any`] turns to the next recipient at this suspicion. Silence adds as much, and a mere confirmation 1.
+const SUSPICION_LIMIT: u8 = 3;
 
 /// One item with everyone that it goes to in this pass, so that equal items share a multicast.
 struct Outgoing {
@@ -168,9 +168,10 @@ impl Transport {
     /// Raises the suspicion of the reachable targets that let `slot` time out, and the penalties of their relays.
     fn record_timeout(&mut self, environment: &mut Environment, slot: &Slot) {
         for target in slot.targets.iter().filter(|target| slot.publication.recipients.contains(target)) {
-            if slot.publication.audience == Audience::Any {
+            // The first timeout is blamed on the route alone.
+            if slot.publication.audience == Audience::Any && slot.timeout_count > 0 {
                 let suspicion = self.suspicion.entry(*target).or_default();
-                *suspicion = suspicion.saturating_add(if slot.is_confirmed { 1 } else { 2 });
+                *suspicion = suspicion.saturating_add(if slot.is_confirmed { 1 } else { SUSPICION_LIMIT });
             }
             if let (false, Some(route)) = (slot.is_confirmed, &slot.route) {
                 self.forwarder.router.penalize_relays(environment, route, *target);

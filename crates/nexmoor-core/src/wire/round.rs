@@ -107,8 +107,8 @@ impl RoundHeader {
 pub struct Basis {
     /// The header.
     pub header: Arc<RoundHeader>,
-    /// The [`Summary::table`] and [`Summary::read_s`] of each region.
-    pub tables: Vec<(Digest, u64)>,
+    /// For each region, the prefix of [`Summary::table`], and [`Summary::read_s`] relative to the header's time.
+    pub tables: Vec<([u8; 12], u64)>,
     /// The finished pre-aggregations.
     pub surveys: Surveys,
     /// The index of the root committee that concludes the phases with an iteration.

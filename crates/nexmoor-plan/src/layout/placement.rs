@@ -14,7 +14,7 @@ const LANDMARK_COUNT: usize = 6;
 /// A candidate anchor lies at most this many hops off the way from its region to the root.
 const CORRIDOR_HOP_COUNT: f64 = 10.0;
 /// How many candidates get a committee, and how many of the most compact ones then get a load estimate.
-const CANDIDATE_COUNTS: [usize; 2] = [120, 32];
+const CANDIDATE_COUNTS: [usize; 2] = [64, 24];
 /// The kilobytes that a relay receives or sends in a cycle: for one record, for one device's receipt and outcome, for
 /// those of any number of devices together, and for one region's part in a round.
 const RECORD_KB: f64 = 0.12;

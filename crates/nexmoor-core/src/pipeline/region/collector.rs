@@ -39,6 +39,10 @@ impl Collector {
         Self { region, request: None, silent: BTreeSet::new(), missing: Default::default() }
     }
 
+    pub fn is_collecting(&self, runtime: &Runtime) -> bool {
+        self.request.as_ref().is_some_and(|request| request.collection.round == runtime.get_next_round())
+    }
+
     /// Returns the devices that the next round waits for, as a signed notice.
     pub fn sign_notice(&self, runtime: &mut Runtime) -> Item {
         let round = runtime.get_next_round();

@@ -19,12 +19,20 @@ pub(super) struct Demand {
     budgets: (u64, BTreeMap<NodeId, (u16, Round)>),
     /// The latest round against which the unread flag was set, and whether that round's table was held.
     compared: (Round, bool),
+    /// A mesh that starts after the input window has no scheduled round in that cycle.
+    has_seen_window: bool,
 }
 
 impl Demand {
     pub fn new(runtime: &Runtime, region: ZoneId) -> Self {
         let round = runtime.get_chain().get_latest_proposal(&runtime.environment.mesh).basis_round;
-        Self { region, request: None, budgets: Default::default(), compared: (round, false) }
+        Self {
+            region,
+            request: None,
+            budgets: Default::default(),
+            compared: (round, false),
+            has_seen_window: false,
+        }
     }
 
     /// Asks for the next round on behalf of `node`, if its budget allows.
@@ -85,9 +93,26 @@ impl Demand {
         let (timing, policy) = (runtime.environment.timing, runtime.environment.mesh.get_policy());
         let quiet_time =
             policy.min_round_interval + timing.get_batch_interval() * 2 + timing.get_phase_timeout() * rank;
+        // The scheduled round, or one that is being decided, may read the input anyway.
+        let (now, since_window) = (
+            runtime.environment.now,
+            runtime.environment.get_cycle_position().elapsed.saturating_sub(policy.input_window),
+        );
+        let used_cycles = &runtime.get_chain().get_latest_proposal(&runtime.environment.mesh).used_cycles;
+        let is_scheduled = self.has_seen_window
+            && runtime.environment.get_due_cycle().is_some_and(|cycle| !used_cycles.contains(cycle));
+        self.has_seen_window |= runtime.environment.get_due_cycle().is_none();
+        let proposed = computations
+            .0
+            .iter()
+            .filter(|computation| computation.decision.is_none())
+            .map(|computation| computation.arrival + timing.get_phase_timeout());
+        let earliest = proposed
+            .chain(is_scheduled.then(|| now + timing.get_round_timeout().saturating_sub(since_window)))
+            .fold(last_input + quiet_time, Instant::max);
         let is_late_input_due = runtime.get_member_state().unread_regions.contains(&self.region)
             && runtime.environment.get_due_cycle().is_some()
-            && runtime.environment.poll_deadline(last_input + quiet_time);
+            && runtime.environment.poll_deadline(earliest);
         self.request.map(|(_, nonce)| nonce).or(is_late_input_due.then_some(None))
     }
 }

@@ -21,7 +21,7 @@ use crate::replication::{Leader, Replica};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::Arrival;
 use crate::wire::{Certificate, Handover, NodeSet, Record, RequestBody, Signed, Statement, TableRequest};
-use crate::{Event, Instant, NodeId, ZoneId};
+use crate::{Event, Instant, NodeId, Version, ZoneId};
 
 pub(crate) struct RegionRole {
     region: ZoneId,
@@ -31,8 +31,8 @@ pub(crate) struct RegionRole {
     demand: Demand,
     /// By the digest of the basis.
     drivers: BTreeMap<Digest, Driver>,
-    /// When each device was first redirected.
-    redirections: BTreeMap<NodeId, Instant>,
+    /// The latest redirected record of each device, and when it first came.
+    redirections: BTreeMap<NodeId, (Version, Instant)>,
 }
 
 impl RegionRole {
@@ -63,9 +63,9 @@ impl RegionRole {
         ) == Some(0)
     }
 
-    /// Passes a device's item to the first replica, unless the device has come before or that one is idle. A device
+    /// Passes a record to an earlier replica that is leading, unless that has been tried. A device
     /// also turns away from a leader that is only congested, and a second leader would double the traffic.
-    pub fn redirect_item(&mut self, runtime: &mut Runtime, arrival: &Arrival) -> bool {
+    pub fn redirect_record(&mut self, runtime: &mut Runtime, arrival: &Arrival, record: &Record) -> bool {
         let (environment, configuration) = (&runtime.environment, runtime.get_configuration());
         let (now, timeout) = (environment.now, environment.timing.get_phase_timeout());
         let members =
@@ -77,8 +77,11 @@ impl RegionRole {
         let Some(leader) = members.take_while(|member| *member != environment.node).find(is_active) else {
             return false;
         };
-        self.redirections.retain(|_, time| now < *time + environment.mesh.get_policy().period / 2);
-        let is_redirected = now < *self.redirections.entry(arrival.source).or_insert(now) + timeout;
+        let first = self.redirections.entry(record.node).or_insert((record.version, now));
+        if first.0 != record.version {
+            *first = (record.version, now);
+        }
+        let is_redirected = now < first.1 + timeout && !self.collector.is_collecting(runtime);
         if is_redirected {
             runtime.transport.forwarder.redirect_item(&mut runtime.environment, arrival, leader);
         }
@@ -96,7 +99,10 @@ impl RegionRole {
                 && let Some((digest, read_s)) = computation.basis.tables.get(index)
                 && let Some(table) = self.replica.find_snapshot(runtime, *digest)
             {
-                computation.regions.insert(self.region, RegionState::new(table, *read_s));
+                computation.regions.insert(
+                    self.region,
+                    RegionState::new(table, computation.basis.header.inputs_fixed_s.saturating_add(*read_s)),
+                );
             }
         }
     }

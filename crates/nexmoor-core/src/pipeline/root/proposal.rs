@@ -155,6 +155,8 @@ pub(super) fn build_round(
             Payload::is_valid,
         ))
     };
+    let tables =
+        tables.iter().map(|(digest, read_s)| (digest.to_prefix(), read_s - header.inputs_fixed_s)).collect();
     let basis = Basis {
         header,
         tables,
