@@ -10,15 +10,16 @@ use axum::http::{Method, Request, Uri, header};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use nexmoor_core::input::SignedParameter;
+use nexmoor_core::input::{SignedParameter, SignedSuspension};
 use nexmoor_core::pubsub::TagValue;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::types::{
-    AnswerList, AnswerReport, DeliveryReport, ErrorReport, ManifestReport, MeshReport, ParameterRequest,
-    PublicationReport, ReadOptions, StatusReport, SubmissionReport, TagList, WaitOptions, WorkflowReport,
+    AnswerList, AnswerReport, BindingWaitOptions, DeliveryReport, ErrorReport, ManifestReport, MeshReport,
+    ParameterRequest, PublicationReport, ReadOptions, StatusReport, SubmissionOptions, SubmissionReport,
+    SuspensionRequest, TagList, WaitOptions, WorkflowReport,
 };
 
 /// Longer than the agent's write timeout, so that the agent's own error arrives first.
@@ -48,10 +49,15 @@ pub struct Client {
     authority: Authority,
     token: Option<String>,
     timeout: Duration,
+    submission_options: SubmissionOptions,
 }
 
 fn format_answer_path(stage: &str) -> String {
     format!("/v1/answers/{}", utf8_percent_encode(stage, NON_ALPHANUMERIC))
+}
+
+fn format_binding_path(stage: &str) -> String {
+    format!("/v1/binding/{}", utf8_percent_encode(stage, NON_ALPHANUMERIC))
 }
 
 fn format_tag_path(tag: &str) -> String {
@@ -75,7 +81,13 @@ impl Client {
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build(connector);
-        Ok(Self { http, authority, token: None, timeout: DEFAULT_TIMEOUT })
+        Ok(Self {
+            http,
+            authority,
+            token: None,
+            timeout: DEFAULT_TIMEOUT,
+            submission_options: SubmissionOptions::default(),
+        })
     }
 
     /// Sets the bearer token.
@@ -88,9 +100,42 @@ impl Client {
         Self { timeout, ..self }
     }
 
+    /// Sets how long a submission waits for its acknowledgment. With zero, it returns after the local write.
+    pub fn with_acknowledgment_timeout(self, timeout: Duration) -> Self {
+        Self { submission_options: SubmissionOptions { timeout_s: Some(timeout.as_secs_f64()) }, ..self }
+    }
+
+    async fn send_submission(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<SubmissionReport, ClientError> {
+        let options = self.submission_options;
+        self.send_wait(method, path, &options, options.timeout_s.unwrap_or(0.0), body).await
+    }
+
+    fn encode_body(&self, body: &impl Serialize) -> Result<Vec<u8>, ClientError> {
+        serde_json::to_vec(body).map_err(|error| self.convert_error(&error))
+    }
+
     /// Submits an input: any map or struct from field names to numbers. A non-finite number is refused.
     pub async fn submit_input(&self, input: &impl Serialize) -> Result<SubmissionReport, ClientError> {
-        self.post_json("/v1/input", input).await
+        self.send_submission(Method::POST, "/v1/input", self.encode_body(input)?).await
+    }
+
+    /// Withdraws the input, so that the device does not contribute until its next one.
+    pub async fn delete_input(&self) -> Result<SubmissionReport, ClientError> {
+        self.send_submission(Method::DELETE, "/v1/input", Vec::new()).await
+    }
+
+    /// Submits the complete operator-signed list of suspended devices.
+    pub async fn submit_suspension(
+        &self,
+        suspension: SignedSuspension,
+    ) -> Result<SubmissionReport, ClientError> {
+        let body = self.encode_body(&SuspensionRequest::from(suspension))?;
+        self.send_submission(Method::POST, "/v1/suspension", body).await
     }
 
     /// Submits an operator-signed parameter.
@@ -98,7 +143,8 @@ impl Client {
         &self,
         parameter: SignedParameter,
     ) -> Result<SubmissionReport, ClientError> {
-        self.post_json("/v1/parameters", &ParameterRequest::from(parameter)).await
+        let body = self.encode_body(&ParameterRequest::from(parameter))?;
+        self.send_submission(Method::POST, "/v1/parameters", body).await
     }
 
     /// Hands the content of a `manifest.bin` file to the agent, which stores it and spreads it to the mesh.
@@ -123,7 +169,27 @@ impl Client {
         options: WaitOptions,
     ) -> Result<AnswerReport, ClientError> {
         let path = format!("{}/wait", format_answer_path(stage));
-        self.send_wait(Method::POST, &path, &options, options.timeout_s).await
+        self.send_wait(Method::POST, &path, &options, options.timeout_s, Vec::new()).await
+    }
+
+    /// Returns every stage's answer in the binding round of the current cycle.
+    pub async fn list_binding_answers(&self) -> Result<AnswerList, ClientError> {
+        self.get_json("/v1/binding").await
+    }
+
+    /// Returns the answer of `stage` in the binding round of the current cycle. It is partial while that is unknown.
+    pub async fn get_binding_answer(&self, stage: &str) -> Result<AnswerReport, ClientError> {
+        self.get_json(&format_binding_path(stage)).await
+    }
+
+    /// Like [`Self::wait_for_answer`], for the binding round of the cycle that is current when it returns.
+    pub async fn wait_for_binding_answer(
+        &self,
+        stage: &str,
+        options: BindingWaitOptions,
+    ) -> Result<AnswerReport, ClientError> {
+        let path = format!("{}/wait", format_binding_path(stage));
+        self.send_wait(Method::POST, &path, &options, options.timeout_s, Vec::new()).await
     }
 
     /// Sends a request with the query `options`, which the agent may hold for `timeout_s`.
@@ -133,11 +199,12 @@ impl Client {
         path: &str,
         options: &impl Serialize,
         timeout_s: f64,
+        body: Vec<u8>,
     ) -> Result<T, ClientError> {
         let query = serde_urlencoded::to_string(options).map_err(|error| self.convert_error(&error))?;
         let wait_timeout = Duration::try_from_secs_f64(timeout_s.min(WaitOptions::MAX_TIMEOUT_S));
         let client = self.clone().with_timeout(self.timeout.saturating_add(wait_timeout.unwrap_or_default()));
-        client.send_request(method, &format!("{path}?{query}"), "application/json", Vec::new()).await
+        client.send_request(method, &format!("{path}?{query}"), "application/json", body).await
     }
 
     /// Replaces the value of this device's `tag`.
@@ -166,7 +233,7 @@ impl Client {
             utf8_percent_encode(publisher, NON_ALPHANUMERIC),
             format_tag_path(tag)
         );
-        self.send_wait(Method::GET, &path, options, options.timeout_s).await
+        self.send_wait(Method::GET, &path, options, options.timeout_s, Vec::new()).await
     }
 
     /// Returns this device's tags and subscriptions.
@@ -200,8 +267,7 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, ClientError> {
-        let body = serde_json::to_vec(body).map_err(|error| self.convert_error(&error))?;
-        self.send_request(Method::POST, path, "application/json", body).await
+        self.send_request(Method::POST, path, "application/json", self.encode_body(body)?).await
     }
 
     /// Sends any request, and decodes the JSON reply.

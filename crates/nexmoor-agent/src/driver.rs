@@ -2,13 +2,13 @@
 //!
 //! It never blocks, and it sleeps until a datagram, a request, a write result or a timer arrives.
 
+use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use nexmoor_core::agent::{Receipt, Ticket};
-use nexmoor_core::{Agent, Event, Instant, Mesh, NodeId};
+use nexmoor_core::{Agent, Event, Instant, Mesh, NodeId, Round};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{error, info, warn};
@@ -17,6 +17,7 @@ use crate::fleet::Fleet;
 use crate::handle::Command;
 use crate::poller::Poller;
 use crate::storage::{WriteResult, Writer};
+use crate::submissions::Submissions;
 use crate::tag_watchers::TagWatchers;
 use crate::types::StorageReport;
 use crate::udp::UdpLinks;
@@ -51,8 +52,6 @@ pub(crate) struct Counters {
     pub writes: u64,
     pub failed_writes: u64,
     pub write_time: Duration,
-    /// Indexed by `Receipt as usize`.
-    pub receipts: [u64; 3],
 }
 
 pub(crate) struct Driver {
@@ -60,6 +59,9 @@ pub(crate) struct Driver {
     pub links: UdpLinks,
     pub storage: StorageReport,
     pub counters: Counters,
+    pub submissions: Submissions,
+    /// By stage index: the latest round in which the current answer was settled.
+    pub settled_rounds: BTreeMap<usize, Round>,
     pub tag_watchers: TagWatchers,
     pub fleet: Fleet,
     pub hooks: Box<dyn Hooks>,
@@ -68,7 +70,6 @@ pub(crate) struct Driver {
     origin: Duration,
     /// The Unix time at `origin`, as the state machine last learned it.
     unix_origin: Option<Duration>,
-    submissions: Vec<(Ticket, oneshot::Sender<Receipt>)>,
     changes: watch::Sender<()>,
 }
 
@@ -86,7 +87,8 @@ impl Driver {
             writer,
             origin: read_boot_time(),
             unix_origin: None,
-            submissions: Vec::new(),
+            submissions: Submissions::default(),
+            settled_rounds: BTreeMap::new(),
             changes: watch::Sender::new(()),
         }
     }
@@ -105,17 +107,6 @@ impl Driver {
 
     pub fn subscribe_to_changes(&self) -> watch::Receiver<()> {
         self.changes.subscribe()
-    }
-
-    /// Returns a receiver for the outcome of the submission that has just returned `ticket`.
-    pub fn watch_submission(&mut self, ticket: Ticket) -> oneshot::Receiver<Receipt> {
-        // While a write hangs, requests that timed out would otherwise accumulate.
-        if self.submissions.len() == self.submissions.capacity() {
-            self.submissions.retain(|(_, sender)| !sender.is_closed());
-        }
-        let (sender, receiver) = oneshot::channel();
-        self.submissions.push((ticket, sender));
-        receiver
     }
 
     /// Runs until the sender of `stop` is dropped. Another thread must drive the entered tokio runtime.
@@ -144,8 +135,7 @@ impl Driver {
                 return Ok(());
             }
             // Under a steady load, the agent becomes quiescent only if new submissions wait.
-            let is_draining =
-                is_activation_due && self.submissions.iter().any(|(_, sender)| !sender.is_closed());
+            let is_draining = is_activation_due && self.submissions.has_pending_write();
             // A channel wakes this thread only if it was empty when last polled, so a message allows no sleep.
             let has_message = self.handle_storage_results(context)?
                 | (!is_draining && self.run_commands(&mut commands, context));
@@ -289,27 +279,30 @@ impl Driver {
         let mesh = self.get_mesh().clone();
         self.hooks.observe_event(now, &mesh, event);
         if let Event::Submission { ticket, receipt } = event {
-            for (_, sender) in self.submissions.extract_if(.., |(waiting, _)| waiting.is_answered_by(*ticket))
-            {
-                self.counters.receipts[*receipt as usize] += 1;
-                let _ = sender.send(*receipt);
-            }
-            return;
+            return self.submissions.handle_receipt(*ticket, *receipt);
         }
         if let Event::Delivery(delivery) = event {
             return self.tag_watchers.wake_readers(delivery);
         }
         self.changes.send_replace(());
         match event {
-            Event::Answer(answer) if answer.reason.is_none() => info!(
-                stage = mesh.get_manifest().workflow.stages.get(answer.stage_index).map(|stage| &stage.name),
-                round = answer.round.0,
-                contributor_count = answer.contributor_count,
-                "answer settled"
-            ),
+            Event::Answer(answer) if answer.reason.is_none() => {
+                self.settled_rounds.insert(answer.stage_index, answer.round);
+                info!(
+                    stage =
+                        mesh.get_manifest().workflow.stages.get(answer.stage_index).map(|stage| &stage.name),
+                    round = answer.round.0,
+                    contributor_count = answer.contributor_count,
+                    "answer settled"
+                );
+            }
+            Event::StoredInputSuperseded => {
+                warn!("the replicas' input has replaced a stored input that was never acknowledged");
+                self.submissions.is_input_superseded = true;
+            }
             Event::StoredStateDamaged => {
                 self.report_damage(
-                    "the state failed its checksum, so the input is recovered from the neighbors".into(),
+                    "the state failed its checksum, so the input is recovered from its replicas".into(),
                 );
             }
             _ => tracing::debug!(?event),

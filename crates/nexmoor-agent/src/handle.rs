@@ -1,5 +1,8 @@
 //! How HTTP handlers reach the event loop, which owns the state machine.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::driver::Driver;
@@ -16,6 +19,8 @@ pub(crate) struct AgentHandle {
     /// Changes after every event other than a submission's outcome.
     pub changes: watch::Receiver<()>,
     pub is_stopping: watch::Receiver<bool>,
+    /// The replies to valid submissions, indexed by `Receipt as usize`.
+    pub reply_counts: Arc<[AtomicU64; 3]>,
 }
 
 impl AgentHandle {

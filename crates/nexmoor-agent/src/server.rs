@@ -159,7 +159,12 @@ impl AgentServer {
         info!(device = report.device.0, api = %report.api_address, udp = %report.udp_address, "agent started");
         let (commands, command_receiver) = mpsc::channel(api::MAX_CONNECTION_COUNT);
         let (stop_sender, is_stopping) = watch::channel(false);
-        let handle = AgentHandle { commands, changes: driver.subscribe_to_changes(), is_stopping };
+        let handle = AgentHandle {
+            commands,
+            changes: driver.subscribe_to_changes(),
+            is_stopping,
+            reply_counts: Default::default(),
+        };
         let router = api::build_router(api_routes.with_state(handle.clone()), access_policy, hook_routes);
         let stop_agent = async {
             shutdown.await;

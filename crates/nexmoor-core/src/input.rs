@@ -118,9 +118,14 @@ impl SignedSuspension {
     /// The most bytes of all names together.
     pub const MAX_BYTES: usize = 50_000;
 
+    /// Returns the digest that the signature covers.
+    pub fn compute_digest(version: u64, devices: &[String]) -> Digest {
+        Digest::compute("suspension", &(version, devices))
+    }
+
     /// Signs a list of suspended devices.
     pub fn sign(operator_key: &SigningKey, version: u64, devices: Vec<String>) -> Self {
-        let signature = sign_digest(operator_key, Digest::compute("suspension", &(version, &devices)));
+        let signature = sign_digest(operator_key, Self::compute_digest(version, &devices));
         Self { version, devices, signature }
     }
 }
@@ -160,7 +165,7 @@ impl Order {
         if crate::crypto::encode_value(devices).len() > SignedSuspension::MAX_BYTES {
             return Err(InputError::SuspensionTooLarge);
         }
-        let digest = Digest::compute("suspension", &(version, devices));
+        let digest = SignedSuspension::compute_digest(*version, devices);
         let is_signed = mesh.get_manifest().verify_daily_signature(digest, signature, verifier);
         is_signed.then_some(()).ok_or_else(|| InputError::BadSignature("the suspension list".into()))
     }

@@ -9,7 +9,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures_util::{Stream, StreamExt, stream};
-use nexmoor_core::{Answer, Round};
+use nexmoor_core::{Answer, Reason, Round};
 use utoipa_axum::routes;
 
 use super::extract::compute_deadline;
@@ -17,7 +17,7 @@ use super::{ApiError, Routes};
 use crate::DeviceName;
 use crate::driver::Driver;
 use crate::handle::AgentHandle;
-use crate::types::{AnswerList, AnswerReport, ErrorReport, WaitOptions};
+use crate::types::{AnswerList, AnswerReport, BindingWaitOptions, ErrorReport, WaitOptions};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
@@ -25,6 +25,9 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(get_answer))
         .routes(routes!(wait_for_answer))
         .routes(routes!(stream_answers))
+        .routes(routes!(list_binding_answers))
+        .routes(routes!(get_binding_answer))
+        .routes(routes!(wait_for_binding_answer))
 }
 
 fn report_answer(driver: &Driver, answer: &Answer) -> AnswerReport {
@@ -42,9 +45,30 @@ pub(super) fn report_answers(driver: &Driver) -> Vec<AnswerReport> {
 }
 
 fn report_stage(driver: &Driver, name: &str) -> Result<AnswerReport, ApiError> {
+    Ok(report_answer(driver, find_answer(driver, name)?))
+}
+
+/// Reports the stage of `current` in this cycle's binding round. Until that is known, the report has no value.
+fn report_binding_answer(driver: &Driver, current: &Answer) -> AnswerReport {
+    if let Some(answer) = driver.agent.get_binding_answers().get(current.stage_index) {
+        return AnswerReport::from_answer(driver.get_mesh(), answer);
+    }
+    let reason = current.reason.filter(|reason| {
+        matches!(reason, Reason::CatchingUp | Reason::MissingDevices | Reason::RoundOverdue)
+    });
+    let empty = Answer::new(current.stage_index, current.round, reason.or(Some(Reason::NoRound)));
+    AnswerReport::from_answer(driver.get_mesh(), &Answer { missing: current.missing.clone(), ..empty })
+}
+
+fn report_binding_stage(driver: &Driver, name: &str) -> Result<AnswerReport, ApiError> {
+    Ok(report_binding_answer(driver, find_answer(driver, name)?))
+}
+
+/// Returns the current answer of the stage `name`.
+fn find_answer<'a>(driver: &'a Driver, name: &str) -> Result<&'a Answer, ApiError> {
     let stages = &driver.get_mesh().get_manifest().workflow.stages;
     let answer = stages.iter().zip(driver.agent.get_answers()).find(|(stage, _)| stage.name == name);
-    answer.map(|(_, answer)| report_answer(driver, answer)).ok_or_else(|| {
+    answer.map(|(_, answer)| answer).ok_or_else(|| {
         let names = stages.iter().map(|stage| stage.name.as_str()).collect::<Vec<_>>().join(", ");
         let message = format!("the workflow has no stage named {name}; expected one of {names}");
         ApiError::new(StatusCode::NOT_FOUND, "unknown_stage", message)
@@ -81,7 +105,7 @@ async fn get_answer(
     (status = 504, description = "Timed out; `answer` is the current answer", body = ErrorReport),
 ))]
 async fn wait_for_answer(
-    State(mut handle): State<AgentHandle>,
+    State(handle): State<AgentHandle>,
     stage: Result<Path<String>, PathRejection>,
     options: Result<Query<WaitOptions>, QueryRejection>,
 ) -> Result<Json<AnswerReport>, ApiError> {
@@ -89,44 +113,99 @@ async fn wait_for_answer(
     let deadline = compute_deadline(timeout_s)?;
     let name = stage.clone();
     let start_wait = move |driver: &mut Driver| {
-        let answer = report_stage(driver, &name)?;
-        Ok::<_, ApiError>((
-            answer.last_settled,
-            fresh.then(|| driver.agent.request_fresh_round(driver.get_now())),
-        ))
+        let earlier_round = driver.settled_rounds.get(&find_answer(driver, &name)?.stage_index).copied();
+        driver.agent.request_round(driver.get_now());
+        Ok::<_, ApiError>((earlier_round, fresh.then(|| driver.agent.request_fresh_round(driver.get_now()))))
     };
-    let (outdated_answer, token) = handle.call_driver(start_wait).await??;
+    let (earlier_round, token) = handle.call_driver(start_wait).await??;
     let mut first_round = token.is_none().then_some(Round(0));
+    let read_answer = move |driver: &Driver| {
+        first_round = first_round.or_else(|| driver.agent.get_fresh_round(token?));
+        let current = find_answer(driver, &stage)?;
+        // An answer that was settled during this call counts, even if the next round has already replaced it. One
+        // that arrived after a newer input was never settled here.
+        let settled_round = driver.settled_rounds.get(&current.stage_index).copied();
+        let settled = driver.agent.get_last_settled_answer(current.stage_index).filter(|settled| {
+            (current.reason.is_none()
+                || (settled_round == Some(settled.round) && settled_round != earlier_round))
+                && first_round.is_some_and(|first| settled.round >= first.max(Round(min_round)))
+        });
+        Ok((report_answer(driver, settled.unwrap_or(current)), settled.is_some()))
+    };
+    wait_until_accepted(handle, deadline, timeout_s, read_answer).await
+}
+
+/// Calls `read_answer` after each change. It returns an answer and whether that ends the wait.
+async fn wait_until_accepted(
+    mut handle: AgentHandle,
+    deadline: tokio::time::Instant,
+    timeout_s: f64,
+    mut read_answer: impl FnMut(&Driver) -> Result<(AnswerReport, bool), ApiError> + Send + 'static,
+) -> Result<Json<AnswerReport>, ApiError> {
     loop {
-        let name = stage.clone();
-        let read_answer = move |driver: &mut Driver| {
-            (report_stage(driver, &name), token.and_then(|token| driver.agent.get_fresh_round(token)))
-        };
-        let (answer, fresh_round) = handle.call_driver(read_answer).await?;
-        first_round = first_round.or(fresh_round);
-        let answer = answer?;
-        // An answer that settled during this call counts, even if the next round has already replaced it.
-        let candidate = match &answer.last_settled {
-            Some(settled) if answer.last_settled != outdated_answer => settled,
-            _ => &answer,
-        };
-        if candidate.is_settled()
-            && first_round.is_some_and(|first| candidate.round >= first.0.max(min_round))
-        {
-            return Ok(Json(candidate.clone()));
+        let result;
+        (result, read_answer) = handle.call_driver(move |driver| (read_answer(driver), read_answer)).await?;
+        let (answer, is_accepted) = result?;
+        if is_accepted {
+            return Ok(Json(answer));
         }
-        match tokio::time::timeout_at(deadline, handle.wait_for_change()).await {
-            Ok(result) => result?,
-            Err(_) => {
-                let cause =
-                    answer.explanation.as_deref().unwrap_or("The settled answer is of an earlier round.");
-                let message = format!("stage {stage} did not settle within {timeout_s} s. {cause}");
-                return Err(
-                    ApiError::new(StatusCode::GATEWAY_TIMEOUT, "wait_timeout", message).with_answer(answer)
-                );
-            }
-        }
+        let Ok(result) = tokio::time::timeout_at(deadline, handle.wait_for_change()).await else {
+            let cause = answer.explanation.as_deref().unwrap_or("The settled answer is of an earlier round.");
+            let message = format!("stage {} did not settle within {timeout_s} s. {cause}", answer.stage);
+            return Err(
+                ApiError::new(StatusCode::GATEWAY_TIMEOUT, "wait_timeout", message).with_answer(answer)
+            );
+        };
+        result?;
     }
+}
+
+/// Read every stage's answer in the binding round of the current cycle.
+#[utoipa::path(get, path = "/v1/binding", responses((status = 200, description = "The answers", body = AnswerList)))]
+async fn list_binding_answers(State(handle): State<AgentHandle>) -> Result<Json<AnswerList>, ApiError> {
+    let report_list = |driver: &mut Driver| AnswerList {
+        device: DeviceName::from_node(driver.get_mesh(), driver.get_node()),
+        answers: driver
+            .agent
+            .get_answers()
+            .iter()
+            .map(|answer| report_binding_answer(driver, answer))
+            .collect(),
+    };
+    Ok(Json(handle.call_driver(report_list).await?))
+}
+
+/// Read one stage's answer in the binding round of the current cycle.
+#[utoipa::path(get, path = "/v1/binding/{stage}", params(("stage" = String, Path)), responses(
+    (status = 200, description = "The answer; it is partial while that round is unknown", body = AnswerReport),
+    (status = 404, description = "Unknown stage", body = ErrorReport),
+))]
+async fn get_binding_answer(
+    State(handle): State<AgentHandle>,
+    stage: Result<Path<String>, PathRejection>,
+) -> Result<Json<AnswerReport>, ApiError> {
+    let Path(stage) = stage?;
+    handle.call_driver(move |driver| report_binding_stage(driver, &stage)).await?.map(Json)
+}
+
+/// Wait for one stage's settled answer in the binding round of the cycle that is then current.
+#[utoipa::path(post, path = "/v1/binding/{stage}/wait", params(("stage" = String, Path), BindingWaitOptions), responses(
+    (status = 200, description = "A settled answer with `binding_cycle`", body = AnswerReport),
+    (status = "4XX", description = "Unknown stage or invalid option", body = ErrorReport),
+    (status = 504, description = "Timed out; `answer` is the current binding answer", body = ErrorReport),
+))]
+async fn wait_for_binding_answer(
+    State(handle): State<AgentHandle>,
+    stage: Result<Path<String>, PathRejection>,
+    options: Result<Query<BindingWaitOptions>, QueryRejection>,
+) -> Result<Json<AnswerReport>, ApiError> {
+    let (Path(stage), Query(BindingWaitOptions { timeout_s, min_cycle })) = (stage?, options?);
+    let read_answer = move |driver: &Driver| {
+        let answer = report_binding_stage(driver, &stage)?;
+        let is_accepted = answer.is_settled() && answer.binding_cycle >= Some(min_cycle);
+        Ok((answer, is_accepted))
+    };
+    wait_until_accepted(handle, compute_deadline(timeout_s)?, timeout_s, read_answer).await
 }
 
 /// Stream answers as server-sent events named `answer`: every current answer, and then each change.

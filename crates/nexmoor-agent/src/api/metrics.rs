@@ -1,5 +1,7 @@
 //! Prometheus metrics. They are built at each scrape, so they cost nothing in between.
 
+use std::sync::atomic::Ordering;
+
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
@@ -23,14 +25,15 @@ pub(super) fn build_routes() -> Routes {
 async fn get_metrics(State(handle): State<AgentHandle>) -> Result<impl IntoResponse, ApiError> {
     let (status, counters) = handle.call_driver(|driver| (report_status(driver), driver.counters)).await?;
     let registry = Registry::new();
-    let text = add_counters(&registry, &counters)
+    let reply_counts = handle.reply_counts.each_ref().map(|count| count.load(Ordering::Relaxed));
+    let text = add_counters(&registry, &counters, reply_counts)
         .and_then(|()| add_gauges(&registry, &status))
         .and_then(|()| TextEncoder::new().encode_to_string(&registry.gather()))
         .map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", error.to_string()))?;
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
 }
 
-fn add_counters(registry: &Registry, counters: &Counters) -> prometheus::Result<()> {
+fn add_counters(registry: &Registry, counters: &Counters, reply_counts: [u64; 3]) -> prometheus::Result<()> {
     let add_counter = |name: &str, help: &str, labels: &[&str]| {
         let counter = CounterVec::new(Opts::new(name, help).namespace("nexmoor"), labels)?;
         registry.register(Box::new(counter.clone())).map(|()| counter)
@@ -54,7 +57,7 @@ fn add_counters(registry: &Registry, counters: &Counters) -> prometheus::Result<
         add_counter(name, help, &[])?.with_label_values::<&str>(&[]).inc_by(value);
     }
     let submissions = add_counter("submissions_total", "Valid submissions, by outcome", &["outcome"])?;
-    for (outcome, count) in ["acknowledged", "stored", "write_failed"].into_iter().zip(counters.receipts) {
+    for (outcome, count) in ["acknowledged", "stored", "write_failed"].into_iter().zip(reply_counts) {
         submissions.with_label_values(&[outcome]).inc_by(count as f64);
     }
     Ok(())
@@ -70,6 +73,12 @@ fn add_gauges(registry: &Registry, status: &StatusReport) -> prometheus::Result<
         ("uptime_seconds", "Time since the agent started", status.uptime_s),
         ("manifest_version", "The version of the manifest in use", status.manifest_version.into()),
         ("round", "The current round", status.round as f64),
+        (
+            "input_age_seconds",
+            "The age of the stored input, or +Inf",
+            status.input_age_s.unwrap_or(f64::INFINITY),
+        ),
+        ("problems", "The problems that the status lists", status.problems.len() as f64),
         ("catching_up", "1 while the agent recovers its state", status.is_catching_up.into()),
         ("in_contact", "1 while submissions are acknowledged", status.is_in_contact.into()),
         (
@@ -86,13 +95,16 @@ fn add_gauges(registry: &Registry, status: &StatusReport) -> prometheus::Result<
     ] {
         add_gauge(name, help, &[])?.with_label_values::<&str>(&[]).set(value);
     }
-    let stage_gauges: [Gauge<AnswerReport>; 6] = [
+    let stage_gauges: [Gauge<AnswerReport>; 7] = [
         ("answer_settled", "1 if the answer is settled", |answer| answer.is_settled().into()),
         ("answer_round", "The answer's round", |answer| answer.round as f64),
         ("answer_contributors", "Devices whose inputs count", |answer| answer.contributor_count.into()),
         ("answer_excluded_devices", "Devices caught sending garbage", |answer| answer.excluded.len() as f64),
         ("answer_missing_devices", "Devices that the round waits for", |answer| answer.missing.len() as f64),
-        ("answer_absent_devices", "Devices that the round went on without", |answer| {
+        ("answer_suspended_devices", "Devices whose inputs are dropped", |answer| {
+            answer.suspended.len() as f64
+        }),
+        ("answer_absent_devices", "Silent devices whose inputs still count", |answer| {
             answer.absent.len() as f64
         }),
     ];

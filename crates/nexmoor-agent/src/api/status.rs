@@ -8,19 +8,42 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use nexmoor_core::crypto::Digest;
-use nexmoor_core::{Instant, Mesh};
+use nexmoor_core::manifest::{Committee, Configuration};
+use nexmoor_core::{Instant, Mesh, NodeId};
 use utoipa_axum::routes;
 
 use super::answers::report_answers;
 use super::{ApiError, Routes};
 use crate::DeviceName;
 use crate::driver::Driver;
-use crate::explanation::find_problems;
 use crate::handle::AgentHandle;
-use crate::types::{MeshReport, NeighborReport, ParameterReport, StatusReport, WorkflowReport};
+use crate::problems::find_problems;
+use crate::types::{
+    CommitteeReport, CommitteeRole, MeshReport, NeighborReport, ParameterReport, StatusReport, WorkflowReport,
+};
 
 pub(super) fn build_routes() -> Routes {
     Routes::new().routes(routes!(get_status)).routes(routes!(get_workflow)).routes(routes!(get_mesh))
+}
+
+fn report_committee(mesh: &Mesh, role: CommitteeRole, committee: &Committee) -> CommitteeReport {
+    CommitteeReport {
+        role,
+        members: DeviceName::from_nodes(mesh, &committee.members),
+        quorum: committee.quorum,
+    }
+}
+
+/// Reports the committees of which `node` is a member.
+fn report_memberships(mesh: &Mesh, configuration: &Configuration, node: NodeId) -> Vec<CommitteeReport> {
+    let roots = configuration.roots.iter().map(|root| (CommitteeRole::Root, root));
+    let regions = configuration.regions.iter().map(|terms| (CommitteeRole::Replicas, &terms[0].committee));
+    let committees =
+        [(CommitteeRole::Council, &configuration.council)].into_iter().chain(roots).chain(regions);
+    committees
+        .filter(|(_, committee)| committee.contains(node))
+        .map(|(role, committee)| report_committee(mesh, role, committee))
+        .collect()
 }
 
 pub(super) fn report_status(driver: &Driver) -> StatusReport {
@@ -52,6 +75,9 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         reduced_frame_bytes: Some(neighbor.link.max_frame_bytes)
             .filter(|limit| *limit < mesh.get_manifest().radio.max_frame_bytes.into()),
     });
+    let suspects = status.neighbors.iter().filter(|neighbor| neighbor.has_sent_corrupt_data);
+    let has_replicas = mesh.get_policy().input_replicas > 0;
+    let term = status.configuration.get_terms(mesh, mesh.get_node_region(driver.get_node())).first();
     let mut report = StatusReport {
         device: DeviceName::from_node(mesh, driver.get_node()),
         release: env!("CARGO_PKG_VERSION").into(),
@@ -64,7 +90,17 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         is_in_contact: status.is_in_contact,
         input: status.input.map(|values| field_names.zip(values).collect()),
         parameters: parameters.collect(),
-        suspects: DeviceName::from_nodes(mesh, &[]),
+        input_age_s: status.input_age.map(|age| age.as_secs_f64()),
+        stored_version: status.stored_version.map(Into::into),
+        acknowledged_version: if has_replicas { status.acknowledged_version } else { status.stored_version }
+            .map(Into::into),
+        refused_inputs: driver.submissions.refused_inputs.clone(),
+        suspension: status.suspension.map(Into::into),
+        replicas: term
+            .filter(|_| has_replicas)
+            .map(|term| report_committee(mesh, CommitteeRole::Replicas, &term.committee)),
+        committees: report_memberships(mesh, &status.configuration, driver.get_node()),
+        suspects: suspects.map(|neighbor| DeviceName::from_node(mesh, neighbor.node)).collect(),
         neighbors: neighbors.collect(),
         pending_bytes: status.pending_bytes,
         is_airtime_exhausted: status.pending_bytes > 0
@@ -73,7 +109,8 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         answers: report_answers(driver),
         problems: Vec::new(),
     };
-    report.problems = find_problems(&report);
+    report.problems =
+        find_problems(&report, &mesh.get_manifest().workflow, driver.submissions.is_input_superseded);
     report
 }
 

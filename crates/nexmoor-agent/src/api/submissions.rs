@@ -1,97 +1,172 @@
-//! Submits inputs and parameters. A 2xx reply is sent only after the value is durable.
+//! Submits inputs, parameters and suspensions. A 202 follows the local write, and a 200 the mesh's acknowledgment.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use nexmoor_core::Mesh;
 use nexmoor_core::agent::{Receipt, Ticket};
-use nexmoor_core::crypto::SoftwareVerifier;
-use nexmoor_core::input::{InputError, SignedParameter};
+use nexmoor_core::crypto::{Digest, Signature, SoftwareVerifier};
+use nexmoor_core::input::{InputError, SignedParameter, SignedSuspension};
 use nexmoor_core::manifest::InputField;
 use serde_json::{Map, Value};
+use tokio::time::Instant;
 use utoipa_axum::routes;
 
-use super::extract::JsonBody;
+use super::extract::{JsonBody, compute_deadline};
 use super::{ApiError, Routes};
 use crate::driver::Driver;
 use crate::handle::{AgentHandle, Stopping};
-use crate::types::{ErrorReport, ParameterRequest, SubmissionReceipt, SubmissionReport};
+use crate::types::{
+    ErrorReport, ParameterRequest, SubmissionOptions, SubmissionReceipt, SubmissionReport, SuspensionRequest,
+};
 
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Caps the default `timeout_s` below the clients' default timeout of 35 s.
+const MAX_DEFAULT_TIMEOUT: Duration = Duration::from_secs(25);
 
+type Options = Result<Query<SubmissionOptions>, QueryRejection>;
 type Reply = Result<(StatusCode, Json<SubmissionReport>), ApiError>;
 
 pub(super) fn build_routes() -> Routes {
-    Routes::new().routes(routes!(submit_input)).routes(routes!(submit_parameter))
+    Routes::new()
+        .routes(routes!(submit_input, delete_input))
+        .routes(routes!(submit_parameter))
+        .routes(routes!(submit_suspension))
 }
 
 /// Submit this device's input, with one number for each field of the workflow.
-#[utoipa::path(post, path = "/v1/input", request_body = std::collections::HashMap<String, f64>, responses(
-    (status = 200, description = "Durable and acknowledged", body = SubmissionReport),
-    (status = 202, description = "Durable, but the device is out of contact", body = SubmissionReport),
-    (status = "4XX", description = "Invalid; the previous input stays", body = ErrorReport),
+#[utoipa::path(post, path = "/v1/input", request_body = std::collections::HashMap<String, f64>,
+    params(SubmissionOptions), responses(
+    (status = 200, description = "Acknowledged", body = SubmissionReport),
+    (status = 202, description = "Stored at this device, and still replicating", body = SubmissionReport),
+    (status = "4XX", description = "Invalid; the previous value stays", body = ErrorReport),
     (status = "5XX", description = "Not confirmed as durable", body = ErrorReport),
 ))]
 async fn submit_input(
     State(handle): State<AgentHandle>,
-    JsonBody(input): JsonBody<Map<String, Value>>,
+    options: Options,
+    body: Result<JsonBody<Map<String, Value>>, ApiError>,
 ) -> Reply {
-    wait_for_receipt(&handle, move |driver| {
-        let values = order_input_values(&driver.get_mesh().get_manifest().workflow.inputs, &input)?;
-        Ok(driver.agent.submit_input(driver.get_now(), &values)?)
+    wait_for_receipt(handle, options, move |driver| {
+        let result = body.and_then(|JsonBody(input)| {
+            let values = order_input_values(&driver.get_mesh().get_manifest().workflow.inputs, &input)?;
+            Ok(driver.agent.submit_input(driver.get_now(), &values)?)
+        });
+        driver.submissions.record_input(result.as_ref().err().map(|error| error.get_report().error.as_str()));
+        result
+    })
+    .await
+}
+
+/// Withdraw this device's input, so that the device does not contribute until its next one.
+#[utoipa::path(delete, path = "/v1/input", params(SubmissionOptions), responses(
+    (status = 200, description = "Acknowledged", body = SubmissionReport),
+    (status = 202, description = "Stored at this device, and still replicating", body = SubmissionReport),
+    (status = "4XX", description = "Invalid; the previous value stays", body = ErrorReport),
+    (status = "5XX", description = "Not confirmed as durable", body = ErrorReport),
+))]
+async fn delete_input(State(handle): State<AgentHandle>, options: Options) -> Reply {
+    wait_for_receipt(handle, options, |driver| {
+        driver.submissions.is_input_superseded = false;
+        Ok(driver.agent.delete_input(driver.get_now()))
     })
     .await
 }
 
 /// Submit an operator-signed parameter for the whole mesh.
-#[utoipa::path(post, path = "/v1/parameters", request_body = ParameterRequest, responses(
-    (status = 200, description = "Durable and acknowledged", body = SubmissionReport),
-    (status = 202, description = "Durable, but the device is out of contact", body = SubmissionReport),
+#[utoipa::path(post, path = "/v1/parameters", request_body = ParameterRequest, params(SubmissionOptions), responses(
+    (status = 200, description = "Acknowledged", body = SubmissionReport),
+    (status = 202, description = "Stored at this device, and still replicating", body = SubmissionReport),
     (status = "4XX", description = "Invalid; the previous value stays", body = ErrorReport),
     (status = "5XX", description = "Not confirmed as durable", body = ErrorReport),
 ))]
 async fn submit_parameter(
     State(handle): State<AgentHandle>,
+    options: Options,
     JsonBody(parameter): JsonBody<ParameterRequest>,
 ) -> Reply {
-    wait_for_receipt(&handle, move |driver| {
+    wait_for_receipt(handle, options, move |driver| {
         let parameter = SignedParameter::from(parameter);
-        refuse_during_rotation(driver, &parameter)?;
+        let digest = SignedParameter::compute_digest(&parameter.name, parameter.version, parameter.value);
+        refuse_during_rotation(driver, digest, &parameter.signature)?;
         Ok(driver.agent.submit_parameter(driver.get_now(), parameter)?)
     })
     .await
 }
 
-/// Refuses a parameter whose key is valid under only one of the running and the pending manifest. The switch would
+/// Submit the complete operator-signed list of suspended devices.
+#[utoipa::path(post, path = "/v1/suspension", request_body = SuspensionRequest, params(SubmissionOptions), responses(
+    (status = 200, description = "Acknowledged", body = SubmissionReport),
+    (status = 202, description = "Stored at this device, and still replicating", body = SubmissionReport),
+    (status = "4XX", description = "Invalid; the previous value stays", body = ErrorReport),
+    (status = "5XX", description = "Not confirmed as durable", body = ErrorReport),
+))]
+async fn submit_suspension(
+    State(handle): State<AgentHandle>,
+    options: Options,
+    JsonBody(suspension): JsonBody<SuspensionRequest>,
+) -> Reply {
+    wait_for_receipt(handle, options, move |driver| {
+        let suspension = SignedSuspension::from(suspension);
+        let digest = SignedSuspension::compute_digest(suspension.version, &suspension.devices);
+        refuse_during_rotation(driver, digest, &suspension.signature)?;
+        Ok(driver.agent.submit_suspension(driver.get_now(), suspension)?)
+    })
+    .await
+}
+
+/// Refuses a signature that is valid under only one of the running and the pending manifest. The switch would
 /// drop a value of the former key after its acknowledgment.
-fn refuse_during_rotation(driver: &Driver, parameter: &SignedParameter) -> Result<(), ApiError> {
-    let digest = SignedParameter::compute_digest(&parameter.name, parameter.version, parameter.value);
-    let is_valid = |mesh: &Mesh| {
-        mesh.get_manifest().verify_daily_signature(digest, &parameter.signature, &SoftwareVerifier)
-    };
+fn refuse_during_rotation(driver: &Driver, digest: Digest, signature: &Signature) -> Result<(), ApiError> {
+    let is_valid =
+        |mesh: &Mesh| mesh.get_manifest().verify_daily_signature(digest, signature, &SoftwareVerifier);
     if driver.fleet.get_pending_mesh().is_some_and(|pending| is_valid(pending) != is_valid(driver.get_mesh()))
     {
-        let message = "the keys are being rotated; submit the parameter with the new key after the switch";
+        let message = "the keys are being rotated; submit the value with the new key after the switch";
         return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "busy", message));
     }
     Ok(())
 }
 
 async fn wait_for_receipt(
-    handle: &AgentHandle,
+    mut handle: AgentHandle,
+    options: Options,
     submit_value: impl FnOnce(&mut Driver) -> Result<Ticket, ApiError> + Send + 'static,
 ) -> Reply {
-    let receiver = handle
-        .call_driver(|driver| submit_value(driver).map(|ticket| driver.watch_submission(ticket)))
-        .await??;
-    let Ok(receipt) = tokio::time::timeout(WRITE_TIMEOUT, receiver).await else {
+    let (start, deadline) = (Instant::now(), options?.timeout_s.map(compute_deadline).transpose()?);
+    let start_submission = |driver: &mut Driver| {
+        let ticket = submit_value(driver)?;
+        Ok::<_, ApiError>((
+            driver.submissions.watch_ticket(ticket),
+            driver.agent.get_acknowledgment_timeout(),
+        ))
+    };
+    let (mut receipts, default_timeout) = handle.call_driver(start_submission).await??;
+    let deadline = deadline.unwrap_or(start + default_timeout.min(MAX_DEFAULT_TIMEOUT));
+    let Ok(is_stored) = tokio::time::timeout(WRITE_TIMEOUT, receipts.is_stored).await else {
         let message =
             format!("the write did not finish within {WRITE_TIMEOUT:?}; the value may still be stored");
         return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "write_timeout", message));
     };
-    let (status, receipt, message) = match receipt.map_err(|_| Stopping)? {
+    let receipt = match is_stored.map_err(|_| Stopping)? {
+        false => Receipt::WriteFailed,
+        // An expired timer would still wait for the runtime's next tick.
+        true if deadline <= Instant::now() => {
+            receipts.acknowledgment.try_recv().map_or(Receipt::Stored, |()| Receipt::Acknowledged)
+        }
+        true => tokio::select! {
+            biased;
+            Ok(()) = receipts.acknowledgment => Receipt::Acknowledged,
+            () = tokio::time::sleep_until(deadline) => Receipt::Stored,
+            () = handle.wait_for_shutdown() => Receipt::Stored,
+        },
+    };
+    handle.reply_counts[receipt as usize].fetch_add(1, Ordering::Relaxed);
+    let (status, receipt, message) = match receipt {
         Receipt::Acknowledged => (
             StatusCode::OK,
             SubmissionReceipt::Acknowledged,
@@ -100,7 +175,7 @@ async fn wait_for_receipt(
         Receipt::Stored => (
             StatusCode::ACCEPTED,
             SubmissionReceipt::Stored,
-            "saved, but the device is out of contact, so it counts only once contact returns",
+            "stored at this device and not yet acknowledged; the next round that reaches the device counts it",
         ),
         Receipt::WriteFailed => {
             let cause = handle.call_driver(|driver| driver.storage.write_error.clone()).await?;
@@ -151,9 +226,10 @@ impl From<InputError> for ApiError {
             InputError::OutOfRange { field, .. } | InputError::ExceedsField { field, .. } => {
                 Self::new(INVALID, "out_of_range", message).with_field(field)
             }
-            InputError::FieldCount { .. } | InputError::SuspensionTooLarge => {
-                Self::new(INVALID, "missing_field", message)
+            InputError::SuspensionTooLarge => {
+                Self::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message)
             }
+            InputError::FieldCount { .. } => Self::new(INVALID, "missing_field", message),
             InputError::UnknownParameter(name) => {
                 Self::new(INVALID, "unknown_parameter", message).with_field(name)
             }

@@ -10,6 +10,9 @@ use utoipa::{IntoParams, ToSchema};
 use super::DeviceName;
 use crate::explanation::explain_reason;
 
+/// Stages state an unbounded error as `f64::MAX`, possibly divided by a value.
+const MAX_ERROR_BOUND: f64 = 1e100;
+
 /// A stage's value: a number if it has one element, and an array otherwise.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(untagged)]
@@ -66,10 +69,14 @@ pub struct AnswerReport {
     pub detail: Option<String>,
     /// The best value available.
     pub value: Option<AnswerValue>,
-    /// A bound on the relative error of `value` over the contributors.
+    /// A bound on the relative error of `value` over the contributors, or null if there is none.
     pub error_bound: Option<f64>,
     /// The round that the answer belongs to.
     pub round: u64,
+    /// The cycle whose binding round this is, in periods since the Unix epoch, or null for any other round.
+    pub binding_cycle: Option<u64>,
+    /// The Unix time at which the round began to fix its inputs, rounded down.
+    pub inputs_fixed_unix_s: Option<u64>,
     /// The number of devices whose inputs count.
     pub contributor_count: u32,
     /// The method that computed `value`.
@@ -78,8 +85,11 @@ pub struct AnswerReport {
     pub excluded: Vec<DeviceName>,
     /// The devices that the round still waits for.
     pub missing: Vec<DeviceName>,
-    /// The devices that the round went on without.
+    /// The devices that were silent. Their inputs were read from their replicas, and count.
     pub absent: Vec<DeviceName>,
+    /// The devices whose inputs the operator or `absence_timeout` has dropped.
+    #[serde(default)]
+    pub suspended: Vec<DeviceName>,
     /// The value of each parameter in this round.
     pub parameters: IndexMap<String, Option<f64>>,
     /// The hash of the records that the answer rests on.
@@ -107,13 +117,16 @@ impl AnswerReport {
             remedy: explanation.map(|explanation| explanation.remedy.into()),
             detail: answer.detail.clone(),
             value: answer.value.as_deref().and_then(AnswerValue::from_elements),
-            error_bound: answer.error_bound.filter(|bound| bound.is_finite()),
+            error_bound: answer.error_bound.filter(|bound| *bound < MAX_ERROR_BOUND),
             round: answer.round.0,
+            binding_cycle: answer.binding_cycle,
+            inputs_fixed_unix_s: answer.inputs_fixed_at.map(|time| time.as_secs()),
             contributor_count: answer.contributor_count,
             method: answer.method.map(Into::into),
             excluded: DeviceName::from_nodes(mesh, &answer.excluded),
             missing: DeviceName::from_nodes(mesh, &answer.missing),
             absent: DeviceName::from_nodes(mesh, &answer.absent),
+            suspended: DeviceName::from_nodes(mesh, &answer.suspended),
             parameters: parameters.collect(),
             records_digest: answer.records_digest.map(|digest| digest.to_string()),
             last_settled: None,
@@ -157,5 +170,23 @@ impl WaitOptions {
 impl Default for WaitOptions {
     fn default() -> Self {
         Self { timeout_s: 60.0, fresh: false, min_round: 0 }
+    }
+}
+
+/// Which binding round to wait for, and for how long.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct BindingWaitOptions {
+    /// The timeout in seconds.
+    #[param(default = 60, minimum = 0, maximum = 3600)]
+    pub timeout_s: f64,
+    /// Accepts no `binding_cycle` below this one.
+    pub min_cycle: u64,
+}
+
+impl Default for BindingWaitOptions {
+    fn default() -> Self {
+        Self { timeout_s: WaitOptions::default().timeout_s, min_cycle: 0 }
     }
 }

@@ -59,8 +59,10 @@ pub struct WorkflowReport {
     pub schedule_offset_s: f64,
     /// The scheduled round starts this long into each cycle.
     pub input_window_s: f64,
-    /// How long a missing device is waited for, or null for no timeout.
+    /// The time after which a silent device is suspended, or null for never.
     pub absence_timeout_s: Option<f64>,
+    /// The age after which an input no longer counts, or null for no limit.
+    pub max_input_age_s: Option<f64>,
     /// How weak devices label their answers.
     #[schema(value_type = String)]
     pub weak_nodes: WeakNodePolicy,
@@ -140,6 +142,7 @@ impl WorkflowReport {
             schedule_offset_s: policy.schedule_offset.as_secs_f64(),
             input_window_s: policy.input_window.as_secs_f64(),
             absence_timeout_s: policy.absence_timeout.map(|timeout| timeout.as_secs_f64()),
+            max_input_age_s: policy.max_input_age.map(|age| age.as_secs_f64()),
             weak_nodes: policy.weak_nodes,
         }
     }

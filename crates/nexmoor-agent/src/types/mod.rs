@@ -12,7 +12,7 @@ pub use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub use self::answer::{AnswerList, AnswerReport, AnswerValue, WaitOptions};
+pub use self::answer::{AnswerList, AnswerReport, AnswerValue, BindingWaitOptions, WaitOptions};
 pub use self::device_name::DeviceName;
 pub use self::mesh::{DeviceReport, FieldReport, LinkReport, MeshReport, StageReport, WorkflowReport};
 pub(crate) use self::pubsub::parse_json_text;
@@ -20,8 +20,13 @@ pub use self::pubsub::{
     DeliveryReport, PublicationReport, ReadOptions, SubscriptionReport, TagList, TagReport, ValueEncoding,
     VersionReport,
 };
-pub use self::status::{NeighborReport, ParameterReport, Problem, StatusReport, StorageReport};
-pub use self::submission::{ParameterRequest, SubmissionReceipt, SubmissionReport};
+pub use self::status::{
+    CommitteeReport, CommitteeRole, NeighborReport, ParameterReport, Problem, RefusalReport, StatusReport,
+    StorageReport,
+};
+pub use self::submission::{
+    ParameterRequest, SubmissionOptions, SubmissionReceipt, SubmissionReport, SuspensionRequest,
+};
 pub use self::update::{ManifestReport, UpdateReport};
 
 /// The body of every 4xx and 5xx response.

@@ -4,7 +4,7 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{AnswerReport, DeviceName, UpdateReport};
+use super::{AnswerReport, DeviceName, SuspensionRequest, UpdateReport, VersionReport};
 
 /// A snapshot of one agent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -19,19 +19,34 @@ pub struct StatusReport {
     pub update: Option<UpdateReport>,
     /// The seconds since the agent started.
     pub uptime_s: f64,
-    /// The current round.
+    /// The latest round that is known to be decided.
     pub round: u64,
     /// The incarnation of this boot.
     pub incarnation: u64,
-    /// Whether the agent is still recovering its state from its neighbors.
+    /// Whether the agent is still recovering its state from its replicas.
     pub is_catching_up: bool,
     /// Whether submissions are acknowledged rather than only stored.
     pub is_in_contact: bool,
     /// The latest stored input.
     pub input: Option<IndexMap<String, f64>>,
+    /// The seconds since `input` was submitted, to within one second.
+    pub input_age_s: Option<f64>,
+    /// The version of the latest stored input or deletion. It gets one only once the agent has caught up.
+    pub stored_version: Option<VersionReport>,
+    /// The version of the latest acknowledged input or deletion.
+    pub acknowledged_version: Option<VersionReport>,
+    /// The inputs that were refused since the latest valid one or the agent's start.
+    pub refused_inputs: Option<RefusalReport>,
+    /// The latest stored list of suspended devices.
+    pub suspension: Option<SuspensionRequest>,
+    /// The committee that holds this device's input, or null with `input_replicas = 0`.
+    pub replicas: Option<CommitteeReport>,
+    /// The committees of which this device is a member.
+    #[serde(default)]
+    pub committees: Vec<CommitteeReport>,
     /// The latest stored parameters.
     pub parameters: Vec<ParameterReport>,
-    /// The devices that a neighbor accuses of sending garbage.
+    /// The neighbors that this device accuses of sending garbage.
     pub suspects: Vec<DeviceName>,
     /// The radio neighbors.
     pub neighbors: Vec<NeighborReport>,
@@ -46,6 +61,38 @@ pub struct StatusReport {
     pub answers: Vec<AnswerReport>,
     /// The faults of this device and its links. The answers explain themselves.
     pub problems: Vec<Problem>,
+}
+
+/// Consecutive refused inputs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RefusalReport {
+    /// Their number.
+    pub count: u64,
+    /// Why the latest was refused.
+    pub last_error: String,
+}
+
+/// The job of a committee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum CommitteeRole {
+    /// Decides rounds and configurations.
+    Council,
+    /// Combines the regions' values.
+    Root,
+    /// Stores the inputs of one region, and computes its values.
+    Replicas,
+}
+
+/// One committee.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CommitteeReport {
+    /// Its job.
+    pub role: CommitteeRole,
+    /// Its members.
+    pub members: Vec<DeviceName>,
+    /// The number of members that must be reachable.
+    pub quorum: u8,
 }
 
 /// A stored parameter.

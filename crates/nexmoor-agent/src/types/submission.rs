@@ -1,9 +1,11 @@
-//! Submitted parameters, and the reply to any submission.
+//! Submitted parameters and suspensions, and the reply to any submission.
 
 use nexmoor_core::crypto::Signature;
-use nexmoor_core::input::SignedParameter;
+use nexmoor_core::input::{SignedParameter, SignedSuspension};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
+
+use super::DeviceName;
 
 /// An operator-signed parameter value.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -33,13 +35,53 @@ impl From<ParameterRequest> for SignedParameter {
     }
 }
 
+/// The complete operator-signed list of suspended devices.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SuspensionRequest {
+    /// It must exceed the version that the agent stores.
+    pub version: u64,
+    /// The suspended devices. All others are resumed.
+    pub devices: Vec<DeviceName>,
+    /// The operator's Ed25519 signature, as 128 hexadecimal digits.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub signature: [u8; 64],
+}
+
+impl From<SignedSuspension> for SuspensionRequest {
+    fn from(SignedSuspension { version, devices, signature }: SignedSuspension) -> Self {
+        Self {
+            version,
+            devices: devices.into_iter().map(DeviceName).collect(),
+            signature: signature.to_bytes(),
+        }
+    }
+}
+
+impl From<SuspensionRequest> for SignedSuspension {
+    fn from(SuspensionRequest { version, devices, signature }: SuspensionRequest) -> Self {
+        let devices = devices.into_iter().map(|name| name.0).collect();
+        Self { version, devices, signature: Signature::from_bytes(&signature) }
+    }
+}
+
+/// How long a submission waits for its acknowledgment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SubmissionOptions {
+    /// The seconds until the reply is 202. With 0, it follows the local write. The default grows with the mesh, up to 25.
+    #[param(minimum = 0, maximum = 3600)]
+    pub timeout_s: Option<f64>,
+}
+
 /// What a durable submission guarantees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SubmissionReceipt {
     /// HTTP 200: every round that begins from now on reflects the value.
     Acknowledged,
-    /// HTTP 202: the device is out of contact, so the value counts only once contact returns.
+    /// HTTP 202: the value survives a crash, and the next round that reaches the device counts it.
     Stored,
 }
 

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::time::Instant;
 
-use nexmoor_agent::types::{AnswerList, AnswerReport, WaitOptions};
+use nexmoor_agent::types::{AnswerList, AnswerReport, BindingWaitOptions, WaitOptions};
 use nexmoor_agent::{Client, ClientError, DeviceName};
 
 use super::connection::ConnectionArguments;
@@ -21,6 +21,9 @@ pub(super) struct Arguments {
     /// Start a round, and wait for a settled answer of a round that began after this call
     #[arg(long)]
     fresh: bool,
+    /// Use the binding round of the current cycle, on which alone a resource may be handed out
+    #[arg(long, conflicts_with = "fresh")]
+    binding: bool,
     /// The timeout of --wait and --fresh
     #[arg(long, value_name = "SECONDS", default_value_t = WaitOptions::default().timeout_s)]
     timeout_s: f64,
@@ -42,9 +45,14 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
 
 /// Returns the requested answers, and whether a wait timed out.
 async fn read_answers(client: &Client, arguments: &Arguments) -> Result<(AnswerList, bool), ClientError> {
-    let mut list = client.list_answers().await?;
+    let mut list =
+        if arguments.binding { client.list_binding_answers().await? } else { client.list_answers().await? };
     if let Some(stage) = &arguments.stage {
-        list.answers = vec![client.get_answer(stage).await?];
+        list.answers = vec![if arguments.binding {
+            client.get_binding_answer(stage).await?
+        } else {
+            client.get_answer(stage).await?
+        }];
     }
     if !arguments.wait && !arguments.fresh {
         return Ok((list, false));
@@ -52,7 +60,13 @@ async fn read_answers(client: &Client, arguments: &Arguments) -> Result<(AnswerL
     let mut options = WaitOptions { timeout_s: arguments.timeout_s, fresh: arguments.fresh, min_round: 0 };
     let (start, mut has_timed_out) = (Instant::now(), false);
     for answer in &mut list.answers {
-        match client.wait_for_answer(&answer.stage, options).await {
+        let result = if arguments.binding {
+            let options = BindingWaitOptions { timeout_s: options.timeout_s, min_cycle: 0 };
+            client.wait_for_binding_answer(&answer.stage, options).await
+        } else {
+            client.wait_for_answer(&answer.stage, options).await
+        };
+        match result {
             Ok(settled) => *answer = settled,
             Err(ClientError::Refused { report, .. }) if report.answer.is_some() => {
                 if !std::mem::replace(&mut has_timed_out, true) {
@@ -91,15 +105,21 @@ pub(super) fn format_answer(answer: &AnswerReport) -> String {
         answer.round,
         answer.contributor_count
     );
+    if let Some(cycle) = answer.binding_cycle {
+        let _ = write!(text, ", binding for cycle {cycle}");
+    }
     if let (Some(error_bound), Some(method)) = (answer.error_bound, &answer.method) {
         // The factor makes up for rounding to two digits, which could otherwise lower the bound.
         let _ = write!(text, ", relative error at most {:.1e}, method {method}", error_bound * 1.05);
     }
     let mut details: Vec<_> =
         [&answer.explanation, &answer.detail, &answer.remedy].into_iter().flatten().cloned().collect();
-    for (name, devices) in
-        [("missing", &answer.missing), ("absent", &answer.absent), ("excluded", &answer.excluded)]
-    {
+    for (name, devices) in [
+        ("missing", &answer.missing),
+        ("absent", &answer.absent),
+        ("excluded", &answer.excluded),
+        ("suspended", &answer.suspended),
+    ] {
         details.extend((!devices.is_empty()).then(|| format!("{name}: {}", format_devices(devices))));
     }
     if let Some(settled) = &answer.last_settled {

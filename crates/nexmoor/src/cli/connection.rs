@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context as _;
 use nexmoor_agent::types::{SubmissionReceipt, SubmissionReport};
@@ -48,10 +49,37 @@ impl ConnectionArguments {
     }
 }
 
-/// Prints the reply to a submission. Only an acknowledgment is a success.
-pub(super) fn print_submission(report: &SubmissionReport, context: &Context) -> anyhow::Result<Outcome> {
-    context.print_result(report, || report.message.clone())?;
-    Ok(if report.receipt == SubmissionReceipt::Acknowledged { Outcome::Success } else { Outcome::Unmet })
+#[derive(clap::Args)]
+pub(super) struct AcknowledgmentArguments {
+    /// How long to wait for the mesh's acknowledgment [default: by the size of the mesh, at most 25]
+    #[arg(long, value_name = "SECONDS")]
+    timeout_s: Option<f64>,
+    /// Succeed once the agent has stored the value, without waiting for the acknowledgment
+    #[arg(long, conflicts_with = "timeout_s")]
+    no_wait: bool,
+}
+
+impl AcknowledgmentArguments {
+    pub fn configure_client(&self, client: Client) -> anyhow::Result<Client> {
+        let Some(timeout_s) = self.timeout_s.or(self.no_wait.then_some(0.0)) else { return Ok(client) };
+        let timeout =
+            Duration::try_from_secs_f64(timeout_s).with_context(|| format!("--timeout-s is {timeout_s}"))?;
+        Ok(client.with_acknowledgment_timeout(timeout))
+    }
+
+    /// Returns success for an acknowledgment, and under `--no-wait` for any receipt.
+    pub fn get_outcome(&self, report: &SubmissionReport) -> Outcome {
+        if self.no_wait || report.receipt == SubmissionReceipt::Acknowledged {
+            Outcome::Success
+        } else {
+            Outcome::Unmet
+        }
+    }
+
+    pub fn print_submission(&self, report: &SubmissionReport, context: &Context) -> anyhow::Result<Outcome> {
+        context.print_result(report, || report.message.clone())?;
+        Ok(self.get_outcome(report))
+    }
 }
 
 /// Parses `NAME=NUMBER`.

@@ -1,6 +1,6 @@
 //! `nexmoor status`: prints an agent's state and diagnosis.
 
-use nexmoor_agent::types::{AnswerReport, NeighborReport, StatusReport, UpdateReport};
+use nexmoor_agent::types::{AnswerReport, CommitteeReport, NeighborReport, StatusReport, UpdateReport};
 
 use super::answer::{format_answer, format_devices};
 use super::connection::ConnectionArguments;
@@ -36,17 +36,32 @@ fn format_neighbor(neighbor: &NeighborReport) -> String {
     }
 }
 
+fn format_input(status: &StatusReport) -> String {
+    let values = format_list(status.input.iter().flatten().map(|(field, value)| format!("{field}={value}")));
+    let Some(age_s) = status.input_age_s else { return values };
+    let is_acknowledged =
+        status.stored_version.is_some() && status.stored_version == status.acknowledged_version;
+    format!("{values} ({}, {age_s:.0} s old)", if is_acknowledged { "acknowledged" } else { "stored" })
+}
+
 fn format_status(status: &StatusReport) -> String {
     let StatusReport { device, manifest_version, round, uptime_s, .. } = status;
-    let input = status.input.iter().flatten().map(|(field, value)| format!("{field}={value}"));
     let parameters =
         status.parameters.iter().map(|parameter| format!("{}={}", parameter.name, parameter.value));
     let mut lines = vec![
         format!("device {device}: manifest version {manifest_version}, round {round}, up {uptime_s:.0} s"),
-        format!("input: {}", format_list(input)),
+        format!("input: {}", format_input(status)),
         format!("parameters: {}", format_list(parameters)),
         format!("neighbors: {}", format_list(status.neighbors.iter().map(format_neighbor))),
     ];
+    if let Some(CommitteeReport { members, quorum, .. }) = &status.replicas {
+        lines.push(format!("replicas: {} (quorum {quorum})", format_devices(members)));
+    }
+    let roles = status.committees.iter().map(|committee| format!("{:?}", committee.role).to_lowercase());
+    lines.push(format!("member of: {}", format_list(roles)));
+    if let Some(suspension) = status.suspension.as_ref().filter(|suspension| !suspension.devices.is_empty()) {
+        lines.push(format!("suspended: {}", format_devices(&suspension.devices)));
+    }
     if let Some(UpdateReport { version, held_chunk_count, chunk_count, activation_in_s, .. }) = &status.update
     {
         lines.push(match activation_in_s {

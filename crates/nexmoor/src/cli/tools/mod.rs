@@ -16,6 +16,7 @@ mod set_parameter;
 mod simulate;
 mod solve;
 mod spinner;
+mod suspend;
 
 use std::process::ExitCode;
 
@@ -32,6 +33,10 @@ enum Command {
     Device(device::DeviceCommand),
     /// Sign a parameter, such as the quota, and submit it at any agent
     SetParameter(set_parameter::Arguments),
+    /// Drop the inputs of devices or farms from the next round on, so that no round waits for them
+    Suspend(suspend::Arguments),
+    /// Count the inputs of suspended devices or farms again
+    Resume(suspend::Arguments),
     /// Replace the daily key or the operator key of a plan, for `update-manifest` to spread
     RotateKey(rotate_key::Arguments),
     /// Run a scenario in virtual time, with the real agents and a modelled radio
@@ -60,6 +65,8 @@ impl Command {
             Self::Plan(arguments) => plan::run_command(arguments, context),
             Self::Device(command) => command.run_command(context),
             Self::SetParameter(arguments) => set_parameter::run_command(arguments, context),
+            Self::Suspend(arguments) => suspend::run_command(suspend::Change::Suspend, arguments, context),
+            Self::Resume(arguments) => suspend::run_command(suspend::Change::Resume, arguments, context),
             Self::RotateKey(arguments) => rotate_key::run_command(arguments, context),
             Self::Simulate(arguments) => simulate::run_command(arguments, context),
             Self::Solve(arguments) => solve::run_command(arguments, context),

@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
-use nexmoor_agent::types::ParameterReport;
-use nexmoor_agent::{DeviceDirectory, read_operator_key};
+use nexmoor_agent::types::{ParameterReport, StatusReport};
+use nexmoor_agent::{DeviceDirectory, DeviceName, read_operator_key};
 use nexmoor_core::Manifest;
 use nexmoor_core::crypto::{Digest, Signature, SoftwareVerifier};
-use nexmoor_core::input::SignedParameter;
+use nexmoor_core::input::{SignedParameter, SignedSuspension};
 use nexmoor_core::manifest::Delegation;
 use nexmoor_plan::{KeyRole, rotate_daily_key, rotate_operator_key};
 use serde::Serialize;
@@ -16,6 +16,7 @@ use super::connection::ConnectionArguments;
 use super::plan_directory::PlanDirectory;
 use super::set_parameter::{MAX_CLOCK_LEAD_MS, get_unix_time_ms};
 use super::{Context, Outcome};
+use crate::cli::answer::format_devices;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum RotatedKey {
@@ -33,7 +34,7 @@ pub(super) struct Arguments {
     /// The recovery key's file, if it is not in the plan directory. It is only read
     #[arg(long, value_name = "FILE")]
     recovery_key: Option<PathBuf>,
-    /// Contact no agent, and retain no parameter value that a former key signed
+    /// Contact no agent, and retain no parameter value or suspension that a former key signed
     #[arg(long)]
     drop_parameters: bool,
     #[command(flatten)]
@@ -47,6 +48,8 @@ struct Summary {
     retained_parameters: Vec<ParameterReport>,
     /// The agent's parameters that [`compute_retention_digest`] refused.
     dropped_parameters: Vec<ParameterReport>,
+    /// The devices that stay suspended.
+    retained_suspensions: Vec<DeviceName>,
 }
 
 fn format_parameters(parameters: &[ParameterReport]) -> String {
@@ -58,23 +61,24 @@ fn format_parameters(parameters: &[ParameterReport]) -> String {
 /// thus block later values.
 fn compute_retention_digest(
     manifest: &Manifest,
-    report: &ParameterReport,
+    digest: Digest,
+    signature: &[u8],
+    version: u64,
     max_version: u64,
 ) -> Option<Digest> {
-    let digest = SignedParameter::compute_digest(&report.name, report.version, report.value);
-    let signature = Signature::from_bytes(report.signature.as_slice().try_into().ok()?);
-    (report.version <= max_version && manifest.verify_daily_signature(digest, &signature, &SoftwareVerifier))
+    let signature = Signature::from_bytes(signature.try_into().ok()?);
+    (version <= max_version && manifest.verify_daily_signature(digest, &signature, &SoftwareVerifier))
         .then(|| Delegation::compute_retention_digest(digest, &signature))
 }
 
-fn fetch_parameters(connection: ConnectionArguments) -> anyhow::Result<Vec<ParameterReport>> {
+fn fetch_status(connection: ConnectionArguments) -> anyhow::Result<StatusReport> {
     let status = connection.call_agent(async |client| client.get_status().await)?;
     ensure!(status.is_in_contact && !status.is_catching_up, "the agent is out of contact or catching up");
     ensure!(
         status.parameters.iter().all(|parameter| !parameter.signature.is_empty()),
         "the agent's release cannot rotate keys; upgrade every device first"
     );
-    Ok(status.parameters)
+    Ok(status)
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
@@ -94,10 +98,21 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     let (mut summary, mut retained_signatures) = (Summary::default(), Vec::new());
     if !drop_parameters {
         let max_version = get_unix_time_ms()? + MAX_CLOCK_LEAD_MS;
-        for parameter in fetch_parameters(connection)
-            .context("cannot read the parameters to retain; pass another --agent, or --drop-parameters")?
-        {
-            let digest = compute_retention_digest(&previous, &parameter, max_version);
+        let status = fetch_status(connection)
+            .context("cannot read the parameters to retain; pass another --agent, or --drop-parameters")?;
+        if let Some(SignedSuspension { version, devices, signature }) = status.suspension.map(Into::into) {
+            let digest = SignedSuspension::compute_digest(version, &devices);
+            if let Some(digest) =
+                compute_retention_digest(&previous, digest, &signature.to_bytes(), version, max_version)
+            {
+                retained_signatures.push(digest);
+                summary.retained_suspensions = devices.into_iter().map(DeviceName).collect();
+            }
+        }
+        for parameter in status.parameters {
+            let ParameterReport { name, version, value, signature } = &parameter;
+            let digest = SignedParameter::compute_digest(name, *version, *value);
+            let digest = compute_retention_digest(&previous, digest, signature, *version, max_version);
             retained_signatures.extend(digest);
             match digest {
                 Some(_) => summary.retained_parameters.push(parameter),
@@ -124,10 +139,15 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         } else {
             format_parameters(&summary.dropped_parameters)
         };
+        let suspended = match &summary.retained_suspensions[..] {
+            [] => "none".into(),
+            devices => format_devices(devices),
+        };
         format!(
             "Wrote manifest version {} and {}.\n\
              Retained parameters: {}\n\
              Dropped parameters, to be set again after the switch: {dropped}\n\
+             Devices that stay suspended: {suspended}\n\
              Run `nexmoor update-manifest {} --wait` now, and set no parameter until it returns.{}",
             summary.manifest_version,
             summary.key_files.join(", "),

@@ -7,7 +7,7 @@ use nexmoor_agent::read_operator_key;
 use nexmoor_agent::types::ParameterRequest;
 use nexmoor_core::input::SignedParameter;
 
-use super::connection::{ConnectionArguments, parse_assignment, print_submission};
+use super::connection::{AcknowledgmentArguments, ConnectionArguments, parse_assignment};
 use super::{Context, Outcome};
 
 /// How far a default version may exceed the clock.
@@ -28,11 +28,19 @@ pub(super) struct Arguments {
     #[arg(long)]
     sign_only: bool,
     #[command(flatten)]
+    acknowledgment: AcknowledgmentArguments,
+    #[command(flatten)]
     connection: ConnectionArguments,
 }
 
 pub(super) fn get_unix_time_ms() -> anyhow::Result<u64> {
     Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?)
+}
+
+/// Returns the default version of a signed value. `stored_version` is the one that the agent reports.
+pub(super) fn compute_next_version(unix_time_ms: u64, stored_version: Option<u64>) -> u64 {
+    // A corrupt agent could report a huge version, above which no later value could be signed.
+    unix_time_ms.max(stored_version.unwrap_or(0).min(unix_time_ms + MAX_CLOCK_LEAD_MS) + 1)
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
@@ -50,9 +58,9 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     let report = arguments.connection.call_agent(async |client| {
         let parameters = client.get_status().await?.parameters;
         let stored = parameters.iter().find(|parameter| parameter.name == *name);
-        // A corrupt agent could report a huge version, above which no later value could be signed.
-        let stored_version = stored.map_or(0, |stored| stored.version.min(unix_time_ms + MAX_CLOCK_LEAD_MS));
-        client.submit_parameter(sign_parameter(unix_time_ms.max(stored_version + 1))).await
+        let version = compute_next_version(unix_time_ms, stored.map(|stored| stored.version));
+        let client = arguments.acknowledgment.configure_client(client)?;
+        anyhow::Ok(client.submit_parameter(sign_parameter(version)).await?)
     })?;
-    print_submission(&report, context)
+    arguments.acknowledgment.print_submission(&report, context)
 }

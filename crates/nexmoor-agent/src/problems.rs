@@ -1,0 +1,177 @@
+//! The faults that an agent's status shows, each with its remedy.
+
+use nexmoor_core::manifest::Workflow;
+
+use crate::types::{Problem, RefusalReport, StatusReport, UpdateReport};
+
+/// An input is stale after this many periods.
+const STALE_PERIOD_COUNT: f64 = 3.0;
+
+/// Takes a problem's code, explanation and remedy.
+type ProblemSink<'a> = &'a mut dyn FnMut(&str, String, &str);
+
+/// Lists the faults that the other fields of `status` show.
+pub(crate) fn find_problems(
+    status: &StatusReport,
+    workflow: &Workflow,
+    is_input_superseded: bool,
+) -> Vec<Problem> {
+    let mut problems = Vec::new();
+    let mut add_problem = |code: &str, explanation: String, remedy: &str| {
+        problems.push(Problem { code: code.into(), explanation, remedy: remedy.into() });
+    };
+    find_device_problems(status, &mut add_problem);
+    find_neighbor_problems(status, &mut add_problem);
+    find_input_problems(status, workflow, &mut add_problem);
+    if is_input_superseded {
+        add_problem(
+            "input_superseded",
+            "An input from before the restart was never acknowledged, and the acknowledged one at the replicas \
+             has replaced it.".into(),
+            "Submit the current input again.",
+        );
+    }
+    problems
+}
+
+fn find_input_problems(status: &StatusReport, workflow: &Workflow, add_problem: ProblemSink<'_>) {
+    const REMEDY: &str = "Check the sensor and the program that submits its readings.";
+    if let Some(RefusalReport { count, last_error }) = &status.refused_inputs {
+        add_problem(
+            "input_refused",
+            format!("The latest input was refused ({count} in a row): {last_error}."),
+            REMEDY,
+        );
+    }
+    let max_age_s = workflow.policy.max_input_age.map_or(f64::INFINITY, |age| age.as_secs_f64());
+    match status.input_age_s {
+        Some(age_s) if age_s > max_age_s => add_problem(
+            "input_expired",
+            format!(
+                "The input is {age_s:.0} s old and no longer counts, since max_input_age is {max_age_s} s."
+            ),
+            REMEDY,
+        ),
+        Some(age_s) if age_s > STALE_PERIOD_COUNT * workflow.policy.period.as_secs_f64() => add_problem(
+            "input_stale",
+            format!(
+                "The input is {age_s:.0} s old, which is over {STALE_PERIOD_COUNT} periods, and still counts."
+            ),
+            "Check the sensor and its program, or withdraw the input with `nexmoor submit --delete`.",
+        ),
+        None if !workflow.inputs.is_empty() && !status.is_catching_up => {
+            add_problem("no_input", "The device has no input, so it does not contribute.".into(), REMEDY);
+        }
+        _ => {}
+    }
+    if status.suspension.as_ref().is_some_and(|suspension| suspension.devices.contains(&status.device)) {
+        add_problem(
+            "suspended",
+            "The operator has suspended this device, so its input does not count.".into(),
+            "Run `nexmoor resume` for it once it is repaired.",
+        );
+    }
+}
+
+fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
+    if let Some(error) = &status.storage.write_error {
+        add_problem(
+            "write_failed",
+            format!("The data directory cannot be written, so submissions fail: {error}."),
+            "Free disk space, make the directory writable or replace the disk.",
+        );
+    }
+    if let Some(damage) = &status.storage.damage {
+        add_problem(
+            "storage_damaged",
+            format!("The stored state was damaged when the agent started: {damage}."),
+            "Check the stored input. If this recurs without a power loss, replace the disk.",
+        );
+    }
+    if let Some(UpdateReport { version, error: Some(error), .. }) = &status.update {
+        add_problem(
+            "update_failed",
+            format!("The device cannot switch to manifest version {version}: {error}."),
+            "Make the data directory writable, or install a release that has the workflow's processors.",
+        );
+    }
+    if !status.is_in_contact {
+        let has_mismatch = status
+            .neighbors
+            .iter()
+            .any(|neighbor| neighbor.has_key_mismatch || !neighbor.manifest_conflicts.is_empty());
+        add_problem(
+            "out_of_contact",
+            "The device is out of contact with its replicas, so submissions are stored but not acknowledged."
+                .into(),
+            if has_mismatch {
+                "Give it the same plan as its neighbors. Stored values count once contact returns."
+            } else {
+                "Check its radio and its neighbors. Stored values count once contact returns."
+            },
+        );
+    }
+    if status.is_airtime_exhausted {
+        add_problem(
+            "airtime_exhausted",
+            format!(
+                "The device has used up its airtime budget, and {} bytes wait for it.",
+                status.pending_bytes
+            ),
+            "Publish less, lengthen the workflow's period, or raise duty_cycle if the regulations allow it.",
+        );
+    }
+}
+
+fn find_neighbor_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
+    for neighbor in &status.neighbors {
+        let name = &neighbor.device;
+        if neighbor.address.is_none() {
+            add_problem(
+                "neighbor_unresolved",
+                format!("Neighbor {name} has no UDP address that this device can use."),
+                "Check its address in nodes.csv, its IP version and name resolution on this device.",
+            );
+        } else if neighbor.has_key_mismatch {
+            add_problem(
+                "neighbor_key_mismatch",
+                format!(
+                    "Frames from neighbor {name} arrive and fail authentication: its keys differ from those in \
+                     this manifest, it lists another key for this device, or its release has another link format."
+                ),
+                "Install both devices from the same plan directory, with the same release.",
+            );
+        } else if !neighbor.is_responsive {
+            add_problem(
+                "neighbor_unresponsive",
+                format!("Neighbor {name} does not respond."),
+                "Check its power, its agent and the radio link.",
+            );
+        } else if !neighbor.manifest_conflicts.is_empty() {
+            let (version, parts) = (status.manifest_version, neighbor.manifest_conflicts.join(", "));
+            add_problem(
+                "neighbor_manifest_conflict",
+                format!(
+                    "Neighbor {name} runs another manifest with version {version}, which differs in: {parts}."
+                ),
+                "Run `nexmoor plan` again in the plan directory to keep, and then `nexmoor update-manifest`.",
+            );
+        }
+        if let Some(frame_bytes) = neighbor.reduced_frame_bytes {
+            add_problem(
+                "neighbor_loses_long_frames",
+                format!(
+                    "The link to neighbor {name} loses long frames, so they are limited to {frame_bytes} bytes."
+                ),
+                "Check the link's MTU against max_frame_bytes, and its signal strength and interference.",
+            );
+        }
+        if neighbor.is_caught {
+            add_problem(
+                "neighbor_corrupt",
+                format!("Neighbor {name} sends corrupt data."),
+                "Repair its firmware, or run `nexmoor suspend` for it.",
+            );
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! `nexmoor suspend` and `nexmoor resume`: edit an agent's list of suspended devices, sign it and submit it.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use nexmoor_agent::types::{DeviceReport, SubmissionReport};
+use nexmoor_agent::{DeviceName, read_operator_key};
+use nexmoor_core::input::SignedSuspension;
+use serde::Serialize;
+
+use super::connection::{AcknowledgmentArguments, ConnectionArguments};
+use super::set_parameter::{compute_next_version, get_unix_time_ms};
+use super::{Context, Outcome};
+use crate::cli::answer::format_devices;
+
+#[derive(Clone, Copy)]
+pub(super) enum Change {
+    Suspend,
+    Resume,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Arguments {
+    /// The devices, by node_id
+    #[arg(value_name = "DEVICE", required_unless_present = "farms")]
+    devices: Vec<String>,
+    /// All devices of this farm. It may be repeated
+    #[arg(long = "farm", value_name = "FARM")]
+    farms: Vec<String>,
+    /// daily.key or operator.key from `nexmoor plan`. The key is not sent
+    #[arg(long, env = "NEXMOOR_OPERATOR_KEY", value_name = "FILE")]
+    key: PathBuf,
+    /// Use the list of an agent that is out of contact, which undoes any change that it has missed
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    acknowledgment: AcknowledgmentArguments,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Serialize)]
+struct Summary {
+    #[serde(flatten)]
+    report: SubmissionReport,
+    /// The complete list.
+    suspended: Vec<DeviceName>,
+}
+
+fn select_devices(arguments: &Arguments, devices: &[DeviceReport]) -> anyhow::Result<BTreeSet<DeviceName>> {
+    for name in &arguments.devices {
+        ensure!(devices.iter().any(|device| device.name.0 == *name), "the mesh has no device named {name:?}");
+    }
+    let farms: BTreeSet<_> =
+        devices.iter().map(|device| &device.group).filter(|farm| !farm.is_empty()).collect();
+    for farm in &arguments.farms {
+        ensure!(farms.contains(farm), "the mesh has no farm named {farm:?}; its farms are {farms:?}");
+    }
+    let is_selected = |device: &&DeviceReport| {
+        arguments.devices.contains(&device.name.0) || arguments.farms.contains(&device.group)
+    };
+    Ok(devices.iter().filter(is_selected).map(|device| device.name.clone()).collect())
+}
+
+pub(super) fn run_command(
+    change: Change,
+    arguments: Arguments,
+    context: &Context,
+) -> anyhow::Result<Outcome> {
+    let key = read_operator_key(&arguments.key)?;
+    let summary = arguments.connection.call_agent(async |client| {
+        let devices = client.get_mesh().await?.devices;
+        let (selected, status) = (select_devices(&arguments, &devices)?, client.get_status().await?);
+        ensure!(
+            status.is_in_contact || arguments.force,
+            "device {} is out of contact, so its list of suspended devices may be out of date, and signing it \
+             could undo later changes; pass another --agent, or --force",
+            status.device
+        );
+        let stored_version = status.suspension.as_ref().map(|suspension| suspension.version);
+        let previous: BTreeSet<_> = status.suspension.into_iter().flat_map(|suspension| suspension.devices).collect();
+        let names = match change {
+            Change::Suspend => &previous | &selected,
+            Change::Resume => &previous - &selected,
+        };
+        let suspended: Vec<_> = devices.into_iter().map(|device| device.name).filter(|name| names.contains(name)).collect();
+        let version = compute_next_version(get_unix_time_ms()?, stored_version);
+        let suspension = SignedSuspension::sign(&key, version, suspended.iter().map(ToString::to_string).collect());
+        let report = arguments.acknowledgment.configure_client(client)?.submit_suspension(suspension).await?;
+        Ok(Summary { report, suspended })
+    })?;
+    context.print_result(&summary, || {
+        let names =
+            if summary.suspended.is_empty() { "none".into() } else { format_devices(&summary.suspended) };
+        format!("suspended devices: {names}\n{}", summary.report.message)
+    })?;
+    Ok(arguments.acknowledgment.get_outcome(&summary.report))
+}
