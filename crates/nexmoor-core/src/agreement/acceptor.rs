@@ -1,5 +1,6 @@
 //! A council member: checks proposals, votes by the rules of [`Voter`], and attests the current round.
 
+use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,7 @@ use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::wire::{
     Attestation, Ballot, Certificate, Justification, Proposal, RequestBody, Statement, Threshold,
 };
-use crate::{Instant, Round};
+use crate::{Instant, NodeId, Round};
 
 /// A member's view grows by at most this much in one timeout, so that no proposer can exhaust the views.
 pub(super) const MAX_VIEW_STEP: u64 = 1024;
@@ -24,8 +25,10 @@ pub(crate) struct AcceptorState {
 
 #[derive(Default)]
 pub(crate) struct Acceptor {
-    /// The round, when its current view was entered, and how many views came before.
-    view_entry: Option<(Round, Instant, u32)>,
+    /// The round, and when its current view was entered.
+    view_entry: (Round, Instant),
+    /// How many views of that round each proposer has opened.
+    view_counts: BTreeMap<NodeId, u32>,
 }
 
 fn get_state(runtime: &Runtime) -> AcceptorState {
@@ -146,14 +149,15 @@ impl Acceptor {
         if proposers[(view % proposers.len() as u64) as usize] != header.author {
             return Verdict::Done;
         }
-        // A view lasts for a timeout, so that a corrupt proposer cannot keep interrupting the others.
-        let entry =
-            self.view_entry.filter(|(round, ..)| *round == state.round && view > state.voter.get_view());
-        let timeout = runtime.environment.timing.get_local_timeout();
+        if core::mem::replace(&mut self.view_entry.0, state.round) != state.round {
+            self.view_counts.clear();
+        }
+        // A proposer waits one timeout more for each view that it has had, so a corrupt one cannot take them all.
+        let is_interruption = view > state.voter.get_view() && !self.view_counts.is_empty();
+        let view_count = self.view_counts.get(&header.author).map_or(1, |count| count + 1);
+        let deadline = self.view_entry.1 + runtime.environment.timing.get_local_timeout() * view_count;
         if !runtime.can_vote(&configuration.council, proposal.round)
-            || entry.is_some_and(|(_, time, count)| {
-                !runtime.environment.poll_deadline(time + timeout * (1 + count.min(3)))
-            })
+            || (is_interruption && !runtime.environment.poll_deadline(deadline))
             || (justification.get_lock_view().is_none() && !is_current(runtime, proposal))
         {
             return Verdict::Deferred;
@@ -161,9 +165,9 @@ impl Acceptor {
         if !verify_justification(runtime, view, justification) {
             return Verdict::Done;
         }
-        if view > state.voter.get_view() || !state.voter.has_voted() {
-            self.view_entry =
-                Some((state.round, runtime.environment.now, entry.map_or(0, |(.., count)| count + 1)));
+        if is_interruption || self.view_counts.is_empty() {
+            self.view_entry.1 = runtime.environment.now;
+            self.view_counts.insert(header.author, view_count);
         }
         let max_view = state.voter.get_view().saturating_add(MAX_VIEW_STEP);
         if view > max_view {

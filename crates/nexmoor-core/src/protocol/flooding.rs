@@ -18,8 +18,11 @@ fn flood_message(runtime: &mut Runtime, message: &Message, sender_index: Option<
     environment.outbox.extend(indexes.map(|index| (index, message.clone())));
 }
 
-/// Challenges the neighbor at `index`. `is_reconnecting` also asks for the orders.
+/// Challenges the neighbor at `index`. It also asks for the orders if `is_reconnecting`, or if the neighbor has
+/// failed and may have dropped some.
 pub(super) fn send_hello(runtime: &mut Runtime, index: usize, is_reconnecting: bool) {
+    let is_reconnecting =
+        is_reconnecting || runtime.transport.forwarder.neighbors.as_slice()[index].is_failed();
     let hello = Hello {
         nonce: runtime.transport.forwarder.neighbors.start_challenge(&mut runtime.environment, index),
         configuration_round: runtime

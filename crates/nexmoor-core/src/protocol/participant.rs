@@ -193,8 +193,9 @@ impl Participant {
             runtime,
             &self.outcomes,
             &self.hosting,
-            attested_round.is_some(),
+            self.client.get_confirmed_incarnation().is_some(),
             self.poll.is_some(),
+            requested_nonce.is_some(),
         );
     }
 }

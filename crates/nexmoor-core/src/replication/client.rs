@@ -23,7 +23,7 @@ pub(crate) struct Client {
     /// The version of the latest record or input.
     version: Version,
     is_confirmed: bool,
-    /// Whether the stored reading is known to be the device's latest, whatever the replicas hold.
+    /// Whether a stored reading without a version is known to be the device's latest, whatever the replicas hold.
     is_reading_current: bool,
     /// The ticket of that reading, if it was submitted in this boot.
     ticket: Option<Ticket>,
@@ -150,9 +150,11 @@ impl Client {
             replicated.filter(|input| input.version > device.input_version)
         {
             let is_unversioned = device.reading.is_some() && !device.is_reading_versioned;
+            // An unacknowledged input of a lost disk can surface later. It is newer than any reading with a lower version.
+            let is_own_newer = is_unversioned && self.is_reading_current;
             let device = &mut runtime.store.modify_state().device;
-            (device.input_version, device.is_reading_versioned) = (*version, !self.is_reading_current);
-            if !self.is_reading_current {
+            (device.input_version, device.is_reading_versioned) = (*version, !is_own_newer);
+            if !is_own_newer {
                 let is_lost = device
                     .reading
                     .replace(reading.clone())

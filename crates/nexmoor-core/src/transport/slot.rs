@@ -26,7 +26,7 @@ pub(crate) struct Slot {
     pub(super) deadline: Option<Instant>,
     pub(super) timeout_count: u32,
     /// Whether a recipient has confirmed the arrival since the last timeout.
-    pub(super) is_confirmed: bool,
+    pub is_confirmed: bool,
     votes: Signatures,
     certificate: Option<Signatures>,
 }

@@ -10,6 +10,7 @@ mod mutation;
 mod pubsub;
 mod radio;
 mod resilience;
+mod schedules;
 mod simulator;
 mod support;
 mod workload;

@@ -128,19 +128,17 @@ impl Labels {
     fn poll_staleness(
         runtime: &mut Runtime,
         latest: Option<&Arc<View>>,
-        is_attested: bool,
+        is_confirmed: bool,
         is_round_expected: bool,
     ) -> Option<Reason> {
+        // Until its incarnation is confirmed, the device may have acknowledged an input that its disk lacks.
+        if !is_confirmed {
+            return Some(Reason::CatchingUp);
+        }
         let Some(view) = latest else {
             let has_round = is_round_expected
                 || runtime.get_known_round() > runtime.environment.mesh.get_base_round().get_next();
-            return Some(if !is_attested {
-                Reason::CatchingUp
-            } else if has_round {
-                Reason::InProgress
-            } else {
-                Reason::NoRound
-            });
+            return Some(if has_round { Reason::InProgress } else { Reason::NoRound });
         };
         let (policy, now, time) = (
             runtime.environment.mesh.get_policy(),
@@ -163,16 +161,22 @@ impl Labels {
         runtime: &mut Runtime,
         outcomes: &Outcomes,
         hosting: &Hosting,
-        is_attested: bool,
+        is_confirmed: bool,
         is_round_expected: bool,
+        has_waiting_client: bool,
     ) {
         let (views, stage_count) =
             ([outcomes.get_latest(), outcomes.get_binding(runtime)], runtime.environment.stages.len());
+        let staleness = Self::poll_staleness(runtime, views[0], is_confirmed, is_round_expected);
+        // One corrupt device can forge a notice, so it only explains a round that this device itself finds missing.
+        let is_round_missing = staleness.is_some()
+            || has_waiting_client
+            || (runtime.environment.get_due_cycle().is_some() && views[1].is_none());
         let source = Source {
             views: views
                 .map(|view| view.map(|view| (view.get_progress(), self.find_weakness(runtime, view)))),
-            staleness: Self::poll_staleness(runtime, views[0], is_attested, is_round_expected),
-            notice: outcomes.get_notice(runtime).cloned(),
+            staleness,
+            notice: outcomes.get_notice(runtime).filter(|_| is_round_missing).cloned(),
             error_count: (0..stage_count).filter_map(|index| hosting.get_error(index)).count(),
         };
         if self.source.as_ref() == Some(&source) {

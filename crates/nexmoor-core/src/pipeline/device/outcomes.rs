@@ -68,13 +68,13 @@ impl Outcomes {
     pub fn handle_notice(&mut self, runtime: &mut Runtime, round: Round, missing: &NodeSet) {
         self.notice = Some((round, missing.clone())).filter(|_| missing.is_within(&runtime.environment.mesh));
         let time = runtime.environment.now + runtime.environment.timing.get_round_timeout();
-        let is_current = round >= runtime.get_known_round();
-        runtime
-            .transport
-            .get_slot(Topic::FetchOutcome)
-            .into_iter()
-            .filter(|_| is_current)
-            .for_each(|slot| slot.postpone_repetition(time));
+        // Only the first notice after each fetch postpones the next, or a corrupt replica could do so without end.
+        if round >= runtime.get_known_round()
+            && let Some(slot) =
+                runtime.transport.get_slot(Topic::FetchOutcome).filter(|slot| !slot.is_confirmed)
+        {
+            slot.postpone_repetition(time);
+        }
     }
 
     /// Returns whether a round is known to be decided whose complete outcome is not held.

@@ -151,11 +151,12 @@ impl RootLeader {
         // A roll call costs a record from every device, so a large mesh reuses the scheduled one unless a client waits.
         let is_roll_call_cheap =
             is_first || mesh.get_regions().len() == 1 || mesh.get_policy().input_replicas == 0;
-        let default_nonce =
-            is_roll_call_cheap.then(|| Digest::compute("roll call", &successor.round).to_prefix());
+        let default_nonce = is_roll_call_cheap
+            .then(|| Digest::compute("roll call", &(successor.round, binding_cycle)).to_prefix());
         let nonce = match &self.attempt.collection {
             Some((collection, _)) if collection.binding_cycle == binding_cycle => collection.nonce,
-            _ if is_scheduled => None,
+            // Without replicas, a record from before the round may precede an acknowledged input.
+            _ if is_scheduled => default_nonce.filter(|_| mesh.get_policy().input_replicas == 0),
             _ => self.attempt.request.flatten().or(default_nonce),
         };
         let roll_call_round = if binding_cycle.is_some() || nonce.is_some() {

@@ -1,0 +1,88 @@
+//! One device sends valid, signed items that the protocol does not call for. The others must still settle.
+
+use std::sync::{Arc, OnceLock};
+
+use nexmoor_core::NodeId;
+use nexmoor_core::wire::{Item, Justification, RequestBody};
+use nexmoor_testbed::simulator::Simulation;
+
+use super::injector::Injector;
+use super::{SETTLE_S, create_scenario, drop_items, get_next_round, get_total, start_settled_mesh};
+
+/// Calls `send_items` every `interval_s`, and asserts that `nodes` settle on the total `expected` in `timeout_s`.
+#[track_caller]
+fn assert_total_despite(
+    simulation: &mut Simulation,
+    (nodes, expected): (&[NodeId], f64),
+    (interval_s, timeout_s): (f64, f64),
+    mut send_items: impl FnMut(&mut Simulation, u64),
+) {
+    let list_totals = |mesh: &Simulation| Vec::from_iter(nodes.iter().map(|node| get_total(mesh, *node)));
+    let has_settled = (0..(timeout_s / interval_s) as u64).any(|index| {
+        send_items(simulation, index);
+        simulation.run_for(interval_s);
+        list_totals(simulation).iter().all(|total| *total == Some(expected))
+    });
+    assert!(has_settled, "the totals are {:?}; expected {expected}", list_totals(simulation));
+}
+
+#[test]
+fn a_false_notice_of_missing_devices_does_not_make_a_current_answer_partial() {
+    let (mut simulation, members) = start_settled_mesh(&create_scenario());
+    let injector = Injector::install_filter(&mut simulation, members[6]);
+    let (round, missing) = (get_next_round(&simulation, members[0]), members[..1].iter().copied().collect());
+    injector.send_request(&mut simulation, &members[..6], RequestBody::Notice { round, missing });
+    simulation.run_for(2.0);
+    assert!(simulation.is_mesh_settled());
+}
+
+#[test]
+fn repeated_notices_do_not_keep_a_device_from_fetching_a_lost_outcome() {
+    let mut scenario = create_scenario();
+    scenario.deployment.workflow.policy.period *= 5;
+    let (mut simulation, members) = start_settled_mesh(&scenario);
+    let (device, corrupt) = (members[5], members[6]);
+    let injector = Injector::install_filter(&mut simulation, corrupt);
+    // Outcomes are lost until the device's first fetch, which is lost too.
+    let first_fetch = Arc::new(OnceLock::new());
+    drop_items(&mut simulation, move |item| match item {
+        Item::Outcome(..) => first_fetch.get().is_none(),
+        Item::FetchOutcome => first_fetch.set(()).is_ok(),
+        _ => false,
+    });
+    injector.restore_filter(&mut simulation);
+    simulation.submit_input(device, &[5.0]).unwrap();
+    simulation.update_agent(device, |agent, now| agent.request_fresh_round(now));
+    assert_total_despite(&mut simulation, (&[device], 11.0), (1.0, 3.0 * SETTLE_S), |simulation, _| {
+        let body =
+            RequestBody::Notice { round: get_next_round(simulation, corrupt), missing: Default::default() };
+        injector.send_request(simulation, &[device], body);
+    });
+}
+
+#[test]
+fn a_proposer_that_keeps_opening_views_does_not_stop_the_decision() {
+    let (mut simulation, members) = start_settled_mesh(&create_scenario());
+    let proposers = simulation.get_mesh().get_first_configuration().list_proposers();
+    let injector = Injector::install_filter(&mut simulation, proposers[6]);
+    let justification = Arc::new(OnceLock::<Justification>::new());
+    let captured = justification.clone();
+    drop_items(&mut simulation, move |item| {
+        let Item::Request(signed) = item else { return false };
+        let RequestBody::Prepare { justification, .. } = &signed.content.body else { return false };
+        captured.get_or_init(|| justification.clone());
+        true
+    });
+    injector.restore_filter(&mut simulation);
+    simulation.submit_input(members[0], &[5.0]).unwrap();
+    assert!(simulation.wait_until(SETTLE_S, |_| justification.get().is_some()));
+    let open_view = |simulation: &mut Simulation, index: u64| {
+        let (view, justification) = ((index + 1_000_000) * 7 + 6, justification.get().unwrap().clone());
+        injector.send_request(simulation, &proposers[..6], RequestBody::Prepare { view, justification });
+    };
+    open_view(&mut simulation, 0);
+    simulation.run_for(0.5);
+    drop_items(&mut simulation, |_| false);
+    injector.restore_filter(&mut simulation);
+    assert_total_despite(&mut simulation, (&proposers[..6], 11.0), (1.0, 2.0 * SETTLE_S), open_view);
+}

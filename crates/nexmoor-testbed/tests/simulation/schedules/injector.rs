@@ -1,0 +1,64 @@
+//! Sends scripted items under the key of one simulated device, whose agent keeps running.
+
+use std::sync::{Arc, Mutex};
+
+use nexmoor_core::crypto::Digest;
+use nexmoor_core::wire::{Envelope, Item, Message, Request, RequestBody, Signable, Signed};
+use nexmoor_core::{Instant, NodeId, OutboundFilter};
+use nexmoor_testbed::simulator::Simulation;
+
+/// The encoding of a route whose only target is the receiving neighbor.
+const DIRECT_ROUTE: u8 = 0x10;
+
+#[derive(Clone)]
+pub struct Injector {
+    node: NodeId,
+    queue: Arc<Mutex<Vec<(NodeId, Item)>>>,
+}
+
+impl OutboundFilter for Injector {
+    fn filter_message(&mut self, _: Instant, neighbor: NodeId, message: Message) -> Vec<Message> {
+        let Message::Order(_) = message else { return vec![message] };
+        let wrap_item = |(_, item)| {
+            let (route, trail, failed_links) = (vec![DIRECT_ROUTE], Vec::new(), Vec::new());
+            Message::Routed(Envelope { route, trail, failed_links, is_repetition: false, item })
+        };
+        self.queue.lock().unwrap().extract_if(.., |(target, _)| *target == neighbor).map(wrap_item).collect()
+    }
+}
+
+impl Injector {
+    /// Sets a parameter and waits for its round. A filter runs only for an outgoing message, so the injector then
+    /// resubmits that parameter whenever it has items to send.
+    pub fn install_filter(simulation: &mut Simulation, node: NodeId) -> Self {
+        simulation.submit_parameter(node, "limit", 2.0).unwrap();
+        simulation.run_for(1.0);
+        assert!(simulation.wait_until(super::SETTLE_S, Simulation::is_mesh_settled));
+        let injector = Self { node, queue: Arc::default() };
+        injector.restore_filter(simulation);
+        injector
+    }
+
+    /// Replaces any other filter of the device.
+    pub fn restore_filter(&self, simulation: &mut Simulation) {
+        simulation.update_agent(self.node, |agent, _| agent.set_outbound_filter(Box::new(self.clone())));
+    }
+
+    pub fn sign_value<T: Signable>(&self, simulation: &Simulation, content: T) -> Arc<Signed<T>> {
+        let key = simulation.get_plan().device_keys[self.node.to_index()].to_signing_key();
+        Arc::new(Signed::sign(simulation.get_mesh(), &key, content))
+    }
+
+    /// Sends each item to its target, which must be a neighbor.
+    pub fn send_items(&self, simulation: &mut Simulation, items: impl IntoIterator<Item = (NodeId, Item)>) {
+        self.queue.lock().unwrap().extend(items);
+        let parameter = simulation.get_status(self.node).unwrap().parameters.remove(0);
+        simulation.update_agent(self.node, |agent, now| agent.submit_parameter(now, parameter).unwrap());
+    }
+
+    pub fn send_request(&self, simulation: &mut Simulation, targets: &[NodeId], body: RequestBody) {
+        let request =
+            self.sign_value(simulation, Request { author: self.node, statement: Digest::default(), body });
+        self.send_items(simulation, targets.iter().map(|target| (*target, Item::Request(request.clone()))));
+    }
+}
