@@ -90,7 +90,9 @@ impl Roles {
                 let roles = self
                     .regions
                     .values_mut()
-                    .filter(|role| is_unambiguous || role.is_first_replica(runtime))
+                    .filter(|role| {
+                        is_unambiguous || role.find_first_replica(runtime) == Some(runtime.environment.node)
+                    })
                     .collect::<alloc::vec::Vec<_>>();
                 let verdicts = roles
                     .into_iter()
@@ -142,9 +144,7 @@ impl Roles {
             }
             Item::FetchOutcome => {
                 let role = self.regions.get_mut(&mesh.get_node_region(arrival.source));
-                role.into_iter().for_each(|role| {
-                    role.handle_fetch(runtime, computations, arrival.source, arrival.is_repetition)
-                });
+                role.into_iter().for_each(|role| role.handle_fetch(runtime, computations, arrival));
             }
             Item::Handover(handover) => self
                 .regions

@@ -21,7 +21,7 @@ pub(crate) struct Neighbor {
     /// Whether the link has given up on an acknowledgment.
     pub is_unresponsive: bool,
     /// Whether the latest challenge got no reply in time.
-    is_silent: bool,
+    pub is_silent: bool,
     has_wrong_answer: bool,
     /// When the latest message that no honest device sends stops counting.
     violation_end: Option<Instant>,
@@ -63,6 +63,8 @@ impl Neighbors {
 
     pub fn set_responsive(&mut self, index: usize, is_responsive: bool) {
         self.0[index].is_unresponsive = !is_responsive;
+        // The link explains the silence.
+        self.0[index].is_silent &= is_responsive;
     }
 
     /// Records that the neighbor at `index` sent a message that no honest device sends.

@@ -49,6 +49,15 @@ impl Forwarder {
         index: usize,
         mut envelope: Envelope,
     ) -> Result<Option<Arrival>, MalformedEnvelope> {
+        // No reply reaches a neighbor that has failed its test, so it would ask every replica in turn. Its record
+        // passes once, since that may prove its fault.
+        let is_own_record = envelope.trail.is_empty()
+            && !envelope.is_repetition
+            && matches!(envelope.item, Item::Record { .. });
+        let neighbor = &self.neighbors.as_slice()[index];
+        if neighbor.is_silent || (neighbor.has_sent_corrupt_data() && !is_own_record) {
+            return Ok(None);
+        }
         envelope.trail.push(index as u8);
         if envelope.trail.len() > environment.timing.get_hop_budget()
             || envelope.failed_links.len() > MAX_FAILED_LINK_COUNT

@@ -62,8 +62,9 @@ impl Demand {
     /// Sets the unread flag after a decision. A replica that missed the read leaves the matter to the others.
     fn compare_inputs(&mut self, runtime: &mut Runtime, computations: &mut Computations) {
         let (mesh, member) = (&runtime.environment.mesh, runtime.get_member_state());
-        let state =
-            computations.find_latest(runtime).and_then(|computation| computation.regions.get(&self.region));
+        let latest = computations.find_latest(runtime).map(|computation| &*computation);
+        let excluded = latest.map_or(&[][..], |computation| &computation.evaluator.inactive);
+        let state = latest.and_then(|computation| computation.regions.get(&self.region));
         let compared = (runtime.get_chain().get_latest_proposal(mesh).basis_round, state.is_some());
         if core::mem::replace(&mut self.compared, compared) == compared {
             return;

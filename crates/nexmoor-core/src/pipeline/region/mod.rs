@@ -54,13 +54,15 @@ impl RegionRole {
             .contains(node)
     }
 
-    /// Returns whether this device is the first reachable replica.
-    pub fn is_first_replica(&self, runtime: &Runtime) -> bool {
-        runtime.find_rank(
-            &runtime.get_configuration().get_terms(&runtime.environment.mesh, self.region)[0]
-                .committee
-                .members,
-        ) == Some(0)
+    /// Returns the first reachable replica.
+    pub fn find_first_replica(&self, runtime: &Runtime) -> Option<NodeId> {
+        let configuration = runtime.get_configuration();
+        let mut members = configuration.get_terms(&runtime.environment.mesh, self.region)[0]
+            .committee
+            .members
+            .iter()
+            .copied();
+        members.find(|member| runtime.transport.is_reachable(&runtime.environment, *member))
     }
 
     /// Passes a record to an earlier replica that is leading, unless that has been tried. A device
@@ -131,14 +133,14 @@ impl RegionRole {
         }
     }
 
-    /// Sends `node` the outcomes of the decided rounds. If the latest is not held, only a new round can give it one.
+    /// Sends a device the outcomes of the decided rounds. If the latest is not held, only a new round can give it one.
     pub fn handle_fetch(
         &mut self,
         runtime: &mut Runtime,
         computations: &mut Computations,
-        node: NodeId,
-        is_repetition: bool,
+        arrival: &Arrival,
     ) {
+        let node = arrival.source;
         self.attach_tables(runtime, computations);
         for computation in computations.0.iter().filter(|computation| computation.decision.is_some()) {
             self.drivers.entry(computation.digest).or_insert_with(|| Driver::new(self.region)).serve_device(
@@ -158,7 +160,11 @@ impl RegionRole {
         if is_held || runtime.get_chain().get_latest_proposal(&mesh).basis_round == mesh.get_base_round() {
             let notice = self.collector.sign_notice(runtime);
             runtime.send_reply(node, &notice);
-        } else if is_repetition {
+        } else if let Some(first) =
+            self.find_first_replica(runtime).filter(|first| *first != runtime.environment.node)
+        {
+            runtime.transport.forwarder.redirect_item(&mut runtime.environment, arrival, first);
+        } else if arrival.is_repetition {
             self.demand.request_round(runtime, node, None);
         }
         self.demand.handle_entry(runtime, node, &self.leader.get_entry(runtime, node));
