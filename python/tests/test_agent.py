@@ -32,6 +32,18 @@ def test_an_invalid_input_is_refused_and_the_previous_one_stays(irrigation, mesh
     assert (status.device, status.input, status.parameters) == ("(0, 0)", values, {"quota_m3": 100})
 
 
+def test_an_input_is_only_stored_without_its_replicas(irrigation, mesh):
+    agent = mesh.agents[FIRST]
+    assert agent.delete_input() == "acknowledged"
+    acknowledged_version = agent.get_status().acknowledged_version
+    for node in set(mesh.agents) - {FIRST}:
+        mesh.kill_agent(node)
+    assert agent.submit_input(irrigation.inputs[FIRST], timeout_s=0) == "stored"
+    status = agent.get_status()
+    assert status.stored_version > status.acknowledged_version == acknowledged_version
+    assert (len(status.replicas), status.suspended) == (6, [])
+
+
 def test_a_wait_times_out_with_the_partial_answer(mesh):
     with pytest.raises(nexmoor.WaitTimeoutError) as caught:
         mesh.agents[FIRST].wait_for_answer("allocation", timeout_s=0.1)

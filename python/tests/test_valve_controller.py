@@ -1,5 +1,9 @@
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from types import SimpleNamespace
 
 import pytest
 import valve_controller
@@ -7,58 +11,83 @@ import valve_controller
 FIRST, LAST = (0, 0), (1, 2)
 
 
-class RecordingDevice:
-    def __init__(self, moisture):
-        self.moisture = moisture
-        self.commands = []
-
-    def read_moisture(self):
-        return self.moisture
-
-    def deliver_water(self, volume_m3):
-        self.commands.append(volume_m3)
-
-    def close_valve(self):
-        self.commands.append("close")
+@pytest.fixture
+def mesh(irrigation):
+    with irrigation.start_mesh(period="4s", input_window="500ms") as mesh:
+        assert mesh.set_parameter("quota_m3", 3, timeout_s=60) == "acknowledged"
+        yield mesh
 
 
-def run_cycle(mesh, moisture, timeout_s):
-    device = RecordingDevice(moisture)
-    valve_controller.run_cycle(mesh.agents[FIRST], device, timeout_s)
-    return device.commands
+def wait_for_cycle(mesh):
+    schedule = mesh.agents[FIRST].get_schedule()
+    cycle = schedule.get_cycle(time.time()) + 1
+    time.sleep(max(0, schedule.get_cycle_start(cycle) - time.time()))
+    return schedule, cycle
 
 
-def test_it_delivers_only_a_settled_allocation(mesh):
-    assert run_cycle(mesh, 0.3, 60) == [pytest.approx(2)]
-    mesh.set_parameter("quota_m3", 1.5)
-    assert run_cycle(mesh, 0.3, 60) == [pytest.approx(1.5)]
-    mesh.kill_agent(LAST)
-    assert run_cycle(mesh, 0.3, 1) == ["close"]
-    assert mesh.agents[FIRST].get_answer("allocation").last_settled.value == pytest.approx(1.5)
+def request_allocation(agent, read_moisture, schedule, cycle):
+    return valve_controller.request_allocation(
+        agent, SimpleNamespace(read_moisture=read_moisture), schedule, cycle
+    )
 
 
-def test_it_closes_the_valve_if_the_sensor_or_the_agent_fails(mesh):
-    assert run_cycle(mesh, float("nan"), 60) == ["close"]
-    mesh.kill_agent(FIRST)
-    assert run_cycle(mesh, 0.3, 60) == ["close"]
-
-
-def test_the_script_follows_the_schedule_and_closes_the_valve_on_sigterm(irrigation, tmp_path):
+@contextmanager
+def run_script(agent, tmp_path, *options):
+    """Yields the script's commands after the initial one."""
     moisture_path = tmp_path / "moisture"
     moisture_path.write_text("0.3\n")
-    with irrigation.start_mesh(period="2s", input_window="500ms") as mesh:
-        mesh.set_parameter("quota_m3", 100)
-        command = [
-            sys.executable,
-            valve_controller.__file__,
-            moisture_path,
-            "--agent",
-            mesh.agents[FIRST].address,
+    command = [sys.executable, valve_controller.__file__, moisture_path, "--agent", agent.address, *options]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout.readline() == "close\n"
+            yield (process.stdout.readline().strip() for _ in range(10))
+        finally:
+            process.terminate()
+        assert process.stdout.readlines()[-1] == "close\n"
+
+
+def test_a_late_valve_does_not_exceed_the_quota(mesh):
+    def read_late():
+        mesh.agents[LAST].wait_for_binding_answer("allocation", min_cycle=cycle)
+        return 0.1
+
+    mesh.agents[LAST].submit_input({"moisture": 0.3, **valve_controller.DEMAND_SETTINGS})
+    schedule, cycle = wait_for_cycle(mesh)
+    with ThreadPoolExecutor() as executor:
+        sensors = {FIRST: lambda: 0.3, LAST: read_late}
+        futures = [
+            executor.submit(request_allocation, mesh.agents[node], sensor, schedule, cycle)
+            for node, sensor in sensors.items()
         ]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-            try:
-                assert process.stdout.readline() == "close\n"
-                assert "deliver 2.000 m3\n" in (process.stdout.readline() for _ in range(10))
-            finally:
-                process.terminate()
-            assert process.stdout.readlines()[-1] == "close\n"
+    assert [future.result() for future in futures] == pytest.approx([1.5, 1.5])
+    assert mesh.agents[LAST].wait_for_answer("allocation").value == pytest.approx(3)
+
+
+@pytest.mark.parametrize("text", ["nan", "not a number"])
+def test_a_failed_sensor_withdraws_the_input(mesh, text):
+    agent = mesh.agents[FIRST]
+    agent.submit_input({"moisture": 0.3, **valve_controller.DEMAND_SETTINGS})
+    assert request_allocation(agent, lambda: float(text), agent.get_schedule(), 0) == 0
+    assert agent.get_status().input is None
+
+
+def test_an_infeasible_round_is_no_outage(mesh):
+    mesh.agents[LAST].submit_input({"moisture": 0.3, "priority": 1, "min_m3": 4, "max_m3": 4})
+    assert request_allocation(mesh.agents[FIRST], lambda: 0.3, *wait_for_cycle(mesh)) == 0
+
+
+def test_the_script_delivers_in_an_outage_only_if_asked_to(mesh, tmp_path):
+    agent = mesh.agents[FIRST]
+    with (
+        run_script(agent, tmp_path) as default,
+        run_script(agent, tmp_path, "--outage-m3=0.5", "--outage-after-s=8") as scheduled,
+    ):
+        assert "deliver 2.000 m3" in default
+        assert "deliver 2.000 m3" in scheduled
+        for node in set(mesh.agents) - {FIRST}:
+            mesh.kill_agent(node)
+        assert "close" in default
+        assert "close" in scheduled
+        assert (next(default), next(scheduled)) == ("close", "deliver 0.500 m3")
+        mesh.kill_agent(FIRST)
+        assert (next(default), next(scheduled)) == ("close", "deliver 0.500 m3")

@@ -277,7 +277,7 @@ impl Driver {
 
     fn handle_event(&mut self, now: Instant, event: &Event) {
         let mesh = self.get_mesh().clone();
-        self.hooks.observe_event(now, &mesh, event);
+        self.hooks.observe_event(now, &self.agent, event);
         if let Event::Submission { ticket, receipt } = event {
             return self.submissions.handle_receipt(*ticket, *receipt);
         }

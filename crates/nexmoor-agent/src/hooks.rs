@@ -50,7 +50,7 @@ pub trait Hooks {
     }
 
     /// Observes every event, before any client does and before the frames that follow from it are sent.
-    fn observe_event(&mut self, _now: Instant, _mesh: &Mesh, _event: &Event) {}
+    fn observe_event(&mut self, _now: Instant, _agent: &Agent, _event: &Event) {}
 
     /// Returns the frame to forward at once, or `None` to drop it or to hold it for [`Self::poll_frame`].
     fn filter_frame(&mut self, _now: Instant, frame: Frame) -> Option<Frame> {

@@ -1,12 +1,14 @@
 //! What the clients of a scenario submit, where and when. It depends only on the scenario and the seed.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use nexmoor_core::NodeId;
+use nexmoor_core::crypto::SigningKey;
+use nexmoor_core::input::SignedSuspension;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::fault::{FaultKind, build_cut_predicate, group_faults_by_node};
+use crate::fault::{Fault, FaultKind, build_cut_predicate, group_faults_by_node};
 use crate::graph::Graph;
 use crate::random::create_generator;
 use crate::scenario::Scenario;
@@ -36,6 +38,24 @@ pub struct ParameterSubmission {
     pub value: f64,
 }
 
+/// One list of suspended devices that the operator submits.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SuspensionSubmission {
+    /// When to submit it: the start or the end of a `suspend` fault.
+    pub at_s: f64,
+    /// A live honest device of the main mesh.
+    pub node: NodeId,
+    /// The names of all devices that are suspended from then on.
+    pub devices: Vec<String>,
+}
+
+impl SuspensionSubmission {
+    /// Signs the list under a version that increases with `at_s`.
+    pub fn sign_list(&self, operator_key: &SigningKey) -> SignedSuspension {
+        SignedSuspension::sign(operator_key, (self.at_s * 1e6) as u64 + 1, self.devices.clone())
+    }
+}
+
 /// All submissions of a run.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Workload {
@@ -43,12 +63,18 @@ pub struct Workload {
     pub inputs: Vec<Vec<InputSubmission>>,
     /// The parameters, in time order.
     pub parameters: Vec<ParameterSubmission>,
+    /// The lists of suspended devices, in time order.
+    pub suspensions: Vec<SuspensionSubmission>,
 }
 
 impl Workload {
     /// Schedules the readings and parameters of a valid `scenario`.
     pub fn new(scenario: &Scenario, seed: u64) -> Self {
-        Self { inputs: schedule_inputs(scenario, seed), parameters: schedule_parameters(scenario, seed) }
+        Self {
+            inputs: schedule_inputs(scenario, seed),
+            parameters: schedule_parameters(scenario, seed),
+            suspensions: schedule_suspensions(scenario, seed),
+        }
     }
 }
 
@@ -83,16 +109,42 @@ fn schedule_inputs(scenario: &Scenario, seed: u64) -> Vec<Vec<InputSubmission>> 
     inputs
 }
 
+/// Returns the device at which the operator submits at `at_s`.
+fn choose_operator_node(scenario: &Scenario, at_s: f64, generator: &mut impl Rng) -> NodeId {
+    // A device that fails within a cycle is the second choice, since it may take the only copy with it.
+    let mut candidates = find_main_mesh(scenario, at_s, at_s + scenario.get_cycle_duration_s() - 1e-3);
+    let live_nodes = find_main_mesh(scenario, at_s, at_s);
+    candidates.retain(|node| live_nodes.binary_search(node).is_ok());
+    candidates.choose(generator).or(live_nodes.first()).copied().unwrap_or_default()
+}
+
+fn schedule_suspensions(scenario: &Scenario, seed: u64) -> Vec<SuspensionSubmission> {
+    let mut generator = create_generator(seed, "suspension nodes", 0);
+    let faults = scenario.faults.iter().filter(|fault| fault.kind == FaultKind::Suspend);
+    let boundaries_s = faults.clone().flat_map(|fault| [fault.at_s, fault.until_s]);
+    let mut times_s: Vec<_> =
+        boundaries_s.filter(|time_s| *time_s < Fault::NEVER_S).map(|time_s| time_s.max(0.0)).collect();
+    times_s.sort_by(f64::total_cmp);
+    times_s.dedup();
+    let build_submission = |at_s| {
+        let nodes: BTreeSet<_> =
+            faults.clone().filter(|fault| fault.is_active(at_s)).flat_map(|fault| &fault.nodes).collect();
+        let names = nodes.iter().map(|node| scenario.deployment.devices[node.to_index()].name.clone());
+        SuspensionSubmission {
+            at_s,
+            node: choose_operator_node(scenario, at_s, &mut generator),
+            devices: names.collect(),
+        }
+    };
+    times_s.into_iter().map(build_submission).collect()
+}
+
 fn schedule_parameters(scenario: &Scenario, seed: u64) -> Vec<ParameterSubmission> {
     let mut generator = create_generator(seed, "parameter nodes", 0);
     let mut submissions = Vec::new();
     for cycle in (0..scenario.cycle_count).filter(|_| !scenario.parameters.is_empty()) {
         let at_s = cycle as f64 * scenario.get_cycle_duration_s();
-        // A device that fails later in the cycle is the second choice, since it may take the only copy with it.
-        let mut candidates = find_main_mesh(scenario, at_s, at_s + scenario.get_cycle_duration_s() - 1e-3);
-        let live_nodes = find_main_mesh(scenario, at_s, at_s);
-        candidates.retain(|node| live_nodes.binary_search(node).is_ok());
-        let node = candidates.choose(&mut generator).or(live_nodes.first()).copied().unwrap_or_default();
+        let node = choose_operator_node(scenario, at_s, &mut generator);
         for (parameter_index, field) in scenario.deployment.workflow.parameters.iter().enumerate() {
             let value = scenario.parameters.get(&field.name).and_then(|values| values.get(cycle));
             submissions.extend(value.map(|&value| ParameterSubmission {

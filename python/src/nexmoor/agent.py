@@ -27,24 +27,36 @@ class Agent:
     def address(self) -> str:
         return self._transport.address
 
-    def submit_input(self, values: InputValues) -> Receipt:
-        """Replaces the device's input, and returns once it is durable. An invalid one raises RefusedError."""
+    def _submit_value(self, method: str, path: str, body: object, timeout_s: float | None) -> Receipt:
+        query = "" if timeout_s is None else "?" + urlencode({"timeout_s": timeout_s})
+        content = None if body is None else encode_value(body)
+        reply = self._transport.request_json(method, path + query, content, wait_s=timeout_s or 0.0)
+        receipt: Receipt = reply["receipt"]
+        return receipt
+
+    def submit_input(self, values: InputValues, *, timeout_s: float | None = None) -> Receipt:
+        """Replaces the device's input. An invalid one raises RefusedError.
+
+        Returns "stored" if no acknowledgment arrives within `timeout_s`. With 0, it waits only for the local write.
+        """
         # JSON has no NaN. The agent refuses null with a message that names the field and its limits.
         body = {
             name: float(value) if math.isfinite(value) else None
             for name, value in flatten_input(values).items()
         }
-        receipt: Receipt = self._transport.request_json("POST", "/v1/input", encode_value(body))["receipt"]
-        return receipt
+        return self._submit_value("POST", "/v1/input", body, timeout_s)
 
-    def set_parameter(self, name: str, value: float, operator_key_path: str | Path) -> Receipt:
+    def delete_input(self, *, timeout_s: float | None = None) -> Receipt:
+        """Withdraws the device's input, so that it does not contribute until its next one."""
+        return self._submit_value("DELETE", "/v1/input", None, timeout_s)
+
+    def set_parameter(
+        self, name: str, value: float, operator_key_path: str | Path, *, timeout_s: float | None = None
+    ) -> Receipt:
         """Signs a parameter with the operator's key, which is not sent, and submits it for the whole mesh."""
         key_option = f"--operator-key={operator_key_path}"
         body = run_command("set-parameter", "--sign-only", key_option, "--", f"{name}={float(value)}")
-        receipt: Receipt = self._transport.request_json("POST", "/v1/parameters", encode_value(body))[
-            "receipt"
-        ]
-        return receipt
+        return self._submit_value("POST", "/v1/parameters", body, timeout_s)
 
     def update_manifest(self, path: str | Path) -> float | None:
         """Hands a newer manifest.bin to the agent, which stores it and spreads it to the mesh.
@@ -75,6 +87,16 @@ class Agent:
             {"timeout_s": timeout_s, "fresh": "true" if fresh else "false", "min_round": min_round}
         )
         path = f"{format_path('answers', stage)}/wait?{query}"
+        return Answer.from_json(self._transport.request_json("POST", path, wait_s=timeout_s))
+
+    def get_binding_answer(self, stage: str) -> Answer:
+        """Returns the answer of `stage` in this cycle's binding round. It is partial while that is unknown."""
+        return Answer.from_json(self._transport.request_json("GET", format_path("binding", stage)))
+
+    def wait_for_binding_answer(self, stage: str, *, timeout_s: float = 60.0, min_cycle: int = 0) -> Answer:
+        """Returns the settled answer of `stage` in the current cycle's binding round, or raises WaitTimeoutError."""
+        query = urlencode({"timeout_s": timeout_s, "min_cycle": min_cycle})
+        path = f"{format_path('binding', stage)}/wait?{query}"
         return Answer.from_json(self._transport.request_json("POST", path, wait_s=timeout_s))
 
     def stream_answers(self) -> Generator[Answer, None, None]:

@@ -8,12 +8,19 @@ DeviceName = int | str
 """A device's name. A canonical integer such as 17 is an int."""
 
 Receipt = Literal["acknowledged", "stored"]
-"""A stored submission is durable too, but counts only once the device is back in contact."""
+"""A stored submission is durable too, and counts from the next round that reaches the device."""
 
 
 def select_fields(document_type: type[Any], document: dict[str, Any]) -> dict[str, Any]:
     """Returns the entries of `document` that are fields of the dataclass `document_type`."""
     return {field.name: document[field.name] for field in fields(document_type)}
+
+
+class Version(NamedTuple):
+    """Versions of one input, or of one publisher and tag, strictly increase in the order of tuples."""
+
+    incarnation: int
+    sequence: int
 
 
 @dataclass(frozen=True)
@@ -29,11 +36,14 @@ class Answer:
     value: float | list[float] | None
     error_bound: float | None
     round: int
+    binding_cycle: int | None
+    inputs_fixed_unix_s: int | None
     contributor_count: int
     method: str | None
     excluded: list[DeviceName]
     missing: list[DeviceName]
     absent: list[DeviceName]
+    suspended: list[DeviceName]
     parameters: dict[str, float | None]
     records_digest: str | None
     last_settled: Self | None
@@ -90,13 +100,23 @@ class Status:
     is_catching_up: bool
     is_in_contact: bool
     input: dict[str, float] | None
+    input_age_s: float | None
+    stored_version: Version | None
+    acknowledged_version: Version | None
     parameters: dict[str, float]
+    suspended: list[DeviceName]
+    replicas: list[DeviceName]
     neighbors: list[Neighbor]
     problems: list[Problem]
 
     @classmethod
     def from_json(cls, document: dict[str, Any]) -> Self:
+        stored, acknowledged = document["stored_version"], document["acknowledged_version"]
         converted = {
+            "stored_version": stored and Version(**stored),
+            "acknowledged_version": acknowledged and Version(**acknowledged),
+            "suspended": document["suspension"]["devices"] if document["suspension"] else [],
+            "replicas": document["replicas"]["members"] if document["replicas"] else [],
             "parameters": {parameter["name"]: parameter["value"] for parameter in document["parameters"]},
             "neighbors": [Neighbor(**select_fields(Neighbor, entry)) for entry in document["neighbors"]],
             "problems": [Problem(**select_fields(Problem, entry)) for entry in document["problems"]],
@@ -112,16 +132,17 @@ class Schedule:
     schedule_offset_s: float
     input_window_s: float
 
+    def get_cycle(self, unix_time_s: float) -> int:
+        """Returns the number of the cycle that holds `unix_time_s`, as in `Answer.binding_cycle`."""
+        return int((unix_time_s - self.get_cycle_start(0)) // self.period_s)
+
+    def get_cycle_start(self, cycle: int) -> float:
+        """Returns the Unix time at which `cycle` starts."""
+        return cycle * self.period_s + self.schedule_offset_s % self.period_s
+
     def get_cycle_end(self, unix_time_s: float) -> float:
         """Returns the Unix time at which the cycle that holds `unix_time_s` ends."""
         return unix_time_s + self.period_s - (unix_time_s - self.schedule_offset_s) % self.period_s
-
-
-class Version(NamedTuple):
-    """Versions of one publisher and tag strictly increase, in the order of tuples."""
-
-    incarnation: int
-    sequence: int
 
 
 @dataclass(frozen=True)

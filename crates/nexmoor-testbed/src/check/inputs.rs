@@ -145,7 +145,7 @@ impl<'a> InputChecker<'a> {
         membership: Membership,
     ) {
         let (model, node, input) = (self.model, record.event.node, record.event.input.as_deref());
-        let has_lost_inputs = self.options.has_local_acknowledgments
+        let has_lost_inputs = (self.options.has_local_acknowledgments || model.policy.input_replicas == 0)
             && model.has_fault(node, FaultKind::is_disk_loss, 0.0, round.end_s);
         let was_corrupt = self.was_corrupt(node, answer, round);
         let may_be_stale = has_lost_inputs || (was_corrupt && membership == Membership::Absent);

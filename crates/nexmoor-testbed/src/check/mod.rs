@@ -60,7 +60,8 @@ pub struct CheckOptions {
     pub requires_inputs: bool,
     /// Every device must have a traffic event for every cycle. Turn it off for a run that is still going.
     pub requires_traffic: bool,
-    /// The run has no replicas, so a device that loses its disk may lose acknowledged inputs.
+    /// The run has no replicas, so a device that loses its disk may lose acknowledged inputs. A scenario with
+    /// `input_replicas = 0` implies this.
     pub has_local_acknowledgments: bool,
 }
 

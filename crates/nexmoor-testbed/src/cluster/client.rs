@@ -1,11 +1,14 @@
 //! The clients that submit a scenario's inputs and parameters through the HTTP API, and record what they see.
 //!
 //! A client has one request in flight and no timeout, so an agent never handles an older input after a newer one.
+//! It stops waiting for an acknowledgment when its next input is due. A later acknowledgment covers that input too.
+
+use std::time::Duration;
 
 use nexmoor_agent::ClientError;
 use nexmoor_agent::types::{SubmissionReceipt, SubmissionReport};
 use nexmoor_core::crypto::SigningKey;
-use nexmoor_core::input::SignedParameter;
+use nexmoor_core::input::{SignedParameter, SignedSuspension};
 
 use super::handle::{Device, Shared};
 use super::{ClusterError, ProcessState, describe_path};
@@ -14,6 +17,8 @@ use crate::workload::{InputSubmission, ParameterSubmission};
 
 /// An input is skipped once the next has been due for this long, as after a pause or behind a slow disk.
 const MAX_BACKLOG_S: f64 = 1.0;
+/// The longest wait for the acknowledgment of a submission.
+const ACKNOWLEDGMENT_TIMEOUT_S: f64 = 25.0;
 const RETRY_INTERVAL_S: f64 = 0.1;
 const SERVICE_UNAVAILABLE: u16 = 503;
 
@@ -35,35 +40,78 @@ async fn wait_for_agent(shared: &Shared, device: &Device, at_s: f64, deadline_s:
     }
 }
 
-/// Sends `request` and records it. Returns whether the agent replied.
-///
-/// In a resumable run, the submission is first synced as unanswered, since the agent may store it even if the
-/// launcher then dies.
-async fn record_submission(
-    shared: &Shared,
-    request: impl Future<Output = Result<SubmissionReport, ClientError>>,
-    build_event: impl Fn(f64, Option<f64>) -> HistoryEvent,
-) -> Result<bool, ClusterError> {
-    let (submit_s, is_resumable) = (shared.get_time_s(), shared.setup.syncs_history);
-    let append_event = async |ack_s| {
-        shared.history.append_event(&shared.format, &build_event(submit_s, ack_s))?;
-        let history = shared.history.clone();
-        if is_resumable { tokio::task::spawn_blocking(move || history.sync_events()).await? } else { Ok(()) }
-    };
-    if is_resumable {
-        append_event(None).await.map_err(describe_path(&shared.setup.history_path))?;
-    }
-    let result = request.await;
-    let is_acknowledged =
-        result.as_ref().is_ok_and(|report| report.receipt == SubmissionReceipt::Acknowledged);
-    if is_acknowledged || !is_resumable {
-        let ack_s = is_acknowledged.then(|| shared.get_time_s());
-        append_event(ack_s).await.map_err(describe_path(&shared.setup.history_path))?;
-    }
-    Ok(!matches!(
+fn has_reply(result: &Result<SubmissionReport, ClientError>) -> bool {
+    !matches!(
         result,
         Err(ClientError::NoReply { .. } | ClientError::Refused { status: SERVICE_UNAVAILABLE, .. })
-    ))
+    )
+}
+
+/// Records the submissions of one input or one parameter.
+///
+/// In a resumable run, each is first synced as unanswered, since the agent may store it even if the launcher then dies.
+struct Recorder<'a> {
+    shared: &'a Shared,
+    /// The stored submissions that a later acknowledgment may cover, each with its submission time.
+    stored: Vec<(f64, HistoryEvent)>,
+}
+
+impl Recorder<'_> {
+    async fn append_events(&self, events: &[HistoryEvent]) -> Result<(), ClusterError> {
+        let Shared { history, format, setup, .. } = self.shared;
+        let write_events = async {
+            history.append_events(format, events)?;
+            let history = history.clone();
+            if setup.syncs_history {
+                tokio::task::spawn_blocking(move || history.sync_events()).await?
+            } else {
+                Ok(())
+            }
+        };
+        write_events.await.map_err(describe_path(&setup.history_path))
+    }
+
+    async fn append_unacknowledged(&self, events: &[HistoryEvent]) -> Result<(), ClusterError> {
+        if self.shared.setup.syncs_history { Ok(()) } else { self.append_events(events).await }
+    }
+
+    /// Records the stored submissions whose timeout ends before `time_s` as unacknowledged.
+    async fn expire_submissions(&mut self, time_s: f64) -> Result<(), ClusterError> {
+        let count = self.stored.partition_point(|(submit_s, _)| submit_s + ACKNOWLEDGMENT_TIMEOUT_S < time_s);
+        let events: Vec<_> = self.stored.drain(..count).map(|(_, event)| event).collect();
+        self.append_unacknowledged(&events).await
+    }
+
+    /// Sends `request` and records it. Returns whether the agent replied.
+    async fn record_submission(
+        &mut self,
+        request: impl Future<Output = Result<SubmissionReport, ClientError>>,
+        build_event: impl Fn(f64) -> HistoryEvent,
+    ) -> Result<bool, ClusterError> {
+        let submit_s = self.shared.get_time_s();
+        if self.shared.setup.syncs_history {
+            self.append_events(&[build_event(submit_s)]).await?;
+        }
+        let (result, reply_s) = (request.await, self.shared.get_time_s());
+        self.expire_submissions(reply_s).await?;
+        let Ok(report) = &result else {
+            self.append_unacknowledged(&[build_event(submit_s)]).await?;
+            return Ok(has_reply(&result));
+        };
+        self.stored.push((submit_s, build_event(submit_s)));
+        if report.receipt == SubmissionReceipt::Acknowledged {
+            let mut events: Vec<_> = self.stored.drain(..).map(|(_, event)| event).collect();
+            for event in &mut events {
+                if let HistoryEvent::Input(InputEvent { ack_s, .. })
+                | HistoryEvent::Parameter(ParameterEvent { ack_s, .. }) = event
+                {
+                    *ack_s = Some(reply_s);
+                }
+            }
+            self.append_events(&events).await?;
+        }
+        self.expire_submissions(reply_s).await.map(|()| true)
+    }
 }
 
 /// Submits one device's inputs. The last of a cycle is retried until it gets a reply or the next input is due.
@@ -73,17 +121,18 @@ pub(super) async fn submit_inputs(
     inputs: Vec<InputSubmission>,
 ) -> Result<(), ClusterError> {
     let fields = &shared.mesh.get_manifest().workflow.inputs;
+    let mut recorder = Recorder { shared, stored: Vec::new() };
     for (index, input) in inputs.iter().enumerate() {
         let next_s = inputs.get(index + 1).map_or(f64::INFINITY, |next| next.at_s);
         let deadline_s = if input.is_retried { next_s } else { input.at_s };
         let names = fields.iter().map(|field| field.name.clone());
         let body: serde_json::Map<_, _> =
             names.zip(input.values.iter().map(|value| (*value).into())).collect();
-        let build_event = |submit_s, ack_s| {
+        let build_event = |submit_s| {
             HistoryEvent::Input(InputEvent {
                 node: device.node,
                 submit_s,
-                ack_s,
+                ack_s: None,
                 input: input.values.clone(),
             })
         };
@@ -91,14 +140,17 @@ pub(super) async fn submit_inputs(
         while shared.get_time_s() < next_s + MAX_BACKLOG_S
             && wait_for_agent(shared, device, at_s, deadline_s).await
         {
-            let has_reply = record_submission(shared, device.client.submit_input(&body), build_event).await?;
+            let timeout_s = (next_s - shared.get_time_s()).clamp(0.0, ACKNOWLEDGMENT_TIMEOUT_S);
+            let client =
+                device.client.clone().with_acknowledgment_timeout(Duration::from_secs_f64(timeout_s));
+            let has_reply = recorder.record_submission(client.submit_input(&body), build_event).await?;
             at_s = shared.get_time_s() + RETRY_INTERVAL_S;
             if has_reply || at_s >= deadline_s {
                 break;
             }
         }
     }
-    Ok(())
+    recorder.expire_submissions(f64::INFINITY).await
 }
 
 /// Submits one parameter, and retries until it gets a reply or its cycle ends.
@@ -113,12 +165,29 @@ pub(super) async fn submit_parameter(
     let parameter = SignedParameter::sign(operator_key, name, (at_s * 1e6) as u64 + 1, value);
     let deadline_s = at_s + shared.mesh.get_policy().period.as_secs_f64();
     let build_event =
-        |submit_s, ack_s| HistoryEvent::Parameter(ParameterEvent { parameter_index, submit_s, ack_s, value });
+        |submit_s| HistoryEvent::Parameter(ParameterEvent { parameter_index, submit_s, ack_s: None, value });
+    let mut recorder = Recorder { shared, stored: Vec::new() };
+    let client =
+        device.client.clone().with_acknowledgment_timeout(Duration::from_secs_f64(ACKNOWLEDGMENT_TIMEOUT_S));
     while shared.get_time_s() < deadline_s
         && wait_for_agent(shared, device, at_s, deadline_s).await
-        && !record_submission(shared, device.client.submit_parameter(parameter.clone()), build_event).await?
+        && !recorder.record_submission(client.submit_parameter(parameter.clone()), build_event).await?
     {
         at_s = shared.get_time_s() + RETRY_INTERVAL_S;
     }
-    Ok(())
+    recorder.expire_submissions(f64::INFINITY).await
+}
+
+/// Submits one list of suspended devices at `at_s`, and retries until it gets a reply.
+pub(super) async fn submit_suspension(
+    shared: &Shared,
+    device: &Device,
+    mut at_s: f64,
+    suspension: SignedSuspension,
+) {
+    while wait_for_agent(shared, device, at_s, f64::INFINITY).await
+        && !has_reply(&device.client.submit_suspension(suspension.clone()).await)
+    {
+        at_s = shared.get_time_s() + RETRY_INTERVAL_S;
+    }
 }

@@ -20,7 +20,7 @@ use super::traffic::TrafficFile;
 use super::{ClusterError, describe_path, disk, get_unix_time_s};
 use crate::fault::{DeviceCondition, Fault, FaultKind};
 use crate::firmware::Firmware;
-use crate::history::{AnswerEvent, HistoryEvent, HistoryFormat, SealEvent};
+use crate::history::{HistoryEvent, HistoryFormat};
 use crate::radio::DeviceRadio;
 
 /// Runs the device in `directory` for the launcher on standard input. It exits when the launcher does.
@@ -261,18 +261,24 @@ impl Hooks for DeviceHooks {
         self.condition.has_failing_writes
     }
 
-    fn observe_event(&mut self, _now: Instant, _mesh: &Mesh, event: &Event) {
+    fn observe_event(&mut self, _now: Instant, agent: &Agent, event: &Event) {
         self.update_condition();
-        let Some(Model { node, format, .. }) = &self.model else { return };
-        let line = match event.clone() {
-            Event::Sealed { round, input } => {
-                HistoryEvent::Seal(SealEvent { node: *node, round, time_s: self.time_s, input })
-            }
-            Event::Answer(answer) => HistoryEvent::Answer(AnswerEvent::new(*node, self.time_s, 0, answer)),
-            _ => return,
+        let Some(Model { node, format, mesh, .. }) = &self.model else { return };
+        let epoch_s = self.setup.schedule_epoch_s.or(self.control.as_ref().map(|control| control.epoch_s));
+        let epoch = Duration::try_from_secs_f64(epoch_s.unwrap_or(0.0)).unwrap_or_default();
+        // An aligned epoch is the start of a cycle, and as `f64` it may be rounded down.
+        let first_cycle = mesh.get_policy().locate_cycle(epoch + Duration::from_micros(1)).0;
+        let Ok(lines) = HistoryEvent::from_agent_event(
+            *node,
+            self.time_s,
+            first_cycle,
+            agent.get_answers(),
+            event.clone(),
+        ) else {
+            return;
         };
-        exit_on_error(self.history.append_event(format, &line), "write the history");
-        if self.setup.syncs_history && matches!(event, Event::Sealed { .. }) {
+        exit_on_error(self.history.append_events(format, &lines), "write the history");
+        if self.setup.syncs_history && matches!(event, Event::Sealed { .. } | Event::InputsRead { .. }) {
             self.finish_seal_sync(u64::MAX);
             let history = self.history.clone();
             self.seal_sync = Some((self.frame_count, thread::spawn(move || history.sync_events())));

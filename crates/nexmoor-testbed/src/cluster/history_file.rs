@@ -1,7 +1,7 @@
 //! The history file. Agents append to it directly only if the run can resume, and otherwise through the launcher,
 //! since thousands of writers form a lock convoy on one file.
 //!
-//! Each event is one `write` in append mode, so it survives a SIGKILL of either process and lines never
+//! Whole lines go in one `write` in append mode, so they survive a SIGKILL of either process and never
 //! interleave. A kill or a power loss inside a write leaves a fragment, on which nothing has acted yet.
 
 use std::fs::{self, File, OpenOptions};
@@ -48,9 +48,13 @@ impl HistoryWriter {
     }
 
     pub fn append_event(&self, format: &HistoryFormat, event: &HistoryEvent) -> io::Result<()> {
-        let mut line = Vec::new();
-        format.write_event(&mut line, event)?;
-        (&*self.file).write_all(&line)
+        self.append_events(format, std::slice::from_ref(event))
+    }
+
+    pub fn append_events(&self, format: &HistoryFormat, events: &[HistoryEvent]) -> io::Result<()> {
+        let mut lines = Vec::new();
+        events.iter().try_for_each(|event| format.write_event(&mut lines, event))?;
+        (&*self.file).write_all(&lines)
     }
 
     pub fn sync_events(&self) -> io::Result<()> {

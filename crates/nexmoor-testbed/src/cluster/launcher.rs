@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::addresses::get_loopback_address;
-use super::client::{submit_inputs, submit_parameter};
+use super::client::{submit_inputs, submit_parameter, submit_suspension};
 use super::handle::{Device, Shared};
 use super::history_file::{HistoryWriter, remove_fragments};
 use super::planning::{PreparedRun, prepare_run};
@@ -217,6 +217,15 @@ impl Cluster {
             self.spawn_task(|shared| async move {
                 let Some(device) = shared.get_device(submission.node) else { return Ok(()) };
                 submit_parameter(&shared, device, &operator_key, submission).await
+            });
+        }
+        for submission in workload.suspensions {
+            let suspension = submission.sign_list(&self.run.operator_key);
+            self.spawn_task(|shared| async move {
+                if let Some(device) = shared.get_device(submission.node) {
+                    submit_suspension(&shared, device, submission.at_s, suspension).await;
+                }
+                Ok(())
             });
         }
         let cycle_count = scenario.cycle_count;

@@ -7,7 +7,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use nexmoor_core::manifest::Medium;
-use nexmoor_core::{Answer, NodeId, Reason, Round};
+use nexmoor_core::{Answer, Event, NodeId, Reason, Round};
 use serde_json::json;
 
 pub use self::file::{HistoryError, HistoryFormat};
@@ -27,6 +27,34 @@ pub enum HistoryEvent {
     Answer(AnswerEvent),
     Traffic(TrafficEvent),
     Run(RunEvent),
+}
+
+impl HistoryEvent {
+    /// Returns the lines for an event at `node`, or the event itself if a history does not record its kind.
+    /// `first_cycle` is the agents' number for cycle 0, and `current_answers` are that agent's.
+    pub fn from_agent_event(
+        node: NodeId,
+        time_s: f64,
+        first_cycle: u64,
+        current_answers: &[Answer],
+        event: Event,
+    ) -> Result<Vec<Self>, Box<Event>> {
+        Ok(match event {
+            Event::Sealed { round, input } => vec![Self::Seal(SealEvent { node, round, time_s, input })],
+            Event::InputsRead { round, age, inputs } => {
+                let time_s = time_s - age.as_secs_f64();
+                inputs
+                    .into_iter()
+                    .map(|(node, input)| Self::ReplicaRead(SealEvent { node, round, time_s, input }))
+                    .collect()
+            }
+            Event::BindingAnswer(answer) if !AnswerEvent::is_masked(&answer, current_answers) => Vec::new(),
+            Event::Answer(answer) | Event::BindingAnswer(answer) => {
+                vec![Self::Answer(AnswerEvent::new(node, time_s, first_cycle, answer))]
+            }
+            event => return Err(Box::new(event)),
+        })
+    }
 }
 
 /// The conditions that a run applied. A history has one.
@@ -147,7 +175,7 @@ impl AnswerEvent {
     }
 
     /// Returns whether a binding answer is of the current round, and only a newer input hides it in `current`.
-    pub fn is_masked(binding: &Answer, current: &[Answer]) -> bool {
+    fn is_masked(binding: &Answer, current: &[Answer]) -> bool {
         current
             .get(binding.stage_index)
             .is_some_and(|answer| answer.round == binding.round && answer.reason != binding.reason)

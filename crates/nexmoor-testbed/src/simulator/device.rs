@@ -15,7 +15,7 @@ use super::queue::{Action, EventKey, EventQueue};
 use super::{DeviceStatistics, Environment, MessageCounts, Violation};
 use crate::cpu::CpuProfile;
 use crate::fault::{DeviceCondition, Fault};
-use crate::history::{AnswerEvent, HistoryEvent, InputEvent, ParameterEvent, SealEvent};
+use crate::history::{HistoryEvent, InputEvent, ParameterEvent};
 use crate::monitor::VersionMonitor;
 use crate::radio::{Delivery, DeviceRadio, SendError};
 use crate::random::create_generator;
@@ -181,6 +181,13 @@ impl Device {
                 Action::CompleteWrite(boot_count) => self.complete_write(boot_count),
                 Action::SubmitInput(submission) => drop(self.submit_input(submission)),
                 Action::SubmitParameter(index, parameter) => drop(self.submit_parameter(index, *parameter)),
+                Action::SubmitSuspension(suspension) => {
+                    if let Some(Err(error)) =
+                        self.update_agent(|agent, now| agent.submit_suspension(now, *suspension))
+                    {
+                        self.report_violation(format!("the agent refused a suspension: {error}"));
+                    }
+                }
                 Action::UpdateCondition => self.update_condition(),
                 Action::TakeSnapshot(fault_index) => self.disk.take_snapshot(fault_index),
             }
@@ -362,34 +369,21 @@ impl Device {
 
     fn record_event(&mut self, event: Event) {
         let (node, time_s, history) = (self.node, to_seconds(self.now), &mut self.output.history);
-        match event {
-            Event::Submission { ticket, receipt } => {
-                self.client.timeout_s =
-                    self.agent.as_ref().map_or(0.0, |agent| agent.get_acknowledgment_timeout().as_secs_f64());
-                self.client.handle_reply(time_s, ticket, receipt, history)
-            }
-            Event::Sealed { round, input } => {
-                history.push(HistoryEvent::Seal(SealEvent { node, round, time_s, input }))
-            }
-            Event::InputsRead { round, age, inputs } => {
-                let time_s = time_s - age.as_secs_f64();
-                history.extend(inputs.into_iter().map(|(node, input)| {
-                    HistoryEvent::ReplicaRead(SealEvent { node, round, time_s, input })
-                }));
-            }
-            Event::BindingAnswer(answer)
-                if !self
-                    .agent
-                    .as_ref()
-                    .is_some_and(|agent| AnswerEvent::is_masked(&answer, agent.get_answers())) => {}
-            Event::Answer(answer) | Event::BindingAnswer(answer) => {
-                let first_cycle = self
-                    .agent
-                    .as_ref()
-                    .map_or(0, |agent| agent.get_mesh().get_policy().locate_cycle(self.environment.epoch).0);
-                let mut event = AnswerEvent::new(node, time_s, first_cycle, answer);
+        let Some(agent) = &self.agent else { return };
+        if let Event::Submission { ticket, receipt } = event {
+            self.client.timeout_s = agent.get_acknowledgment_timeout().as_secs_f64();
+            return self.client.handle_reply(time_s, ticket, receipt, history);
+        }
+        let first_cycle = agent.get_mesh().get_policy().locate_cycle(self.environment.epoch).0;
+        let lines =
+            match HistoryEvent::from_agent_event(node, time_s, first_cycle, agent.get_answers(), event) {
+                Ok(lines) => lines,
+                Err(event) => return self.output.other_events.push((time_s, node, *event)),
+            };
+        for mut line in lines {
+            if let HistoryEvent::Answer(answer) = &mut line {
                 for (list, shared) in
-                    [&mut event.excluded, &mut event.absent].into_iter().zip(&mut self.shared_lists)
+                    [&mut answer.excluded, &mut answer.absent].into_iter().zip(&mut self.shared_lists)
                 {
                     if list == shared {
                         *list = shared.clone();
@@ -397,9 +391,8 @@ impl Device {
                         *shared = list.clone();
                     }
                 }
-                history.push(HistoryEvent::Answer(event));
             }
-            event => self.output.other_events.push((time_s, node, event)),
+            history.push(line);
         }
     }
 

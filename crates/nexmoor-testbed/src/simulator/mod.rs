@@ -216,6 +216,11 @@ impl Simulation {
                 device.schedule_action(to_microseconds(input.at_s), Action::SubmitInput(input))
             });
         }
+        for submission in workload.suspensions {
+            let action =
+                Action::SubmitSuspension(Box::new(submission.sign_list(&environment.plan.operator_key)));
+            devices[submission.node.to_index()].schedule_action(to_microseconds(submission.at_s), action);
+        }
         for submission in workload.parameters {
             let time = to_microseconds(submission.at_s);
             let parameter =

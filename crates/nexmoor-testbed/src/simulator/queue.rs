@@ -4,7 +4,7 @@
 //! for any order in which devices are run.
 
 use nexmoor_core::NodeId;
-use nexmoor_core::input::SignedParameter;
+use nexmoor_core::input::{SignedParameter, SignedSuspension};
 
 use crate::time::TimeQueue;
 use crate::workload::InputSubmission;
@@ -18,6 +18,7 @@ pub(super) enum Action {
     CompleteWrite(u32),
     SubmitInput(InputSubmission),
     SubmitParameter(usize, Box<SignedParameter>),
+    SubmitSuspension(Box<SignedSuspension>),
     /// A fault starts or ends.
     UpdateCondition,
     /// The stored state is copied for the stale disk fault with this index.

@@ -148,11 +148,11 @@ fn collect_result(
     let (round, excluded) = reference.map_or((Round(0), &[][..]), |answer| (answer.round, &answer.excluded));
     let mut inputs = vec![None; scenario.get_node_count()];
     for event in events {
-        if let HistoryEvent::Seal(seal) = event
-            && seal.round == round
-            && !excluded.contains(&seal.node)
+        if let HistoryEvent::ReplicaRead(read) = event
+            && read.round == round
+            && !excluded.contains(&read.node)
         {
-            inputs[seal.node.to_index()] = seal.input.as_deref().and_then(|input| input.try_into().ok());
+            inputs[read.node.to_index()] = read.input.as_deref().and_then(|input| input.try_into().ok());
         }
     }
     let solution = build_solver(&scenario.deployment.workflow)?
