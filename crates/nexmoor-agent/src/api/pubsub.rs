@@ -33,9 +33,9 @@ use crate::types::{
 
 /// How often a waiting reader extends its subscription and looks for a refusal.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
-/// How long the first publications of a boot wait for a version, and how often they look for one.
-const PREPARATION_TIMEOUT: Duration = Duration::from_secs(2);
-const PREPARATION_INTERVAL: Duration = Duration::from_millis(10);
+/// How long after the start a publication waits for its version, and the polling interval.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
@@ -123,9 +123,9 @@ async fn publish_value(
     body: Body,
 ) -> Result<(StatusCode, Json<PublicationReport>), ApiError> {
     let (Path(tag), value) = (tag?, read_body(&headers, body).await?);
-    let prepare = |driver: &mut Driver| driver.agent.prepare_publisher(driver.get_now());
-    while handle.call_driver(prepare).await?.is_some_and(|elapsed| elapsed < PREPARATION_TIMEOUT) {
-        tokio::time::sleep(PREPARATION_INTERVAL).await;
+    let get_elapsed = |driver: &mut Driver| driver.agent.get_unconfirmed_duration(driver.get_now());
+    while handle.call_driver(get_elapsed).await?.is_some_and(|elapsed| elapsed < CONFIRMATION_TIMEOUT) {
+        tokio::time::sleep(CONFIRMATION_INTERVAL).await;
     }
     let publish = move |driver: &mut Driver| {
         let version = driver.agent.publish_value(driver.get_now(), &tag, value)?.map(Into::into);

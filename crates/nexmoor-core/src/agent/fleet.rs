@@ -74,6 +74,7 @@ impl Agent {
         let mut successor = Self::new(config, now, unix_time)?;
         successor
             .run_protocol(now, |agent| agent.protocol.participant.inherit_state(&self.protocol.participant));
+        successor.protocol.pubsub.publisher.inherit_values(&mut self.protocol.pubsub.publisher);
         *self = successor;
         Ok(())
     }

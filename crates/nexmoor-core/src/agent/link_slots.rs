@@ -24,7 +24,9 @@ pub(super) struct LinkSlots {
 /// See `journal/priorities.md` for the measurements behind this table.
 fn get_priority(message: &Message) -> Priority {
     match message {
-        Message::Configuration(_) => Priority::Background,
+        Message::Configuration(_) | Message::Routed(Envelope { item: Item::Pubsub(_), .. }) => {
+            Priority::Background
+        }
         Message::Order(_) => Priority::Normal,
         Message::Hello(_) | Message::Echo(_) => Priority::Critical,
         Message::LinkReport(..) | Message::Iterate(_) => Priority::Urgent,
@@ -70,6 +72,10 @@ fn get_slot_key(message: &Message) -> u64 {
         Message::Iterate(iterate) => Digest::compute("iterate slot", &(iterate.stage_index, iterate.units)),
         Message::Routed(Envelope { item: Item::Iterate(signed), route, .. }) => {
             Digest::compute("routed iterate slot", &(route, signed.content.stage_index, signed.content.units))
+        }
+        // With the trail in the key, a replay displaces only what has passed the same relay, which could drop it anyway.
+        Message::Routed(Envelope { item: Item::Pubsub(signed), route, trail, .. }) => {
+            Digest::compute("pubsub slot", &(route, trail, signed.content.get_slot_key()))
         }
         Message::Routed(Envelope { item, route, trail, .. }) => {
             Digest::compute("item slot", &(route, trail, item))

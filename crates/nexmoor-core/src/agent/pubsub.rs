@@ -3,32 +3,35 @@
 use alloc::vec::Vec;
 
 use super::Agent;
+use crate::protocol::Protocol;
 use crate::pubsub::{PubsubError, SubscriptionStatus, TagStatus, TagValue};
 use crate::time::Duration;
 use crate::{Instant, NodeId, Version};
 
-#[allow(unused_variables)]
 impl Agent {
-    /// Starts to back up this boot's incarnation at the neighbors, which takes about one round trip. Returns the
-    /// time since that started, or `None` once it is done.
-    pub fn prepare_publisher(&mut self, now: Instant) -> Option<Duration> {
-        todo!()
+    /// Returns the time since the start, or `None` once the replicas have confirmed this boot's incarnation.
+    pub fn get_unconfirmed_duration(&self, now: Instant) -> Option<Duration> {
+        let Protocol { participant, pubsub, .. } = &self.protocol;
+        participant.client.get_confirmed_incarnation().is_none().then(|| now - pubsub.start_time)
     }
 
-    /// Replaces the value of `tag`, and returns its version. Until [`Self::prepare_publisher`], which it calls,
-    /// is done, it returns `None` and holds the value back. Values are not stored on disk.
+    /// Replaces the value of `tag`, and returns its version. Until the incarnation is confirmed, it returns `None` and
+    /// holds the value back. Values are not stored on disk.
     pub fn publish_value(
         &mut self,
         now: Instant,
         tag: &str,
         value: TagValue,
     ) -> Result<Option<Version>, PubsubError> {
-        todo!()
+        let Protocol { runtime, pubsub, .. } = &mut self.protocol;
+        runtime.environment.now = now;
+        pubsub.publisher.insert_value(&mut runtime.environment, tag, value)?;
+        Ok(pubsub.deliver_own_value(&mut runtime.environment, tag))
     }
 
     /// Stops publishing `tag`, and returns whether it had a value. Subscribers keep what they have.
     pub fn delete_tag(&mut self, tag: &str) -> bool {
-        todo!()
+        self.protocol.pubsub.publisher.remove_value(tag)
     }
 
     /// Subscribes, or extends the subscription by [`SUBSCRIPTION_TIMEOUT`](crate::pubsub::SUBSCRIPTION_TIMEOUT),
@@ -39,16 +42,22 @@ impl Agent {
         publisher: NodeId,
         tag: &str,
     ) -> Result<SubscriptionStatus, PubsubError> {
-        todo!()
+        let (Protocol { runtime, pubsub, .. }, key) = (&mut self.protocol, (publisher, tag.into()));
+        runtime.environment.now = now;
+        pubsub.subscriber.extend_subscription(&mut runtime.environment, &key)?;
+        if publisher == runtime.environment.node {
+            pubsub.deliver_own_value(&mut runtime.environment, tag);
+        }
+        pubsub.subscriber.get_status(now, &key).ok_or(PubsubError::TooManySubscriptions)
     }
 
     /// Returns the tags that this device publishes.
     pub fn list_tags(&self) -> Vec<TagStatus> {
-        Vec::new()
+        self.protocol.pubsub.publisher.list_tags()
     }
 
     /// Returns the subscriptions of this device.
     pub fn list_subscriptions(&self, now: Instant) -> Vec<SubscriptionStatus> {
-        Vec::new()
+        self.protocol.pubsub.subscriber.list_statuses(now)
     }
 }

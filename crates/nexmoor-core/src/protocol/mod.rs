@@ -10,6 +10,7 @@ use self::participant::Participant;
 use self::roles::Roles;
 use crate::environment::Environment;
 use crate::interface::{Receipt, StartError};
+use crate::pubsub::{Pubsub, is_forged};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::storage::{Store, StoredState};
 use crate::time::Duration;
@@ -20,6 +21,7 @@ use crate::{AgentConfig, Event, Instant};
 pub(crate) struct Protocol {
     pub runtime: Runtime,
     pub participant: Participant,
+    pub pubsub: Pubsub,
     roles: Roles,
     inbox: Inbox,
 }
@@ -37,6 +39,7 @@ impl Protocol {
         let mut runtime = Runtime::new(environment, store);
         Ok(Self {
             participant: Participant::new(&mut runtime),
+            pubsub: Pubsub::new(&config.seed, now),
             roles: Roles::new(&runtime),
             inbox: Inbox::default(),
             runtime,
@@ -51,6 +54,7 @@ impl Protocol {
         environment.request_pass();
         self.participant.hosting.resend_values(environment.mesh.get_neighbors(environment.node)[index].node);
         if is_responsive {
+            self.pubsub.subscriber.renew_leases(environment.mesh.get_neighbors(environment.node)[index].node);
             flooding::send_hello(&mut self.runtime, index, true);
         }
     }
@@ -83,6 +87,9 @@ impl Protocol {
             {
                 self.participant.hosting.handle_iterate(environment.now, &iterate, false);
             }
+            Some(Message::Routed(envelope)) if is_forged(environment, &envelope) => is_valid = false,
+            Some(Message::Routed(envelope))
+                if !self.pubsub.relay.admit_envelope(environment.now, &envelope) => {}
             Some(Message::Routed(envelope)) => {
                 match transport.forwarder.handle_envelope(environment, index, envelope) {
                     Ok(arrival) => arrival.into_iter().for_each(|arrival| self.accept_arrival(arrival)),
@@ -138,6 +145,7 @@ impl Protocol {
             Item::Decision(decision) => {
                 return flooding::handle_decision(runtime, &mut self.roles.computations, decision, None);
             }
+            Item::Pubsub(signed) => return self.pubsub.handle_message(runtime, &signed.content),
             item => {
                 return self
                     .participant
@@ -188,6 +196,7 @@ impl Protocol {
             self.roles.advance_roles(runtime);
             let is_abstaining = self.roles.is_abstaining(runtime);
             self.participant.advance_participant(runtime, &mut self.roles.computations, is_abstaining);
+            self.pubsub.advance_state(runtime, self.participant.client.get_confirmed_incarnation());
             runtime.transport.finish_pass(&mut runtime.environment);
             while let Some(arrival) = self.runtime.transport.poll_local_arrival() {
                 self.accept_arrival(arrival);

@@ -69,6 +69,11 @@ impl Transport {
         environment.timing.get_timeout(2 * hop_count) / 2
     }
 
+    /// Returns how many copies this device transmits of an item for each of `nodes`.
+    pub fn count_first_hops(&mut self, environment: &Environment, nodes: &[NodeId]) -> u32 {
+        self.plan_route(environment, nodes, false, true).get_hops()[0].children.len() as u32
+    }
+
     /// Returns the recipients that an item goes to now.
     fn select_targets(
         &self,
@@ -180,7 +185,7 @@ impl Transport {
 
     /// Sends what `slot` has for a new value, for a timeout, or for recipients that have become reachable.
     fn advance_slot(&mut self, environment: &mut Environment, slot: &mut Slot) {
-        let is_due = slot.deadline.is_some_and(|deadline| deadline <= environment.now);
+        let is_due = slot.is_due(environment.now);
         let revision = Some(self.forwarder.links.get_revision());
         if is_due || core::mem::replace(&mut slot.link_revision, revision) != revision {
             if is_due {

@@ -34,6 +34,9 @@ pub(crate) enum Topic {
     /// By the index of the stage, and the publishing and receiving units.
     Iterate(usize, [u32; 2]),
     UnitCommit(usize, u32),
+    /// Of application pubsub, each by a serial number.
+    LeaseRequest(u64),
+    TagValue(u64),
 }
 
 /// Who should get an item.

@@ -95,6 +95,18 @@ impl Slot {
         self.deadline = self.deadline.map(|deadline| deadline.max(time));
     }
 
+    /// Returns whether the value is repeated at the end of the pass at `now`.
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.deadline.is_some_and(|deadline| deadline <= now)
+    }
+
+    /// Makes `item` the only prerequisite, and allows no repetition before `time`. The timeout keeps running.
+    pub fn replace_repetition(&mut self, item: &Item, time: Instant) {
+        self.publication.prerequisites.clear();
+        self.publication.prerequisites.push(item.clone());
+        self.deadline = self.deadline.map(|deadline| deadline.max(time));
+    }
+
     pub(super) fn start_timer(&mut self, environment: &mut Environment, route: Route) {
         let Publication { items, prerequisites, response_time, .. } = &self.publication;
         let (timing, byte_count) = (environment.timing, encode_value(&(items, prerequisites)).len() as u32);

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Aggregate, Attestation, Ballot, Basis, Certificate, Commit, Conclusion, Endorsement, Handover, Iterate,
-    Nonce, Outcome, OutcomePart, Record, Request, Signable, Signed, Summary, Vote, WriteReceipt,
+    Nonce, Outcome, OutcomePart, PubsubMessage, Record, Request, Signable, Signed, Summary, Vote,
+    WriteReceipt,
 };
 use crate::crypto::Digest;
 use crate::stage::Payload;
@@ -62,6 +63,7 @@ pub enum Item {
     FetchOutcome,
     Iterate(Arc<Signed<Iterate>>),
     Commit(Arc<Signed<Commit>>),
+    Pubsub(Arc<Signed<PubsubMessage>>),
 }
 
 /// An item with its route.

@@ -8,6 +8,7 @@ mod envelope;
 mod iterate;
 mod neighbor;
 mod node_set;
+mod pubsub;
 mod record;
 mod request;
 mod round;
@@ -27,6 +28,7 @@ pub use self::envelope::{Confirmation, Envelope, Item};
 pub use self::iterate::{Commit, Iterate};
 pub use self::neighbor::{Echo, Hello, LinkReport, compute_known_answer};
 pub use self::node_set::NodeSet;
+pub use self::pubsub::{PubsubBody, PubsubMessage, Stamp};
 pub use self::record::{Input, Presence, Reading, Record, WriteReceipt};
 pub use self::request::{Handover, Request, RequestBody, TableRequest};
 pub use self::round::{

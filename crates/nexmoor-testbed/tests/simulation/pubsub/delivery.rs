@@ -90,9 +90,9 @@ fn the_lease_of_a_dead_subscriber_ends() {
 /// Alters the value of a publication without signing it again.
 fn forge_value(mut message: Message) -> Vec<Message> {
     if let Message::Routed(Envelope { item: Item::Pubsub(signed), .. }) = &mut message
-        && let PubsubBody::Publication(publication) = &mut Arc::make_mut(signed).content.body
+        && let PubsubBody::Value { sequence, value, .. } = &mut Arc::make_mut(signed).content.body
     {
-        (publication.sequence, publication.value) = (publication.sequence + 1000, create_value(b"forged"));
+        (*sequence, *value) = (*sequence + 1000, create_value(b"forged"));
     }
     vec![message]
 }
@@ -129,7 +129,6 @@ fn repairs_the_last_value_around_relays_that_die_drop_or_forge() {
 #[test]
 fn refuses_calls_past_the_limits_and_keeps_the_previous_value() {
     let mut run = PubsubRun::new(&create_mesh(6, 0.0), 1);
-    run.simulation.update_agent(NodeId(0), |agent, now| agent.prepare_publisher(now));
     run.run_for(2.0);
     run.simulation.update_agent(NodeId(0), |agent, now| {
         let value = create_value(&[7; MAX_VALUE_BYTES]);

@@ -105,11 +105,11 @@ fn a_relay_never_puts_a_replayed_value_in_a_link_slot() {
     start_replaying(&mut run, 1);
     let mut newest_sequence = 0;
     run.set_filter(2, move |message| {
-        if let Message::Routed(Envelope { item: Item::Pubsub(signed), is_flooded: false, .. }) = &message
-            && let PubsubBody::Publication(publication) = &signed.content.body
+        if let Message::Routed(Envelope { item: Item::Pubsub(signed), .. }) = &message
+            && let PubsubBody::Value { sequence, .. } = &signed.content.body
         {
-            assert!(publication.sequence >= newest_sequence, "{publication:?} follows {newest_sequence}");
-            newest_sequence = publication.sequence;
+            assert!(*sequence >= newest_sequence, "{sequence} follows {newest_sequence}");
+            newest_sequence = *sequence;
         }
         vec![message]
     });

@@ -2,11 +2,19 @@
 //!
 //! Each (publisher, tag) has one slot, and the versions that a device delivers from it never decrease.
 
+mod layer;
+mod leases;
+mod publisher;
+mod relay;
+mod subscriber;
+
 use alloc::string::String;
 use alloc::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::layer::Pubsub;
+pub(crate) use self::relay::is_forged;
 use crate::time::Duration;
 use crate::{NodeId, Version};
 
@@ -48,10 +56,11 @@ pub struct Delivery {
 }
 
 /// What the publisher last said to a subscription.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SubscriptionState {
     /// It has not granted a lease yet, or has not answered the latest renewal.
+    #[default]
     Connecting,
     /// It has granted a lease.
     Active,
