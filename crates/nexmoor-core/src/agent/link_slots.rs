@@ -30,17 +30,16 @@ fn get_priority(message: &Message) -> Priority {
         Message::Order(_) => Priority::Normal,
         Message::Hello(_) | Message::Echo(_) => Priority::Critical,
         Message::LinkReport(..) | Message::Iterate(_) => Priority::Urgent,
-        Message::Routed(Envelope { is_repetition: true, .. }) => Priority::Urgent,
+        Message::Routed(Envelope { is_repetition: true, .. }) => Priority::Normal,
         Message::Routed(Envelope { item, route, .. }) => match item {
             Item::Nonce(_)
             | Item::WriteReceipt(_)
             | Item::Attestation(..)
             | Item::FetchOutcome
-            | Item::OwnRecords(_) => Priority::Normal,
-            Item::Record { .. }
+            | Item::OwnRecords(_)
+            | Item::Record { .. }
             | Item::Confirmation(_)
             | Item::Decision(_)
-            | Item::Vote(_)
             | Item::Commit(_) => Priority::Urgent,
             Item::Request(signed)
                 if matches!(

@@ -18,7 +18,6 @@ use crate::runtime::{RequestHeader, Runtime};
 use crate::transport::{Audience, Topic};
 use crate::wire::{
     Certified, Collection, Handover, Item, Record, RequestBody, Signed, Summary, TableRequest, Threshold,
-    WriteReceipt,
 };
 use crate::{Instant, NodeId, ZoneId};
 
@@ -36,8 +35,8 @@ pub(crate) struct Leader {
     /// Those of the outstanding write.
     batch: BTreeMap<NodeId, bool>,
     next_batch: Instant,
-    /// The latest receipt of each device, and when it was last sent.
-    receipts: BTreeMap<NodeId, (Certified<WriteReceipt>, Instant)>,
+    /// The round and the time of the latest receipt of each device.
+    receipts: BTreeMap<NodeId, (crate::Round, Instant)>,
     /// The outstanding read, with whether the term was established when it was computed.
     read: Option<(Summary, bool)>,
     /// The topics of the requests on the whole table that were outstanding in the previous pass.
@@ -100,22 +99,13 @@ impl Leader {
         // A receipt also tells a lagging device the round.
         let is_lagging =
             signed.content.presence.is_some_and(|presence| presence.round < runtime.get_next_round());
-        let (now, prefix, round) =
-            (runtime.environment.now, merged.compute_digest(node).to_prefix(), runtime.get_next_round());
-        if !(needs_receipt || is_lagging) || (merged == held && self.batch.contains_key(&node)) {
-            return true;
-        }
-        if let Some((receipt, sent)) = self
-            .receipts
-            .get_mut(&node)
-            .filter(|(receipt, _)| receipt.round == round && receipt.entries.contains(&prefix))
-        {
-            // A repetition may have crossed the receipt.
-            if now >= *sent + runtime.environment.timing.get_batch_interval() * 2 {
-                *sent = now;
-                runtime.send_reply(node, &Item::WriteReceipt(receipt.to_certificate()));
-            }
-        } else {
+        // A repetition may have crossed its receipt.
+        let (now, delay) = (runtime.environment.now, runtime.environment.timing.get_batch_interval() * 2);
+        let is_recent =
+            |(round, time): &(_, Instant)| *round == runtime.get_next_round() && now < *time + delay;
+        let is_answered = merged == held
+            && (self.batch.contains_key(&node) || self.receipts.get(&node).is_some_and(is_recent));
+        if (needs_receipt || is_lagging) && !is_answered {
             *self.clients.entry(node).or_default() |= merged.get_input() != held.get_input();
         }
         true
@@ -211,8 +201,7 @@ impl Leader {
             build_request,
         ) {
             runtime.send_item(Audience::Each, &nodes, &Item::WriteReceipt(receipt.to_certificate()));
-            self.receipts
-                .extend(nodes.iter().map(|node| (*node, (receipt.clone(), runtime.environment.now))));
+            self.receipts.extend(nodes.iter().map(|node| (*node, (round, runtime.environment.now))));
             self.batch.clear();
         }
     }

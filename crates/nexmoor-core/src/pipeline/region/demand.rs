@@ -71,7 +71,8 @@ impl Demand {
         }
         let is_unread = state.is_some_and(|state| {
             mesh.get_zone_nodes(self.region).iter().any(|node| {
-                state.table.get_entry(*node).get_input() != member.table.get_entry(*node).get_input()
+                !excluded.contains(node)
+                    && state.table.get_entry(*node).get_input() != member.table.get_entry(*node).get_input()
             })
         });
         if is_unread != member.unread_regions.contains(&self.region) {
