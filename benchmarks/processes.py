@@ -132,14 +132,14 @@ def read_metrics(address: str) -> dict[str, float]:
 
 
 def measure_throughput(run: Run) -> Json:
-    """Loads one agent of a small mesh. The client fails if any input is not acknowledged."""
+    """Loads one agent of a small mesh. The client fails if any input is not stored."""
     command = [str(run.program), "cluster", "up", "--json", f"--nodes={run.scenario.device_count}"]
     with start_process(command) as launcher:
         address = read_first_line(launcher)["devices"][0]["api_address"]
-        client = [run.program.parent / "examples" / "submit_load", address, str(CLIENT_COUNT), "4"]
+        client = [run.program.parent / "examples" / "submit_load", address, str(CLIENT_COUNT), "4", "stored"]
         output = subprocess.run(client, check=True, capture_output=True, text=True).stdout
         metrics = read_metrics(address)
-    [(rate, p99, unit)] = re.findall(r"(\d+) acknowledged.*p99 ([\d.]+)(\w+)", output)
+    [(rate, p99, unit)] = re.findall(r"(\d+) stored.*p99 ([\d.]+)(\w+)", output)
     return {
         "inputs_per_s": float(rate),
         "p99_ms": float(p99) * {"µs": 1e-3, "ms": 1, "s": 1e3}[unit],

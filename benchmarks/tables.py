@@ -114,7 +114,7 @@ def list_targets(results: Results) -> list[Target]:
         *map(build_radio_target, [*RADIOS, "twice the delay"]),
         build_target("16 x 16 processes on 8 cores, mean", "grid", "mean_time_s", "s", 1, 0.2),
         build_target("the same, all stages with Jacobi", "grid", "time_s", "s", 6, 2),
-        Target("acknowledged inputs, 64 clients", "throughput", rate, "/s", 5000, None, is_minimum=True),
+        Target("stored inputs, 64 clients", "throughput", rate, "/s", 5000, None, is_minimum=True),
         Target("the same, p99 latency", "throughput", p99_ms, "ms", None, p99_goal_ms),
         build_target("wall time to simulate 3 cycles of 4,000", "wall", "wall_s", "s", 120, 30),
     ]

@@ -14,7 +14,7 @@ FIRST, LAST = (0, 0), (1, 2)
 @pytest.fixture
 def mesh(irrigation):
     with irrigation.start_mesh(period="4s", input_window="500ms") as mesh:
-        assert mesh.set_parameter("quota_m3", 3, timeout_s=60) == "acknowledged"
+        assert mesh.set_parameter("quota_m3", 3) == "acknowledged"
         yield mesh
 
 

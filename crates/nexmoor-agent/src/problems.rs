@@ -45,7 +45,7 @@ fn find_input_problems(status: &StatusReport, workflow: &Workflow, add_problem: 
     }
     let max_age_s = workflow.policy.max_input_age.map_or(f64::INFINITY, |age| age.as_secs_f64());
     match status.input_age_s {
-        Some(age_s) if age_s > max_age_s => add_problem(
+        Some(age_s) if age_s.floor() > max_age_s => add_problem(
             "input_expired",
             format!(
                 "The input is {age_s:.0} s old and no longer counts, since max_input_age is {max_age_s} s."

@@ -1,8 +1,9 @@
 use std::io::{BufRead, BufReader};
+use std::time::Duration;
 
-use nexmoor::Reason;
 use nexmoor::agent::types::{AnswerReport, WaitOptions};
 use nexmoor::agent::{ClientError, DeviceName, build_openapi_document};
+use nexmoor::{Answer, Reason, Round};
 
 use crate::harness::{TestMesh, assert_settled, read_response};
 
@@ -22,8 +23,39 @@ async fn a_fresh_answer_reflects_inputs_acknowledged_at_other_agents() {
 }
 
 #[tokio::test]
+async fn a_wait_never_returns_a_round_that_lacks_the_latest_input() {
+    for device_count in 1..=3 {
+        let mesh = TestMesh::with_settings(device_count, &[("min_round_interval", "1ms")]);
+        let agents = mesh.start_agents();
+        let client = agents[0].client.clone().with_acknowledgment_timeout(Duration::ZERO);
+        for step in 0..20 {
+            // The second input arrives at a different point of the first one's round in each step.
+            agents[0].submit_moisture(1.0).await;
+            let _ = client
+                .wait_for_answer(
+                    "mean",
+                    WaitOptions { timeout_s: f64::from(step) * 3e-3, ..Default::default() },
+                )
+                .await;
+            client.submit_input(&serde_json::json!({ "moisture": 0.5 })).await.unwrap();
+            assert_settled(&client.wait_for_answer("mean", WaitOptions::default()).await.unwrap(), 0.5, 1);
+        }
+    }
+}
+
+#[test]
+fn an_unbounded_error_is_null() {
+    let mesh = TestMesh::new(1);
+    for (bound, expected) in [(f64::MAX, None), (f64::MAX / 45.0, None), (3.0, Some(3.0))] {
+        let answer =
+            Answer { error_bound: Some(bound), ..Answer::new(0, Round(1), Some(Reason::NotConverged)) };
+        assert_eq!(AnswerReport::from_answer(&mesh.plan.mesh, &answer).error_bound, expected);
+    }
+}
+
+#[tokio::test]
 async fn a_partial_answer_names_the_missing_device_and_offers_the_last_settled_answer() {
-    let mesh = TestMesh::new(5);
+    let mesh = TestMesh::with_settings(5, &[("input_replicas", "0")]);
     let mut agents = mesh.start_agents();
     agents[0].submit_moisture(0.25).await;
     agents[0].wait_for_fresh_answer().await;
@@ -38,7 +70,11 @@ async fn a_partial_answer_names_the_missing_device_and_offers_the_last_settled_a
     };
     let answer = report.answer.unwrap();
     assert_eq!(answer.missing, [DeviceName("2".into())]);
-    assert!(!answer.is_settled() && answer.explanation.is_some() && answer.remedy.is_some());
+    assert!(
+        !answer.is_settled()
+            && answer.explanation.is_some()
+            && answer.remedy.unwrap().contains("nexmoor suspend")
+    );
     assert_settled(&answer.last_settled.unwrap(), 0.25, 1);
     let is_reported = |explanation: &str| explanation == "Neighbor 2 does not respond.";
     agents[1]
@@ -91,6 +127,10 @@ fn unknown_stages_routes_and_options_are_refused() {
         ("POST /v1/answers/mean/wait?timeout_s=-1", 400, "invalid_query"),
         ("POST /v1/answers/mean/wait?timeout_s=NaN", 400, "invalid_query"),
         ("POST /v1/answers/mean/wait?timeout_s=1e300", 400, "invalid_query"),
+        ("GET /v1/binding/median", 404, "unknown_stage"),
+        ("POST /v1/binding/mean/wait?fresh=true", 400, "invalid_query"),
+        ("POST /v1/binding/mean/wait?timeout_s=0", 504, "wait_timeout"),
+        ("DELETE /v1/input?timeout_s=-1", 400, "invalid_query"),
         ("GET /v1/input", 405, "wrong_method"),
         ("GET /v2/answers", 404, "unknown_route"),
     ] {
@@ -137,7 +177,7 @@ async fn an_idle_agent_sleeps() {
     agents[0].submit_moisture(0.5).await;
     agents[0].wait_for_fresh_answer().await;
     let first_count = agents[0].read_metric("nexmoor_loop_passes_total");
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
     let pass_count = agents[0].read_metric("nexmoor_loop_passes_total") - first_count;
     assert!(pass_count < 100, "the event loop made {pass_count} passes");
 }

@@ -35,7 +35,15 @@ fn the_client_commands_print_results_and_exit_codes() {
     let answer: Value = serde_json::from_str(&run_client("answer mean --wait --json", 0, "settled")).unwrap();
     assert_eq!((&answer["value"], &answer["parameters"]["quota_m3"]), (&0.25.into(), &7.0.into()));
     run_client("answer median --json", 1, r#"{"error":"the workflow has no stage named median"#);
-    run_client("status", 0, "input: moisture=0.25\nparameters: quota_m3=7\n");
+    assert!(
+        run_client("status", 0, "input: moisture=0.25 (acknowledged, ")
+            .contains("\nparameters: quota_m3=7\n")
+    );
+    run_client("answer --binding --wait", 0, ", binding for cycle ");
+    run_client("submit moisture=0.5 --no-wait", 0, "");
+    run_client("submit moisture=0.5 --timeout-s=-1", 1, "--timeout-s is -1");
+    run_client("submit --delete", 0, "saved");
+    run_client("status", 3, "The device has no input");
     agent.kill_process();
     run_client("status", 1, "no valid reply from the agent at");
 }

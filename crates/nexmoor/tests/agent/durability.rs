@@ -2,15 +2,10 @@ use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
 
 use nexmoor::agent::ClientError;
-use nexmoor::agent::types::StatusReport;
 
-use crate::harness::{BINARY, TestAgent, TestMesh, assert_settled};
+use crate::harness::{BINARY, TestAgent, TestMesh, assert_settled, has_problem};
 
 const SLOT_PATHS: [&str; 2] = ["0/data/state.0", "0/data/state.1"];
-
-fn has_problem(status: &StatusReport, code: &str) -> bool {
-    status.problems.iter().any(|problem| problem.code == code)
-}
 
 async fn assert_write_fails(agent: &TestAgent, expected_cause: &str) {
     let Err(ClientError::Refused { status: 507, report }) = agent.try_submit_moisture(1.0).await else {
@@ -36,13 +31,13 @@ async fn an_input_acknowledged_just_before_sigkill_is_in_the_next_settled_answer
 #[tokio::test]
 async fn an_input_that_no_neighbor_saw_survives_sigkill() {
     let mesh = TestMesh::new(3);
-    mesh.start_agent(0).submit_moisture(0.125).await;
+    mesh.start_agent(0).store_moisture(0.125);
     let agents = mesh.start_agents();
     assert_settled(&agents[1].wait_for_fresh_answer().await, 0.125, 1);
 }
 
 #[tokio::test]
-async fn an_empty_old_or_damaged_data_directory_is_repaired_from_the_neighbors() {
+async fn an_empty_old_or_damaged_data_directory_is_repaired_from_the_replicas() {
     let mesh = TestMesh::new(3);
     let mut agents = mesh.start_agents();
     agents[0].submit_moisture(0.01).await;
@@ -110,7 +105,7 @@ async fn a_data_directory_serves_one_agent_of_one_device() {
     };
     let mut agent = mesh.start_agent(0);
     assert_refused("agent 0", "0/data: another agent is using this data directory");
-    agent.submit_moisture(0.5).await;
+    agent.store_moisture(0.5);
     agent.kill_process();
     assert_refused("agent 1 --data-directory 0/data", "belongs to another device");
 }

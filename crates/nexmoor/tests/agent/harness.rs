@@ -187,10 +187,15 @@ impl TestAgent {
     }
 
     pub async fn submit_moisture(&self, moisture: f64) {
-        assert_eq!(
-            self.try_submit_moisture(moisture).await.unwrap().receipt,
-            SubmissionReceipt::Acknowledged
-        );
+        let client = self.client.clone().with_acknowledgment_timeout(TIMEOUT);
+        let report = client.submit_input(&json!({ "moisture": moisture })).await.unwrap();
+        assert_eq!(report.receipt, SubmissionReceipt::Acknowledged);
+    }
+
+    /// Submits an input that no quorum of replicas can acknowledge.
+    pub fn store_moisture(&self, moisture: f64) {
+        let body = json!({ "moisture": moisture }).to_string();
+        assert_eq!(self.post_json("/v1/input?timeout_s=0", &body).status, 202);
     }
 
     pub async fn wait_for_fresh_answer(&self) -> AnswerReport {
@@ -269,6 +274,10 @@ pub fn read_response(mut stream: TcpStream) -> Response {
     let text = String::from_utf8(bytes).unwrap();
     let (head, body) = text.split_once("\r\n\r\n").expect(&text);
     Response { status: head[9..12].parse().unwrap(), body: body.into() }
+}
+
+pub fn has_problem(status: &StatusReport, code: &str) -> bool {
+    status.problems.iter().any(|problem| problem.code == code)
 }
 
 #[track_caller]

@@ -5,12 +5,17 @@ use std::net::TcpStream;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use nexmoor::testbed::cluster::ClusterOptions;
 use nexmoor::testbed::generate::{GenerateOptions, Kind, Topology, generate_scenario};
 use nexmoor::testbed::scenario::Scenario;
 use serde_json::Value;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_nexmoor");
 const TIMEOUT: Duration = Duration::from_secs(90);
+
+pub fn build_options() -> ClusterOptions {
+    ClusterOptions { warm_up_s: 1.0, ..ClusterOptions::new(BINARY, nexmoor::build_registry()) }
+}
 
 /// Returns one cycle on a 3 x 3 grid with a fast radio.
 pub fn build_scenario(cycle_duration_s: f64) -> Scenario {

@@ -1,5 +1,6 @@
 //! Tests of `cluster`, `demo` and the dashboard's server, on real processes.
 
+mod contract;
 mod dashboard;
 mod harness;
 mod run;

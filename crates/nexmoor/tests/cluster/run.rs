@@ -11,14 +11,11 @@ use nexmoor::testbed::cluster::{Cluster, ClusterOptions, ProcessState};
 use nexmoor::testbed::fault::FaultKind;
 use nexmoor::testbed::generate::write_scenario;
 use nexmoor::testbed::history::{HistoryEvent, HistoryFormat};
-use nexmoor::testbed::scenario::Scenario;
+use nexmoor::testbed::scenario::{Reading, Scenario};
+use nexmoor::testbed::simulator::Simulation;
 use serde_json::{Value, json};
 
-use crate::harness::{BINARY, Background, assert_error, build_scenario, run_command, wait_until};
-
-fn build_options() -> ClusterOptions {
-    ClusterOptions { warm_up_s: 1.0, ..ClusterOptions::new(BINARY, nexmoor::build_registry()) }
-}
+use crate::harness::{Background, assert_error, build_options, build_scenario, run_command, wait_until};
 
 /// Liveness within a cycle of a few seconds would be a test of the machine's speed.
 fn assert_safety(scenario: &Scenario, events: &[HistoryEvent]) {
@@ -63,6 +60,70 @@ fn scheduled_faults_act_on_real_processes_and_disks() {
             .count(),
         9
     );
+}
+
+#[test]
+fn a_burst_of_inputs_ends_with_its_last_one_acknowledged() {
+    let mut scenario = build_scenario(300.0);
+    let build_reading = |index: u32| Reading {
+        cycle: 0,
+        at_s: None,
+        node: NodeId(0),
+        values: vec![f64::from(index) / 2000.0, 1.0, 0.0, 4.0],
+    };
+    scenario.readings.extend((1..=2000).map(build_reading));
+    let cluster = Cluster::start(&scenario, build_options()).unwrap();
+    let (mut history, mut events) = (cluster.open_history().unwrap(), Vec::new());
+    wait_until("the last input is acknowledged", || {
+        events.extend(history.read_new_events().unwrap());
+        events.iter().any(|event| matches!(event, HistoryEvent::Input(input) if input.input[0] == 1.0 && input.ack_s.is_some()))
+    });
+    cluster
+        .block_on(
+            cluster.get_client(NodeId(0)).unwrap().wait_for_answer("groundwater", WaitOptions::default()),
+        )
+        .unwrap();
+    cluster.stop().unwrap();
+    events.extend(history.read_new_events().unwrap());
+    assert_safety(&scenario, &events);
+}
+
+#[test]
+fn the_suspend_fault_drops_and_restores_inputs_on_processes_and_in_the_simulator() {
+    let scenario = build_scenario(300.0).add_fault(FaultKind::Suspend, [2], 0.0, 6.0).add_fault(
+        FaultKind::Suspend,
+        [7],
+        0.0,
+        300.0,
+    );
+    let has_both_rounds = |events: &[HistoryEvent]| {
+        [&[NodeId(2), NodeId(7)][..], &[NodeId(7)]].iter().all(|suspended| {
+            events.iter().any(|event| {
+                let HistoryEvent::Answer(answer) = event else { return false };
+                answer.is_settled()
+                    && *answer.suspended == **suspended
+                    && answer.contributor_count as usize == 9 - suspended.len()
+            })
+        })
+    };
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(60.0);
+    assert!(has_both_rounds(simulation.get_history()));
+    assert_safety(&scenario, simulation.get_history());
+    let cluster = Cluster::start(&scenario, build_options()).unwrap();
+    let (mut history, mut events) = (cluster.open_history().unwrap(), Vec::new());
+    wait_until("the device has counted again", || {
+        events.extend(history.read_new_events().unwrap());
+        has_both_rounds(&events)
+    });
+    cluster.stop().unwrap();
+    events.extend(history.read_new_events().unwrap());
+    assert!(
+        events
+            .iter()
+            .any(|event| matches!(event, HistoryEvent::Answer(answer) if answer.binding_cycle == Some(0)))
+    );
+    assert_safety(&scenario, &events);
 }
 
 #[test]

@@ -1,0 +1,62 @@
+//! Stale, refused, withdrawn and superseded inputs.
+
+use nexmoor::agent::types::SubmissionReceipt;
+
+use crate::harness::{TIMEOUT, TestMesh, assert_settled, has_problem};
+
+#[tokio::test]
+async fn missing_refused_and_stale_inputs_are_problems() {
+    let mesh = TestMesh::with_settings(1, &[("period", "1s")]);
+    let agent = mesh.start_agent(0);
+    agent.wait_for_status(|status| has_problem(status, "no_input")).await;
+    agent.submit_moisture(0.25).await;
+    agent.post_json("/v1/input", r#"{"moisture": NaN}"#).assert_error(400, "invalid_json");
+    agent.try_submit_moisture(-1.0).await.unwrap_err();
+    let status = agent.wait_for_status(|status| has_problem(status, "input_stale")).await;
+    assert!(status.input_age_s > Some(3.0) && has_problem(&status, "input_refused"));
+    assert_eq!(status.refused_inputs.unwrap().count, 2);
+    agent.submit_moisture(0.5).await;
+    let status = agent.client.get_status().await.unwrap();
+    assert_eq!(status.problems.len(), usize::from(status.input_age_s > Some(3.0)), "{status:#?}");
+}
+
+#[tokio::test]
+async fn an_acknowledged_deletion_survives_the_loss_of_its_device() {
+    let mesh = TestMesh::new(3);
+    let mut agents = mesh.start_agents();
+    agents[0].submit_moisture(0.25).await;
+    agents[1].submit_moisture(0.75).await;
+    assert_settled(&agents[2].wait_for_fresh_answer().await, 0.5, 2);
+    let client = agents[0].client.clone().with_acknowledgment_timeout(TIMEOUT);
+    assert_eq!(client.delete_input().await.unwrap().receipt, SubmissionReceipt::Acknowledged);
+    agents[0].kill_process();
+    assert_settled(&agents[2].wait_for_fresh_answer().await, 0.75, 1);
+}
+
+#[tokio::test]
+async fn an_input_stops_counting_after_max_input_age() {
+    let mesh = TestMesh::with_settings(3, &[("max_input_age", "6s")]);
+    let agents = mesh.start_agents();
+    agents[1].submit_moisture(0.0).await;
+    agents[0].submit_moisture(0.25).await;
+    agents[1].submit_moisture(0.75).await;
+    assert_settled(&agents[2].wait_for_fresh_answer().await, 0.5, 2);
+    agents[0].wait_for_status(|status| has_problem(status, "input_expired")).await;
+    agents[1].submit_moisture(0.75).await;
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.75, 1);
+}
+
+#[tokio::test]
+async fn a_stored_input_on_an_old_disk_yields_to_the_acknowledged_one() {
+    let mesh = TestMesh::new(4);
+    mesh.start_agent(0).store_moisture(0.25);
+    mesh.copy_directory("0/data", "snapshot");
+    let mut agents = mesh.start_agents();
+    agents[0].submit_moisture(0.75).await;
+    agents[0].kill_process();
+    agents[0] = mesh.start_device("0 --data-directory snapshot");
+    agents[0].wait_for_status(|status| has_problem(status, "input_superseded")).await;
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.75, 1);
+    agents[0].submit_moisture(0.5).await;
+    assert!(!has_problem(&agents[0].client.get_status().await.unwrap(), "input_superseded"));
+}
