@@ -1,13 +1,14 @@
 //! An edited manifest, as if the operator had signed it: decoding, validation and building the stages.
 #![no_main]
 
+use nexmoor_core::Mesh;
 use nexmoor_core::crypto::{decode_value, encode_value};
-use nexmoor_core::{Manifest, Mesh};
+use nexmoor_core::manifest::SignedManifest;
 use nexmoor_fuzz::{PLAN, edit_bytes};
 
 libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
     let manifest = PLAN.mesh.get_manifest();
-    assert!(Manifest::decode_signed(edits, &manifest.operator_key).is_err());
+    assert!(SignedManifest::decode(edits.into(), &manifest.operator_key).is_err());
     let mut bytes = encode_value(manifest);
     edit_bytes(&mut bytes, edits);
     if let Some(Ok(mesh)) = decode_value(&bytes).map(Mesh::new) {

@@ -1,26 +1,21 @@
-//! Arbitrary bytes as a message: decoding, verification and re-encoding.
+//! Arbitrary bytes as a message: decoding, re-encoding, and delivery to a new device that accepts every signature.
 #![no_main]
 
-use nexmoor_core::wire::{Certified, Message};
-use nexmoor_fuzz::{PLAN, PermissiveVerifier};
+use std::time::Duration;
+
+use nexmoor_core::Instant;
+use nexmoor_core::agent::harness::{Harness, Stimulus};
+use nexmoor_core::crypto::decode_value;
+use nexmoor_core::wire::Message;
+use nexmoor_fuzz::recording::Recording;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let (mesh, verifier) = (&PLAN.mesh, &PermissiveVerifier);
     std::hint::black_box(nexmoor_core::distribution::TransferMessage::decode(bytes));
-    let manifest_tag = &Message::Confirmation([0; 8]).encode(mesh)[..2];
-    let Ok(message) = Message::decode(mesh, &[manifest_tag, bytes].concat()) else { return };
+    let Some(message) = decode_value::<Message>(bytes) else { return };
+    let (recording, node) = Recording::select_device(0);
+    let mesh = &recording.plan.mesh;
     let encoding = message.encode(mesh);
-    let copy = Message::decode(mesh, &encoding).unwrap();
-    assert_eq!((copy.encode(mesh), copy.get_slot_key()), (encoding, message.get_slot_key()));
-    std::hint::black_box(match &message {
-        Message::Hello(hello) => hello.proof.as_ref().is_some_and(|proof| proof.verify(mesh, verifier)),
-        Message::InputCopy(copy) => copy.verify(mesh, verifier, Default::default()),
-        Message::RecordCopy(record) => {
-            record.verify(mesh, verifier) && record.content.is_valid(mesh, verifier)
-        }
-        Message::Parameter(parameter) => parameter.validate(mesh, verifier).is_ok(),
-        Message::Root(root) => Certified::verify(mesh, verifier, root).is_some(),
-        Message::Routed(envelope) => envelope.is_well_formed(mesh) && envelope.item.verify(mesh, verifier),
-        _ => true,
-    });
+    assert_eq!(Message::decode(mesh, &encoding).unwrap().encode(mesh), encoding);
+    let config = recording.build_config(node, &Vec::from_iter(mesh.get_nodes()));
+    Harness::new(&config, Duration::ZERO).unwrap().apply_stimulus(Instant(0), Stimulus::Message(0, encoding));
 });

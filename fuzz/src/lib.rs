@@ -1,25 +1,16 @@
 //! The mesh that the fuzz targets share.
 
+pub mod editor;
 pub mod recording;
 
 use std::sync::LazyLock;
 
-use nexmoor_core::crypto::{Digest, PublicKey, Signature, Verifier};
 use nexmoor_plan::{KeySource, Plan, build_plan};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology, generate_scenario};
 use nexmoor_testbed::scenario::Scenario;
 
 /// The seed of the keys and of every simulation.
 pub const SEED: u64 = 1;
-
-/// Accepts every signature, so that the checks behind a signature are reached.
-pub struct PermissiveVerifier;
-
-impl Verifier for PermissiveVerifier {
-    fn verify_signature(&self, _key: &PublicKey, _digest: Digest, _signature: &Signature) -> bool {
-        true
-    }
-}
 
 /// Returns the irrigation workflow on a lossless mesh of six devices in cells of at most three.
 pub fn create_scenario(method: &str) -> Scenario {
@@ -28,7 +19,7 @@ pub fn create_scenario(method: &str) -> Scenario {
         topology: Some(Topology::Robust),
         cycle_count: 2,
         cycle_duration_s: 10.0,
-        input_window_s: 1.0,
+        input_window_s: 2.0,
         delay_ms: Some(10.0),
         overrides: overrides.map(|(key, value)| (key.into(), value.into())).into(),
         ..GenerateOptions::new(Kind::Ideal, 6, SEED)

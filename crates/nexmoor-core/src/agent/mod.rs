@@ -2,6 +2,8 @@
 
 mod filter;
 mod fleet;
+#[cfg(feature = "testing")]
+pub mod harness;
 mod link_slots;
 mod pubsub;
 mod rounds;

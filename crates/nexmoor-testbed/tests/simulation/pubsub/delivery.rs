@@ -168,7 +168,7 @@ fn a_full_publisher_refuses_the_largest_subscribers_and_serves_a_new_one() {
         tags.iter().for_each(|tag| run.add_subscription((subscriber, 0, tag)));
     }
     run.run_for(90.0);
-    assert_eq!(run.take_message_count("Flooded Pubsub"), (0, 0));
+    assert_eq!(run.take_message_count("Pubsub, repeated"), (0, 0));
     let statuses: Vec<_> =
         run.subscriptions.clone().into_iter().filter_map(|key| run.read_subscription(key)?.ok()).collect();
     let refused_count = statuses.iter().filter(|status| status.state == SubscriptionState::Refused).count();

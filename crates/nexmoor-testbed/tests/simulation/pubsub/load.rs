@@ -23,7 +23,8 @@ fn a_neighbor_has_the_newest_value_about_one_round_trip_after_a_stall() {
     for stalled_node in [0, 1] {
         let mut run = PubsubRun::new(&create_mesh(6, 0.0), 1);
         run.add_subscription((1, 0, "busy"));
-        run.run_for(5.0);
+        // The first round ends before this, so that only the tag is pending.
+        run.run_for(20.0);
         publish_for(&mut run, 1.0);
         run.take_message_count("Pubsub");
         let mut delays_s: Vec<f64> = (0..15)
@@ -79,7 +80,10 @@ fn a_busy_tag_starves_neither_a_round_nor_another_tag() {
             let tag_s = run.received[&(12, 0, "quiet")][0].time_s - run.published[quiet_index.unwrap()].0;
             assert!(!is_busy || run.received[&(12, 0, "busy")].len() > 20, "seed {seed}");
             run.wait_for_newest_values(10.0);
-            (round_s.unwrap(), tag_s)
+            (
+                round_s.unwrap_or_else(|| panic!("seed {seed}, is_busy {is_busy}: the round did not settle")),
+                tag_s,
+            )
         });
         println!("round {idle_round_s:.2} {round_s:.2} s, quiet tag {idle_tag_s:.2} {tag_s:.2} s");
         assert!(round_s < idle_round_s + 2.0 && tag_s < idle_tag_s + 2.0, "seed {seed}");
@@ -100,13 +104,13 @@ fn a_hundred_devices_that_subscribe_at_once_are_all_served() {
     (1..100).for_each(|subscriber| run.add_subscription((subscriber, 0, "tag")));
     let first_s = run.wait_for_newest_values(60.0);
     run.run_for(10.0);
-    let (_, flooded_bytes) = run.take_message_count("Flooded Pubsub");
+    let (_, repeated_bytes) = run.take_message_count("Pubsub, repeated");
     run.publish_value(0, "tag");
     let next_s = run.wait_for_newest_values(10.0);
     run.run_for(60.0);
-    let (flood_count, _) = run.take_message_count("Flooded Pubsub");
+    let (repetition_count, _) = run.take_message_count("Pubsub, repeated");
     println!(
-        "99 subscribers: first value {first_s:.1} s with {flooded_bytes} bytes flooded, next {next_s:.1} s"
+        "99 subscribers: first value {first_s:.1} s with {repeated_bytes} bytes repeated, next {next_s:.1} s"
     );
-    assert_eq!(flood_count, 0);
+    assert_eq!(repetition_count, 0);
 }

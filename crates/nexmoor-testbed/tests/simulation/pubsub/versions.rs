@@ -55,30 +55,60 @@ fn a_publisher_with_any_disk_and_a_reset_clock_resumes_above_its_versions() {
 }
 
 #[test]
-fn a_restarted_subscriber_restores_an_incarnation_that_all_neighbors_lost() {
-    let mut run = PubsubRun::new(&create_mesh(12, 0.2), 1);
+fn an_incarnation_survives_the_disks_of_the_publisher_and_all_its_neighbors() {
+    let mut run = PubsubRun::new(&create_mesh(16, 0.2), 1);
     run.add_subscription((6, 0, "tag"));
-    publish_values(&mut run, 0, 8);
+    publish_until_new_version(&mut run);
     run.wait_for_newest_values(10.0);
     run.inject_fault(FaultKind::ClockReset, [0], Fault::NEVER_S);
-    run.inject_fault(FaultKind::WipeDisk, [10, 11, 0, 1, 2], 1.0);
+    run.inject_fault(FaultKind::WipeDisk, [14, 15, 0, 1, 2], 1.0);
     run.inject_fault(FaultKind::Crash, [6], 8.0);
-    run.run_for(7.0);
-    // Nothing that the publisher can reach remembers its incarnation, so it starts too low.
-    let previous = run.latest_versions.remove(&(0, "tag")).unwrap();
-    publish_values(&mut run, 0, 3);
-    assert!(run.latest_versions[&(0, "tag")] < previous);
+    run.run_for(0.5);
+    let previous = run.latest_versions[&(0, "tag")];
+    publish_until_new_version(&mut run);
     run.wait_for_newest_values(30.0);
-    assert!(run.received[&(6, 0, "tag")].last().unwrap().version > previous);
+    assert!(run.received[&(6, 0, "tag")].last().unwrap().version.incarnation > previous.incarnation);
+}
+
+#[test]
+fn an_empty_disk_an_earlier_clock_and_a_partition_yield_no_version_until_the_partition_ends() {
+    let mut run = PubsubRun::new(&create_mesh(12, 0.2).add_readings(0, |index| vec![index.into()]), 1);
+    [0, 1, 6].into_iter().for_each(|subscriber| run.add_subscription((subscriber, 0, "tag")));
+    run.run_for(15.0);
+    // After a restart, the incarnation is above any that an empty disk can draw.
+    run.inject_fault(FaultKind::Crash, [0], 1.0);
+    run.run_for(0.5);
+    publish_until_new_version(&mut run);
+    run.wait_for_newest_values(30.0);
+    let previous = run.latest_versions[&(0, "tag")];
+
+    let sides = [0..2, 2..12].map(|side| side.map(NodeId).collect()).into();
+    run.inject_fault(FaultKind::Partition { sides, one_way: false }, [], 21.0);
+    run.inject_fault(FaultKind::ClockReset, [0], Fault::NEVER_S);
+    run.inject_fault(FaultKind::WipeDisk, [0, 1], 1.0);
+    run.run_for(0.5);
+    publish_values(&mut run, 0, 80);
+    assert_eq!(run.latest_versions[&(0, "tag")], previous);
+    assert!(run.received.values().all(|history| history.last().unwrap().version == previous));
+
+    run.wait_for_newest_values(30.0);
+    assert!(run.received.values().all(|history| history.last().unwrap().version > previous));
+}
+
+/// Publishes at device 0 until the first value that gets a version.
+#[track_caller]
+fn publish_until_new_version(run: &mut PubsubRun) {
+    let (previous, start_s) = (run.latest_versions.get(&(0, "tag")).copied(), run.simulation.get_time_s());
+    while run.latest_versions.get(&(0, "tag")).copied() == previous {
+        assert!(run.simulation.get_time_s() < start_s + 30.0, "no version within 30 s after {start_s} s");
+        run.run_for(1e-4);
+        run.publish_value(0, "tag");
+    }
 }
 
 fn restart_after_each_first_version(run: &mut PubsubRun, kind: &FaultKind) {
     for _ in 0..20 {
-        let previous = run.latest_versions.get(&(0, "tag")).copied();
-        while run.latest_versions.get(&(0, "tag")).copied() == previous {
-            run.run_for(1e-4);
-            run.publish_value(0, "tag");
-        }
+        publish_until_new_version(run);
         run.inject_fault(kind.clone(), [0], 0.01);
     }
 }
@@ -92,7 +122,7 @@ fn an_incarnation_is_durable_before_its_first_version() {
 }
 
 #[test]
-fn neighbors_hold_an_incarnation_before_its_first_version() {
+fn replicas_hold_an_incarnation_before_its_first_version() {
     // The device loses its disk right after the first version of each boot.
     let mut run = PubsubRun::new(&create_mesh(6, 0.2), 1);
     run.inject_fault(FaultKind::ClockReset, [0], Fault::NEVER_S);
