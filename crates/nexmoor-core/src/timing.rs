@@ -19,6 +19,13 @@ pub(crate) struct Timing {
     contention_factor: u32,
 }
 
+impl Mesh {
+    /// Returns a generous time for a round without iterations, or for all devices to catch up after starting at once.
+    pub fn get_round_timeout(&self) -> Duration {
+        Timing::new(self).get_round_timeout()
+    }
+}
+
 impl Timing {
     pub fn new(mesh: &Mesh) -> Self {
         let contention_factor = match mesh.get_manifest().radio.medium {

@@ -121,6 +121,13 @@ impl Transport {
         self.queue_item(audience, &self.select_targets(environment, audience, recipients), item, false);
     }
 
+    /// Sends `item` once, at a low priority, to members that need it only if others fail.
+    pub fn send_spare_copy(&mut self, environment: &Environment, members: &[NodeId], item: &Item) {
+        let targets: Vec<NodeId> =
+            members.iter().copied().filter(|member| self.is_reachable(environment, *member)).collect();
+        self.queue_item(Audience::Committee, &targets, item, true);
+    }
+
     /// Keeps `topic` published in this pass. `build` is called only if `id` differs from that of its current value.
     pub fn publish_topic(
         &mut self,

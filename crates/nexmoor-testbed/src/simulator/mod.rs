@@ -202,7 +202,7 @@ impl Simulation {
             fault_summaries,
         });
 
-        let now = to_microseconds(-WARM_UP_S);
+        let now = to_microseconds(-WARM_UP_S.max(environment.plan.mesh.get_round_timeout().as_secs_f64()));
         let mut devices: Vec<_> = environment
             .plan
             .mesh

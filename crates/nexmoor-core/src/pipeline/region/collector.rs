@@ -34,6 +34,11 @@ pub(super) struct Collector {
     missing: (Round, NodeSet),
 }
 
+/// Returns whether the device of `entry` is present, or has proved its fault.
+fn has_answered(mesh: &crate::Mesh, entry: &crate::Entry, collection: &Collection) -> bool {
+    is_present(entry, collection) || entry.get_latest_record().is_some_and(|record| record.proves_fault(mesh))
+}
+
 impl Collector {
     pub fn new(region: ZoneId) -> Self {
         Self { region, request: None, silent: BTreeSet::new(), missing: Default::default() }
@@ -88,7 +93,7 @@ impl Collector {
                 awaited: nodes
                     .iter()
                     .copied()
-                    .filter(|node| !is_present(&leader.get_entry(runtime, *node), collection))
+                    .filter(|node| !has_answered(&mesh, &leader.get_entry(runtime, *node), collection))
                     .collect(),
                 transit_time,
                 earliest_read: now
@@ -120,9 +125,7 @@ impl Collector {
         let Some(request) = &mut self.request else { return };
         let (entry, is_decided) =
             (leader.get_entry(runtime, node), request.collection.round < runtime.get_next_round());
-        let is_faulty =
-            entry.get_latest_record().is_some_and(|record| record.proves_fault(&runtime.environment.mesh));
-        if (is_decided || is_faulty || is_present(&entry, &request.collection))
+        if (is_decided || has_answered(&runtime.environment.mesh, &entry, &request.collection))
             && request.awaited.remove(&node)
         {
             request.last_arrival = runtime.environment.now;

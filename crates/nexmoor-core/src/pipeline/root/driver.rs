@@ -42,12 +42,10 @@ impl Driver {
         let held = mesh.get_regions().iter().filter_map(find_first);
         let (prefixes, items): (Vec<_>, Vec<_>) =
             held.map(|(prefix, aggregate)| (*prefix, Item::Aggregate(aggregate.to_certificate()))).unzip();
-        let others: Vec<NodeId> =
-            threshold.members.iter().copied().filter(|member| *member != node).collect();
         for (prefix, item) in prefixes.iter().zip(&items) {
             if !self.forwarded_aggregates.contains(prefix) {
                 self.forwarded_aggregates.push(*prefix);
-                runtime.send_item(Audience::Committee, &others, item);
+                runtime.send_to_signers(&threshold, item);
             }
         }
         if !self.drafts.contains_key(&phase.id) {
@@ -115,16 +113,22 @@ impl Driver {
                 slot.cancel_repetitions();
             }
         }
-        let proposers: Vec<NodeId> = computation
-            .configuration
-            .list_proposers()
-            .into_iter()
-            .filter(|proposer| *proposer != node)
-            .collect();
-        items
-            .iter()
-            .filter(|item| !self.forwarded_items.contains(item))
-            .for_each(|item| runtime.send_item(Audience::Committee, &proposers, item));
+        let (mut own_root, mut others): (Vec<NodeId>, Vec<NodeId>) =
+            computation.configuration.list_proposers().into_iter().partition(|proposer| {
+                computation
+                    .configuration
+                    .roots
+                    .iter()
+                    .any(|root| root.contains(node) && root.contains(*proposer))
+            });
+        own_root.retain(|member| *member != node);
+        if computation.evaluator.is_complete() {
+            others.append(&mut own_root);
+        }
+        for item in items.iter().filter(|item| !self.forwarded_items.contains(item)) {
+            runtime.send_item(Audience::Committee, &own_root, item);
+            runtime.transport.send_spare_copy(&runtime.environment, &others, item);
+        }
         self.forwarded_items = items;
     }
 }

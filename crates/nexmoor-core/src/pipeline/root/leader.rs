@@ -229,7 +229,10 @@ impl RootLeader {
             summaries.iter().map(|summary| Item::Summary(summary.to_certificate())).collect();
         for (prefix, item) in prefixes.iter().zip(&items) {
             if !attempt.forwarded_summaries.contains(prefix) {
-                runtime.send_item(Audience::Committee, &configuration.roots[root_index].members, item);
+                runtime.send_to_signers(
+                    &Threshold::for_root_value(&mesh, &configuration.roots[root_index]),
+                    item,
+                );
             }
         }
         attempt.forwarded_summaries.clone_from(&prefixes);
