@@ -31,6 +31,23 @@ fn only_the_simulator_applies_a_medium_and_a_cpu_profile() {
 }
 
 #[test]
+fn the_check_allows_a_dropped_input_only_after_max_input_age() {
+    let directory = tempfile::tempdir().unwrap();
+    let get_code = |arguments| run_nexmoor(directory.path(), arguments).status.code();
+    assert_eq!(get_code("generate ideal --nodes 20 --cycles 2 --out mesh"), Some(0));
+    let path = directory.path().join("mesh/readings.csv");
+    let readings = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(
+        path,
+        String::from_iter(readings.split_inclusive('\n').filter(|line| !line.starts_with("1,3,"))),
+    )
+    .unwrap();
+    assert_eq!(get_code("simulate mesh --history run.jsonl --set max_input_age=1m"), Some(0));
+    assert_eq!(get_code("check mesh run.jsonl --set max_input_age=1m"), Some(0));
+    assert_eq!(get_code("check mesh run.jsonl --set max_input_age=1h"), Some(3));
+}
+
+#[test]
 fn writes_a_reproducible_history_that_passes_the_check() {
     let directory = tempfile::tempdir().unwrap();
     let run_successfully = |arguments| {
@@ -52,7 +69,7 @@ fn writes_a_reproducible_history_that_passes_the_check() {
     }
 
     let text = run_successfully("simulate valley --history second.jsonl --threads 2 --messages");
-    assert!(text.contains("one frame floods the mesh in") && text.contains("Routed Record"), "{text}");
+    assert!(text.contains("one frame floods the mesh in") && text.contains("WriteReceipt"), "{text}");
     let [first, second] =
         ["first.jsonl", "second.jsonl"].map(|name| std::fs::read(directory.path().join(name)).unwrap());
     assert!(first == second);

@@ -41,6 +41,19 @@ pub(super) fn list_matching_times<T: PartialEq + Copy>(
         .collect()
 }
 
+/// Returns whether an input that `round` may have read was older than `max_input_age` by `time_s`.
+pub(super) fn has_expired_input<T>(
+    model: &Model,
+    submissions: &[Submission<T>],
+    round: &RoundIndex,
+    time_s: f64,
+) -> bool {
+    model.policy.max_input_age.is_some_and(|age| {
+        let mut admissible = list_admissible(submissions, round.start_s, time_s).flatten();
+        admissible.any(|submission| submission.submit_s + (age.as_secs() as f64) < time_s)
+    })
+}
+
 /// The input that a round has for one device: its replica read, or else its first seal.
 #[derive(Clone, Copy)]
 pub(crate) struct Record<'a> {

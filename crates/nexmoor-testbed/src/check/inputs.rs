@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use nexmoor_core::{NodeId, Round};
 
-use super::index::{HistoryIndex, Record, RoundIndex, list_admissible, list_matching_times};
+use super::index::{
+    HistoryIndex, Record, RoundIndex, has_expired_input, list_admissible, list_matching_times,
+};
 use super::model::{Model, RECONNECT_S};
 use super::solver::Input;
 use super::{CheckOptions, Rule, Violation};
@@ -156,6 +158,8 @@ impl<'a> InputChecker<'a> {
             Some((earliest_s, latest_s)) if !has_lost_inputs && !was_corrupt => {
                 self.counted_times_s[node.to_index()].insert(answer.round, [*earliest_s, *latest_s]);
             }
+            None if input.is_none()
+                && has_expired_input(model, &self.history.inputs[node.to_index()], round, answer.time_s) => {}
             None if !model.has_fault(node, is_false_input, f64::NEG_INFINITY, answer.time_s) => {
                 let cause = format!(
                     "uses {input:?} for device {}, not its acknowledged input",

@@ -7,7 +7,7 @@ use nexmoor_core::Round;
 use nexmoor_core::manifest::WeakNodePolicy;
 
 use super::finality::find_difference;
-use super::index::{HistoryIndex, RoundIndex, list_matching_times};
+use super::index::{HistoryIndex, RoundIndex, has_expired_input, list_matching_times};
 use super::inputs::InputChecker;
 use super::model::{Model, STAGE_NAMES};
 use super::solver::{CentralSolver, Solution};
@@ -154,11 +154,16 @@ impl<'a> Checker<'a> {
     }
 
     /// An agent that has acknowledged an input newer than its record must stay partial, except in a binding round.
+    /// A round has no input of a suspended device, and none that has expired.
     fn check_own_input(&mut self, answer: &AnswerEvent, round: &RoundIndex) {
         let Some(record) = round.records[answer.node.to_index()] else { return };
         let (submissions, input) =
             (&self.history.inputs[answer.node.to_index()], record.event.input.as_deref());
+        let is_dropped = input.is_none()
+            && (answer.suspended.contains(&answer.node)
+                || has_expired_input(self.model, submissions, round, answer.time_s));
         if answer.binding_cycle.is_none()
+            && !is_dropped
             && list_matching_times(submissions, input, answer.time_s, answer.time_s).is_empty()
             && !self.model.has_fault(answer.node, FaultKind::is_disk_loss, 0.0, answer.time_s)
         {

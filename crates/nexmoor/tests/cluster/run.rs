@@ -17,9 +17,15 @@ use serde_json::{Value, json};
 
 use crate::harness::{Background, assert_error, build_options, build_scenario, run_command, wait_until};
 
-/// Liveness within a cycle of a few seconds would be a test of the machine's speed.
+/// Liveness within a cycle of a few seconds would be a test of the machine's speed. Tests that complete a cycle
+/// count its traffic events themselves.
 fn assert_safety(scenario: &Scenario, events: &[HistoryEvent]) {
-    let options = CheckOptions { is_safety_only: true, requires_inputs: false, ..CheckOptions::default() };
+    let options = CheckOptions {
+        is_safety_only: true,
+        requires_inputs: false,
+        requires_traffic: false,
+        ..CheckOptions::default()
+    };
     let report = check_history(scenario, events, &options).unwrap();
     assert!(report.is_passed(), "{report}");
 }
