@@ -90,7 +90,9 @@ impl Roles {
                 let roles = self
                     .regions
                     .values_mut()
-                    .filter(|role| is_unambiguous || role.is_first_replica(runtime))
+                    .filter(|role| {
+                        is_unambiguous || role.find_first_replica(runtime) == Some(runtime.environment.node)
+                    })
                     .collect::<alloc::vec::Vec<_>>();
                 let verdicts = roles
                     .into_iter()
@@ -136,15 +138,13 @@ impl Roles {
                 let Some(role) = self.regions.get_mut(&mesh.get_node_region(record.content.node)) else {
                     return Verdict::Deferred;
                 };
-                if !(*needs_receipt && role.redirect_item(runtime, arrival)) {
+                if !role.redirect_record(runtime, arrival, &record.content) {
                     role.handle_record(runtime, computations, record, *needs_receipt);
                 }
             }
             Item::FetchOutcome => {
                 let role = self.regions.get_mut(&mesh.get_node_region(arrival.source));
-                role.into_iter().for_each(|role| {
-                    role.handle_fetch(runtime, computations, arrival.source, arrival.is_repetition)
-                });
+                role.into_iter().for_each(|role| role.handle_fetch(runtime, computations, arrival));
             }
             Item::Handover(handover) => self
                 .regions

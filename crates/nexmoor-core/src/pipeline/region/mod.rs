@@ -21,7 +21,7 @@ use crate::replication::{Leader, Replica};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::Arrival;
 use crate::wire::{Certificate, Handover, NodeSet, Record, RequestBody, Signed, Statement, TableRequest};
-use crate::{Event, Instant, NodeId, ZoneId};
+use crate::{Event, Instant, NodeId, Version, ZoneId};
 
 pub(crate) struct RegionRole {
     region: ZoneId,
@@ -31,8 +31,8 @@ pub(crate) struct RegionRole {
     demand: Demand,
     /// By the digest of the basis.
     drivers: BTreeMap<Digest, Driver>,
-    /// When each device was first redirected.
-    redirections: BTreeMap<NodeId, Instant>,
+    /// The latest redirected record of each device, and when it first came.
+    redirections: BTreeMap<NodeId, (Version, Instant)>,
 }
 
 impl RegionRole {
@@ -54,18 +54,20 @@ impl RegionRole {
             .contains(node)
     }
 
-    /// Returns whether this device is the first reachable replica.
-    pub fn is_first_replica(&self, runtime: &Runtime) -> bool {
-        runtime.find_rank(
-            &runtime.get_configuration().get_terms(&runtime.environment.mesh, self.region)[0]
-                .committee
-                .members,
-        ) == Some(0)
+    /// Returns the first reachable replica.
+    pub fn find_first_replica(&self, runtime: &Runtime) -> Option<NodeId> {
+        let configuration = runtime.get_configuration();
+        let mut members = configuration.get_terms(&runtime.environment.mesh, self.region)[0]
+            .committee
+            .members
+            .iter()
+            .copied();
+        members.find(|member| runtime.transport.is_reachable(&runtime.environment, *member))
     }
 
-    /// Passes a device's item to the first replica, unless the device has come before or that one is idle. A device
+    /// Passes a record to an earlier replica that is leading, unless that has been tried. A device
     /// also turns away from a leader that is only congested, and a second leader would double the traffic.
-    pub fn redirect_item(&mut self, runtime: &mut Runtime, arrival: &Arrival) -> bool {
+    pub fn redirect_record(&mut self, runtime: &mut Runtime, arrival: &Arrival, record: &Record) -> bool {
         let (environment, configuration) = (&runtime.environment, runtime.get_configuration());
         let (now, timeout) = (environment.now, environment.timing.get_phase_timeout());
         let members =
@@ -77,8 +79,11 @@ impl RegionRole {
         let Some(leader) = members.take_while(|member| *member != environment.node).find(is_active) else {
             return false;
         };
-        self.redirections.retain(|_, time| now < *time + environment.mesh.get_policy().period / 2);
-        let is_redirected = now < *self.redirections.entry(arrival.source).or_insert(now) + timeout;
+        let first = self.redirections.entry(record.node).or_insert((record.version, now));
+        if first.0 != record.version {
+            *first = (record.version, now);
+        }
+        let is_redirected = now < first.1 + timeout && !self.collector.is_collecting(runtime);
         if is_redirected {
             runtime.transport.forwarder.redirect_item(&mut runtime.environment, arrival, leader);
         }
@@ -96,7 +101,10 @@ impl RegionRole {
                 && let Some((digest, read_s)) = computation.basis.tables.get(index)
                 && let Some(table) = self.replica.find_snapshot(runtime, *digest)
             {
-                computation.regions.insert(self.region, RegionState::new(table, *read_s));
+                computation.regions.insert(
+                    self.region,
+                    RegionState::new(table, computation.basis.header.inputs_fixed_s.saturating_add(*read_s)),
+                );
             }
         }
     }
@@ -125,14 +133,14 @@ impl RegionRole {
         }
     }
 
-    /// Sends `node` the outcomes of the decided rounds. If the latest is not held, only a new round can give it one.
+    /// Sends a device the outcomes of the decided rounds. If the latest is not held, only a new round can give it one.
     pub fn handle_fetch(
         &mut self,
         runtime: &mut Runtime,
         computations: &mut Computations,
-        node: NodeId,
-        is_repetition: bool,
+        arrival: &Arrival,
     ) {
+        let node = arrival.source;
         self.attach_tables(runtime, computations);
         for computation in computations.0.iter().filter(|computation| computation.decision.is_some()) {
             self.drivers.entry(computation.digest).or_insert_with(|| Driver::new(self.region)).serve_device(
@@ -152,7 +160,11 @@ impl RegionRole {
         if is_held || runtime.get_chain().get_latest_proposal(&mesh).basis_round == mesh.get_base_round() {
             let notice = self.collector.sign_notice(runtime);
             runtime.send_reply(node, &notice);
-        } else if is_repetition {
+        } else if let Some(first) =
+            self.find_first_replica(runtime).filter(|first| *first != runtime.environment.node)
+        {
+            runtime.transport.forwarder.redirect_item(&mut runtime.environment, arrival, first);
+        } else if arrival.is_repetition {
             self.demand.request_round(runtime, node, None);
         }
         self.demand.handle_entry(runtime, node, &self.leader.get_entry(runtime, node));
