@@ -10,16 +10,18 @@ use axum::http::{Method, Request, Uri, header};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use nexmoor_core::archive::PartStatus;
 use nexmoor_core::input::{SignedParameter, SignedSuspension};
 use nexmoor_core::pubsub::TagValue;
+use nexmoor_core::wire::PartKey;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::types::{
-    AnswerList, AnswerReport, BindingWaitOptions, DeliveryReport, ErrorReport, ManifestReport, MeshReport,
-    ParameterRequest, PublicationReport, ReadOptions, StatusReport, SubmissionOptions, SubmissionReport,
-    SuspensionRequest, TagList, WaitOptions, WorkflowReport,
+    AnswerList, AnswerReport, ArchiveReport, BindingWaitOptions, DeliveryReport, ErrorReport, ManifestReport,
+    MeshReport, ParameterRequest, PartReport, PublicationReport, ReadOptions, StatusReport,
+    SubmissionOptions, SubmissionReport, SuspensionRequest, TagList, WaitOptions, WorkflowReport,
 };
 
 /// Longer than the agent's write timeout, so that the agent's own error arrives first.
@@ -152,6 +154,26 @@ impl Client {
         self.send_request(Method::PUT, "/v1/manifest", "application/octet-stream", signed_manifest).await
     }
 
+    /// Returns which cycles can be fetched through the agent.
+    pub async fn get_archive(&self) -> Result<ArchiveReport, ClientError> {
+        self.get_json("/v1/archive").await
+    }
+
+    /// Returns the content of the `manifest.bin` file that the agent runs.
+    pub async fn get_signed_manifest(&self) -> Result<Vec<u8>, ClientError> {
+        Ok(self.fetch_body(Method::GET, "/v1/archive/manifest", "application/json", Vec::new()).await?.into())
+    }
+
+    /// Starts or continues fetching a part from the archive of the device `holder`.
+    pub async fn poll_archive_part(&self, holder: &str, key: PartKey) -> Result<PartStatus, ClientError> {
+        let query = key.region.map(|region| format!("?region={}", region.0)).unwrap_or_default();
+        let path =
+            format!("/v1/archive/{}/{}{query}", key.cycle, utf8_percent_encode(holder, NON_ALPHANUMERIC));
+        let report: PartReport =
+            self.send_request(Method::POST, &path, "application/json", Vec::new()).await?;
+        report.try_into().map_err(|error| self.convert_error(&error))
+    }
+
     /// Returns the current answer of every stage.
     pub async fn list_answers(&self) -> Result<AnswerList, ClientError> {
         self.get_json("/v1/answers").await
@@ -278,6 +300,17 @@ impl Client {
         content_type: &str,
         body: Vec<u8>,
     ) -> Result<T, ClientError> {
+        serde_json::from_slice(&self.fetch_body(method, path, content_type, body).await?)
+            .map_err(|error| self.convert_error(&error))
+    }
+
+    async fn fetch_body(
+        &self,
+        method: Method,
+        path: &str,
+        content_type: &str,
+        body: Vec<u8>,
+    ) -> Result<Bytes, ClientError> {
         let mut request = Request::builder()
             .method(method)
             .uri(format!("http://{}{path}", self.authority))
@@ -290,7 +323,7 @@ impl Client {
             let status = response.status();
             let body = Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await?.to_bytes();
             Ok::<_, Box<dyn Error + Send + Sync>>(if status.is_success() {
-                Ok(serde_json::from_slice(&body)?)
+                Ok(body)
             } else {
                 let report = serde_json::from_slice(&body).map_err(|_| format!("HTTP status {status}"))?;
                 Err(ClientError::Refused { status: status.as_u16(), report })

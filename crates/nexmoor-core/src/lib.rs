@@ -11,6 +11,7 @@ extern crate std;
 pub mod agent;
 mod agreement;
 pub mod answer;
+pub mod archive;
 pub mod crypto;
 pub mod distribution;
 mod environment;

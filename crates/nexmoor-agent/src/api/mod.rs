@@ -4,6 +4,7 @@
 
 mod access;
 mod answers;
+mod archive;
 mod connections;
 mod error;
 mod extract;
@@ -49,6 +50,7 @@ fn collect_routes() -> Routes {
         .merge(answers::build_routes())
         .merge(pubsub::build_routes())
         .merge(manifest::build_routes())
+        .merge(archive::build_routes())
         .merge(status::build_routes())
         .merge(metrics::build_routes())
         .routes(routes!(get_openapi_document))

@@ -1,6 +1,7 @@
 //! The JSON documents of the HTTP API, shared by the server and the [`Client`](crate::Client).
 
 mod answer;
+mod archive;
 mod device_name;
 mod mesh;
 mod pubsub;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::answer::{AnswerList, AnswerReport, AnswerValue, BindingWaitOptions, WaitOptions};
+pub use self::archive::{ArchiveReport, PartReport};
 pub use self::device_name::DeviceName;
 pub use self::mesh::{DeviceReport, FieldReport, LinkReport, MeshReport, StageReport, WorkflowReport};
 pub(crate) use self::pubsub::parse_json_text;

@@ -75,6 +75,7 @@ impl Agent {
         successor
             .run_protocol(now, |agent| agent.protocol.participant.inherit_state(&self.protocol.participant));
         successor.protocol.pubsub.publisher.inherit_values(&mut self.protocol.pubsub.publisher);
+        successor.protocol.archive = core::mem::take(&mut self.protocol.archive);
         *self = successor;
         Ok(())
     }

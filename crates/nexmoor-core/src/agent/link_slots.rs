@@ -24,9 +24,10 @@ pub(super) struct LinkSlots {
 /// See `journal/priorities.md` for the measurements behind this table.
 fn get_priority(message: &Message) -> Priority {
     match message {
-        Message::Configuration(_) | Message::Routed(Envelope { item: Item::Pubsub(_), .. }) => {
-            Priority::Background
-        }
+        Message::Configuration(_)
+        | Message::Routed(Envelope {
+            item: Item::Pubsub(_) | Item::FetchChunk(..) | Item::Chunk(_), ..
+        }) => Priority::Background,
         Message::Order(_) => Priority::Normal,
         Message::Hello(_) | Message::Echo(_) => Priority::Critical,
         Message::LinkReport(..) | Message::Iterate(_) => Priority::Urgent,

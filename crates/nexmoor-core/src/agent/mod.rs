@@ -1,5 +1,6 @@
 //! One device's state machine. It only wires the link layer to the protocol.
 
+mod archive;
 mod filter;
 mod fleet;
 #[cfg(feature = "testing")]

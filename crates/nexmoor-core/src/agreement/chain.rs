@@ -59,6 +59,11 @@ impl Chain {
         self.links.iter().map(|link| &link.decision).find(|decision| decision.content.proposal.round > round)
     }
 
+    /// Returns the decisions with a configuration, ascending.
+    pub fn list_configuration_decisions(&self) -> impl Iterator<Item = Arc<Certificate<Ballot>>> {
+        self.links.iter().map(|link| link.decision.clone())
+    }
+
     /// Returns the latest decision as an item. Configurations spread by themselves.
     pub fn list_items(&self) -> Vec<Item> {
         self.get_latest_decision().cloned().map(Item::Decision).into_iter().collect()

@@ -124,6 +124,10 @@ impl Distribution {
         }
     }
 
+    pub fn get_running_manifest(&self) -> &Arc<SignedManifest> {
+        &self.running
+    }
+
     fn get_newest_header(&self) -> ManifestHeader {
         self.update.as_ref().map_or(*self.running.get_header(), |update| update.header)
     }

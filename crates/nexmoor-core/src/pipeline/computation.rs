@@ -33,13 +33,13 @@ pub(super) fn sanitize_step(step: Result<Step, StageError>) -> Result<Step, Stag
 pub(crate) struct Computation {
     pub basis: Arc<Basis>,
     pub digest: Digest,
-    endorsement: Arc<Certificate<Endorsement>>,
+    pub(super) endorsement: Arc<Certificate<Endorsement>>,
     /// The configuration in force in this round.
     pub configuration: Arc<Configuration>,
     pub decision: Option<Arc<Certificate<Ballot>>>,
     pub evaluator: Evaluator,
     /// For each stage: its concluded phases, in order.
-    history: Vec<Vec<(Phase, Certified<Conclusion>)>>,
+    pub(super) history: Vec<Vec<(Phase, Certified<Conclusion>)>>,
     /// The details of the zones above the regions, by digest.
     details: BTreeMap<Digest, Arc<Payload>>,
     /// The regions' aggregates in the running phases, each with the prefix of its digest.
@@ -52,6 +52,32 @@ pub(crate) struct Computation {
 }
 
 impl Computation {
+    pub(super) fn new(
+        environment: &Environment,
+        basis: &Arc<Basis>,
+        endorsement: &Arc<Certificate<Endorsement>>,
+        configuration: &Arc<Configuration>,
+    ) -> Self {
+        let mesh = &environment.mesh;
+        let mut computation = Self {
+            evaluator: Evaluator::new(mesh, basis.header.clone()),
+            history: environment.stages.iter().map(|_| Vec::new()).collect(),
+            basis: basis.clone(),
+            digest: basis.get_digest(mesh),
+            endorsement: endorsement.clone(),
+            configuration: configuration.clone(),
+            decision: None,
+            details: BTreeMap::new(),
+            aggregates: Vec::new(),
+            regions: BTreeMap::new(),
+            arrival: environment.now,
+            last_progress: environment.now,
+        };
+        computation.evaluator.stages.resize(environment.stages.len(), StageState::Waiting);
+        computation.begin_stages(environment);
+        computation
+    }
+
     pub fn get_committee(&self, mesh: &Mesh, region: ZoneId) -> Option<&Committee> {
         Some(&self.configuration.find_term(mesh, region, self.basis.header.round)?.committee)
     }
@@ -236,23 +262,7 @@ impl Computations {
         {
             return;
         }
-        let mut computation = Computation {
-            evaluator: Evaluator::new(mesh, basis.header.clone()),
-            history: environment.stages.iter().map(|_| Vec::new()).collect(),
-            basis: basis.clone(),
-            digest,
-            endorsement: endorsement.clone(),
-            configuration: configuration.clone(),
-            decision: None,
-            details: BTreeMap::new(),
-            aggregates: Vec::new(),
-            regions: BTreeMap::new(),
-            arrival: environment.now,
-            last_progress: environment.now,
-        };
-        computation.evaluator.stages.resize(environment.stages.len(), StageState::Waiting);
-        computation.begin_stages(environment);
-        self.0.push(computation);
+        self.0.push(Computation::new(environment, basis, endorsement, configuration));
         let undecided = self.0.iter().enumerate().filter(|(_, computation)| computation.decision.is_none());
         let oldest = undecided.clone().min_by_key(|(_, computation)| computation.basis.header.round);
         if let Some((index, _)) = oldest.filter(|_| undecided.count() > MAX_UNDECIDED_COUNT) {

@@ -8,10 +8,12 @@ mod evaluator;
 mod hosting;
 mod reduction;
 mod region;
+mod replay;
 mod root;
 
 pub(crate) use self::computation::Computations;
 pub(crate) use self::device::{Freshness, Labels, Outcomes};
 pub(crate) use self::hosting::Hosting;
 pub(crate) use self::region::RegionRole;
+pub use self::replay::{DeviceResult, ReplayError, RoundReplay};
 pub(crate) use self::root::{RootLeader, RootMember};

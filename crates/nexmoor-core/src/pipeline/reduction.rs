@@ -15,6 +15,10 @@ pub(super) fn hash_detail(detail: &Payload) -> Digest {
     Digest::compute("detail", detail)
 }
 
+pub(super) fn hash_details(details: &Details) -> Digest {
+    Digest::compute("details", details)
+}
+
 /// Returns the upward value of `zone`, and adds the details beneath it to `details`. `reduce_leaf` returns the
 /// reduction of each zone at which the recursion stops.
 pub(super) fn reduce_tree(

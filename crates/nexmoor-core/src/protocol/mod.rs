@@ -8,6 +8,7 @@ mod roles;
 use self::inbox::{Inbox, Pending};
 use self::participant::Participant;
 use self::roles::Roles;
+use crate::archive::{Archive, Downloads};
 use crate::environment::Environment;
 use crate::interface::{Receipt, StartError};
 use crate::pubsub::{Pubsub, is_forged};
@@ -22,6 +23,8 @@ pub(crate) struct Protocol {
     pub runtime: Runtime,
     pub participant: Participant,
     pub pubsub: Pubsub,
+    pub archive: Archive,
+    pub downloads: Downloads,
     roles: Roles,
     inbox: Inbox,
 }
@@ -41,6 +44,8 @@ impl Protocol {
             participant: Participant::new(&mut runtime),
             pubsub: Pubsub::new(&config.seed, now),
             roles: Roles::new(&runtime),
+            archive: Archive::default(),
+            downloads: Downloads::default(),
             inbox: Inbox::default(),
             runtime,
         })
@@ -142,6 +147,8 @@ impl Protocol {
             Item::Confirmation(confirmation) => {
                 runtime.transport.handle_confirmation(&runtime.environment, confirmation)
             }
+            Item::FetchChunk(key, index) => self.archive.handle_fetch(runtime, arrival.source, *key, *index),
+            Item::Chunk(chunk) => self.downloads.handle_chunk(arrival.source, chunk),
             Item::Decision(decision) => {
                 return flooding::handle_decision(runtime, &mut self.roles.computations, decision, None);
             }
@@ -198,6 +205,8 @@ impl Protocol {
             let is_abstaining = self.roles.is_abstaining(runtime);
             self.participant.advance_participant(runtime, &mut self.roles.computations, is_abstaining);
             self.pubsub.advance_state(runtime, self.participant.client.get_confirmed_incarnation());
+            self.archive.store_rounds(runtime, &self.roles.computations);
+            self.downloads.advance_downloads(runtime, &self.participant.outcomes);
             runtime.transport.finish_pass(&mut runtime.environment);
             while let Some(arrival) = self.runtime.transport.poll_local_arrival() {
                 self.accept_arrival(arrival);

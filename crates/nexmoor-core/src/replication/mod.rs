@@ -12,5 +12,5 @@ mod table;
 pub(crate) use self::client::Client;
 pub(crate) use self::leader::Leader;
 pub(crate) use self::replica::{Replica, drop_unused_entries};
-pub(crate) use self::summary::{get_counted_values, is_present, merge_surveys};
+pub(crate) use self::summary::{compute_summary, get_counted_values, is_present, merge_surveys};
 pub use self::table::{Entry, Table};

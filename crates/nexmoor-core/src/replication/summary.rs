@@ -71,7 +71,7 @@ pub(crate) fn merge_surveys(
     Some(sanitize_result(terms.and_then(merge), Payload::is_valid))
 }
 
-pub(super) fn compute_summary(
+pub(crate) fn compute_summary(
     environment: &Environment,
     (region, table): (ZoneId, &Table),
     unestablished: Option<Round>,

@@ -6,9 +6,9 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Aggregate, Attestation, Ballot, Basis, Certificate, Commit, Conclusion, Endorsement, Handover, Iterate,
-    Nonce, Outcome, OutcomePart, PubsubMessage, Record, Request, Signable, Signed, Summary, Vote,
-    WriteReceipt,
+    Aggregate, Attestation, Ballot, Basis, Certificate, Chunk, Commit, Conclusion, Endorsement, Handover,
+    Iterate, Nonce, Outcome, OutcomePart, PartKey, PubsubMessage, Record, Request, Signable, Signed, Summary,
+    Vote, WriteReceipt,
 };
 use crate::crypto::Digest;
 use crate::stage::Payload;
@@ -61,6 +61,9 @@ pub enum Item {
     Outcome(Arc<Certificate<Outcome>>, Arc<OutcomePart>),
     /// From a device to a replica: asks for the latest outcome and the binding one.
     FetchOutcome,
+    /// From any device to a replica: asks for the chunk with this index.
+    FetchChunk(PartKey, u16),
+    Chunk(Chunk),
     Iterate(Arc<Signed<Iterate>>),
     Commit(Arc<Signed<Commit>>),
     Pubsub(Arc<Signed<PubsubMessage>>),

@@ -1,5 +1,6 @@
 //! The messages that neighbors exchange. The link's handshake carries the version of this format.
 
+mod archive;
 mod certificate;
 mod column;
 mod compact;
@@ -19,6 +20,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::archive::{Chunk, PartKey};
 pub use self::certificate::{Certificate, Certified, Signatures, Statement, Threshold, Vote};
 pub use self::column::{decode_integers, encode_integers};
 pub use self::decision::{

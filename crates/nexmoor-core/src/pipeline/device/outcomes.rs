@@ -51,6 +51,11 @@ impl Outcomes {
         self.latest.as_ref()
     }
 
+    /// Returns the current cycle if its binding round has no running stage.
+    pub fn find_complete_cycle(&self, runtime: &Runtime) -> Option<u64> {
+        self.get_binding(runtime).filter(|view| view.evaluator.is_complete())?.evaluator.header.binding_cycle
+    }
+
     /// Returns the outcome of the binding round of the current cycle.
     pub fn get_binding(&self, runtime: &Runtime) -> Option<&Arc<View>> {
         self.binding.as_ref().filter(|view| {

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::pipeline::computation::Computation;
-use crate::pipeline::reduction::{Details, reduce_tree};
+use crate::pipeline::reduction::{Details, hash_details, reduce_tree};
 use crate::replication::{Table, get_counted_values};
 use crate::stage::{Member, Payload, StageError, sanitize_result};
 use crate::wire::{Aggregate, CellOutcome, Commit, Outcome, OutcomePart, Phase, RoundHeader, Signed};
@@ -20,7 +20,7 @@ const MAX_REDUCTIONS_PER_STAGE: usize = 3;
 
 pub(crate) struct RegionState {
     pub table: Arc<Table>,
-    read_s: u64,
+    pub read_s: u64,
     /// The details of recent reductions, by phase and [`Aggregate::details`].
     reductions: VecDeque<((Digest, Option<Digest>), Details)>,
     /// The finished stages whose cell results are in the evaluator.
@@ -42,6 +42,16 @@ impl RegionState {
 
     pub fn drop_commits(&mut self, phase: Digest) {
         self.commits.retain(|_, commit| commit.content.phase != phase);
+    }
+
+    /// Returns the details of the reduction with `key`, which is its phase and its [`Aggregate::details`].
+    pub fn find_details(&self, key: (Digest, Option<Digest>)) -> Option<&Details> {
+        self.reductions.iter().find(|(other, _)| *other == key).map(|(_, details)| details)
+    }
+
+    pub fn insert_details(&mut self, key: (Digest, Option<Digest>), details: Details) {
+        self.reductions.retain(|(other, _)| *other != key);
+        self.reductions.push_front((key, details));
     }
 
     /// Returns the input of `node` that the round counts.
@@ -69,7 +79,7 @@ pub(crate) fn build_members<'a>(
 }
 
 /// Reduces `region` in `phase`. Returns `None` if its table or one of the commits is not held.
-pub(super) fn reduce_region(
+pub(crate) fn reduce_region(
     environment: &Environment,
     computation: &mut Computation,
     region: ZoneId,
@@ -103,12 +113,10 @@ pub(super) fn reduce_region(
     };
     let mut details = Details::new();
     let upward = reduce_tree((algorithm, &context, &phase.query), region, &reduce_cell, &mut details);
-    let digest = (phase.query.iteration.is_some() && !details.is_empty())
-        .then(|| Digest::compute("details", &details));
-    let reductions = &mut computation.regions.get_mut(&region)?.reductions;
-    reductions.retain(|(key, _)| *key != (phase.id, digest));
-    reductions.truncate(MAX_REDUCTIONS_PER_STAGE * environment.stages.len());
-    reductions.push_front(((phase.id, digest), details));
+    let digest = (phase.query.iteration.is_some() && !details.is_empty()).then(|| hash_details(&details));
+    let state = computation.regions.get_mut(&region)?;
+    state.insert_details((phase.id, digest), details);
+    state.reductions.truncate(MAX_REDUCTIONS_PER_STAGE * environment.stages.len() + 1);
     Some(Aggregate { phase: phase.id, region, upward, details: digest })
 }
 
@@ -134,13 +142,7 @@ pub(crate) fn evaluate_cells(
         if phase.query.iteration.is_none() && !is_held(computation.regions.get(&region)?) {
             reduce_region(environment, computation, region, (stage_index, &phase), &[]);
         }
-        let own_details = computation
-            .regions
-            .get(&region)?
-            .reductions
-            .iter()
-            .find(|(other, _)| *other == key)
-            .map(|(_, details)| details);
+        let own_details = computation.regions.get(&region)?.find_details(key);
         let mut results = Vec::new();
         if let (Ok(crate::stage::Step::Done(result)), true) =
             (&conclusion.step, key.1.is_some() || own_details.is_some_and(|details| !details.is_empty()))

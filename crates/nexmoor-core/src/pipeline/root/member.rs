@@ -18,7 +18,7 @@ use crate::{Instant, NodeId, Round, ZoneId};
 const MAX_SUMMARIES_PER_REGION: usize = 4;
 
 /// Concludes the running phase `id` from the aggregates with these digest prefixes, if all are held.
-pub(super) fn compute_conclusion(
+pub(crate) fn compute_conclusion(
     environment: &Environment,
     computation: &Computation,
     id: Digest,

@@ -8,3 +8,5 @@ mod replacement;
 
 pub(crate) use self::leader::RootLeader;
 pub(crate) use self::member::RootMember;
+pub(super) use self::member::compute_conclusion;
+pub(super) use self::proposal::finish_surveys;

@@ -4,13 +4,14 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::crypto::Digest;
+use crate::environment::Environment;
 use crate::manifest::{Configuration, Term};
 use crate::pipeline::evaluator::Evaluator;
 use crate::replication::merge_surveys;
 use crate::runtime::Runtime;
 use crate::stage::{Payload, sanitize_result};
 use crate::wire::{
-    Basis, Certified, Endorsement, Membership, NodeSet, Proposal, RoundHeader, Statement, Summary,
+    Basis, Certified, Endorsement, Membership, NodeSet, Proposal, RoundHeader, Statement, Summary, Surveys,
 };
 use crate::{Mesh, ZoneId};
 
@@ -80,6 +81,26 @@ pub(super) fn has_quorum(mesh: &Mesh, absent_count: usize) -> bool {
     node_count - absent_count as f64 >= mesh.get_policy().quorum * node_count - 1e-9
 }
 
+/// Returns the finished pre-aggregations of the round with `header`, from one summary of each region.
+pub(crate) fn finish_surveys<'a>(
+    environment: &Environment,
+    header: &Arc<RoundHeader>,
+    summaries: impl Iterator<Item = &'a Summary> + Clone,
+) -> Surveys {
+    let mesh = &environment.mesh;
+    let evaluator = Evaluator::new(mesh, header.clone());
+    let finish_survey = |stage_index: usize| {
+        let terms = summaries.clone().filter_map(|summary| summary.surveys.get(stage_index)?.clone());
+        let (survey, total) =
+            (environment.stages[stage_index].get_survey()?, merge_surveys(environment, stage_index, terms)?);
+        Some(sanitize_result(
+            total.and_then(|total| survey.finish(&evaluator.get_context(mesh), total)),
+            Payload::is_valid,
+        ))
+    };
+    (0..environment.stages.len()).map(finish_survey).collect()
+}
+
 /// Returns the round on one summary of each region, in which the missing devices are suspended.
 pub(super) fn build_round(
     runtime: &Runtime,
@@ -145,22 +166,12 @@ pub(super) fn build_round(
             .collect(),
         suspension_version: successor.operator_values.suspension.0.0,
     });
-    let evaluator = Evaluator::new(mesh, header.clone());
-    let finish_survey = |stage_index: usize| {
-        let terms = summaries.iter().filter_map(|summary| summary.surveys.get(stage_index)?.clone());
-        let (survey, total) =
-            (environment.stages[stage_index].get_survey()?, merge_surveys(environment, stage_index, terms)?);
-        Some(sanitize_result(
-            total.and_then(|total| survey.finish(&evaluator.get_context(mesh), total)),
-            Payload::is_valid,
-        ))
-    };
     let tables =
         tables.iter().map(|(digest, read_s)| (digest.to_prefix(), read_s - header.inputs_fixed_s)).collect();
     let basis = Basis {
-        header,
+        header: header.clone(),
         tables,
-        surveys: (0..environment.stages.len()).map(finish_survey).collect(),
+        surveys: finish_surveys(environment, &header, summaries.iter().map(|summary| &***summary)),
         root_index,
     };
     let proposal = Proposal {

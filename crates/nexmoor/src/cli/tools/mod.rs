@@ -8,6 +8,7 @@ mod demo;
 mod generate;
 mod input_files;
 mod interruption;
+mod ledger;
 mod plan;
 mod plan_directory;
 mod rotate_key;
@@ -39,6 +40,12 @@ enum Command {
     Resume(suspend::Arguments),
     /// Replace the daily key or the operator key of a plan, for `update-manifest` to spread
     RotateKey(rotate_key::Arguments),
+    /// Store every binding round in a SQLite ledger, through any agent
+    Record(ledger::RecordArguments),
+    /// Write a ledger as CSV, by device, farm or cycle
+    Export(ledger::ExportArguments),
+    /// Check a ledger against the manifest, and recompute it
+    Verify(ledger::VerifyArguments),
     /// Run a scenario in virtual time, with the real agents and a modelled radio
     Simulate(simulate::Arguments),
     /// Solve a sparse system from Matrix Market files on a local mesh
@@ -68,6 +75,9 @@ impl Command {
             Self::Suspend(arguments) => suspend::run_command(suspend::Change::Suspend, arguments, context),
             Self::Resume(arguments) => suspend::run_command(suspend::Change::Resume, arguments, context),
             Self::RotateKey(arguments) => rotate_key::run_command(arguments, context),
+            Self::Record(arguments) => ledger::record_rounds(arguments, context),
+            Self::Export(arguments) => ledger::export_ledger(arguments, context),
+            Self::Verify(arguments) => ledger::verify_ledger(arguments, context),
             Self::Simulate(arguments) => simulate::run_command(arguments, context),
             Self::Solve(arguments) => solve::run_command(arguments, context),
             Self::Generate(arguments) => generate::run_command(arguments, context),

@@ -1,0 +1,79 @@
+//! What a recorder reads from an agent.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use nexmoor_core::archive::PartStatus;
+use nexmoor_core::crypto::PublicKey;
+use nexmoor_core::{Agent, Instant};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::DeviceName;
+
+/// Which cycles can be fetched through this agent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ArchiveReport {
+    /// This device.
+    pub device: DeviceName,
+    /// The version of the manifest in use.
+    pub manifest_version: u32,
+    /// The public key that identifies the mesh, as 64 hexadecimal digits.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub recovery_key: PublicKey,
+    /// The Unix time that the schedule follows.
+    pub mesh_unix_s: f64,
+    /// The current cycle if its binding round is complete at this device, and otherwise the previous one.
+    pub finished_cycle: u64,
+}
+
+impl ArchiveReport {
+    /// Returns the report of `agent` at `now`.
+    pub fn from_agent(agent: &Agent, now: Instant) -> Self {
+        let manifest = agent.get_mesh().get_manifest();
+        Self {
+            device: DeviceName::from_node(agent.get_mesh(), agent.get_node()),
+            manifest_version: manifest.version,
+            recovery_key: manifest.get_recovery_key(),
+            mesh_unix_s: agent.get_mesh_time(now).as_secs_f64(),
+            finished_cycle: agent.get_finished_cycle(now),
+        }
+    }
+}
+
+/// The progress of fetching one part of an archived round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum PartReport {
+    /// Repeat the request within 5 s, or the transfer stops.
+    Pending,
+    /// The device does not hold the part, or does not answer.
+    Unavailable,
+    /// The part has arrived, and has not been verified.
+    Complete {
+        /// The part, in Base64.
+        content: String,
+    },
+}
+
+impl From<PartStatus> for PartReport {
+    fn from(status: PartStatus) -> Self {
+        match status {
+            PartStatus::Pending => Self::Pending,
+            PartStatus::Unavailable => Self::Unavailable,
+            PartStatus::Complete(bytes) => Self::Complete { content: BASE64_STANDARD.encode(bytes) },
+        }
+    }
+}
+
+impl TryFrom<PartReport> for PartStatus {
+    type Error = base64::DecodeError;
+
+    fn try_from(report: PartReport) -> Result<Self, Self::Error> {
+        Ok(match report {
+            PartReport::Pending => Self::Pending,
+            PartReport::Unavailable => Self::Unavailable,
+            PartReport::Complete { content } => Self::Complete(BASE64_STANDARD.decode(content)?),
+        })
+    }
+}

@@ -1,0 +1,40 @@
+//! The agent's calls for an observer that records binding rounds.
+
+use alloc::sync::Arc;
+
+use super::Agent;
+use crate::archive::PartStatus;
+use crate::manifest::SignedManifest;
+use crate::time::Duration;
+use crate::wire::PartKey;
+use crate::{Instant, NodeId};
+
+impl Agent {
+    /// Fetches a part from the archive of `holder`, for as long as this is called at least every few seconds.
+    pub fn poll_archive_part(&mut self, now: Instant, holder: NodeId, key: PartKey) -> PartStatus {
+        if !self.get_mesh().has_node(holder) {
+            return PartStatus::Unavailable;
+        }
+        self.run_protocol(now, |agent| {
+            agent.protocol.downloads.poll_part(&mut agent.protocol.runtime, holder, key)
+        })
+    }
+
+    /// Returns the Unix time that the schedule follows.
+    pub fn get_mesh_time(&self, now: Instant) -> Duration {
+        let environment = &self.protocol.runtime.environment;
+        environment.get_mesh_time() + (now - environment.now)
+    }
+
+    /// Returns the current cycle if its binding round is complete at this device, and otherwise the previous one.
+    pub fn get_finished_cycle(&self, now: Instant) -> u64 {
+        let (cycle, _) = self.get_mesh().get_policy().locate_cycle(self.get_mesh_time(now));
+        let complete_cycle = self.protocol.participant.outcomes.find_complete_cycle(&self.protocol.runtime);
+        cycle.saturating_sub((complete_cycle != Some(cycle)).into())
+    }
+
+    /// Returns the signed form of the running manifest.
+    pub fn get_signed_manifest(&self) -> &Arc<SignedManifest> {
+        self.distribution.get_running_manifest()
+    }
+}

@@ -1,0 +1,34 @@
+//! Keeps the recent binding rounds at the regions' replicas, and fetches them for an observer.
+//!
+//! Invariant: no round depends on this layer, and it sends nothing until an observer asks.
+
+mod download;
+mod records;
+mod store;
+
+pub(crate) use self::download::Downloads;
+pub use self::download::PartStatus;
+pub(crate) use self::records::{decode_table, encode_table};
+pub(crate) use self::store::Archive;
+use crate::Mesh;
+use crate::manifest::Medium;
+pub use crate::pipeline::{DeviceResult, ReplayError, RoundReplay};
+use crate::time::Duration;
+
+/// How long a replica keeps a binding round. It exceeds an hour by the time that fetching an hour can take.
+pub const RETENTION_TIME: Duration = Duration::from_secs(90 * 60);
+/// The most parts that one agent fetches at a time.
+pub const MAX_DOWNLOAD_COUNT: usize = 64;
+/// A chunk fits in one frame together with its route.
+const CHUNK_BYTES: usize = 900;
+
+/// Returns the time between two chunks at one device, which leaves about half of its radio's capacity unused.
+fn get_chunk_interval(mesh: &Mesh) -> Duration {
+    let radio = &mesh.get_manifest().radio;
+    let airtime_factor = match radio.medium {
+        Medium::Ideal => 4,
+        Medium::Hopping => 14,
+        Medium::Shared => 24,
+    };
+    radio.get_airtime(CHUNK_BYTES as u32) * airtime_factor
+}

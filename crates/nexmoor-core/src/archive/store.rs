@@ -1,0 +1,69 @@
+//! A replica's archive, in memory. Every replica that follows a round to its end keeps a copy.
+
+use alloc::collections::VecDeque;
+use alloc::vec::Vec;
+
+use super::{CHUNK_BYTES, RETENTION_TIME, get_chunk_interval};
+use crate::pipeline::Computations;
+use crate::runtime::Runtime;
+use crate::wire::{Chunk, Item, PartKey};
+use crate::{Instant, NodeId};
+
+const MAX_ARCHIVE_BYTES: usize = 2 << 20;
+/// The chunks that may be sent at once after a pause.
+const MAX_BURST_CHUNK_COUNT: u32 = 32;
+
+struct Part {
+    key: PartKey,
+    bytes: Vec<u8>,
+    expiry: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Archive {
+    /// Oldest first.
+    parts: VecDeque<Part>,
+    /// The parts of the current computations that have been stored, so that an evicted one is not stored again.
+    stored_keys: Vec<PartKey>,
+    /// When the chunks sent so far are within the rate limit.
+    budget_time: Option<Instant>,
+}
+
+impl Archive {
+    /// Stores the parts of the binding rounds that have become complete.
+    pub fn store_rounds(&mut self, runtime: &Runtime, computations: &Computations) {
+        let (environment, previous_keys) = (&runtime.environment, core::mem::take(&mut self.stored_keys));
+        for (key, computation) in computations.list_archive_parts() {
+            if !previous_keys.contains(&key) {
+                let Some(mut bytes) = computation.encode_part(
+                    environment,
+                    runtime.get_chain().list_configuration_decisions(),
+                    key.region,
+                ) else {
+                    continue;
+                };
+                bytes.shrink_to_fit();
+                self.parts.retain(|part| environment.now < part.expiry);
+                self.parts.push_back(Part { key, bytes, expiry: environment.now + RETENTION_TIME });
+                while self.parts.iter().map(|part| part.bytes.len()).sum::<usize>() > MAX_ARCHIVE_BYTES {
+                    self.parts.pop_front();
+                }
+            }
+            self.stored_keys.push(key);
+        }
+    }
+
+    /// Sends `requester` one chunk. A request past the rate limit is dropped, and its sender repeats it.
+    pub fn handle_fetch(&mut self, runtime: &mut Runtime, requester: NodeId, key: PartKey, index: u16) {
+        let (now, interval) = (runtime.environment.now, get_chunk_interval(&runtime.environment.mesh));
+        let budget_time = self.budget_time.map_or(now, |time| time.max(now));
+        if budget_time > now + interval * MAX_BURST_CHUNK_COUNT {
+            return;
+        }
+        self.budget_time = Some(budget_time + interval);
+        let content = self.parts.iter().find(|part| part.key == key).map_or(&[][..], |part| &part.bytes);
+        let mut chunks = content.chunks(CHUNK_BYTES);
+        let (chunk_count, bytes) = (chunks.len() as u16, chunks.nth(index.into()).unwrap_or_default().into());
+        runtime.send_reply(requester, &Item::Chunk(Chunk { key, index, chunk_count, bytes }));
+    }
+}

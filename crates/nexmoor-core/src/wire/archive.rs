@@ -1,0 +1,29 @@
+//! The transfer of archived rounds. Chunks are not signed: the reader verifies a whole part against the decision.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ZoneId;
+
+/// Names one part of a cycle's binding round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartKey {
+    /// The cycle.
+    pub cycle: u64,
+    /// The region whose records the part holds, or `None` for the round's certificates.
+    pub region: Option<ZoneId>,
+}
+
+/// A slice of one part.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Chunk {
+    /// The part.
+    pub key: PartKey,
+    /// The index of this chunk.
+    pub index: u16,
+    /// The number of chunks in the part, or 0 if the sender does not hold it.
+    pub chunk_count: u16,
+    /// The content.
+    pub bytes: Vec<u8>,
+}

@@ -1,0 +1,258 @@
+//! Writes a ledger as CSV, one cycle at a time.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::time::{Duration, UNIX_EPOCH};
+
+use nexmoor_core::manifest::Workflow;
+use rusqlite::types::Value;
+
+use crate::totals::Totals;
+use crate::{CycleRow, DeviceRow, Ledger, LedgerError, find_allocation_stage};
+
+/// The last second that RFC 3339 can state.
+const MAX_UNIX_S: f64 = 253_402_300_799.0;
+const COUNT_COLUMNS: [&str; 8] = [
+    "device_count",
+    "settled_count",
+    "partial_count",
+    "absent_count",
+    "suspended_count",
+    "excluded_count",
+    "no_input_count",
+    "stale_input_count",
+];
+const MONTH_NAMES: [&str; 12] = [
+    "january",
+    "february",
+    "march",
+    "april",
+    "may",
+    "june",
+    "july",
+    "august",
+    "september",
+    "october",
+    "november",
+    "december",
+];
+
+/// What one line of an export covers, in one cycle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Grouping {
+    Device,
+    Farm,
+    Cycle,
+}
+
+/// What to export.
+#[derive(Clone, Debug)]
+pub struct ExportOptions {
+    /// What one line covers.
+    pub grouping: Grouping,
+    /// The Unix times at which the exported cycles began.
+    pub interval_s: Range<f64>,
+    /// If set, only the devices of this farm count.
+    pub farm: Option<String>,
+    /// If set, only this device counts.
+    pub device: Option<String>,
+    /// Whether to write names unchanged and no byte order mark, for a program rather than a spreadsheet.
+    pub is_plain: bool,
+}
+
+impl ExportOptions {
+    fn is_selected(&self, device: &str, farm: &str) -> bool {
+        self.device.as_ref().is_none_or(|name| name == device)
+            && self.farm.as_ref().is_none_or(|name| name == farm)
+    }
+}
+
+/// Formats `unix_s` as in `2027-01-08T03:40:00Z`.
+pub fn format_time(unix_s: f64) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(unix_s.min(MAX_UNIX_S) as u64))
+        .to_string()
+}
+
+/// Parses a UTC date, or a UTC date and time, into a Unix time.
+pub fn parse_time(text: &str) -> Result<f64, &'static str> {
+    let time = ["", ":00", " 00:00:00"]
+        .iter()
+        .find_map(|suffix| humantime::parse_rfc3339_weak(&format!("{text}{suffix}")).ok());
+    time.and_then(|time| Some(time.duration_since(UNIX_EPOCH).ok()?.as_secs_f64()))
+        .ok_or("expected a UTC date or time, such as 2027-06-01 or 2027-06-01T14:30:00Z")
+}
+
+/// Puts an apostrophe before a name that a spreadsheet would run as a formula, or change into a number or a date.
+fn protect_text(text: &str) -> Cow<'_, str> {
+    let word =
+        text.split(|character: char| !character.is_alphabetic()).next().unwrap_or_default().to_lowercase();
+    let is_exact_integer = text.parse::<u32>().is_ok_and(|number| number.to_string() == text);
+    let is_date = word.len() >= 3
+        && word.len() < text.len()
+        && MONTH_NAMES.iter().any(|month| month.starts_with(&word));
+    let is_boolean = word.len() == text.len() && ["true", "false"].contains(&word.as_str());
+    if text.is_empty() || is_exact_integer || !(word.is_empty() || is_date || is_boolean) {
+        text.into()
+    } else {
+        format!("'{text}").into()
+    }
+}
+
+/// Returns the names of the columns after `cycle` and `start_utc`.
+fn list_columns(workflow: &Workflow, grouping: Grouping) -> Vec<String> {
+    let sums = find_allocation_stage(workflow).map(|_| ["allocated", "released"]);
+    let totals = COUNT_COLUMNS.into_iter().chain(sums.into_iter().flatten()).map(String::from);
+    match grouping {
+        Grouping::Device => DeviceRow::list_columns(workflow).split_off(2),
+        Grouping::Farm => ["farm".into()].into_iter().chain(totals).collect(),
+        Grouping::Cycle => totals.chain(CycleRow::list_columns(workflow).split_off(2)).collect(),
+    }
+}
+
+/// Returns the lines of one cycle, in the order of [`list_columns`].
+fn list_lines(
+    workflow: &Workflow,
+    grouping: Grouping,
+    cycle: &CycleRow,
+    devices: &[DeviceRow],
+) -> Vec<Vec<Value>> {
+    if grouping == Grouping::Device {
+        return devices.iter().map(|device| device.list_values(cycle.cycle, 0).split_off(2)).collect();
+    }
+    let mut groups = BTreeMap::<_, Totals>::new();
+    for device in devices {
+        groups
+            .entry((grouping == Grouping::Farm).then_some(&device.farm))
+            .or_default()
+            .add_device(workflow, device);
+    }
+    let build_line = |(farm, totals): (Option<&String>, Totals)| {
+        let counts = [
+            &[totals.device_count][..],
+            &totals.state_counts,
+            &[totals.no_input_count, totals.stale_input_count],
+        ]
+        .concat();
+        let sums =
+            find_allocation_stage(workflow).map(|_| [totals.allocated, totals.released].map(Value::Real));
+        let values =
+            counts.into_iter().map(|count| Value::Integer(count as i64)).chain(sums.into_iter().flatten());
+        match farm {
+            Some(farm) => [farm.clone().into()].into_iter().chain(values).collect(),
+            None => values.chain(cycle.list_values().split_off(2)).collect(),
+        }
+    };
+    groups.into_iter().map(build_line).collect()
+}
+
+fn write_line(
+    writer: &mut csv::Writer<impl Write>,
+    values: impl IntoIterator<Item = Value>,
+    is_plain: bool,
+) -> io::Result<()> {
+    let fields = values.into_iter().map(|value| match value {
+        Value::Integer(integer) => integer.to_string(),
+        Value::Real(real) => real.to_string(),
+        Value::Text(text) if is_plain => text,
+        Value::Text(text) => protect_text(&text).into(),
+        Value::Null | Value::Blob(_) => String::new(),
+    });
+    writer.write_record(fields).map_err(convert_csv_error)
+}
+
+/// Keeps the kind of an I/O error, by which a closed pipe is recognized.
+fn convert_csv_error(error: csv::Error) -> io::Error {
+    if let csv::ErrorKind::Io(cause) = error.kind() {
+        io::Error::new(cause.kind(), error.to_string())
+    } else {
+        error.into()
+    }
+}
+
+/// Writes the selected rows of `ledger` to `output`. The columns are the union over the cycles' manifests.
+pub fn export_csv(
+    ledger: &mut Ledger,
+    options: &ExportOptions,
+    mut output: impl Write,
+) -> Result<(), LedgerError> {
+    let cycles = ledger.list_cycles(options.interval_s.clone())?;
+    let (mut columns, mut has_match) = (Vec::new(), false);
+    for version in BTreeSet::from_iter(cycles.iter().map(|cycle| cycle.manifest_version)) {
+        let mesh = ledger.read_manifest(version)?.mesh.clone();
+        has_match |=
+            mesh.get_manifest().devices.iter().any(|device| options.is_selected(&device.name, &device.group));
+        let mut added = list_columns(&mesh.get_manifest().workflow, options.grouping);
+        added.retain(|column| !columns.contains(column));
+        columns.extend(added);
+    }
+    if !has_match {
+        let name = options.device.as_ref().map(|name| format!(" named {name:?}")).unwrap_or_default();
+        let farm = options.farm.as_ref().map(|name| format!(" in a farm named {name:?}")).unwrap_or_default();
+        let subject = if cycles.is_empty() { "cycle".into() } else { format!("device{name}{farm}") };
+        return Err(LedgerError::Invalid(format!("the ledger has no {subject} in the requested interval")));
+    }
+    output.write_all(if options.is_plain { "" } else { "\u{feff}" }.as_bytes())?;
+    let mut writer = csv::Writer::from_writer(output);
+    let header = ["cycle".into(), "start_utc".into()].into_iter().chain(columns.clone());
+    write_line(&mut writer, header.map(Value::Text), options.is_plain)?;
+    for CycleRow { cycle, manifest_version, start_unix_s, .. } in cycles {
+        let mesh = ledger.read_manifest(manifest_version)?.mesh.clone();
+        let workflow = &mesh.get_manifest().workflow;
+        let ((row, mut devices), own_columns) =
+            (ledger.read_cycle(workflow, cycle)?, list_columns(workflow, options.grouping));
+        devices.retain(|device| options.is_selected(&device.device, &device.farm));
+        let indexes =
+            Vec::from_iter(columns.iter().map(|column| own_columns.iter().position(|own| own == column)));
+        for line in list_lines(workflow, options.grouping, &row, &devices) {
+            for field in [cycle.to_string(), format_time(start_unix_s)] {
+                writer.write_field(field).map_err(convert_csv_error)?;
+            }
+            write_line(
+                &mut writer,
+                indexes.iter().map(|index| index.map_or(Value::Null, |index| line[index].clone())),
+                options.is_plain,
+            )?;
+        }
+    }
+    Ok(writer.flush()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn protects_only_the_names_that_a_spreadsheet_would_change() {
+        for name in [
+            "=1+1",
+            "+1",
+            "-2",
+            "@SUM(A1)",
+            "\t=1",
+            " =1",
+            "0412",
+            "1E5",
+            "3-4",
+            "MAR-1",
+            "Sept2",
+            "TRUE",
+            "12345678901234567",
+        ] {
+            assert_eq!(protect_text(name), format!("'{name}"));
+        }
+        for name in ["", "17", "V-0412", "Martin 2", "May", "مزرعة", "北"] {
+            assert_eq!(protect_text(name), name);
+        }
+    }
+
+    #[test]
+    fn parses_dates_and_times_in_utc_only() {
+        for text in ["2027-06-01", "2027-06-01 00:00", "2027-06-01T00:00:00Z"] {
+            assert_eq!(parse_time(text).map(format_time).as_deref(), Ok("2027-06-01T00:00:00Z"));
+        }
+        assert!(parse_time("2027-06-01T00:00:00+02:00").is_err() && parse_time("06/01/2027").is_err());
+    }
+}

@@ -1,0 +1,74 @@
+//! Fetches one part: asks its holders in turn until a copy verifies, and pauses ever longer between passes.
+
+use nexmoor_core::archive::PartStatus;
+use nexmoor_core::wire::PartKey;
+use nexmoor_core::{Mesh, NodeId};
+
+use crate::{ArchiveSource, LedgerError};
+
+/// The pause after a pass over all holders starts at 2 s, and doubles this many times.
+const MAX_DOUBLING_COUNT: u32 = 8;
+
+pub(crate) struct PartFetch {
+    pub key: PartKey,
+    /// By name, since the agent may run another manifest than the round did.
+    holders: Vec<String>,
+    failure_count: usize,
+    retry_unix_s: f64,
+    /// Why the latest copy was refused.
+    last_error: Option<String>,
+}
+
+impl PartFetch {
+    pub fn new(key: PartKey, mesh: &Mesh, holders: impl IntoIterator<Item = NodeId>) -> Self {
+        let mut names = Vec::new();
+        for name in
+            holders.into_iter().map(|node| mesh.get_manifest().devices[node.to_index()].name.to_string())
+        {
+            if !names.contains(&name) {
+                names.push(name);
+            }
+        }
+        Self { key, holders: names, failure_count: 0, retry_unix_s: 0.0, last_error: None }
+    }
+
+    pub fn is_due(&self, unix_s: f64) -> bool {
+        self.retry_unix_s <= unix_s
+    }
+
+    /// Returns why the part is not there, once every holder has failed twice.
+    pub fn describe_failure(&self) -> Option<String> {
+        let describe_absence =
+            || format!("none of the devices {} is reachable and holds it", self.holders.join(", "));
+        (self.failure_count >= 2 * self.holders.len())
+            .then(|| self.last_error.clone().unwrap_or_else(describe_absence))
+    }
+
+    /// Returns the part and the output of `verify_part`, once a copy has arrived that passes.
+    pub fn poll_part<T>(
+        &mut self,
+        source: &mut impl ArchiveSource,
+        unix_s: f64,
+        verify_part: impl FnOnce(&[u8]) -> Result<T, LedgerError>,
+    ) -> Result<Option<(Vec<u8>, T)>, LedgerError> {
+        let holder = &self.holders[self.failure_count % self.holders.len()];
+        match source.poll_part(holder, self.key)? {
+            PartStatus::Pending => return Ok(None),
+            PartStatus::Unavailable => {}
+            PartStatus::Complete(bytes) => match verify_part(&bytes) {
+                Ok(output) => return Ok(Some((bytes, output))),
+                Err(error @ (LedgerError::Setting(_) | LedgerError::Database(_))) => return Err(error),
+                Err(error) => {
+                    self.last_error = Some(format!("the copy from device {holder} was refused: {error}"))
+                }
+            },
+        }
+        self.failure_count += 1;
+        if self.failure_count.is_multiple_of(self.holders.len()) {
+            let doubling_count =
+                (self.failure_count / self.holders.len() - 1).min(MAX_DOUBLING_COUNT as usize);
+            self.retry_unix_s = unix_s + f64::from(2 << doubling_count);
+        }
+        Ok(None)
+    }
+}

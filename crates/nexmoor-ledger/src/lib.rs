@@ -1,0 +1,59 @@
+//! The record of a mesh's binding rounds. It is only an observer: no agent depends on it.
+//!
+//! A [`Recorder`] fetches each round through any agent, verifies and recomputes it, and stores it in a [`Ledger`].
+
+mod export;
+mod fetch;
+mod ledger;
+mod manifest;
+mod record;
+mod recorder;
+mod rows;
+mod source;
+mod totals;
+mod verification;
+
+use std::path::PathBuf;
+
+pub use self::export::{ExportOptions, Grouping, export_csv, format_time, parse_time};
+pub use self::ledger::Ledger;
+pub use self::manifest::LedgerManifest;
+pub use self::record::{CycleRow, DeviceRow, DeviceState, InputState, list_weaknesses};
+pub use self::recorder::{POLL_INTERVAL, Recorder, RecorderEvent};
+pub use self::source::{AgentSource, ArchiveSource};
+pub use self::totals::{find_allocation_stage, is_input_stale};
+pub use self::verification::{Verification, verify_ledger};
+
+/// Why a ledger cannot be recorded or read.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum LedgerError {
+    #[error("cannot open the ledger {}: {cause}", path.display())]
+    Open { path: PathBuf, cause: String },
+    #[error("the ledger belongs to another mesh than the {0}")]
+    OtherMesh(&'static str),
+    #[error("the ledger holds another manifest with version {0} than the {1}")]
+    ManifestConflict(u32, &'static str),
+    #[error("the ledger does not hold manifest version {0}")]
+    UnknownManifest(u32),
+    #[error("{0}")]
+    Invalid(String),
+    #[error("the ledger cannot be read or written: {0}")]
+    Database(String),
+    #[error(transparent)]
+    Manifest(#[from] nexmoor_core::manifest::ManifestError),
+    #[error(transparent)]
+    Setting(#[from] nexmoor_core::stage::SettingError),
+    #[error(transparent)]
+    Replay(#[from] nexmoor_core::archive::ReplayError),
+    #[error(transparent)]
+    Agent(#[from] nexmoor_agent::ClientError),
+    #[error(transparent)]
+    System(#[from] std::io::Error),
+}
+
+impl From<rusqlite::Error> for LedgerError {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::Database(error.to_string())
+    }
+}

@@ -1,0 +1,52 @@
+//! A manifest that the mesh's recovery key vouches for.
+
+use std::sync::{Arc, OnceLock};
+
+use nexmoor_core::Mesh;
+use nexmoor_core::archive::RoundReplay;
+use nexmoor_core::crypto::PublicKey;
+use nexmoor_core::manifest::{ManifestError, SignedManifest};
+use nexmoor_core::stage::{Algorithm, Registry};
+
+use crate::LedgerError;
+
+/// One verified manifest.
+pub struct LedgerManifest {
+    /// The indexed manifest.
+    pub mesh: Arc<Mesh>,
+    pub(crate) signed: Arc<SignedManifest>,
+    /// Built at the first replay, since reading a ledger needs no processors.
+    stages: OnceLock<Arc<[Arc<dyn Algorithm>]>>,
+}
+
+impl LedgerManifest {
+    pub(crate) fn decode(bytes: Vec<u8>, recovery_key: &PublicKey) -> Result<Self, ManifestError> {
+        let signed = SignedManifest::decode(bytes, recovery_key)?;
+        let manifest = signed.to_manifest()?;
+        // An operator key also opens a manifest, but a stolen one must not pass for the mesh's identity.
+        if manifest.get_recovery_key() != *recovery_key {
+            return Err(ManifestError::BadSignature);
+        }
+        Ok(Self { mesh: Arc::new(Mesh::new(manifest)?), signed: Arc::new(signed), stages: OnceLock::new() })
+    }
+
+    pub(crate) fn get_version(&self) -> u32 {
+        self.mesh.get_manifest().version
+    }
+
+    /// Verifies that `certificates` are those of the binding round of `cycle`.
+    pub(crate) fn start_replay(
+        &self,
+        registry: &Registry,
+        cycle: u64,
+        certificates: &[u8],
+    ) -> Result<RoundReplay, LedgerError> {
+        let stages = self.stages.get().cloned().map_or_else(|| registry.build_stages(&self.mesh), Ok)?;
+        let stages = self.stages.get_or_init(|| stages).clone();
+        let replay = RoundReplay::new(self.mesh.clone(), self.signed.clone(), stages, certificates)?;
+        if replay.get_header().binding_cycle != Some(cycle) {
+            return Err(LedgerError::Invalid("the certificates belong to another cycle".into()));
+        }
+        Ok(replay)
+    }
+}

@@ -1,0 +1,163 @@
+//! Derives a cycle's rows from its verified round. Recording and verification share this code.
+
+use nexmoor_core::archive::{DeviceResult, ReplayError, RoundReplay};
+use nexmoor_core::manifest::WeakNodePolicy;
+use nexmoor_core::robustness::find_robust_nodes;
+use nexmoor_core::{Mesh, NodeId, Reason};
+use serde::{Deserialize, Serialize};
+
+/// One binding round.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct CycleRow {
+    /// The number of periods since the Unix epoch.
+    pub cycle: u64,
+    /// The Unix time at which the cycle began.
+    pub start_unix_s: f64,
+    /// The round.
+    pub round: u64,
+    /// The version of the round's manifest.
+    pub manifest_version: u32,
+    /// The Unix time at which the round began to fix its inputs.
+    pub inputs_fixed_unix_s: u64,
+    /// The time from the end of the input window until every region held the result, by the replicas' clocks.
+    pub duration_s: f64,
+    /// The value of each workflow parameter.
+    #[serde(skip)]
+    pub parameters: Vec<Option<f64>>,
+}
+
+/// How a device took part in a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DeviceState {
+    /// It was present, and may act on every stage.
+    Settled,
+    /// It was present, but may not act on some stage.
+    Partial,
+    /// It was silent. Its last input counts.
+    Absent,
+    /// Its input was dropped by the operator or by `absence_timeout`.
+    Suspended,
+    /// It sent corrupt data.
+    Excluded,
+}
+
+/// What a round did with a device's input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InputState {
+    /// It counts.
+    Counted,
+    /// The device has had no valid input, or deleted it.
+    None,
+    /// It is older than `max_input_age`.
+    Expired,
+    /// The device is excluded or suspended, or the manifest's limits refuse the input.
+    Dropped,
+}
+
+/// One device in one binding round.
+#[derive(Clone, Debug, PartialEq)]
+pub struct DeviceRow {
+    /// The device's name.
+    pub device: String,
+    /// Its farm.
+    pub farm: String,
+    /// How it took part.
+    pub state: DeviceState,
+    /// Why its first partial stage is partial.
+    pub reason: Option<Reason>,
+    /// What became of its input.
+    pub input_state: InputState,
+    /// The age of the input when the round read it.
+    pub input_age_s: Option<u64>,
+    /// The value of each input field.
+    pub input: Vec<Option<f64>>,
+    /// The value of each stage that the mesh settled.
+    pub values: Vec<Option<Vec<f64>>>,
+}
+
+impl DeviceRow {
+    /// Returns the first element of the value of the stage at `stage_index`.
+    pub fn get_scalar(&self, stage_index: usize) -> Option<f64> {
+        self.values.get(stage_index)?.as_ref()?.first().copied()
+    }
+
+    /// Returns whether the device was present, and the weak-node policy lets it act on its values.
+    pub fn can_act(&self) -> bool {
+        matches!(self.state, DeviceState::Settled | DeviceState::Partial)
+            && !matches!(self.reason, Some(Reason::CorruptNeighbor | Reason::WeakTopology))
+    }
+}
+
+/// Returns, for each device, why the `weak_nodes` policy keeps its answers partial in a round with these lists.
+pub fn list_weaknesses(mesh: &Mesh, excluded: &[NodeId], suspended: &[NodeId]) -> Vec<Option<Reason>> {
+    let mut reasons = vec![None; mesh.get_node_count()];
+    match mesh.get_policy().weak_nodes {
+        WeakNodePolicy::SettleIfVerified => {}
+        WeakNodePolicy::AlwaysPartial => reasons.fill(Some(Reason::WeakTopology)),
+        WeakNodePolicy::PartialIfExposed => (excluded.iter().flat_map(|node| mesh.get_neighbors(*node)))
+            .for_each(|neighbor| reasons[neighbor.node.to_index()] = Some(Reason::CorruptNeighbor)),
+    }
+    if reasons.iter().any(Option::is_some) {
+        let robustness = find_robust_nodes(mesh, &[excluded, suspended].concat());
+        reasons.iter_mut().zip(robustness).for_each(|(reason, is_robust)| _ = reason.take_if(|_| is_robust));
+    }
+    reasons
+}
+
+/// Recomputes `replay`, which holds every region of `mesh`.
+pub(crate) fn compute_rows(
+    mesh: &Mesh,
+    cycle: u64,
+    replay: RoundReplay,
+) -> Result<(CycleRow, Vec<DeviceRow>), ReplayError> {
+    let (header, policy) = (replay.get_header().clone(), mesh.get_policy());
+    let (membership, window_end) = (&header.membership, policy.get_window_end(cycle));
+    let cycle_row = CycleRow {
+        cycle,
+        start_unix_s: (window_end - policy.input_window).as_secs_f64(),
+        round: header.round.0,
+        manifest_version: mesh.get_manifest().version,
+        inputs_fixed_unix_s: header.inputs_fixed_s,
+        duration_s: replay.get_finish_time().saturating_sub(window_end).as_millis() as f64 / 1e3,
+        parameters: replay.get_parameters().to_vec(),
+    };
+    let weaknesses = list_weaknesses(
+        mesh,
+        &Vec::from_iter(membership.excluded.iter()),
+        &Vec::from_iter(membership.suspended.iter()),
+    );
+    let build_row = |(node, DeviceResult { input, is_counted, values }): (NodeId, DeviceResult)| {
+        let is_excluded = membership.excluded.contains(node);
+        let stage_reason = values.iter().find_map(|value| value.as_ref().err().copied());
+        let reason = weaknesses[node.to_index()].filter(|_| !is_excluded).or(stage_reason);
+        let device = &mesh.get_manifest().devices[node.to_index()];
+        let get_field =
+            |index: usize| input.as_ref()?.0.get(index).copied().filter(|value| value.is_finite());
+        DeviceRow {
+            device: device.name.to_string(),
+            farm: device.group.to_string(),
+            state: match reason {
+                _ if is_excluded => DeviceState::Excluded,
+                _ if membership.suspended.contains(node) => DeviceState::Suspended,
+                _ if membership.absent.contains(node) => DeviceState::Absent,
+                Some(_) => DeviceState::Partial,
+                None => DeviceState::Settled,
+            },
+            reason,
+            input_state: match &input {
+                None => InputState::None,
+                Some(_) if is_counted => InputState::Counted,
+                Some((_, age_s)) if policy.max_input_age.is_some_and(|limit| *age_s > limit.as_secs()) => {
+                    InputState::Expired
+                }
+                Some(_) => InputState::Dropped,
+            },
+            input_age_s: input.as_ref().map(|(_, age_s)| *age_s),
+            input: (0..mesh.get_manifest().workflow.inputs.len()).map(get_field).collect(),
+            values: values.into_iter().map(Result::ok).collect(),
+        }
+    };
+    Ok((cycle_row, mesh.get_nodes().zip(replay.recompute_round()?).map(build_row).collect()))
+}

@@ -1,0 +1,48 @@
+//! Sums over the devices of a farm or of the mesh in one cycle.
+
+use nexmoor_core::manifest::{Policy, Workflow};
+
+use crate::{DeviceRow, InputState};
+
+/// An input is stale once its sensor has missed this many cycles.
+const STALE_CYCLE_COUNT: f64 = 3.0;
+
+/// Returns the index of the first stage that shares out a quota.
+pub fn find_allocation_stage(workflow: &Workflow) -> Option<usize> {
+    workflow.stages.iter().position(|stage| stage.processor == "allocation")
+}
+
+/// Returns whether an input that is `age_s` seconds old is stale.
+pub fn is_input_stale(policy: &Policy, age_s: f64) -> bool {
+    age_s > STALE_CYCLE_COUNT * policy.period.as_secs_f64()
+        || policy.max_input_age.is_some_and(|limit| age_s > limit.as_secs_f64())
+}
+
+/// The sums over some devices.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Totals {
+    pub device_count: usize,
+    /// Indexed by `DeviceState as usize`.
+    pub state_counts: [usize; 5],
+    pub no_input_count: usize,
+    pub stale_input_count: usize,
+    /// What the round set aside for the devices.
+    pub allocated: f64,
+    /// The part of `allocated` whose devices may act on it.
+    pub released: f64,
+}
+
+impl Totals {
+    pub fn add_device(&mut self, workflow: &Workflow, device: &DeviceRow) {
+        self.device_count += 1;
+        self.state_counts[device.state as usize] += 1;
+        self.no_input_count += usize::from(device.input_state == InputState::None);
+        self.stale_input_count += usize::from(
+            device.input_age_s.is_some_and(|age_s| is_input_stale(&workflow.policy, age_s as f64)),
+        );
+        let allocation =
+            find_allocation_stage(workflow).and_then(|index| device.get_scalar(index)).unwrap_or(0.0);
+        self.allocated += allocation;
+        self.released += if device.can_act() { allocation } else { 0.0 };
+    }
+}

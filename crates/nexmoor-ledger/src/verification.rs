@@ -1,0 +1,157 @@
+//! Checks a ledger offline: recomputes every cycle from its certificates, and compares every stored value.
+
+use std::collections::BTreeMap;
+
+use nexmoor_core::archive::RoundReplay;
+use nexmoor_core::manifest::ManifestError;
+use nexmoor_core::stage::Registry;
+use nexmoor_core::wire::UsedCycles;
+use rusqlite::types::Value;
+use serde::Serialize;
+
+use crate::record::compute_rows;
+use crate::{CycleRow, DeviceRow, Ledger, LedgerError, LedgerManifest};
+
+/// The result of [`verify_ledger`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Verification {
+    /// The number of cycles that passed.
+    pub valid_cycle_count: usize,
+    /// The first fault in each cycle that failed.
+    pub failures: BTreeMap<u64, String>,
+    /// The first and last cycle of each gap in which the mesh may have had a binding round.
+    pub gaps: Vec<[u64; 2]>,
+}
+
+fn format_value(value: &Value) -> String {
+    match value {
+        Value::Null => "null".into(),
+        Value::Integer(integer) => integer.to_string(),
+        Value::Real(real) => format!("{real:?}"),
+        Value::Text(text) => format!("{text:?}"),
+        Value::Blob(_) => "a blob".into(),
+    }
+}
+
+/// Compares every column of the rows of `cycle` in `table`. A column that is not among `columns` must be null.
+fn compare_rows(
+    ledger: &Ledger,
+    (table, order): (&str, &str),
+    cycle: u64,
+    columns: &[String],
+    expected_rows: &[(String, Vec<Value>)],
+) -> Result<(), LedgerError> {
+    let names: Vec<String> =
+        ledger.query_rows("SELECT name FROM pragma_table_xinfo(?)", [table], |row| row.get(0))?;
+    if let Some(column) =
+        columns.iter().find(|column| !names.iter().any(|name| name.eq_ignore_ascii_case(column)))
+    {
+        return Err(LedgerError::Invalid(format!("the table {table} lacks the column {column}")));
+    }
+    let indexes = Vec::from_iter(
+        names.iter().map(|name| columns.iter().position(|column| column.eq_ignore_ascii_case(name))),
+    );
+    let query = format!("SELECT * FROM {table} WHERE cycle = ? ORDER BY {order}");
+    let rows: Vec<Vec<Value>> =
+        ledger.query_rows(&query, [cycle], |row| (0..names.len()).map(|index| row.get(index)).collect())?;
+    if rows.len() != expected_rows.len() {
+        return Err(LedgerError::Invalid(format!(
+            "the table {table} has {} rows; expected {}",
+            rows.len(),
+            expected_rows.len()
+        )));
+    }
+    for (row, (subject, expected_row)) in rows.iter().zip(expected_rows) {
+        for ((value, name), index) in row.iter().zip(&names).zip(&indexes) {
+            let expected = index.map_or(&Value::Null, |index| &expected_row[index]);
+            if value != expected {
+                return Err(LedgerError::Invalid(format!(
+                    "{name} of {subject} is {}; expected {}",
+                    format_value(value),
+                    format_value(expected)
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns the cycles that had had a binding round by `cycle`, if its rows are right.
+fn verify_cycle(
+    ledger: &mut Ledger,
+    registry: &Registry,
+    trusted: &LedgerManifest,
+    cycle: u64,
+) -> Result<UsedCycles, LedgerError> {
+    let evidence = ledger.read_evidence(cycle)?;
+    let manifest = ledger.read_manifest(RoundReplay::read_manifest_version(&evidence.certificates)?)?;
+    if manifest.get_version() == trusted.get_version()
+        && manifest.mesh.get_digest() != trusted.mesh.get_digest()
+    {
+        return Err(LedgerError::ManifestConflict(trusted.get_version(), "given one"));
+    }
+    let mut replay = manifest.start_replay(registry, cycle, &evidence.certificates)?;
+    for (region, content) in &evidence.regions {
+        replay.insert_region(*region, content)?;
+    }
+    let (used_cycles, workflow) =
+        (replay.get_proposal().used_cycles.clone(), &manifest.mesh.get_manifest().workflow);
+    let (row, devices) = compute_rows(&manifest.mesh, cycle, replay)?;
+    compare_rows(
+        ledger,
+        ("cycles", "cycle"),
+        cycle,
+        &CycleRow::list_columns(workflow),
+        &[("the cycle".into(), row.list_values())],
+    )?;
+    let device_rows = devices
+        .iter()
+        .enumerate()
+        .map(|(index, device)| (format!("device {:?}", device.device), device.list_values(cycle, index)));
+    compare_rows(
+        ledger,
+        ("devices", "device_index"),
+        cycle,
+        &DeviceRow::list_columns(workflow),
+        &Vec::from_iter(device_rows),
+    )?;
+    Ok(used_cycles)
+}
+
+/// Verifies `ledger` against `manifest_bytes`, which are any signed manifest of the mesh, from a trusted copy.
+pub fn verify_ledger(
+    ledger: &mut Ledger,
+    manifest_bytes: Vec<u8>,
+    registry: &Registry,
+) -> Result<Verification, LedgerError> {
+    let trusted =
+        LedgerManifest::decode(manifest_bytes, &ledger.read_recovery_key()?).map_err(
+            |error| match error {
+                ManifestError::BadSignature => LedgerError::OtherMesh("manifest"),
+                error => error.into(),
+            },
+        )?;
+    let query = ["cycles", "devices", "certificates", "regions"]
+        .map(|table| format!("SELECT cycle FROM {table}"))
+        .join(" UNION ");
+    let (mut verification, mut previous_cycle) = (Verification::default(), None::<u64>);
+    for cycle in ledger.query_rows(&format!("{query} ORDER BY cycle"), [], |row| row.get(0))? {
+        match verify_cycle(ledger, registry, &trusted, cycle) {
+            Ok(used_cycles) => {
+                verification.valid_cycle_count += 1;
+                // A list that lacks the previous cycle began under a later manifest, so it proves nothing.
+                let has_gap = |previous: &u64| {
+                    (previous + 1..cycle)
+                        .any(|other| used_cycles.contains(other) || !used_cycles.contains(*previous))
+                };
+                verification
+                    .gaps
+                    .extend(previous_cycle.filter(has_gap).map(|previous| [previous + 1, cycle - 1]));
+            }
+            Err(error @ LedgerError::Setting(_)) => return Err(error),
+            Err(error) => _ = verification.failures.insert(cycle, error.to_string()),
+        }
+        previous_cycle = Some(cycle);
+    }
+    Ok(verification)
+}

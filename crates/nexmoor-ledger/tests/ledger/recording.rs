@@ -1,0 +1,158 @@
+//! The recorder against a mesh with faults.
+
+use nexmoor_core::{NodeId, Reason};
+use nexmoor_ledger::{CycleRow, DeviceRow, DeviceState, InputState, LedgerError, RecorderEvent};
+use nexmoor_processors::build_registry;
+use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
+use nexmoor_testbed::history::HistoryEvent;
+use nexmoor_testbed::simulator::Simulation;
+
+use crate::simulated_agent::SimulatedAgent;
+use crate::{TemporaryLedger, build_scenario};
+
+/// Asserts that the ledger verifies and holds `cycle_count` cycles, in which exactly the devices that settled are
+/// marked as settled, with the same bits. Returns the rows of the last cycle.
+#[track_caller]
+fn assert_ledger_matches(
+    file: &TemporaryLedger,
+    simulation: &Simulation,
+    cycle_count: usize,
+) -> Vec<DeviceRow> {
+    let (mut ledger, verification) = (file.open_ledger(), file.verify_against(simulation).unwrap());
+    assert_eq!(
+        (verification.valid_cycle_count, verification.failures.len()),
+        (cycle_count, 0),
+        "{verification:?}"
+    );
+    let mut devices = Vec::new();
+    for CycleRow { cycle, round, manifest_version, .. } in ledger.list_cycles(0.0..f64::MAX).unwrap() {
+        let manifest = ledger.read_manifest(manifest_version).unwrap();
+        devices = ledger.read_cycle(&manifest.mesh.get_manifest().workflow, cycle).unwrap().1;
+        let mut expected_values = vec![vec![None; 3]; devices.len()];
+        for event in simulation.get_history() {
+            match event {
+                HistoryEvent::Answer(answer) if answer.round.0 == round && answer.is_settled() => {
+                    expected_values[answer.node.to_index()][answer.stage_index] = answer.value.clone();
+                }
+                HistoryEvent::ReplicaRead(read) if read.round.0 == round => {
+                    let device = Some(&devices[read.node.to_index()])
+                        .filter(|device| device.input_state == InputState::Counted);
+                    assert_eq!(device.and_then(|device| device.input.iter().copied().collect()), read.input);
+                }
+                _ => {}
+            }
+        }
+        for (device, expected) in devices.iter().zip(expected_values) {
+            match device.state {
+                DeviceState::Settled => assert_eq!(device.values, expected, "{device:?}"),
+                _ => assert!(expected.contains(&None), "{device:?}"),
+            }
+        }
+    }
+    devices
+}
+
+#[test]
+fn records_what_each_device_settled_and_why_the_others_did_not() {
+    let mut scenario = build_scenario(64, 3, &[("region_size", "40"), ("max_input_age", "500s")]).add_fault(
+        FaultKind::Crash,
+        [63],
+        590.0,
+        900.0,
+    );
+    scenario
+        .readings
+        .retain(|reading| reading.node != NodeId(7) && (reading.node != NodeId(56) || reading.cycle == 0));
+    let scenario = scenario.add_fault(FaultKind::CorruptFirmware(FirmwareMode::Nan), [27], 100.0, 900.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    assert!(simulation.get_mesh().get_regions().len() > 1);
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 750.0);
+    let devices = assert_ledger_matches(&file, &simulation, 3);
+    assert_eq!([27, 63].map(|index| devices[index].state), [DeviceState::Excluded, DeviceState::Absent]);
+    assert_eq!([19, 26, 28, 35].map(|index| devices[index].reason), [Some(Reason::CorruptNeighbor); 4]);
+    assert_eq!(
+        [7, 56, 63].map(|index| devices[index].input_state),
+        [InputState::None, InputState::Expired, InputState::Counted]
+    );
+    assert_eq!([0, 63, 56].map(|index| devices[index].input_age_s.unwrap() / 300), [0, 1, 2]);
+}
+
+#[test]
+fn records_the_result_of_an_iteration() {
+    let scenario = build_scenario(64, 1, &[("region_size", "40"), ("groundwater.method", "jacobi")]);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 290.0);
+    assert!(
+        assert_ledger_matches(&file, &simulation, 1)
+            .iter()
+            .all(|device| device.state == DeviceState::Settled)
+    );
+}
+
+#[test]
+fn fills_a_gap_of_over_an_hour_although_one_replica_is_dead_one_wiped_and_one_corrupt() {
+    let scenario = build_scenario(25, 14, &[]);
+    let replicas = Simulation::new(&scenario, 1).unwrap().get_mesh().get_first_configuration().regions[0][0]
+        .committee
+        .members
+        .clone();
+    let scenario = scenario.add_fault(FaultKind::Crash, [replicas[0].0], 3500.0, 4200.0).add_fault(
+        FaultKind::WipeDisk,
+        [replicas[1].0],
+        3700.0,
+        3710.0,
+    );
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(4000.0);
+    let node = simulation.get_mesh().get_nodes().find(|node| !replicas.contains(node)).unwrap();
+    SimulatedAgent { simulation: &mut simulation, node, corrupt_holder: Some(replicas[2]) }
+        .record_until(&mut file.create_recorder(), 4190.0);
+    assert_ledger_matches(&file, &simulation, 14);
+}
+
+#[test]
+fn reports_a_cycle_whose_replicas_have_all_restarted() {
+    let scenario = build_scenario(4, 2, &[]).add_fault(FaultKind::Crash, 0..4, 100.0, 110.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(400.0);
+    let events =
+        SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 500.0);
+    assert!(
+        matches!(&events[..], [(_, RecorderEvent::Recorded(row)), (_, RecorderEvent::Delayed { cycle, .. })] if cycle + 1 == row.cycle),
+        "{events:?}"
+    );
+}
+
+#[test]
+fn two_recorders_share_a_ledger_and_refuse_another_mesh() {
+    let scenario = build_scenario(9, 2, &[]);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    let mut recorders = [0, 8].map(|node| (NodeId(node), file.create_recorder()));
+    while simulation.get_time_s() < 400.0 {
+        for (node, recorder) in &mut recorders {
+            let end_s = simulation.get_time_s() + 0.1;
+            SimulatedAgent::new(&mut simulation, *node).record_until(recorder, end_s);
+        }
+    }
+    assert_ledger_matches(&file, &simulation, 2);
+    let mut other_simulation = Simulation::new(&scenario, 2).unwrap();
+    let result = recorders[0]
+        .1
+        .advance_recording(&mut SimulatedAgent::new(&mut other_simulation, NodeId(0)), &build_registry());
+    assert!(matches!(result, Err(LedgerError::OtherMesh(_))), "{result:?}");
+}
+
+#[test]
+fn fills_a_gap_across_a_manifest_change() {
+    let scenario = build_scenario(9, 3, &[]);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 100.0);
+    simulation.run_until(400.0);
+    let mut deployment = scenario.deployment.clone();
+    deployment.devices[3].group = "renamed".into();
+    simulation.plan_update(&deployment, &[]).unwrap();
+    simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    simulation.run_until(700.0);
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 800.0);
+    assert_eq!(assert_ledger_matches(&file, &simulation, 3)[3].farm, "renamed");
+}

@@ -1,0 +1,63 @@
+//! Attaches a recorder to an agent in the simulator.
+
+use nexmoor_agent::types::ArchiveReport;
+use nexmoor_core::NodeId;
+use nexmoor_core::archive::PartStatus;
+use nexmoor_core::wire::PartKey;
+use nexmoor_ledger::{ArchiveSource, LedgerError, POLL_INTERVAL, Recorder, RecorderEvent};
+use nexmoor_processors::build_registry;
+use nexmoor_testbed::simulator::Simulation;
+
+pub struct SimulatedAgent<'a> {
+    pub simulation: &'a mut Simulation,
+    pub node: NodeId,
+    /// The device whose parts arrive with one bit inverted.
+    pub corrupt_holder: Option<NodeId>,
+}
+
+impl ArchiveSource for SimulatedAgent<'_> {
+    fn read_archive(&mut self) -> Result<ArchiveReport, LedgerError> {
+        Ok(self
+            .simulation
+            .update_agent(self.node, |agent, now| ArchiveReport::from_agent(agent, now))
+            .unwrap())
+    }
+
+    fn read_manifest(&mut self) -> Result<Vec<u8>, LedgerError> {
+        Ok(self.simulation.get_agent(self.node).unwrap().get_signed_manifest().get_bytes().to_vec())
+    }
+
+    fn poll_part(&mut self, name: &str, key: PartKey) -> Result<PartStatus, LedgerError> {
+        let mesh = self.simulation.get_agent(self.node).unwrap().get_mesh();
+        let holder =
+            mesh.get_nodes().find(|node| mesh.get_manifest().devices[node.to_index()].name == name).unwrap();
+        let mut status = self
+            .simulation
+            .update_agent(self.node, |agent, now| agent.poll_archive_part(now, holder, key))
+            .unwrap();
+        if let PartStatus::Complete(bytes) = &mut status
+            && self.corrupt_holder == Some(holder)
+        {
+            let index = bytes.len() / 2;
+            bytes[index] ^= 1;
+        }
+        Ok(status)
+    }
+}
+
+impl<'a> SimulatedAgent<'a> {
+    pub fn new(simulation: &'a mut Simulation, node: NodeId) -> Self {
+        Self { simulation, node, corrupt_holder: None }
+    }
+
+    /// Runs the simulation and `recorder` until `end_s`, and returns each event with its time.
+    pub fn record_until(&mut self, recorder: &mut Recorder, end_s: f64) -> Vec<(f64, RecorderEvent)> {
+        let (registry, mut events) = (build_registry(), Vec::new());
+        while self.simulation.get_time_s() < end_s {
+            let event = recorder.advance_recording(self, &registry).unwrap();
+            events.extend(event.map(|event| (self.simulation.get_time_s(), event)));
+            self.simulation.run_for(POLL_INTERVAL.as_secs_f64());
+        }
+        events
+    }
+}
