@@ -27,6 +27,7 @@ pub use self::device_directory::{
     DeviceDirectory, DeviceIdentity, FileError, generate_secret, read_operator_key, write_operator_key,
 };
 pub use self::hooks::{Direction, Frame, Hooks, NoHooks};
+pub use self::problems::STALE_PERIOD_COUNT;
 pub use self::server::{AgentOptions, ServerError, StartReport, run_agent};
 pub use self::types::DeviceName;
 pub use self::verifier::{CachingVerifier, SIGNATURE_CACHE_ENTRY_COUNT};

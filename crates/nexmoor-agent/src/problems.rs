@@ -5,7 +5,7 @@ use nexmoor_core::manifest::Workflow;
 use crate::types::{Problem, RefusalReport, StatusReport, UpdateReport};
 
 /// An input is stale after this many periods.
-const STALE_PERIOD_COUNT: f64 = 3.0;
+pub const STALE_PERIOD_COUNT: f64 = 3.0;
 
 /// Takes a problem's code, explanation and remedy.
 type ProblemSink<'a> = &'a mut dyn FnMut(&str, String, &str);

@@ -1,11 +1,9 @@
 //! Sums over the devices of a farm or of the mesh in one cycle.
 
+use nexmoor_agent::STALE_PERIOD_COUNT;
 use nexmoor_core::manifest::{Policy, Workflow};
 
 use crate::{DeviceRow, InputState};
-
-/// An input is stale once its sensor has missed this many cycles.
-const STALE_CYCLE_COUNT: f64 = 3.0;
 
 /// Returns the index of the first stage that shares out a quota.
 pub fn find_allocation_stage(workflow: &Workflow) -> Option<usize> {
@@ -14,7 +12,7 @@ pub fn find_allocation_stage(workflow: &Workflow) -> Option<usize> {
 
 /// Returns whether an input that is `age_s` seconds old is stale.
 pub fn is_input_stale(policy: &Policy, age_s: f64) -> bool {
-    age_s > STALE_CYCLE_COUNT * policy.period.as_secs_f64()
+    age_s > STALE_PERIOD_COUNT * policy.period.as_secs_f64()
         || policy.max_input_age.is_some_and(|limit| age_s > limit.as_secs_f64())
 }
 

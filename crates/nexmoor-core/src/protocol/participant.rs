@@ -169,6 +169,9 @@ impl Participant {
                 .compute_mask(|neighbor| neighbor.has_sent_corrupt_data());
             let (round, roll_call) = (runtime.get_known_round(), self.poll.and_then(|(_, nonce)| nonce));
             let presence = Presence { round, roll_call, requested_nonce, accused, is_abstaining };
+            // A flooded decision precedes its outcome, and a record for the round after it would count as presence there.
+            let used_cycles = &runtime.get_chain().get_latest_proposal(&runtime.environment.mesh).used_cycles;
+            let due_cycle = due_cycle.filter(|cycle| !used_cycles.contains(*cycle));
             let roll_call_id = (due_cycle.is_some() || self.poll.is_some())
                 .then(|| Digest::compute("roll call id", &(due_cycle, self.poll.map(|poll| (poll, round)))));
             self.client.advance_record(runtime, presence, roll_call_id, self.poller.take());

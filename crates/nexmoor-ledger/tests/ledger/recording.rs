@@ -153,6 +153,11 @@ fn fills_a_gap_across_a_manifest_change() {
     simulation.plan_update(&deployment, &[]).unwrap();
     simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
     simulation.run_until(700.0);
-    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 800.0);
+    let events =
+        SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 800.0);
+    assert!(
+        matches!(events[..], [(_, RecorderEvent::Recorded(_)), (_, RecorderEvent::Recorded(_))]),
+        "{events:?}"
+    );
     assert_eq!(assert_ledger_matches(&file, &simulation, 3)[3].farm, "renamed");
 }
