@@ -4,6 +4,7 @@
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use super::{CHUNK_BYTES, MAX_DOWNLOAD_COUNT, get_chunk_interval};
 use crate::pipeline::Outcomes;
@@ -121,7 +122,7 @@ impl Downloads {
             .count()
     }
 
-    /// Requests the next chunk, if one is due. First chunks go first, since the others depend on them.
+    /// Requests the next chunk, if one is due: of the newest cycle, and first those on which the others depend.
     pub fn advance_downloads(&mut self, runtime: &mut Runtime, outcomes: &Outcomes) {
         if self.downloads.is_empty()
             || self.expire_requests(runtime) >= MAX_OUTSTANDING_COUNT
@@ -133,7 +134,8 @@ impl Downloads {
             let mut chunks = (0..).zip(&mut download.chunks);
             Some((*key, chunks.find(|(_, chunk)| chunk.bytes.is_none() && chunk.deadline.is_none())?))
         });
-        if let Some(((key, holder), (index, chunk))) = unrequested.min_by_key(|(_, (index, _))| *index)
+        if let Some(((key, holder), (index, chunk))) =
+            unrequested.min_by_key(|((key, _), (index, _))| (Reverse(key.cycle), *index))
             && self.next_request_time.is_none_or(|time| runtime.environment.poll_deadline(time))
         {
             let Runtime { environment, transport, .. } = runtime;
