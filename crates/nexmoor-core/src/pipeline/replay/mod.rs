@@ -161,9 +161,10 @@ impl RoundReplay {
         let (digest, read_s) =
             self.certified.basis.tables.get(mesh.get_regions().binary_search(&region).ok()?)?;
         let nodes = mesh.get_zone_nodes(region);
-        let table =
-            decode_table(mesh, nodes, &part.table).filter(|table| table.compute_digest(nodes) == *digest)?;
-        let mut state = RegionState::new(Arc::new(table), *read_s);
+        let table = decode_table(mesh, nodes, &part.table)
+            .filter(|table| table.compute_digest(nodes).0.starts_with(digest))?;
+        let mut state =
+            RegionState::new(Arc::new(table), self.get_header().inputs_fixed_s.saturating_add(*read_s));
         for (conclusion, zone, digest) in self.certified.list_iterated_details(mesh, region) {
             if zone == region {
                 let details = part.region_details.iter().find(|details| hash_details(details) == digest)?;
@@ -187,9 +188,8 @@ impl RoundReplay {
             suspended: header.membership.suspended.clone(),
         };
         let summaries: Vec<_> = regions
-            .zip(&self.certified.basis.tables)
-            .map(|((region, state), (_, read_s))| {
-                compute_summary(&self.environment, (*region, &state.table), None, &collection, *read_s)
+            .map(|(region, state)| {
+                compute_summary(&self.environment, (*region, &state.table), None, &collection, state.read_s)
             })
             .collect();
         let contributor_count: u32 =
