@@ -18,6 +18,8 @@ const MAX_SENT_FRAMES: usize = 128;
 const REPORT_COUNT: usize = 4;
 /// This many unreported frames end the acknowledgment delay.
 const MAX_UNREPORTED_FRAMES: usize = 12;
+/// Under contention, every frame with room repeats the acknowledgment for this long after a frame's arrival.
+const PIGGYBACK_PERIOD: Duration = Duration::from_secs(1);
 
 /// The receiver's side.
 #[derive(Default)]
@@ -56,11 +58,12 @@ impl AckSchedule {
     }
 
     /// Returns the acknowledgment for a frame that starts at `start_time`, if there is anything to report.
-    pub fn build_ack(&self, start_time: Instant, received: &NumberWindow) -> Option<Ack> {
-        if self.deadline.is_none() && !self.is_repeat_due {
+    pub fn build_ack(&self, start_time: Instant, received: &NumberWindow, pacer: &Pacer) -> Option<Ack> {
+        let (largest, arrival) = self.largest;
+        let is_piggybacked = pacer.contention.is_detected() && start_time - arrival < PIGGYBACK_PERIOD;
+        if self.deadline.is_none() && !self.is_repeat_due && !is_piggybacked {
             return None;
         }
-        let (largest, arrival) = self.largest;
         let span = largest - self.first_numbers.iter().flatten().min()?;
         Some(Ack {
             largest: largest as u16,

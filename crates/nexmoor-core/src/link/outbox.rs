@@ -26,8 +26,9 @@ const THROTTLED_SENDS_PER_ROUND_TRIP: u32 = 4;
 const MIN_THROTTLE_INTERVAL: Duration = Duration::from_millis(1);
 /// Background messages leave the lanes from this index on to the other priorities.
 const BACKGROUND_LANE_END: usize = 12;
-/// An urgent message of more bytes ends its frame. Messages that share a frame wait for each other's airtime at
-/// every hop, which then costs more than a frame's overhead. See `journal/way-down.md`.
+/// An urgent message of more bytes ends its frame, except that under contention only a critical one does.
+/// Messages that share a frame wait for each other's airtime at every hop, which then costs more than a frame's
+/// overhead. See `journal/way-down.md`.
 const MAX_PACKED_BYTES: usize = 280;
 
 pub(super) struct FragmentId {
@@ -326,7 +327,7 @@ impl Outbox {
             && !transfer.is_in_frame(index, frame_number)
             && let Some(range) = transfer.write_fragment(index, &slot.message, ack_delay, writer)
         {
-            let is_frame_complete = class <= Class::Urgent && range.len() > MAX_PACKED_BYTES;
+            let is_frame_complete = ack_delay <= AckDelay::Short && range.len() > MAX_PACKED_BYTES;
             let copy_count = if class == Class::Critical {
                 compute_copy_count(transfer.count_pending_frames(writer.get_capacity()), range.len())
             } else {

@@ -336,7 +336,7 @@ impl Peer {
         let priority = selection.class.map_or(Priority::Critical, Class::to_priority);
         self.outbox.set_capacities(pacer.list_payload_capacities(self.frame_size.get_limit()));
         let mut writer = PayloadWriter::new(self.outbox.get_capacity(priority));
-        let ack = self.acks.build_ack(pacer.get_start_time(now), &session.received);
+        let ack = self.acks.build_ack(pacer.get_start_time(now), &session.received, pacer);
         let write_control = |writer: &mut PayloadWriter| {
             (ack.is_some_and(|ack| writer.push_ack(ack)), self.liveness.is_probe_due && writer.push_probe())
         };

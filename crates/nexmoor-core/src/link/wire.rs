@@ -26,7 +26,7 @@ pub(super) const MAX_BITMAP_BYTES: usize = 15;
 const HOLD_UNIT_MICROS: u64 = 16;
 
 /// How long the receiver may delay its acknowledgment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd)]
 pub(super) enum AckDelay {
     Immediate,
     Short,

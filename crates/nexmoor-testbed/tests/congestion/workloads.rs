@@ -23,6 +23,8 @@ pub enum Workload {
     Flood,
     /// 1,000 critical bytes from the center reach every device on a tree.
     Multicast,
+    /// The center sends 25 urgent messages of 800 bytes to each of 3 random devices, which reply with 300.
+    Bulk,
 }
 
 #[derive(Debug)]
@@ -48,8 +50,8 @@ pub fn schedule_updates(mesh: &mut LinkMesh, duration_s: u32, load_factor: u32) 
 }
 
 impl Workload {
-    pub const ALL: [Self; 6] =
-        [Self::Inputs, Self::Votes, Self::Path, Self::Incast, Self::Flood, Self::Multicast];
+    pub const ALL: [Self; 7] =
+        [Self::Inputs, Self::Votes, Self::Path, Self::Incast, Self::Flood, Self::Multicast, Self::Bulk];
 
     fn schedule_messages(self, mesh: &mut LinkMesh) {
         let (node_count, center) = (mesh.distances.len(), find_center(mesh));
@@ -78,6 +80,12 @@ impl Workload {
                 let source = mesh.generator.random_range(0..node_count);
                 mesh.schedule_message(0.0, source, Route::Unicast(center), Critical, 1500);
             }),
+            Self::Bulk => {
+                let destinations = [(); 3].map(|()| mesh.generator.random_range(0..node_count));
+                for destination in destinations.repeat(25) {
+                    mesh.schedule_message(0.0, center, Route::Request(destination, 300), Urgent, 800);
+                }
+            }
             Self::Flood => mesh.schedule_message(0.0, center, Route::Flood, Urgent, 600),
             Self::Multicast => {
                 mesh.schedule_message(0.0, center, Route::Multicast(center, node_count), Critical, 1000)
