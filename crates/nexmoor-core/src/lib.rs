@@ -29,6 +29,7 @@ pub mod robustness;
 mod runtime;
 pub mod stage;
 mod storage;
+mod succession;
 pub mod time;
 mod timing;
 mod topology;

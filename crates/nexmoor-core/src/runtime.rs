@@ -96,17 +96,26 @@ impl Runtime {
         self.get_chain().get_latest_proposal(&self.environment.mesh).round.get_next()
     }
 
+    /// Returns whether this device lacks the decision that takes over from the earlier manifests.
+    pub fn is_awaiting_succession(&self) -> bool {
+        self.get_next_round() == self.environment.mesh.get_base_round()
+    }
+
     /// Returns a lower bound on the first undecided round.
     pub fn get_known_round(&self) -> Round {
         self.known_round.max(self.get_next_round())
     }
 
     /// Returns whether this device is a member of `committee` whose disk has all that it signed since `first_round`.
-    /// Where a quorum is every member, the others remember for it.
+    /// Where a quorum is every member, the others remember for it, unless a manifest change has removed some. In the
+    /// round of the succession every disk is new.
     pub fn can_vote(&self, committee: &Committee, first_round: Round) -> bool {
-        let is_complete = |round: Round| round <= first_round || committee.get_spare_count() == 0;
+        let base_round = self.environment.mesh.get_base_round();
+        let is_complete = |round: Round| {
+            round <= first_round || (committee.get_spare_count() == 0 && first_round > base_round)
+        };
         committee.contains(self.environment.node)
-            && self.get_member_state().complete_from.is_some_and(is_complete)
+            && (first_round == base_round || self.get_member_state().complete_from.is_some_and(is_complete))
     }
 
     /// As [`Self::can_vote`], for the statements from which a new disk learns the current round. Before the first

@@ -95,6 +95,7 @@ impl Layout {
             version: 1,
             operator_key: [0; 32],
             delegation: Default::default(),
+            lineage: Default::default(),
             radio: RADIO_PROFILES[0].1,
             devices: vec![
                 Device { name, group, position, address, signing_key, link_key, input_maximums };

@@ -16,7 +16,9 @@ use crate::files::{
 };
 use crate::graph::Graph;
 use crate::workflow::{DerivedFile, FileReference, SystemReader, parse_document};
-use crate::{IRRIGATION_WORKFLOW, LayoutSettings, PlanError, RADIO_PROFILES, RadioSettings, WorkflowLines};
+use crate::{
+    IRRIGATION_WORKFLOW, LayoutSettings, NewEpoch, PlanError, RADIO_PROFILES, RadioSettings, WorkflowLines,
+};
 
 /// The largest mesh that is planned.
 pub const MAX_DEVICE_COUNT: usize = 50_000;
@@ -60,13 +62,25 @@ pub struct Deployment {
     pub layout: LayoutSettings,
     /// Where the workflow's keys were written, for error messages.
     pub workflow_lines: WorkflowLines,
+    /// Set if the plan starts a new epoch of an existing mesh.
+    pub new_epoch: Option<NewEpoch>,
 }
 
 impl Deployment {
     /// Returns a deployment with the default layout.
     pub fn new(devices: Vec<DeviceSpec>, links: Vec<Link>, radio: Radio, workflow: Workflow) -> Self {
-        let (radio_settings, maximum_columns, layout, workflow_lines) = Default::default();
-        Self { devices, links, radio, radio_settings, workflow, maximum_columns, layout, workflow_lines }
+        let (radio_settings, maximum_columns, layout, workflow_lines, new_epoch) = Default::default();
+        Self {
+            devices,
+            links,
+            radio,
+            radio_settings,
+            workflow,
+            maximum_columns,
+            layout,
+            workflow_lines,
+            new_epoch,
+        }
     }
 
     /// Returns a deployment of devices named `0`, `1` and so on, on the default radio. Every link has 20% loss
@@ -147,6 +161,7 @@ impl Deployment {
             maximum_columns: document.maximum_columns,
             layout: document.layout,
             workflow_lines: document.lines,
+            new_epoch: None,
         };
         Ok((deployment, derived_file))
     }

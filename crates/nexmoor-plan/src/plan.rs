@@ -4,13 +4,14 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use nexmoor_core::crypto::{DeviceKeys, SigningKey};
-use nexmoor_core::manifest::{Device, MAX_CHUNK_BYTES, SignedManifest, Zone};
+use nexmoor_core::manifest::{Device, Lineage, MAX_CHUNK_BYTES, SignedManifest, Zone};
 use nexmoor_core::stage::{Algorithm, Registry, SettingError};
 use nexmoor_core::{Manifest, Mesh, NodeId};
 
 use crate::deployment::check_device_count;
 use crate::keys::{DeviceKeyPairs, KeyRole, Keys, get_public_key};
 use crate::layout::build_zones;
+use crate::lineage::build_lineage;
 use crate::{Deployment, DeviceSpec, KeySource, PlanError};
 
 /// The sizes of a manifest's chunks. `journal/fleet-changes.md` compares others.
@@ -58,8 +59,12 @@ pub fn build_plan(
     let index_manifest = |manifest| Mesh::new(manifest).map_err(|error| PlanError::new(error.to_string()));
     check_devices(&deployment.devices)?;
     let keys = key_source.issue_keys(&deployment.devices)?;
+    let mut manifest = build_manifest(deployment, &keys);
+    if let KeySource::Previous { manifest: previous, .. } = key_source {
+        manifest.lineage = build_lineage(previous, &manifest, deployment.new_epoch.as_ref())?;
+    }
     // Indexing a manifest with one zone validates the links and the policy, on which the layout relies.
-    let mesh = index_manifest(build_manifest(deployment, &keys))?;
+    let mesh = index_manifest(manifest)?;
     deployment.check_links()?;
     let zones = build_zones(&mesh, deployment.layout)?;
     let mesh = index_manifest(Manifest { zones, ..mesh.into_manifest() })?;
@@ -124,6 +129,7 @@ fn build_manifest(deployment: &Deployment, keys: &Keys) -> Manifest {
         version: keys.version,
         operator_key: get_public_key(&keys.operator_key),
         delegation: keys.delegation.clone(),
+        lineage: Lineage::default(),
         radio: deployment.radio,
         devices: deployment.devices.iter().zip(&keys.devices).map(build_device).collect(),
         links: deployment.links.clone(),

@@ -10,6 +10,8 @@ use alloc::vec::Vec;
 use super::{Agent, AgentConfig, StartError};
 use crate::distribution::{UpdateError, UpdateStatus};
 use crate::manifest::{ManifestHeader, SignedManifest};
+use crate::protocol::Protocol;
+use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::{Instant, NodeId};
 
@@ -61,19 +63,26 @@ impl Agent {
         self.protocol.runtime.store.is_idle() && self.protocol.runtime.environment.events.is_empty()
     }
 
-    /// Restarts under the manifest of `config`. The input, the parameters, the published values and the known
-    /// absences carry over, and `config.stored_state` is ignored. The outbound filter is removed.
+    /// Restarts under the manifest of `config`. The stored state, the outstanding tickets and the published values
+    /// carry over, and `config.stored_state` is ignored. The outbound filter is removed.
     pub fn activate_manifest(
         &mut self,
         config: AgentConfig,
         now: Instant,
         unix_time: Duration,
     ) -> Result<(), StartError> {
-        let config =
-            AgentConfig { stored_state: Some(self.protocol.runtime.store.get_state().encode()), ..config };
+        let Runtime { store, environment, .. } = &self.protocol.runtime;
+        let config = AgentConfig { stored_state: Some(store.get_state().encode(environment)), ..config };
         let mut successor = Self::new(config, now, unix_time)?;
-        successor
-            .run_protocol(now, |agent| agent.protocol.participant.inherit_state(&self.protocol.participant));
+        successor.run_protocol(now, |agent| {
+            let Protocol { runtime, participant, .. } = &mut agent.protocol;
+            runtime.store.inherit_tickets(store);
+            participant.inherit_state(
+                &self.protocol.participant,
+                &store.get_state().device,
+                runtime.get_device_state(),
+            );
+        });
         successor.protocol.pubsub.publisher.inherit_values(&mut self.protocol.pubsub.publisher);
         successor.protocol.archive = core::mem::take(&mut self.protocol.archive);
         *self = successor;

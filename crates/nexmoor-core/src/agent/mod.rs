@@ -144,7 +144,8 @@ impl Agent {
     /// Returns the state to store atomically in place of the previous one. At most one write is outstanding,
     /// so the submissions that arrive meanwhile share the next.
     pub fn poll_write(&mut self) -> Option<Vec<u8>> {
-        self.protocol.runtime.store.start_write(|| self.protocol.participant.client.allocate_version())
+        let Protocol { runtime, participant, .. } = &mut self.protocol;
+        runtime.store.start_write(&runtime.environment, || participant.client.allocate_version())
     }
 
     /// Returns the next event.

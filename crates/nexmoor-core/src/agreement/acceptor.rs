@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Voter;
 use crate::crypto::Digest;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::succession::verify_fences;
 use crate::wire::{
     Attestation, Ballot, Certificate, Justification, Proposal, RequestBody, Statement, Threshold,
 };
@@ -21,6 +22,16 @@ pub(crate) struct AcceptorState {
     round: Round,
     voter: Voter<Digest>,
     lock: Option<Arc<Certificate<Ballot>>>,
+}
+
+impl AcceptorState {
+    pub fn has_ever_voted(&self) -> bool {
+        self.round > Round(0)
+    }
+
+    pub fn get_locked_proposal(&self) -> Option<&Arc<Proposal>> {
+        Some(&self.lock.as_ref()?.content.proposal)
+    }
 }
 
 #[derive(Default)]
@@ -83,6 +94,10 @@ fn verify_justification(runtime: &Runtime, view: u64, justification: &Justificat
     let (environment, mesh) = (&runtime.environment, &runtime.environment.mesh);
     match justification {
         Justification::Locked(lock) => lock.content.view <= view && verify_lock(runtime, lock),
+        Justification::Succession { proposal, councils, signatures } => {
+            runtime.is_awaiting_succession() && verify_fences(environment, proposal, councils, signatures)
+        }
+        Justification::Endorsed(..) if runtime.is_awaiting_succession() => false,
         Justification::Endorsed(proposal, endorsement) => {
             let used_cycles = &runtime.get_chain().get_latest_proposal(mesh).used_cycles;
             let is_signed_by = |root| {

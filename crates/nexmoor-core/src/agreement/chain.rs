@@ -37,6 +37,11 @@ impl Chain {
         self.get_latest_decision().map_or(mesh.get_initial_proposal(), |decision| &decision.content.proposal)
     }
 
+    /// Returns the latest configuration, unless it is the one that the manifest implies.
+    pub fn get_decided_configuration(&self) -> Option<&Configuration> {
+        self.links.last()?.decision.content.proposal.configuration.as_deref()
+    }
+
     /// Returns the configurations that this device knows, newest first, each with the round that decided it.
     fn list_configurations<'a>(
         &'a self,

@@ -45,7 +45,7 @@ impl ManifestSummary {
             }),
             hash_devices(devices, |device| &device.address),
             hash_part(&manifest.links),
-            hash_part(&manifest.zones),
+            hash_part(&(&manifest.zones, &manifest.lineage)),
             hash_part(&manifest.radio),
             hash_part(inputs),
             hash_part(parameters),

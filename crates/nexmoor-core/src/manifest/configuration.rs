@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Mesh, NodeId, Round, ZoneId};
 
 /// A group of devices that signs together.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Committee {
     /// The members, in the order in which they are asked to lead.
     pub members: Vec<NodeId>,
@@ -16,6 +16,9 @@ pub struct Committee {
 }
 
 impl Committee {
+    /// The quorum of a committee of an earlier manifest that has lost too many members to hand over its inputs.
+    pub const UNREACHABLE_QUORUM: u8 = u8::MAX;
+
     /// Returns a committee whose quorum is two thirds of `members`.
     pub fn new(members: Vec<NodeId>) -> Self {
         Self { quorum: (2 * members.len()).div_ceil(3) as u8, members }
@@ -38,7 +41,7 @@ impl Committee {
 }
 
 /// The rounds for which one committee holds the inputs of a region.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Term {
     /// The first of those rounds. The next term's first round ends them.
     pub first_round: Round,
@@ -93,16 +96,21 @@ impl Configuration {
         replicas.chain(&self.roots).chain([&self.council]).any(|committee| committee.contains(node))
     }
 
-    /// Returns whether every region has a term, no committee is empty, and every member is a device of `mesh`.
+    /// Returns whether every region has a term, no current committee is empty, and every member is in `mesh`.
     pub fn is_well_formed(&self, mesh: &Mesh) -> bool {
-        let replicas = self.regions.iter().flatten().map(|term| &term.committee);
+        let is_within = |committee: &Committee| committee.members.iter().all(|member| mesh.has_node(*member));
         let is_valid = |committee: &Committee| {
-            (1..=committee.members.len()).contains(&committee.quorum.into())
-                && committee.members.iter().all(|member| mesh.has_node(*member))
+            (1..=committee.members.len()).contains(&committee.quorum.into()) && is_within(committee)
         };
+        let replicas = self.regions.iter().filter_map(|terms| Some(&terms.first()?.committee));
         self.regions.len() == mesh.get_regions().len()
             && !self.roots.is_empty()
             && !self.regions.iter().any(Vec::is_empty)
+            && self
+                .regions
+                .iter()
+                .flatten()
+                .all(|term| term.committee.quorum > 0 && is_within(&term.committee))
             && replicas.chain(&self.roots).chain([&self.council]).all(is_valid)
     }
 }

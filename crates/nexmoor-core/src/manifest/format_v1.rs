@@ -10,8 +10,8 @@ use compact_str::CompactString;
 use serde::Deserialize;
 
 use super::{
-    Delegation, Device, InputField, Link, Manifest, ParameterField, Policy, Radio, StageSpec, WeakNodePolicy,
-    Workflow, Zone,
+    Delegation, Device, InputField, Lineage, Link, Manifest, ParameterField, Policy, Radio, StageSpec,
+    WeakNodePolicy, Workflow, Zone,
 };
 use crate::crypto::PublicKey;
 use crate::time::Duration;
@@ -85,6 +85,7 @@ impl From<ManifestV1> for Manifest {
             version: manifest.version,
             operator_key: manifest.operator_key,
             delegation: Delegation::default(),
+            lineage: Lineage { is_format_1: true, ..Lineage::default() },
             radio: manifest.radio.into(),
             devices: manifest.devices.into_iter().map(Into::into).collect(),
             links: manifest.links,

@@ -4,6 +4,7 @@ mod configuration;
 mod delegation;
 mod extent;
 mod format_v1;
+mod lineage;
 mod mesh;
 mod paths;
 mod placement;
@@ -20,6 +21,8 @@ use serde::{Deserialize, Serialize};
 pub use self::configuration::{Committee, Configuration, Term};
 pub use self::delegation::{Delegation, OperatorCertificate, VERSIONS_PER_GENERATION};
 pub(crate) use self::extent::Extent;
+pub(crate) use self::lineage::is_base_round;
+pub use self::lineage::{Epoch, Lineage};
 pub use self::mesh::{Mesh, Neighbor};
 pub use self::paths::PathSearch;
 pub use self::radio::{Medium, Radio};
@@ -47,6 +50,8 @@ pub struct Manifest {
     pub operator_key: PublicKey,
     /// The recovery key and the daily key.
     pub delegation: Delegation,
+    /// How the manifest continues the earlier ones.
+    pub lineage: Lineage,
     /// The radio that all devices use.
     pub radio: Radio,
     /// The devices, indexed by [`NodeId`].

@@ -41,6 +41,10 @@ impl Placement<'_> {
         &self.mesh.get_manifest().devices[node.to_index()].group
     }
 
+    fn is_lost(&self, node: NodeId) -> bool {
+        self.mesh.get_manifest().lineage.lost.contains(node)
+    }
+
     /// Returns the path from `source` to each of the nearest devices that have not failed.
     fn list_candidates(&self, source: NodeId) -> Vec<(NodeId, Vec<NodeId>)> {
         let get_cost = |neighbor: &super::Neighbor| {
@@ -50,7 +54,7 @@ impl Placement<'_> {
         let nodes: Vec<NodeId> = search
             .by_ref()
             .map(|(node, _)| node)
-            .filter(|node| !(self.is_failed)(*node))
+            .filter(|node| !(self.is_failed)(*node) && !self.is_lost(*node))
             .take(CANDIDATE_COUNT)
             .collect();
         nodes.into_iter().map(|node| (node, search.trace_path(node))).collect()
@@ -99,8 +103,10 @@ impl Placement<'_> {
     fn select_committee(&mut self, shape: &Shape, previous: &[NodeId]) -> Committee {
         let mesh = self.mesh;
         if mesh.get_node_count() <= COUNCIL_SIZE {
-            let nearest: Vec<NodeId> =
-                PathSearch::from_source(mesh, shape.anchor).map(|(node, _)| node).collect();
+            let nearest: Vec<NodeId> = PathSearch::from_source(mesh, shape.anchor)
+                .map(|(node, _)| node)
+                .filter(|node| !self.is_lost(*node))
+                .collect();
             return Committee::new(nearest);
         }
         let mut members: Vec<NodeId> =

@@ -36,9 +36,7 @@ impl Protocol {
             return Err(StartError::WrongKey(device.name.as_str().into()));
         }
         let mut environment = Environment::new(config, now, unix_time);
-        let state = config.stored_state.as_deref().map(StoredState::decode).transpose()?;
-        environment.events.extend(matches!(state, Some(None)).then_some(Event::StoredStateDamaged));
-        let store = Store::new(state.flatten().unwrap_or_default().migrate_state(&environment)?);
+        let store = Store::new(StoredState::load(config.stored_state.as_deref(), &mut environment)?);
         let mut runtime = Runtime::new(environment, store);
         Ok(Self {
             participant: Participant::new(&mut runtime),
@@ -111,6 +109,9 @@ impl Protocol {
 
     /// Queues an item. A request's signature is verified here, once.
     fn accept_arrival(&mut self, arrival: Arrival) {
+        if self.runtime.store.get_state().has_left_manifest() {
+            return;
+        }
         let environment = &mut self.runtime.environment;
         if !matches!(&arrival.item, Item::Request(signed) if arrival.source != environment.node && !environment.verify_value(signed))
         {

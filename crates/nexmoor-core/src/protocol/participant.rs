@@ -6,6 +6,7 @@ use crate::interface::{Receipt, Ticket};
 use crate::pipeline::{Computations, Freshness, Hosting, Labels, Outcomes};
 use crate::replication::Client;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::storage::DeviceState;
 use crate::time::Duration;
 use crate::wire::{Item, Nonce, Presence, RequestBody};
 use crate::{Event, Instant, NodeId, Round};
@@ -59,9 +60,13 @@ impl Participant {
         }
     }
 
-    /// Continues from the participant of the previous manifest.
-    pub fn inherit_state(&mut self, predecessor: &Self) {
-        self.client.inherit_state(&predecessor.client);
+    /// Continues from the participant of the previous manifest, whose device had the state `previous`. A submission
+    /// that the new manifest refuses is never acknowledged.
+    pub fn inherit_state(&mut self, predecessor: &Self, previous: &DeviceState, current: &DeviceState) {
+        self.client.inherit_state(&predecessor.client, previous.has_values() == current.has_values());
+        self.unacknowledged_order =
+            predecessor.unacknowledged_order.filter(|_| previous.orders == current.orders);
+        self.waiting_client = predecessor.waiting_client;
         self.freshness.inherit_state(&predecessor.freshness);
     }
 
@@ -160,7 +165,7 @@ impl Participant {
     ) {
         self.poll.take_if(|(round, _)| *round < runtime.get_known_round());
         let (due_cycle, requested_nonce) = (self.poll_schedule(runtime), self.poll_requested_nonce(runtime));
-        if runtime.environment.poll_deadline(self.start_time) {
+        if !runtime.is_awaiting_succession() && runtime.environment.poll_deadline(self.start_time) {
             self.attestation.advance_request(runtime);
             let accused = runtime
                 .transport

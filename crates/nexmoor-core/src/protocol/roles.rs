@@ -6,6 +6,7 @@ use crate::agreement::{Acceptor, AttestationRelay};
 use crate::crypto::Digest;
 use crate::pipeline::{Computations, Hosting, RegionRole, RootLeader, RootMember};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::succession::{SuccessionLeader, SuccessionSigner};
 use crate::transport::{Arrival, Audience, Publication, Topic};
 use crate::wire::{Item, Nonce, RequestBody};
 use crate::{Instant, Round, ZoneId};
@@ -22,6 +23,8 @@ pub(super) struct Roles {
     root_member: RootMember,
     root_leader: RootLeader,
     acceptor: Acceptor,
+    succession_signer: SuccessionSigner,
+    succession_leader: SuccessionLeader,
     /// Since when this device has waited for the decision of a round in which it has voted.
     open_vote_since: Option<Instant>,
 }
@@ -37,6 +40,8 @@ impl Roles {
             root_member: RootMember::new(runtime),
             root_leader: RootLeader::new(runtime),
             acceptor: Acceptor::default(),
+            succession_signer: SuccessionSigner::new(runtime),
+            succession_leader: SuccessionLeader::new(runtime),
             open_vote_since: None,
         }
     }
@@ -76,6 +81,21 @@ impl Roles {
     ) -> Verdict {
         self.follow_configuration(runtime);
         match body {
+            RequestBody::Prepare { view, justification } => {
+                self.acceptor.handle_prepare(runtime, header, *view, justification)
+            }
+            RequestBody::Commit(lock) => Acceptor::handle_commit(runtime, header, lock),
+            RequestBody::Succeed(succession) => {
+                self.succession_signer.handle_succeed(runtime, header, succession)
+            }
+            RequestBody::CarriedState(succession) => {
+                self.succession_leader.handle_carried_state(runtime, header, succession)
+            }
+            RequestBody::Refusal { view, lock, .. } if runtime.is_awaiting_succession() => {
+                self.succession_leader.proposer.handle_refusal(runtime, header.author, *view, lock.as_ref());
+                Verdict::Done
+            }
+            _ if runtime.is_awaiting_succession() => Verdict::Deferred,
             RequestBody::Table(region, _)
             | RequestBody::Reduce { region, .. }
             | RequestBody::Release { region, .. } => {
@@ -103,10 +123,6 @@ impl Roles {
                 )
             }
             RequestBody::Attest(attestation) => Acceptor::handle_attest(runtime, header, attestation),
-            RequestBody::Prepare { view, justification } => {
-                self.acceptor.handle_prepare(runtime, header, *view, justification)
-            }
-            RequestBody::Commit(lock) => Acceptor::handle_commit(runtime, header, lock),
             RequestBody::Refusal { round, view, lock } => {
                 self.root_leader.handle_refusal(runtime, header, (*round, *view), lock.as_ref())
             }
@@ -134,6 +150,7 @@ impl Roles {
         self.follow_configuration(runtime);
         let (mesh, computations) = (runtime.environment.mesh.clone(), &mut self.computations);
         match &arrival.item {
+            _ if runtime.is_awaiting_succession() => return Verdict::Deferred,
             Item::Record { record, needs_receipt } if mesh.has_node(record.content.node) => {
                 let Some(role) = self.regions.get_mut(&mesh.get_node_region(record.content.node)) else {
                     return Verdict::Deferred;
@@ -174,6 +191,9 @@ impl Roles {
         self.follow_configuration(runtime);
         if !self.has_served {
             return;
+        }
+        if runtime.is_awaiting_succession() {
+            return self.succession_leader.advance_succession(runtime);
         }
         self.attestation_relay.advance_batches(runtime);
         let demand: Option<Option<Nonce>> = self

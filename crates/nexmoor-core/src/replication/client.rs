@@ -25,7 +25,9 @@ pub(crate) struct Client {
     is_confirmed: bool,
     /// Whether a stored reading without a version is known to be the device's latest, whatever the replicas hold.
     is_reading_current: bool,
-    /// The ticket of that reading, if it was submitted in this boot.
+    /// Whether this process had an incarnation confirmed under an earlier manifest, so that it knows its latest input.
+    was_confirmed: bool,
+    /// The ticket of the stored reading, if it was submitted in this boot.
     ticket: Option<Ticket>,
     /// The latest records of this incarnation, newest first, each with the ticket of its input.
     records: VecDeque<(Arc<Signed<Record>>, Option<Ticket>)>,
@@ -55,6 +57,7 @@ impl Client {
             version: Version::default(),
             is_confirmed: false,
             is_reading_current: false,
+            was_confirmed: false,
             ticket: None,
             records: VecDeque::new(),
             replicated: None,
@@ -76,7 +79,9 @@ impl Client {
     }
 
     /// Continues from the client of the previous manifest, which ran in the same process.
-    pub fn inherit_state(&mut self, predecessor: &Self) {
+    pub fn inherit_state(&mut self, predecessor: &Self, is_reading_kept: bool) {
+        self.was_confirmed = predecessor.is_confirmed || predecessor.was_confirmed;
+        self.ticket = predecessor.ticket.filter(|_| is_reading_kept);
         self.is_reading_current = predecessor.is_reading_current;
     }
 
@@ -152,6 +157,7 @@ impl Client {
             let is_unversioned = device.reading.is_some() && !device.is_reading_versioned;
             // An unacknowledged input of a lost disk can surface later. It is newer than any reading with a lower version.
             let is_own_newer = is_unversioned && self.is_reading_current;
+            let reading = reading.apply_limits(&runtime.environment.mesh, runtime.environment.node);
             let device = &mut runtime.store.modify_state().device;
             (device.input_version, device.is_reading_versioned) = (*version, !is_own_newer);
             if !is_own_newer {
@@ -244,6 +250,7 @@ impl Client {
                 .then(|| compute_known_answer(version.sequence as u8) as f32),
             input,
             presence,
+            original: None,
         };
         self.records.truncate(MAX_RECORD_COUNT - 1);
         self.records.push_front((Arc::new(runtime.environment.sign_value(record)), ticket));
@@ -269,7 +276,8 @@ impl Client {
             }
             return;
         }
-        let presence = self.is_confirmed.then_some(presence);
+        let is_input_latest = self.is_confirmed || (self.was_confirmed && !is_unversioned);
+        let presence = is_input_latest.then_some(presence);
         let is_new_roll_call =
             core::mem::replace(&mut self.answered_roll_call, roll_call) != roll_call && roll_call.is_some();
         let get_answer =
@@ -284,7 +292,7 @@ impl Client {
                     && (signed_presence.is_none()
                         || presence.is_some_and(|presence| presence.roll_call.is_some())));
             let is_unanswered = is_asked && get_answer(*signed_presence) != get_answer(presence);
-            self.is_confirmed
+            is_input_latest
                 && (is_unanswered || (has_changed && (is_new_roll_call || !self.needs_receipt())))
         });
         if is_outdated {

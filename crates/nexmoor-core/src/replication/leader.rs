@@ -173,7 +173,7 @@ impl Leader {
             (&runtime.get_member_state().table, get_unestablished_round(runtime, self.region));
         let is_ready = |node: &NodeId, _: &mut bool| {
             self.incoming.get_entry(*node).get_latest_record().is_none()
-                && is_complete(table.get_entry(*node), unestablished)
+                && is_complete(&runtime.environment.mesh, table, *node, unestablished)
         };
         self.batch = self.clients.extract_if(.., is_ready).take(7 * CHUNK_SIZE).collect();
         if !self.batch.is_empty() {
@@ -304,9 +304,9 @@ impl Leader {
         let is_holding = topics.iter().any(|topic| is_outstanding(*topic));
         // A certificate that has just been completed must be taken before the table changes.
         let is_completing = !topics.is_empty()
-            && topics
-                .iter()
-                .all(|topic| runtime.transport.get_slot(*topic).is_some_and(|slot| slot.is_finished()));
+            && topics.iter().all(|topic| {
+                runtime.transport.get_slot(*topic).is_some_and(|slot| slot.get_certificate().is_some())
+            });
         self.read.take_if(|(summary, _)| Some(&summary.collection) != collection);
         self.advance_write(runtime, &terms[0]);
         let is_batch_due = self.batch.is_empty()

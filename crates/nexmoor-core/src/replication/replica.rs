@@ -263,7 +263,7 @@ impl Replica {
         }
         let unestablished = get_unestablished_round(runtime, self.region);
         let compute_statement = |_: &Runtime, entries: &Table| {
-            let are_complete = nodes.iter().all(|node| is_complete(entries.get_entry(*node), unestablished));
+            let are_complete = nodes.iter().all(|node| is_complete(&mesh, entries, *node, unestablished));
             are_complete.then(|| build_receipt(entries, round, nodes).get_digest(&mesh))
         };
         self.vote_on_entries(runtime, header, Some(nodes), compute_statement)

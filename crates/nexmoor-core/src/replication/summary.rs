@@ -17,11 +17,15 @@ pub(crate) fn is_present(entry: &Entry, collection: &Collection) -> bool {
     })
 }
 
-/// Returns whether `entry` holds every acknowledged input of its device. `unestablished` is the first round of a term
-/// that has not taken over its predecessors' inputs. Only the device itself can then vouch for its entry.
-pub(super) fn is_complete(entry: &Entry, unestablished: Option<Round>) -> bool {
-    unestablished
-        .is_none_or(|first_round| entry.get_presence().is_some_and(|presence| presence.round >= first_round))
+/// Returns whether `table` holds every acknowledged input of `node`. `unestablished` is the first round of a term
+/// that has not taken over its predecessors' inputs. Only the device itself can then vouch for its entry,
+/// unless those predecessors ended before it was added.
+pub(super) fn is_complete(mesh: &Mesh, table: &Table, node: NodeId, unestablished: Option<Round>) -> bool {
+    unestablished.is_none_or(|first_round| {
+        table.get_entry(node).get_presence().is_some_and(|presence| presence.round >= first_round)
+            || (first_round == mesh.get_base_round().get_next()
+                && mesh.get_manifest().lineage.added.contains(node))
+    })
 }
 
 /// Returns the values of `node` that a round counts, given who is excluded and suspended and the time of the read.
@@ -87,7 +91,8 @@ pub(crate) fn compute_summary(
             suspended.push(node);
         } else if is_excluded(mesh, table, collection, region, node) {
             excluded.push(node);
-        } else if !is_complete(entry, unestablished) || (!is_present && mesh.get_policy().input_replicas == 0)
+        } else if !is_complete(mesh, table, node, unestablished)
+            || (!is_present && mesh.get_policy().input_replicas == 0)
         {
             missing.push(node);
         } else if !is_present {

@@ -82,6 +82,11 @@ impl Entry {
         self.find_input_record().map(|(_, input)| input)
     }
 
+    /// Returns whether each record of `other` has the digest of one in this entry.
+    pub(crate) fn has_digests_of(&self, other: &Self) -> bool {
+        other.0.iter().all(|held| self.0.contains(held))
+    }
+
     /// Returns the signed records.
     pub fn list_records(&self) -> impl Iterator<Item = Arc<Signed<Record>>> + '_ {
         self.0.iter().map(|held| held.signed.clone())

@@ -4,6 +4,8 @@
 //! depends on its durability waits for [`Store::get_durable_revision`].
 
 mod format_v1;
+mod index;
+mod migration;
 mod state;
 
 use alloc::vec::Vec;
@@ -11,6 +13,7 @@ use core::mem::take;
 
 pub(crate) use self::state::{DeviceState, MemberState, StoredState};
 use crate::Version;
+use crate::environment::Environment;
 use crate::input::{InputError, Order};
 use crate::interface::Ticket;
 use crate::wire::Reading;
@@ -95,6 +98,11 @@ impl Store {
         self.in_flight.is_none() && self.queued.reading.is_none() && self.queued.orders.is_empty()
     }
 
+    /// Continues the tickets of the store of the previous manifest.
+    pub fn inherit_tickets(&mut self, predecessor: &Self) {
+        self.ticket_count = predecessor.ticket_count;
+    }
+
     fn count_submission(&mut self) -> u64 {
         (self.ticket_count, self.is_write_requested) = (self.ticket_count + 1, true);
         self.ticket_count
@@ -136,7 +144,11 @@ impl Store {
 
     /// Starts the next write, if one is requested and none is outstanding. A new reading gets its version from
     /// `allocate_version`, so that both are durable together.
-    pub fn start_write(&mut self, allocate_version: impl FnOnce() -> Option<Version>) -> Option<Vec<u8>> {
+    pub fn start_write(
+        &mut self,
+        environment: &Environment,
+        allocate_version: impl FnOnce() -> Option<Version>,
+    ) -> Option<Vec<u8>> {
         if self.in_flight.is_some() || !take(&mut self.is_write_requested) {
             return None;
         }
@@ -144,7 +156,7 @@ impl Store {
         batch.input_version = batch.reading.as_ref().and_then(|_| allocate_version());
         let device = self.state.device.clone();
         self.state.device.apply_batch(self.in_flight.insert(batch));
-        let bytes = self.state.encode();
+        let bytes = self.state.encode(environment);
         self.state.device = device;
         Some(bytes)
     }

@@ -24,6 +24,8 @@ pub(crate) enum Topic {
     Replacement,
     Collect(ZoneId),
     Endorse,
+    /// By the id of the committee.
+    Fence(u64),
     Prepare,
     Commit,
     Advance(Round, ZoneId),

@@ -1,10 +1,11 @@
 //! Short encodings of a record's parts. Every record crosses about 30 links, so they dominate a cycle's bytes.
 
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Input, Nonce, Presence, Reading, Record};
+use super::{Input, Nonce, OriginalReading, Presence, Reading, Record};
 use crate::{NodeId, Round, Version};
 
 const DECIMALS_BIT_COUNT: u32 = 3;
@@ -48,10 +49,11 @@ pub(super) struct CompactRecord {
     /// The incarnation is relative to the record's.
     input: Option<(Version, CompactValues, u64, [u8; 4])>,
     presence: CompactPresence,
+    original: Option<Arc<OriginalReading>>,
 }
 
 impl From<Record> for CompactRecord {
-    fn from(Record { node, version, known_answer, input, presence }: Record) -> Self {
+    fn from(Record { node, version, known_answer, input, presence, original }: Record) -> Self {
         let encode_input = |Input { version: Version { incarnation, sequence }, reading }| {
             let values = reading.values.map_or(CompactValues::Deleted, |mut reals: Vec<f64>| {
                 let codes =
@@ -82,12 +84,12 @@ impl From<Record> for CompactRecord {
                 CompactPresence::Full(round, [roll_call, requested_nonce], accused, is_abstaining)
             }
         };
-        Self { node, version, known_answer, input: input.map(encode_input), presence }
+        Self { node, version, known_answer, input: input.map(encode_input), presence, original }
     }
 }
 
 impl From<CompactRecord> for Record {
-    fn from(CompactRecord { node, version, known_answer, input, presence }: CompactRecord) -> Self {
+    fn from(CompactRecord { node, version, known_answer, input, presence, original }: CompactRecord) -> Self {
         let decode_input = |(Version { incarnation, sequence }, values, submitted_s, checksum)| {
             let values = match values {
                 CompactValues::Deleted => None,
@@ -112,7 +114,7 @@ impl From<CompactRecord> for Record {
                 Some(Presence { round, roll_call, requested_nonce, accused, is_abstaining })
             }
         };
-        Self { node, version, known_answer, input: input.map(decode_input), presence }
+        Self { node, version, known_answer, input: input.map(decode_input), presence, original }
     }
 }
 
@@ -132,7 +134,8 @@ mod tests {
             known_answer: None,
             input: Some(Input { version, reading }),
             presence,
-        });
+ original: None,
+       });
         let input = decode_value::<Record>(&bytes).unwrap().input.unwrap();
         assert_eq!(input.version, version);
         assert!(

@@ -1,13 +1,16 @@
 //! What the council decides and attests.
 
+use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Certificate, NodeSet, Nonce, Statement};
+use super::{Certificate, NodeSet, Nonce, Signatures, Statement};
 use crate::crypto::Digest;
-use crate::manifest::Configuration;
+use crate::manifest::{Configuration, Policy, Term};
+use crate::time::Duration;
 use crate::{Mesh, Round};
 
 /// The most separate ranges in [`UsedCycles`].
@@ -26,15 +29,50 @@ impl UsedCycles {
 
     /// Returns the set with `cycle`, if any. Past the limit, the smallest gap is filled.
     pub fn add_cycle(&self, cycle: Option<u64>) -> Self {
-        let mut ranges = self.0.clone();
-        ranges.extend(cycle.filter(|cycle| !self.contains(*cycle)).map(|cycle| [cycle; 2]));
+        Self::from_ranges(self.0.iter().copied().chain(cycle.map(|cycle| [cycle; 2])).collect())
+    }
+
+    /// Returns a superset of both sets.
+    pub(crate) fn merge_cycles(&self, other: &Self) -> Self {
+        Self::from_ranges([&self.0[..], &other.0].concat())
+    }
+
+    /// Returns whether each range of `other` lies in one of this set.
+    pub(crate) fn covers(&self, other: &Self) -> bool {
+        other.0.iter().all(|inner| self.0.iter().any(|outer| outer[0] <= inner[0] && inner[1] <= outer[1]))
+    }
+
+    /// Returns the cycles of this set that follow `cycle`.
+    pub(crate) fn select_after(&self, cycle: u64) -> Self {
+        let later = self.0.iter().filter(|[_, last]| *last > cycle);
+        Self(later.map(|[first, last]| [(cycle + 1).max(*first), *last]).collect())
+    }
+
+    /// Returns the cycles of `policy` that overlap one of the `intervals` of Unix time.
+    pub(crate) fn from_intervals(
+        policy: &Policy,
+        intervals: impl IntoIterator<Item = Range<Duration>>,
+    ) -> Self {
+        let find_cycles = |Range { start, end }: Range<Duration>| {
+            [start, end.saturating_sub(Duration::from_micros(1))].map(|time| policy.locate_cycle(time).0)
+        };
+        Self::from_ranges(intervals.into_iter().map(find_cycles).collect())
+    }
+
+    /// Returns the intervals of Unix time that the cycles have under `policy`.
+    pub(crate) fn list_intervals(&self, policy: &Policy) -> Vec<Range<Duration>> {
+        let get_start = |cycle| policy.get_window_end(cycle).saturating_sub(policy.input_window);
+        self.0.iter().map(|[first, last]| get_start(*first)..get_start(last.saturating_add(1))).collect()
+    }
+
+    fn from_ranges(mut ranges: Vec<[u64; 2]>) -> Self {
         ranges.sort_unstable();
         while let Some((gap, index)) = (1..ranges.len())
             .map(|index| (ranges[index][0].saturating_sub(ranges[index - 1][1]), index))
             .min()
             && (gap <= 1 || ranges.len() > MAX_RANGE_COUNT)
         {
-            ranges[index - 1][1] = ranges.remove(index)[1];
+            ranges[index - 1][1] = ranges.remove(index)[1].max(ranges[index - 1][1]);
         }
         Self(ranges)
     }
@@ -131,13 +169,22 @@ pub enum Justification {
     Endorsed(Arc<Proposal>, Arc<Certificate<Endorsement>>),
     /// A quorum prepared it in an earlier view.
     Locked(Arc<Certificate<Ballot>>),
+    /// It is the first entry under a manifest that has predecessors.
+    Succession {
+        /// The entry.
+        proposal: Arc<Proposal>,
+        /// [`Succession::councils`](super::Succession::councils).
+        councils: BTreeSet<Term>,
+        /// The signatures of each committee on its [`Fence`](super::Fence).
+        signatures: Vec<Signatures>,
+    },
 }
 
 impl Justification {
     /// Returns the proposal.
     pub fn get_proposal(&self) -> &Arc<Proposal> {
         match self {
-            Self::Endorsed(proposal, _) => proposal,
+            Self::Endorsed(proposal, _) | Self::Succession { proposal, .. } => proposal,
             Self::Locked(lock) => &lock.content.proposal,
         }
     }
@@ -171,14 +218,15 @@ impl Statement for Attestation {
 }
 
 impl Proposal {
-    /// Returns the entry that precedes the first round of `mesh`.
+    /// Returns the entry that precedes the log of `mesh`. After manifest version 1, the base round is the succession's.
     pub fn create_initial(mesh: &Mesh) -> Self {
-        let round = mesh.get_base_round();
+        let base_round = mesh.get_base_round();
+        let round = Round(base_round.0 - u64::from(mesh.get_manifest().version > 1));
         Self {
             round,
             configuration_round: round,
-            basis_round: round,
-            roll_call_round: round,
+            basis_round: base_round,
+            roll_call_round: base_round,
             ..Self::default()
         }
     }

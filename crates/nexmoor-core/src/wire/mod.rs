@@ -14,6 +14,7 @@ mod record;
 mod request;
 mod round;
 mod signed;
+mod succession;
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -31,7 +32,7 @@ pub use self::iterate::{Commit, Iterate};
 pub use self::neighbor::{Echo, Hello, LinkReport, compute_known_answer};
 pub use self::node_set::NodeSet;
 pub use self::pubsub::{PubsubBody, PubsubMessage, Stamp};
-pub use self::record::{Input, Presence, Reading, Record, WriteReceipt};
+pub use self::record::{Input, OriginalReading, Presence, Reading, Record, WriteReceipt};
 pub use self::request::{Handover, Request, RequestBody, TableRequest};
 pub use self::round::{
     Aggregate, Basis, CellOutcome, Collection, Conclusion, Membership, Outcome, OutcomePart, Phase,
@@ -39,6 +40,7 @@ pub use self::round::{
 };
 pub(crate) use self::signed::verify_device;
 pub use self::signed::{Signable, Signed};
+pub use self::succession::{Fence, Succession};
 use crate::Mesh;
 use crate::crypto::{decode_value, encode_value};
 use crate::input::Order;

@@ -1,14 +1,20 @@
 //! What a device says about itself, and what its replicas say in return.
 
+use alloc::string::String;
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
 use super::compact::CompactRecord;
 use super::{Nonce, Signable, Statement, compute_known_answer};
-use crate::crypto::Digest;
+use crate::crypto::{Digest, encode_value};
 use crate::input::validate_input;
 use crate::{Mesh, NodeId, Round, Version};
+
+fn list_field_names(mesh: &Mesh) -> impl Iterator<Item = &String> {
+    mesh.get_manifest().workflow.inputs.iter().map(|field| &field.name)
+}
 
 /// One submission of an application.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +36,20 @@ impl Reading {
     /// Returns whether the values are those that were submitted.
     pub fn is_intact(&self) -> bool {
         self.checksum == Digest::compute("reading", &self.values).to_prefix()
+    }
+
+    /// Returns the reading in the input fields of `mesh`, given the names of its `fields`. It has no values if it
+    /// lacks a field.
+    pub(crate) fn convert_fields(&self, fields: &[String], mesh: &Mesh) -> Self {
+        let Some(values) = self.values.as_ref().filter(|_| self.is_intact()) else { return self.clone() };
+        let find_value = |name| values.get(fields.iter().position(|field| field == name)?).copied();
+        Self::new(list_field_names(mesh).map(find_value).collect(), self.submitted_s)
+    }
+
+    /// Returns the reading without its values if they are outside the limits for `node`.
+    pub(crate) fn apply_limits(&self, mesh: &Mesh, node: NodeId) -> Self {
+        let values = self.values.clone().filter(|values| validate_input(mesh, node, values).is_ok());
+        Self::new(values, self.submitted_s)
     }
 }
 
@@ -56,6 +76,21 @@ pub struct Record {
     pub input: Option<Input>,
     /// `None` until the replicas have confirmed the incarnation, as `input` may come from an old disk until then.
     pub presence: Option<Presence>,
+    /// Set if the device signed under other input fields. The reading of `input` is then the conversion of this one.
+    pub original: Option<Arc<OriginalReading>>,
+}
+
+/// A record's reading as its device signed it, under an earlier manifest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OriginalReading {
+    fields: Vec<String>,
+    reading: Option<Reading>,
+}
+
+impl OriginalReading {
+    fn convert_fields(&self, mesh: &Mesh) -> Option<Reading> {
+        Some(self.reading.as_ref()?.convert_fields(&self.fields, mesh))
+    }
 }
 
 /// What a device contributes to the next round, besides its input.
@@ -82,13 +117,40 @@ impl Signable for Record {
 
     /// A record outlives its manifest, so the signature covers only the names of the input's fields.
     fn get_digest(&self, mesh: &Mesh) -> Digest {
-        let Self { node: _, version, known_answer, input, presence } = self;
-        let fields: Vec<_> = mesh.get_manifest().workflow.inputs.iter().map(|field| &field.name).collect();
-        Digest::compute(Self::DOMAIN, &(fields, version, known_answer, input, presence))
+        let Self { node: _, version, known_answer, input, presence, original } = self;
+        let compute_digest = |fields: Vec<&String>, input: &Option<Input>| {
+            Digest::compute(Self::DOMAIN, &(fields, version, known_answer, input, presence))
+        };
+        let Some(original) = original else { return compute_digest(list_field_names(mesh).collect(), input) };
+        let reading = input.as_ref().map(|input| &input.reading);
+        if list_field_names(mesh).eq(&original.fields)
+            || encode_value(&reading) != encode_value(&original.convert_fields(mesh))
+        {
+            return Digest::compute("misconverted record", self);
+        }
+        compute_digest(original.fields.iter().collect(), &self.replace_reading(original.reading.clone()))
     }
 }
 
 impl Record {
+    fn replace_reading(&self, reading: Option<Reading>) -> Option<Input> {
+        Some(Input { version: self.input.as_ref()?.version, reading: reading? })
+    }
+
+    /// Returns the record under `mesh`, in which its device is `node`, with the same digest. `fields` are the input
+    /// fields of the manifest under which it was held.
+    pub(crate) fn convert_record(&self, fields: &[String], mesh: &Mesh, node: NodeId) -> Self {
+        let original = self.original.clone().unwrap_or_else(|| {
+            let reading = self.input.as_ref().map(|input| input.reading.clone());
+            Arc::new(OriginalReading { fields: fields.into(), reading })
+        });
+        let (reading, original) = match list_field_names(mesh).eq(&original.fields) {
+            true => (original.reading.clone(), None),
+            false => (original.convert_fields(mesh), Some(original)),
+        };
+        Self { node, input: self.replace_reading(reading), original, ..self.clone() }
+    }
+
     /// Returns whether no honest device would have signed this record. `node` must be in range.
     pub fn proves_fault(&self, mesh: &Mesh) -> bool {
         let is_current = self.presence.is_some_and(|presence| presence.round > mesh.get_base_round());

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Attestation, Ballot, Certificate, Collection, Justification, NodeSet, Nonce, Record, Signable, Signed,
-    Statement,
+    Statement, Succession,
 };
 use crate::crypto::Digest;
 use crate::{NodeId, Round, ZoneId};
@@ -121,6 +121,10 @@ pub enum RequestBody {
         basis: Digest,
         region: ZoneId,
     },
+    /// Asks for a [`Fence`](super::Fence).
+    Succeed(Arc<Succession>),
+    /// A member's reason not to sign a fence: the succession must cover this one.
+    CarriedState(Arc<Succession>),
 }
 
 /// One request.

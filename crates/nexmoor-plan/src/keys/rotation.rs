@@ -6,6 +6,7 @@ use nexmoor_core::manifest::{OperatorCertificate, SignedManifest, VERSIONS_PER_G
 
 use super::{KeyRole, compute_next_version, generate_key, get_public_key};
 use crate::PlanError;
+use crate::lineage::build_lineage;
 use crate::plan::sign_manifest;
 
 /// The result of a key rotation.
@@ -23,7 +24,7 @@ pub fn rotate_daily_key(
     retained_signatures: Vec<Digest>,
 ) -> Result<Rotation, PlanError> {
     let manifest = Manifest { version: compute_next_version(operator_key, previous)?, ..previous.clone() };
-    issue_daily_key(manifest, operator_key, retained_signatures)
+    issue_daily_key(previous, manifest, operator_key, retained_signatures)
 }
 
 /// Replaces the operator key and the daily key. Of the signatures by former keys, only `retained_signatures` stay
@@ -49,7 +50,7 @@ pub fn rotate_operator_key(
     };
     manifest.delegation.certificate =
         Some(OperatorCertificate::sign(recovery_key, manifest.operator_key, generation));
-    let mut rotation = issue_daily_key(manifest, &operator_key, retained_signatures)?;
+    let mut rotation = issue_daily_key(previous, manifest, &operator_key, retained_signatures)?;
     rotation.issued_keys.push((KeyRole::Operator, operator_key));
     if previous.delegation.certificate.is_none() {
         rotation.issued_keys.push((KeyRole::Recovery, recovery_key.clone()));
@@ -58,6 +59,7 @@ pub fn rotate_operator_key(
 }
 
 fn issue_daily_key(
+    previous: &Manifest,
     mut manifest: Manifest,
     operator_key: &SigningKey,
     retained_signatures: Vec<Digest>,
@@ -65,6 +67,7 @@ fn issue_daily_key(
     let daily_key = generate_key()?;
     manifest.delegation.daily_key = Some(get_public_key(&daily_key));
     manifest.delegation.retained_signatures = retained_signatures;
+    manifest.lineage = build_lineage(previous, &manifest, None)?;
     let signed_manifest = sign_manifest(&manifest, operator_key)?;
     Ok(Rotation { signed_manifest, issued_keys: vec![(KeyRole::Daily, daily_key)] })
 }

@@ -67,6 +67,7 @@ pub fn build_mesh(side: usize, region_size: u32) -> Mesh {
         version: 1,
         operator_key: Default::default(),
         delegation: Default::default(),
+        lineage: Default::default(),
         radio: Radio::new(Some(150_000), 1200),
         devices: (0..side * side).map(build_device).collect(),
         links: list_grid_edges(side).map(build_link).collect(),

@@ -65,6 +65,7 @@ impl Driver {
             version: 1,
             operator_key: [0; 32],
             delegation: Default::default(),
+            lineage: Default::default(),
             radio: RADIO_PROFILES[0].1,
             devices: (0..node_count).map(build_device).collect(),
             links: Vec::new(),

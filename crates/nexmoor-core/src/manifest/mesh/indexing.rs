@@ -8,7 +8,7 @@ use super::{Mesh, Neighbor, ZoneIndex};
 use crate::crypto::Digest;
 use crate::manifest::extent::Extent;
 use crate::manifest::{
-    Configuration, Link, MAX_NEIGHBOR_COUNT, MAX_SITE_SIZE, Manifest, ManifestError, Policy, Zone,
+    Configuration, Lineage, Link, MAX_NEIGHBOR_COUNT, MAX_SITE_SIZE, Manifest, ManifestError, Policy, Zone,
 };
 use crate::time::Duration;
 use crate::wire::Proposal;
@@ -36,6 +36,7 @@ impl Mesh {
             manifest,
         };
         mesh.validate_workflow()?;
+        mesh.validate_lineage()?;
         mesh.index_links()?;
         mesh.index_zones()?;
         mesh.regions =
@@ -71,6 +72,15 @@ impl Mesh {
                 format!("stage {} precedes one of its upstream stages", stage.name)
             })
         })
+    }
+
+    fn validate_lineage(&self) -> Result<(), ManifestError> {
+        let Lineage { endorsers, added, lost, .. } = &self.manifest.lineage;
+        let is_valid = endorsers.iter().all(|node| self.has_node(*node))
+            && added.is_within(self)
+            && lost.is_within(self)
+            && lost.get_count() < self.get_node_count().max(1);
+        require(is_valid, || "the lineage names an unknown device, or declares every device lost".into())
     }
 
     /// Fills the lists in place, since an allocator rarely returns temporary lists to the operating system.

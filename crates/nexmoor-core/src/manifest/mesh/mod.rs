@@ -14,9 +14,6 @@ use crate::wire::Proposal;
 use crate::{NodeId, Round, ZoneId};
 use alloc::sync::Arc;
 
-/// Each manifest version numbers its rounds in a range of this size, so no answer mixes two manifests.
-const ROUNDS_PER_MANIFEST: u64 = 1_000_000_000;
-
 /// One end of a link, seen from the other.
 #[derive(Clone, Copy, Debug)]
 pub struct Neighbor {
@@ -88,7 +85,7 @@ impl Mesh {
 
     /// Returns the round number that stands for "no round yet" under this manifest.
     pub fn get_base_round(&self) -> Round {
-        Round(u64::from(self.manifest.version - 1) * ROUNDS_PER_MANIFEST)
+        self.manifest.compute_base_round()
     }
 
     /// Returns the number of devices.

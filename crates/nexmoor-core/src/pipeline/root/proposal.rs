@@ -48,8 +48,10 @@ pub(super) fn build_reconfiguration(
 ) -> Option<Proposal> {
     let (mesh, current) = (&runtime.environment.mesh, runtime.get_configuration());
     let basis_round = runtime.get_chain().get_latest_proposal(mesh).basis_round;
-    (basis_round > mesh.get_base_round() && failed.get_count() <= MAX_FAILED_COUNT).then_some(())?;
-    let is_established = |term: &Term| term.first_round <= basis_round;
+    let has_run = basis_round > mesh.get_base_round() || current.regions.iter().any(|terms| terms.len() > 1);
+    (has_run && failed.get_count() <= MAX_FAILED_COUNT).then_some(())?;
+    let is_established =
+        |term: &Term| (mesh.get_base_round().get_next()..=basis_round).contains(&term.first_round);
     let replaced = current.replace_members(
         mesh,
         runtime.get_next_round(),

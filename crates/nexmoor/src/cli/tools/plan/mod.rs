@@ -5,11 +5,12 @@ mod changes;
 use std::collections::{HashMap, HashSet};
 use std::num::NonZeroU16;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use anyhow::{Context as _, ensure};
 use nexmoor_agent::DeviceName;
 use nexmoor_core::manifest::Device;
-use nexmoor_plan::{DerivedFile, DeviceSpec, KeySource, Report, build_plan};
+use nexmoor_plan::{DerivedFile, DeviceSpec, KeySource, NewEpoch, Report, build_plan};
 use serde::Serialize;
 
 use self::changes::FleetChanges;
@@ -30,6 +31,12 @@ pub(super) struct Arguments {
     /// Issue new keys to a device whose hardware was replaced, lost or stolen. Its old keys stop working
     #[arg(long = "replace", value_name = "NAME")]
     replaced: Vec<String>,
+    /// Continue after a loss too large for any quorum. Every device that will not get this plan must be stopped
+    #[arg(long)]
+    new_epoch: bool,
+    /// Keep these devices out of all committees, until they are replaced or another epoch begins
+    #[arg(long, value_name = "NAME", num_args = 1.., requires = "new_epoch")]
+    lost: Vec<String>,
     /// Give devices without an address the loopback ports from PORT up, to run the mesh on one machine
     #[arg(long, value_name = "PORT")]
     base_port: Option<NonZeroU16>,
@@ -48,6 +55,8 @@ struct Summary {
     derived_wells_file: Option<String>,
     /// `None` for a mesh's first plan.
     changes: Option<FleetChanges>,
+    /// The Unix time from which the cycles of a new epoch have binding rounds.
+    epoch_start_s: Option<u64>,
     /// `None` in a dry run.
     output_directory: Option<String>,
 }
@@ -60,6 +69,12 @@ impl Summary {
         }
         if let Some(changes) = &self.changes {
             text += &changes.to_string();
+        }
+        if let Some(start_s) = self.epoch_start_s {
+            text += &format!(
+                "New epoch: binding rounds resume with the next cycle, at Unix time {start_s}. Every device that \
+                 will not get this plan must be stopped now.\n"
+            );
         }
         if let Some(path) = &self.derived_wells_file {
             let verb = if self.output_directory.is_some() { "Wrote" } else { "Would write" };
@@ -109,19 +124,22 @@ fn fill_addresses(
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let Arguments { input_directory, output_directory, input, replaced, base_port, dry_run } = arguments;
+    let Arguments { input_directory, output_directory, input, replaced, new_epoch, lost, base_port, dry_run } =
+        arguments;
     let spinner = start_spinner("planning");
     let output = output_directory.as_deref().map(PlanDirectory::open).transpose()?;
     let previous = output.as_ref().map(PlanDirectory::read_plan).transpose()?.flatten();
     let previous = previous.as_ref();
     ensure!(
-        previous.is_some() || replaced.is_empty(),
-        "--replace needs an earlier plan in the directory that --out names"
+        previous.is_some() || (replaced.is_empty() && !new_epoch),
+        "--replace and --new-epoch need an earlier plan in the directory that --out names"
     );
     let (mut deployment, derived_wells, input_notes) =
         input.read_deployment(&input_directory, previous.map(|(_, manifest)| manifest))?;
     let previous_devices = previous.map(|(_, manifest)| manifest.devices.as_slice());
     fill_addresses(&mut deployment.devices, previous_devices.unwrap_or_default(), base_port)?;
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed()?;
+    deployment.new_epoch = new_epoch.then_some(NewEpoch { unix_time, lost });
 
     let key_source = previous.map_or(KeySource::Random, |(operator_key, manifest)| KeySource::Previous {
         operator_key,
@@ -143,6 +161,9 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         input_notes,
         derived_wells_file: derived_wells.map(|file| file.path.display().to_string()),
         changes,
+        epoch_start_s: (plan.mesh.get_manifest().lineage.epoch)
+            .filter(|_| new_epoch)
+            .map(|epoch| epoch.start_time.as_secs()),
         output_directory: output_directory.filter(|_| !dry_run).map(|path| path.display().to_string()),
     };
     spinner.finish_and_clear();

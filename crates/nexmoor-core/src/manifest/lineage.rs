@@ -1,0 +1,57 @@
+//! How a manifest continues the earlier manifests of its mesh.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::Manifest;
+use crate::time::Duration;
+use crate::wire::{NodeSet, UsedCycles};
+use crate::{NodeId, Round};
+
+/// Each manifest version numbers its rounds in a range of this size, so no answer mixes two manifests.
+const ROUNDS_PER_MANIFEST: u64 = 1_000_000_000;
+
+/// The operator's statement that no device decides or acknowledges anything more under an earlier manifest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// The first manifest version of the epoch.
+    pub first_version: u32,
+    /// No cycle that begins before this Unix time gets a binding round in the epoch.
+    pub start_time: Duration,
+}
+
+/// What the planner knows about the earlier manifests. A mesh's first manifest has the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Devices of earlier manifests, a quorum of which must endorse the first decision. So added devices, whose disks
+    /// are empty, cannot start the mesh anew.
+    pub endorsers: Vec<NodeId>,
+    /// Devices whose keys are new in this manifest, so that they have no earlier input.
+    pub added: NodeSet,
+    /// Devices that the operator has declared lost. They are members of no committee.
+    pub lost: NodeSet,
+    /// The latest new epoch.
+    pub epoch: Option<Epoch>,
+    /// Whether the manifest was signed in format version 1. Release 0.1.0 may have run rounds under it, so this
+    /// release uses the upper half of its range.
+    pub is_format_1: bool,
+}
+
+/// Returns whether `round` is the base round of a manifest, in which its succession is decided.
+pub(crate) fn is_base_round(round: Round) -> bool {
+    round.0.is_multiple_of(ROUNDS_PER_MANIFEST / 2)
+}
+
+impl Manifest {
+    pub(super) fn compute_base_round(&self) -> Round {
+        let offset = if self.lineage.is_format_1 { ROUNDS_PER_MANIFEST / 2 } else { 0 };
+        Round(u64::from(self.version - 1) * ROUNDS_PER_MANIFEST + offset)
+    }
+
+    /// Returns the cycles that begin before the epoch.
+    pub(crate) fn list_cycles_before_epoch(&self) -> UsedCycles {
+        let interval = self.lineage.epoch.map(|epoch| Duration::ZERO..epoch.start_time);
+        UsedCycles::from_intervals(&self.workflow.policy, interval)
+    }
+}
