@@ -10,6 +10,11 @@ use crate::history::HistoryEvent;
 use crate::time::to_seconds;
 
 impl Simulation {
+    /// Returns the Unix time that a correct clock shows.
+    pub fn get_unix_time(&self) -> std::time::Duration {
+        self.environment.epoch + std::time::Duration::from_secs_f64(self.get_time_s().max(0.0))
+    }
+
     /// Returns the current time.
     pub fn get_time_s(&self) -> f64 {
         to_seconds(self.now)

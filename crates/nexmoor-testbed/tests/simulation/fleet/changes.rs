@@ -1,7 +1,6 @@
 //! Each kind of change, without faults during the transfer.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use nexmoor_core::Agent;
 use nexmoor_core::distribution::UpdateError;
@@ -55,9 +54,9 @@ fn a_replaced_key_stops_working_even_if_its_device_missed_the_update() {
 }
 
 #[test]
-fn retiring_a_dead_device_lets_a_mesh_that_never_gives_up_settle() {
+fn retiring_a_dead_device_lets_a_mesh_without_replicas_settle() {
     let mut scenario = create_scenario().add_fault(FaultKind::Crash, [19], 0.0, Fault::NEVER_S);
-    scenario.deployment.workflow.policy.absence_timeout = None;
+    scenario.deployment.workflow.policy.input_replicas = 0;
     let (mut simulation, mut deployment) = (start_simulation(&scenario, 4), scenario.deployment);
     simulation.run_until(100.0);
     remove_device(&mut deployment, 19);
@@ -67,35 +66,35 @@ fn retiring_a_dead_device_lets_a_mesh_that_never_gives_up_settle() {
 }
 
 #[test]
-fn an_absent_device_costs_no_second_absence_timeout() {
+fn an_absent_device_still_counts_and_delays_nobody() {
     // The switch falls at several phases of the cycle, one of them inside the input window.
-    for update_s in [430.0, 455.0, 460.0, 465.0] {
-        let scenario = create_scenario().add_fault(FaultKind::Crash, [19], 0.0, Fault::NEVER_S);
+    for update_s in [130.0, 140.0, 145.0, 150.0] {
+        let scenario = create_scenario().add_fault(FaultKind::Crash, [19], 20.0, Fault::NEVER_S);
         let (mut simulation, mut deployment) = (start_simulation(&scenario, 5), scenario.deployment);
         simulation.run_until(update_s);
-        wait_for_value(&mut simulation, 1, 9.0, 0.0);
         remove_device(&mut deployment, 10);
         submit_update(&mut simulation, &deployment, 5);
-        wait_for_value(&mut simulation, 2, 161.0 / 18.0, 60.0);
+        wait_for_value(&mut simulation, 2, 180.0 / 19.0, 60.0);
+        check_settled_values(&simulation, 2, 180.0 / 19.0);
+        list_binding_rounds(&simulation);
     }
 }
 
 #[test]
-fn a_device_that_returns_during_an_update_does_not_acknowledge_before_it_is_counted() {
-    let mut scenario = create_scenario().add_fault(FaultKind::Crash, [19], 0.0, 140.0);
-    scenario.deployment.workflow.policy.absence_timeout = Some(Duration::from_secs(20));
+fn an_input_that_is_acknowledged_during_a_transfer_counts_without_its_device() {
+    let scenario = create_scenario().add_fault(FaultKind::Crash, [19], 0.0, 140.0);
     let (mut simulation, mut deployment) = (start_simulation(&scenario, 6), scenario.deployment);
     simulation.run_until(135.0);
-    pad_deployment(&mut deployment, 200_000);
+    pad_deployment(&mut deployment, 50_000);
     submit_update(&mut simulation, &deployment, 5);
     simulation.run_until(142.0);
     simulation.submit_input(NodeId(19), &[39.0]).unwrap();
-    wait_for_value(&mut simulation, 1, 10.5, 60.0);
-    assert!(!simulation.get_status(NodeId(19)).unwrap().is_in_contact);
-    assert!(
-        simulation.wait_until(80.0, |simulation| simulation.get_status(NodeId(19)).unwrap().is_in_contact)
-    );
+    simulation.run_for(1.0);
+    assert!(simulation.wait_until(30.0, |simulation| is_acknowledged(simulation, 19)));
     assert_eq!(simulation.get_manifest_version(NodeId(19)), 1);
+    add_fault(&mut simulation, FaultKind::Crash, 19, 1e6);
+    wait_for_value(&mut simulation, 2, 10.5, 120.0);
+    check_settled_values(&simulation, 2, 10.5);
 }
 
 #[test]

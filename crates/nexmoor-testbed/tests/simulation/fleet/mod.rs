@@ -1,13 +1,18 @@
 //! Fleet changes in the simulator. Device `k` of the first plan has the input `k`.
 
 mod changes;
+mod epochs;
 mod faults;
+mod succession;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Link;
 use nexmoor_plan::{Deployment, DeviceSpec};
 use nexmoor_testbed::fault::{Fault, FaultKind};
-use nexmoor_testbed::history::HistoryEvent;
+use nexmoor_testbed::history::{AnswerEvent, HistoryEvent};
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
@@ -20,6 +25,12 @@ fn create_scenario() -> Scenario {
     create_ring(DEVICE_COUNT).add_readings(0, |index| vec![index.into()])
 }
 
+/// Returns a scenario in which every two devices are neighbors.
+fn create_small_scenario(device_count: u32) -> Scenario {
+    let edges = (0..device_count).flat_map(|second| (0..second).map(move |first| (first, second)));
+    crate::support::create_scenario(device_count, edges).add_readings(0, |index| vec![index.into()])
+}
+
 /// Returns a simulation that has settled its first round.
 fn start_simulation(scenario: &Scenario, seed: u64) -> Simulation {
     let mut simulation = Simulation::new(scenario, seed).unwrap();
@@ -30,6 +41,27 @@ fn start_simulation(scenario: &Scenario, seed: u64) -> Simulation {
 fn add_fault(simulation: &mut Simulation, kind: FaultKind, device: u32, duration_s: f64) {
     let now_s = simulation.get_time_s();
     simulation.inject_fault(&Fault::new(kind, [device], now_s, now_s + duration_s)).unwrap();
+}
+
+fn add_partition(simulation: &mut Simulation, sides: [Range<u32>; 2], duration_s: f64) {
+    let (sides, now_s) = (sides.map(|side| side.map(NodeId).collect()).into(), simulation.get_time_s());
+    let kind = FaultKind::Partition { sides, one_way: false };
+    simulation.inject_fault(&Fault::new(kind, [], now_s, now_s + duration_s)).unwrap();
+}
+
+/// Stores the manifest with `version` at `devices`, and restarts them, so that they run it at once.
+fn restart_under_manifest(simulation: &mut Simulation, version: u32, devices: impl Iterator<Item = u32>) {
+    for device in devices {
+        assert_eq!(simulation.submit_manifest(NodeId(device), version), Some(Ok(())));
+        add_fault(simulation, FaultKind::Crash, device, 0.05);
+    }
+    simulation.run_for(0.06);
+}
+
+/// Returns whether the latest input of `device` is acknowledged.
+fn is_acknowledged(simulation: &Simulation, device: u32) -> bool {
+    let status = simulation.get_status(NodeId(device)).unwrap();
+    status.stored_version.is_some() && status.stored_version == status.acknowledged_version
 }
 
 fn add_link(deployment: &mut Deployment, nodes: [u32; 2]) {
@@ -72,7 +104,20 @@ fn submit_update(simulation: &mut Simulation, deployment: &Deployment, entry: u3
 /// Waits until every running device of `version` has settled its first stage on `expected_value`.
 #[track_caller]
 fn wait_for_value(simulation: &mut Simulation, version: u32, expected_value: f64, timeout_s: f64) {
-    let devices = simulation.list_devices(version);
+    let devices = simulation.list_devices(version).into_iter().map(|device| device.0);
+    wait_for_devices(simulation, devices, version, expected_value, timeout_s);
+}
+
+/// As [`wait_for_value`], for some `devices`.
+#[track_caller]
+fn wait_for_devices(
+    simulation: &mut Simulation,
+    devices: impl Iterator<Item = u32>,
+    version: u32,
+    expected_value: f64,
+    timeout_s: f64,
+) {
+    let devices: Vec<_> = devices.map(NodeId).collect();
     let is_pending = |simulation: &Simulation, device: NodeId| {
         let value = simulation.get_settled_value(device, 0);
         simulation.get_agent(device).is_some()
@@ -92,19 +137,35 @@ fn wait_for_value(simulation: &mut Simulation, version: u32, expected_value: f64
     }
 }
 
+/// Returns the settled answers of the first stage so far.
+fn list_answers(simulation: &Simulation) -> impl Iterator<Item = &AnswerEvent> {
+    simulation.get_history().iter().filter_map(|event| match event {
+        HistoryEvent::Answer(answer) if answer.stage_index == 0 && answer.reason.is_none() => Some(answer),
+        _ => None,
+    })
+}
+
+fn get_version(answer: &AnswerEvent) -> u32 {
+    (answer.round.0 / ROUNDS_PER_MANIFEST) as u32 + 1
+}
+
 /// Asserts that every settled first stage under `version` so far has `expected_value`, and returns their times.
 #[track_caller]
 fn check_settled_values(simulation: &Simulation, version: u32, expected_value: f64) -> Vec<f64> {
-    let answers = simulation.get_history().iter().filter_map(|event| match event {
-        HistoryEvent::Answer(answer) => Some(answer),
-        _ => None,
-    });
     let mut times = Vec::new();
-    for answer in answers.filter(|answer| answer.stage_index == 0 && answer.reason.is_none()) {
-        if answer.round.0 / ROUNDS_PER_MANIFEST + 1 == u64::from(version) {
-            assert!((answer.value.as_ref().unwrap()[0] - expected_value).abs() < 1e-9, "{answer:?}");
-            times.push(answer.time_s);
-        }
+    for answer in list_answers(simulation).filter(|answer| get_version(answer) == version) {
+        assert!((answer.value.as_ref().unwrap()[0] - expected_value).abs() < 1e-9, "{answer:?}");
+        times.push(answer.time_s);
     }
     times
+}
+
+/// Asserts that no cycle has two binding rounds, and returns the cycle and the manifest version of each.
+#[track_caller]
+fn list_binding_rounds(simulation: &Simulation) -> Vec<(usize, u32)> {
+    let describe_round =
+        |answer: &AnswerEvent| Some((answer.binding_cycle?, get_version(answer), answer.round));
+    let rounds: BTreeSet<_> = list_answers(simulation).filter_map(describe_round).collect();
+    assert!(rounds.iter().is_sorted_by(|first, second| first.0 < second.0), "{rounds:?}");
+    rounds.into_iter().map(|(cycle, version, _)| (cycle, version)).collect()
 }

@@ -1,0 +1,88 @@
+//! The operator's new epoch, after a loss too large for any quorum.
+
+use nexmoor_core::Reason;
+use nexmoor_core::input::SignedSuspension;
+use nexmoor_plan::NewEpoch;
+
+use super::*;
+
+/// Hands device 0 an epoch whose committees avoid the devices `lost`.
+fn start_epoch(simulation: &mut Simulation, deployment: &Deployment, lost: Range<u32>) {
+    let lost = lost.map(|index| index.to_string()).collect();
+    let new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost });
+    submit_update(simulation, &Deployment { new_epoch, ..deployment.clone() }, 0);
+}
+
+fn suspend_devices(simulation: &mut Simulation, devices: Range<u32>) {
+    let names = devices.map(|index| index.to_string()).collect();
+    let suspension = SignedSuspension::sign(&simulation.get_plan().operator_key, 1, names);
+    simulation
+        .update_agent(NodeId(0), |agent, now| agent.submit_suspension(now, suspension))
+        .unwrap()
+        .unwrap();
+}
+
+#[test]
+fn an_epoch_recovers_every_input_after_the_loss_of_the_councils_quorum() {
+    let edges = (0..24).flat_map(|index| [1, 2, 5, 9].map(|step| (index, (index + step) % 24)));
+    let scenario = crate::support::create_scenario(24, edges).add_readings(0, |index| vec![index.into()]);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
+    wait_for_value(&mut simulation, 1, 11.5, 30.0);
+    let configuration = simulation.get_status(NodeId(0)).unwrap().configuration;
+    let mut lost = configuration.council.members.clone();
+    lost.sort_by_key(|member| configuration.regions[0][0].committee.contains(*member));
+    let survivor = lost[15].0;
+    lost.truncate(6);
+    lost.iter().for_each(|member| add_fault(&mut simulation, FaultKind::Crash, member.0, 1e6));
+
+    submit_update(&mut simulation, &deployment, survivor);
+    simulation.run_until(185.0);
+    assert!(check_settled_values(&simulation, 2, f64::NAN).is_empty());
+
+    let names = lost.iter().map(|member| member.0.to_string()).collect();
+    deployment.new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost: names });
+    simulation.plan_update(&deployment, &[]).unwrap();
+    restart_under_manifest(&mut simulation, 3, (0..24).filter(|index| !lost.contains(&NodeId(*index))));
+    wait_for_value(&mut simulation, 3, 11.5, 50.0);
+    simulation.run_until(290.0);
+    check_settled_values(&simulation, 3, 11.5);
+    assert_eq!(list_binding_rounds(&simulation), [(0, 1), (4, 3)]);
+}
+
+#[test]
+fn inputs_that_no_survivor_is_known_to_hold_are_missing_until_their_devices_are_suspended() {
+    let scenario = create_small_scenario(9);
+    let mut simulation = start_simulation(&scenario, 2);
+    (3..9).for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 1e6));
+    start_epoch(&mut simulation, &scenario.deployment, 3..9);
+    simulation.run_until(175.0);
+    let answer = &simulation.get_agent(NodeId(0)).unwrap().get_answers()[0];
+    assert_eq!(answer.reason, Some(Reason::MissingDevices));
+    assert!(answer.missing.iter().map(|node| node.0).eq(3..9), "{answer:?}");
+    suspend_devices(&mut simulation, 3..9);
+    wait_for_value(&mut simulation, 2, 1.0, 90.0);
+    assert!(check_settled_values(&simulation, 2, 1.0)[0] > 175.0);
+}
+
+#[test]
+fn an_epoch_frees_a_mesh_whose_first_committees_never_came_up() {
+    let scenario = create_small_scenario(6).add_fault(FaultKind::Crash, 3..6, 0.0, Fault::NEVER_S);
+    let mut simulation = start_simulation(&scenario, 3);
+    suspend_devices(&mut simulation, 3..6);
+    simulation.run_until(100.0);
+    assert!(!is_acknowledged(&simulation, 0));
+    start_epoch(&mut simulation, &scenario.deployment, 3..6);
+    wait_for_value(&mut simulation, 2, 1.0, 120.0);
+}
+
+#[test]
+fn an_epoch_that_arrives_late_at_a_working_mesh_binds_no_cycle_twice() {
+    let scenario = create_small_scenario(4);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 4), scenario.deployment);
+    deployment.new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost: Vec::new() });
+    simulation.plan_update(&deployment, &[]).unwrap();
+    simulation.run_until(80.0);
+    restart_under_manifest(&mut simulation, 2, 0..4);
+    simulation.run_until(150.0);
+    assert_eq!(list_binding_rounds(&simulation), [(0, 1), (1, 1), (2, 2)]);
+}

@@ -1,0 +1,181 @@
+//! What the first decision under a manifest takes over: inputs, binding cycles and the operator's values.
+
+use std::time::Duration;
+
+use nexmoor_core::manifest::{InputField, Setting};
+
+use super::*;
+
+#[test]
+fn the_input_of_a_device_that_is_off_counts_across_changes_of_ids_regions_and_fields() {
+    let mut scenario = create_ring(40).add_readings(0, |index| vec![1.0, index.into()]);
+    let inputs = &mut scenario.deployment.workflow.inputs;
+    inputs.push(InputField { name: "depth".into(), ..inputs[0].clone() });
+    scenario.deployment.workflow.policy.region_size = 1;
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
+    wait_for_value(&mut simulation, 1, 1.0, 60.0);
+    assert!(simulation.get_mesh().get_regions().len() > 1);
+    add_fault(&mut simulation, FaultKind::Crash, 39, 1e6);
+    remove_device(&mut deployment, 20);
+    deployment.workflow.inputs.reverse();
+    deployment.workflow.stages[0].settings.insert("field".into(), Setting::Text("depth".into()));
+    submit_update(&mut simulation, &deployment, 5);
+    wait_for_value(&mut simulation, 2, 760.0 / 39.0, 180.0);
+    deployment.workflow.inputs.pop();
+    deployment.workflow.policy.region_size = 100;
+    submit_update(&mut simulation, &deployment, 5);
+    wait_for_value(&mut simulation, 3, 760.0 / 39.0, 180.0);
+    [2, 3].into_iter().for_each(|version| drop(check_settled_values(&simulation, version, 760.0 / 39.0)));
+    assert_eq!(simulation.get_agent(NodeId(5)).unwrap().get_answers()[0].absent, [NodeId(38)]);
+}
+
+#[test]
+fn a_restart_of_the_whole_mesh_under_the_new_manifest_keeps_inputs_and_binding_cycles() {
+    let scenario = create_scenario();
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 2), scenario.deployment);
+    add_fault(&mut simulation, FaultKind::Crash, 19, 1e6);
+    remove_device(&mut deployment, 10);
+    simulation.plan_update(&deployment, &[]).unwrap();
+    restart_under_manifest(&mut simulation, 2, 0..19);
+    wait_for_value(&mut simulation, 2, 180.0 / 19.0, 35.0);
+    simulation.run_until(90.0);
+    check_settled_values(&simulation, 2, 180.0 / 19.0);
+    assert_eq!(list_binding_rounds(&simulation), [(0, 1), (1, 2)]);
+}
+
+#[test]
+fn a_shorter_period_binds_no_cycle_inside_the_last_long_one() {
+    let mut scenario = create_small_scenario(3);
+    scenario.deployment.workflow.policy.period = Duration::from_secs(180);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 3), scenario.deployment);
+    deployment.workflow.policy.period = Duration::from_secs(60);
+    (0..4).for_each(|index| add_device(&mut deployment, &format!("new {index}"), [0, 1, 2]));
+    submit_update(&mut simulation, &deployment, 0);
+    wait_for_value(&mut simulation, 2, 1.0, 70.0);
+    simulation.run_until(200.0);
+    let is_new_binding = |answer: &&AnswerEvent| answer.binding_cycle.is_some() && get_version(answer) == 2;
+    let first_time_s = list_answers(&simulation).find(is_new_binding).unwrap().time_s;
+    assert!(first_time_s > 180.0, "{first_time_s}");
+}
+
+#[test]
+fn devices_on_the_old_manifest_stop_once_the_new_one_has_started() {
+    let scenario = create_small_scenario(7);
+    let mut simulation = start_simulation(&scenario, 4);
+    add_partition(&mut simulation, [0..5, 5..7], 150.0);
+    submit_update(&mut simulation, &scenario.deployment, 0);
+    wait_for_devices(&mut simulation, 0..5, 2, 3.0, 90.0);
+    simulation.submit_input(NodeId(6), &[13.0]).unwrap();
+    simulation.run_until(169.0);
+    assert_eq!(simulation.get_manifest_version(NodeId(6)), 1);
+    assert!(!is_acknowledged(&simulation, 6));
+    wait_for_value(&mut simulation, 2, 4.0, 90.0);
+    assert!(is_acknowledged(&simulation, 6));
+}
+
+#[test]
+fn a_majority_of_added_devices_cannot_start_without_the_old_council() {
+    let scenario = create_small_scenario(3);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 5), scenario.deployment);
+    add_fault(&mut simulation, FaultKind::Crash, 2, 1e6);
+    (0..7).for_each(|index| {
+        add_device(&mut deployment, &format!("new {index}"), [index, index + 1, index + 2])
+    });
+    simulation.plan_update(&deployment, &[]).unwrap();
+    add_partition(&mut simulation, [0..3, 3..10], 180.0);
+    // The added devices are in both of the last two plans.
+    simulation.run_for(1.0);
+    submit_update(&mut simulation, &deployment, 5);
+    (3..10).for_each(|index| simulation.submit_input(NodeId(index), &[index.into()]).unwrap());
+    simulation.run_until(150.0);
+    simulation.submit_input(NodeId(0), &[10.0]).unwrap();
+    simulation.run_until(199.0);
+    assert!(is_acknowledged(&simulation, 0) && !is_acknowledged(&simulation, 5));
+    assert_eq!(simulation.get_manifest_version(NodeId(5)), 3);
+    wait_for_value(&mut simulation, 3, 5.5, 150.0);
+    check_settled_values(&simulation, 3, 5.5);
+    list_binding_rounds(&simulation);
+}
+
+#[test]
+fn wiped_members_do_not_count_towards_a_quorum_of_the_old_committees() {
+    let scenario = create_small_scenario(6);
+    let mut simulation = start_simulation(&scenario, 6);
+    // Only devices 0 to 3 store the new input. Two of them then fail, and two lose their disks.
+    [4, 5].into_iter().for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 21.0));
+    simulation.run_for(0.1);
+    simulation.submit_input(NodeId(0), &[60.0]).unwrap();
+    simulation.run_until(40.0);
+    assert!(is_acknowledged(&simulation, 0));
+    add_fault(&mut simulation, FaultKind::Crash, 0, 200.0);
+    add_fault(&mut simulation, FaultKind::Crash, 1, 200.0);
+    [2, 3].into_iter().for_each(|device| add_fault(&mut simulation, FaultKind::WipeDisk, device, 1.0));
+    simulation.run_for(1.1);
+    simulation.plan_update(&scenario.deployment, &[]).unwrap();
+    restart_under_manifest(&mut simulation, 2, 2..6);
+    simulation.run_until(241.0);
+    wait_for_value(&mut simulation, 2, 12.5, 120.0);
+    assert!(check_settled_values(&simulation, 2, 12.5)[0] > 240.0);
+}
+
+#[test]
+fn a_manifest_that_only_a_minority_ran_is_superseded() {
+    let scenario = create_small_scenario(7);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 7), scenario.deployment);
+    add_fault(&mut simulation, FaultKind::Crash, 6, 1e6);
+    remove_device(&mut deployment, 0);
+    simulation.plan_update(&deployment, &[]).unwrap();
+    restart_under_manifest(&mut simulation, 2, 1..4);
+    simulation.run_for(0.5);
+    simulation.plan_update(&deployment, &[]).unwrap();
+    restart_under_manifest(&mut simulation, 3, 1..6);
+    wait_for_value(&mut simulation, 3, 3.5, 35.0);
+    simulation.run_until(90.0);
+    check_settled_values(&simulation, 3, 3.5);
+    assert_eq!(list_binding_rounds(&simulation), [(0, 1), (1, 3)]);
+}
+
+#[test]
+fn a_switch_at_any_moment_of_a_decision_leaves_one_binding_round() {
+    for step in 0..25 {
+        let scenario = create_small_scenario(4);
+        let mut simulation = start_simulation(&scenario, step);
+        simulation.plan_update(&scenario.deployment, &[]).unwrap();
+        simulation.plan_update(&scenario.deployment, &[]).unwrap();
+        simulation.run_until(65.5 + step as f64 * 0.1);
+        restart_under_manifest(&mut simulation, 2, 0..4);
+        simulation.run_for(step as f64 * 0.2);
+        restart_under_manifest(&mut simulation, 3, 0..4);
+        wait_for_value(&mut simulation, 3, 1.5, 45.0);
+        simulation.run_until(150.0);
+        assert_eq!(list_binding_rounds(&simulation).last(), Some(&(2, 3)), "step {step}");
+    }
+}
+
+#[test]
+fn an_acknowledged_parameter_survives_the_loss_of_the_device_that_took_it() {
+    let scenario = create_small_scenario(7);
+    let mut simulation = start_simulation(&scenario, 8);
+    [5, 6].into_iter().for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 20.0));
+    simulation.run_for(0.1);
+    simulation.submit_parameter(NodeId(0), "limit", 5.0).unwrap();
+    simulation.run_until(39.9);
+    [0, 1].into_iter().for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 1e6));
+    simulation.run_until(40.01);
+    simulation.plan_update(&scenario.deployment, &[]).unwrap();
+    restart_under_manifest(&mut simulation, 2, 2..7);
+    wait_for_value(&mut simulation, 2, 3.0, 90.0);
+    let mut answers = list_answers(&simulation).filter(|answer| get_version(answer) == 2);
+    assert!(answers.all(|answer| answer.parameters == [Some(5.0)]));
+}
+
+#[test]
+fn a_wiped_device_is_not_excluded_for_an_input_that_the_new_limits_refuse() {
+    let scenario = create_small_scenario(7);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 9), scenario.deployment);
+    add_fault(&mut simulation, FaultKind::WipeDisk, 6, 80.0);
+    deployment.workflow.inputs[0].maximum = 5.0;
+    submit_update(&mut simulation, &deployment, 0);
+    simulation.run_until(200.0);
+    wait_for_value(&mut simulation, 2, 2.5, 0.0);
+}
