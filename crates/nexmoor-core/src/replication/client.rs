@@ -292,8 +292,7 @@ impl Client {
                     && (signed_presence.is_none()
                         || presence.is_some_and(|presence| presence.roll_call.is_some())));
             let is_unanswered = is_asked && get_answer(*signed_presence) != get_answer(presence);
-            is_input_latest
-                && (is_unanswered || (has_changed && (is_new_roll_call || !self.needs_receipt())))
+            is_input_latest && (is_unanswered || (has_changed && (is_new_roll_call || !self.needs_receipt())))
         });
         if is_outdated {
             self.sign_record(runtime, input, presence);

@@ -330,6 +330,7 @@ impl Leader {
         if is_needed || !self.clients.is_empty() || !topics.is_empty() {
             self.advance_handover(runtime, terms);
         }
-        self.poll_summary(runtime, &terms[0], collection?)
+        // A further read of the same collection must begin with the records that have arrived since.
+        self.poll_summary(runtime, &terms[0], collection?).inspect(|_| self.read = None)
     }
 }

@@ -134,8 +134,8 @@ mod tests {
             known_answer: None,
             input: Some(Input { version, reading }),
             presence,
- original: None,
-       });
+            original: None,
+        });
         let input = decode_value::<Record>(&bytes).unwrap().input.unwrap();
         assert_eq!(input.version, version);
         assert!(

@@ -184,8 +184,14 @@ impl RegionRole {
         let list_nodes = |nodes: &NodeSet| -> Vec<NodeId> {
             nodes.iter().take_while(|node| mesh.has_node(*node) && mesh.is_in_zone(*node, region)).collect()
         };
+        // Former replicas do not lead, but they answer the requests for their handover.
+        let is_reply =
+            matches!(request, TableRequest::Entries { is_reply: true, .. } | TableRequest::Inventory { .. });
+        let configuration = runtime.get_configuration();
+        let mut terms =
+            configuration.get_terms(&mesh, region).iter().take(if is_reply { usize::MAX } else { 1 });
         match request {
-            _ if !self.is_current_member(runtime, header.author) => return Verdict::Deferred,
+            _ if !terms.any(|term| term.committee.contains(header.author)) => return Verdict::Deferred,
             TableRequest::Entries { records, is_reply: true, .. } => {
                 self.leader.handle_newer_records(runtime, records)
             }

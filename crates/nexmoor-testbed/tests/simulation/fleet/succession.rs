@@ -82,7 +82,6 @@ fn a_majority_of_added_devices_cannot_start_without_the_old_council() {
         add_device(&mut deployment, &format!("new {index}"), [index, index + 1, index + 2])
     });
     simulation.plan_update(&deployment, &[]).unwrap();
-    add_partition(&mut simulation, [0..3, 3..10], 180.0);
     // The added devices are in both of the last two plans.
     simulation.run_for(1.0);
     submit_update(&mut simulation, &deployment, 5);
@@ -92,6 +91,7 @@ fn a_majority_of_added_devices_cannot_start_without_the_old_council() {
     simulation.run_until(199.0);
     assert!(is_acknowledged(&simulation, 0) && !is_acknowledged(&simulation, 5));
     assert_eq!(simulation.get_manifest_version(NodeId(5)), 3);
+    simulation.submit_manifest(NodeId(0), 3).unwrap().unwrap();
     wait_for_value(&mut simulation, 3, 5.5, 150.0);
     check_settled_values(&simulation, 3, 5.5);
     list_binding_rounds(&simulation);
