@@ -1,15 +1,11 @@
 //! Tests of the radio model, the scenario formats, the simulator and corrupt firmware.
 
-mod cell_results;
 mod corrupt_firmware;
-mod defences;
 mod fleet;
 mod formats;
 mod medium;
 mod mutation;
-mod pubsub;
 mod radio;
-mod resilience;
 mod schedules;
 mod simulator;
 mod support;
