@@ -37,6 +37,11 @@ impl Chain {
         self.get_latest_decision().map_or(mesh.get_initial_proposal(), |decision| &decision.content.proposal)
     }
 
+    /// Returns the latest configuration, unless it is the one that the manifest implies.
+    pub fn get_decided_configuration(&self) -> Option<&Configuration> {
+        self.links.last()?.decision.content.proposal.configuration.as_deref()
+    }
+
     /// Returns the configurations that this device knows, newest first, each with the round that decided it.
     fn list_configurations<'a>(
         &'a self,
@@ -57,6 +62,11 @@ impl Chain {
     /// Returns the next configuration that a device can verify whose own was decided in `round`.
     pub fn find_successor(&self, round: Round) -> Option<&Arc<Certificate<Ballot>>> {
         self.links.iter().map(|link| &link.decision).find(|decision| decision.content.proposal.round > round)
+    }
+
+    /// Returns the decisions with a configuration, ascending.
+    pub fn list_configuration_decisions(&self) -> impl Iterator<Item = Arc<Certificate<Ballot>>> {
+        self.links.iter().map(|link| link.decision.clone())
     }
 
     /// Returns the latest decision as an item. Configurations spread by themselves.

@@ -8,6 +8,7 @@ mod roles;
 use self::inbox::{Inbox, Pending};
 use self::participant::Participant;
 use self::roles::Roles;
+use crate::archive::{Archive, Downloads};
 use crate::environment::Environment;
 use crate::interface::{Receipt, StartError};
 use crate::pubsub::{Pubsub, is_forged};
@@ -22,6 +23,8 @@ pub(crate) struct Protocol {
     pub runtime: Runtime,
     pub participant: Participant,
     pub pubsub: Pubsub,
+    pub archive: Archive,
+    pub downloads: Downloads,
     roles: Roles,
     inbox: Inbox,
 }
@@ -33,14 +36,14 @@ impl Protocol {
             return Err(StartError::WrongKey(device.name.as_str().into()));
         }
         let mut environment = Environment::new(config, now, unix_time);
-        let state = config.stored_state.as_deref().map(StoredState::decode).transpose()?;
-        environment.events.extend(matches!(state, Some(None)).then_some(Event::StoredStateDamaged));
-        let store = Store::new(state.flatten().unwrap_or_default().migrate_state(&environment)?);
+        let store = Store::new(StoredState::load(config.stored_state.as_deref(), &mut environment)?);
         let mut runtime = Runtime::new(environment, store);
         Ok(Self {
             participant: Participant::new(&mut runtime),
             pubsub: Pubsub::new(&config.seed, now),
             roles: Roles::new(&runtime),
+            archive: Archive::default(),
+            downloads: Downloads::default(),
             inbox: Inbox::default(),
             runtime,
         })
@@ -106,6 +109,9 @@ impl Protocol {
 
     /// Queues an item. A request's signature is verified here, once.
     fn accept_arrival(&mut self, arrival: Arrival) {
+        if self.runtime.store.get_state().has_left_manifest() {
+            return;
+        }
         let environment = &mut self.runtime.environment;
         if !matches!(&arrival.item, Item::Request(signed) if arrival.source != environment.node && !environment.verify_value(signed))
         {
@@ -142,6 +148,8 @@ impl Protocol {
             Item::Confirmation(confirmation) => {
                 runtime.transport.handle_confirmation(&runtime.environment, confirmation)
             }
+            Item::FetchChunk(key, index) => self.archive.handle_fetch(runtime, arrival.source, *key, *index),
+            Item::Chunk(chunk) => self.downloads.handle_chunk(arrival.source, chunk),
             Item::Decision(decision) => {
                 return flooding::handle_decision(runtime, &mut self.roles.computations, decision, None);
             }
@@ -198,6 +206,8 @@ impl Protocol {
             let is_abstaining = self.roles.is_abstaining(runtime);
             self.participant.advance_participant(runtime, &mut self.roles.computations, is_abstaining);
             self.pubsub.advance_state(runtime, self.participant.client.get_confirmed_incarnation());
+            self.archive.store_rounds(runtime, &self.roles.computations);
+            self.downloads.advance_downloads(runtime, &self.participant.outcomes);
             runtime.transport.finish_pass(&mut runtime.environment);
             while let Some(arrival) = self.runtime.transport.poll_local_arrival() {
                 self.accept_arrival(arrival);

@@ -1,5 +1,6 @@
 //! The messages that neighbors exchange. The link's handshake carries the version of this format.
 
+mod archive;
 mod certificate;
 mod column;
 mod compact;
@@ -13,12 +14,14 @@ mod record;
 mod request;
 mod round;
 mod signed;
+mod succession;
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::archive::{Chunk, PartKey};
 pub use self::certificate::{Certificate, Certified, Signatures, Statement, Threshold, Vote};
 pub use self::column::{decode_integers, encode_integers};
 pub use self::decision::{
@@ -29,7 +32,7 @@ pub use self::iterate::{Commit, Iterate};
 pub use self::neighbor::{Echo, Hello, LinkReport, compute_known_answer};
 pub use self::node_set::NodeSet;
 pub use self::pubsub::{PubsubBody, PubsubMessage, Stamp};
-pub use self::record::{Input, Presence, Reading, Record, WriteReceipt};
+pub use self::record::{Input, OriginalReading, Presence, Reading, Record, WriteReceipt};
 pub use self::request::{Handover, Request, RequestBody, TableRequest};
 pub use self::round::{
     Aggregate, Basis, CellOutcome, Collection, Conclusion, Membership, Outcome, OutcomePart, Phase,
@@ -37,6 +40,7 @@ pub use self::round::{
 };
 pub(crate) use self::signed::verify_device;
 pub use self::signed::{Signable, Signed};
+pub use self::succession::{Fence, Succession};
 use crate::Mesh;
 use crate::crypto::{decode_value, encode_value};
 use crate::input::Order;
