@@ -142,27 +142,11 @@ impl Runtime {
         self.transport.send_item(&self.environment, audience, recipients, item);
     }
 
-    /// Sends what a certificate is computed from to the nearest members that can meet `threshold`, and one more. It
-    /// reaches the others with a repeated request. Returns those that did not get it.
-    pub fn send_to_signers(&mut self, threshold: &Threshold, item: &Item) -> Vec<NodeId> {
-        let (mesh, node, mut members) =
-            (&self.environment.mesh, self.environment.node, threshold.members.clone());
-        let search = crate::manifest::PathSearch::from_source(mesh, node)
-            .map(|(other, _)| other)
-            .filter(|other| members.contains(other));
-        let mut nearest: Vec<NodeId> = search
-            .take(members.len())
-            .filter(|member| self.transport.is_reachable(&self.environment, *member))
-            .collect();
-        nearest.truncate(
-            (1..nearest.len())
-                .find(|count| threshold.is_met(mesh, &nearest[..*count]))
-                .map_or(usize::MAX, |count| count + 1),
-        );
-        nearest.retain(|member| *member != node);
-        self.send_item(Audience::Committee, &nearest, item);
-        members.retain(|member| *member != node && !nearest.contains(member));
-        members
+    /// Sends what a certificate is computed from to the members that are asked for it first.
+    pub fn send_to_signers(&mut self, threshold: &Threshold, item: &Item) {
+        let mut signers = self.transport.select_signers(&self.environment, threshold, 0);
+        signers.retain(|signer| *signer != self.environment.node);
+        self.send_item(Audience::Committee, &signers, item);
     }
 
     pub fn send_reply(&mut self, recipient: NodeId, item: &Item) {
@@ -249,7 +233,12 @@ impl Runtime {
                 threshold.members.clone(),
                 signer.sign_request(environment, id, body),
             );
-            Publication { prerequisites, threshold: Some(threshold), ..publication }
+            Publication {
+                prerequisites,
+                threshold: Some(threshold),
+                spare_count: topic.get_spare_count(),
+                ..publication
+            }
         });
         Some(Certified::from_votes(statement.clone(), slot.get_certificate()?.clone()))
     }

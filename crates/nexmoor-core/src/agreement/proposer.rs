@@ -14,6 +14,8 @@ pub(crate) struct Proposer {
     /// The proposer uses the first view of its own from this one on.
     min_view: u64,
     candidate: Option<Justification>,
+    /// The earliest time of the next view change, and the number of those so far.
+    backoff: (crate::Instant, u32),
     /// The view of each member that has refused the current one.
     refusals: BTreeMap<NodeId, u64>,
 }
@@ -69,7 +71,14 @@ impl Proposer {
         let is_blocked = self.refusals.len() > configuration.council.get_spare_count()
             || has_timed_out(Topic::Prepare)
             || has_timed_out(Topic::Commit);
-        if let Some(view) = self.refusals.values().max().filter(|_| is_blocked) {
+        if let Some(view) = self
+            .refusals
+            .values()
+            .max()
+            .filter(|_| is_blocked && runtime.environment.poll_deadline(self.backoff.0))
+        {
+            let delay = runtime.environment.timing.get_local_timeout() * (1 << self.backoff.1.min(2));
+            self.backoff = (runtime.environment.now + delay, self.backoff.1 + 1);
             self.min_view = (*view).min(self.min_view + MAX_VIEW_STEP / 2) + 1;
             self.refusals.clear();
         }

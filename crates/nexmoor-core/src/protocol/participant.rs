@@ -23,6 +23,8 @@ pub(crate) struct Participant {
     pub freshness: Freshness,
     /// When this device first contacts its replicas. In a mass start, nearby devices then share their multicasts.
     start_time: Instant,
+    /// The cycle whose input window had already ended at the start. A round in it polls this device if it needs to.
+    missed_cycle: Option<u64>,
     /// The round and the nonce of the latest poll.
     poll: Option<(Round, Option<Nonce>)>,
     /// The replica whose poll has not been answered.
@@ -53,6 +55,7 @@ impl Participant {
             start_time: now
                 + timing.get_batch_interval() / 4
                 + timing.get_batch_interval() * 2 * position as u32 / nodes.len() as u32,
+            missed_cycle: runtime.environment.get_due_cycle(),
             poll: None,
             poller: None,
             unacknowledged_order: None,
@@ -177,8 +180,9 @@ impl Participant {
             // A flooded decision precedes its outcome, and a record for the round after it would count as presence there.
             let used_cycles = &runtime.get_chain().get_latest_proposal(&runtime.environment.mesh).used_cycles;
             let due_cycle = due_cycle.filter(|cycle| !used_cycles.contains(*cycle));
-            let roll_call_id = (due_cycle.is_some() || self.poll.is_some())
-                .then(|| Digest::compute("roll call id", &(due_cycle, self.poll.map(|poll| (poll, round)))));
+            let roll_call_id = ((due_cycle.is_some() && due_cycle != self.missed_cycle)
+                || self.poll.is_some())
+            .then(|| Digest::compute("roll call id", &(due_cycle, self.poll.map(|poll| (poll, round)))));
             self.client.advance_record(runtime, presence, roll_call_id, self.poller.take());
         }
         if let Some((ticket, _)) = self

@@ -156,16 +156,10 @@ impl Leader {
             runtime.store.modify_state().member.table.merge_entry(*node, flushed.get_entry(*node))
         });
         let entries = runtime.get_member_state().table.select_entries(&Table::default(), &nodes);
-        let others: Vec<NodeId> = term
-            .committee
-            .members
-            .iter()
-            .copied()
-            .filter(|member| *member != runtime.environment.node)
-            .collect();
+        let threshold = Threshold::for_computing_quorum(&term.committee);
         sign_entries(runtime, self.region, &entries, &nodes, false)
             .iter()
-            .for_each(|item| runtime.send_item(Audience::Committee, &others, item));
+            .for_each(|item| runtime.send_to_signers(&threshold, item));
     }
 
     fn start_batch(&mut self, runtime: &mut Runtime) {

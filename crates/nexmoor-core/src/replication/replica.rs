@@ -199,7 +199,11 @@ impl Replica {
         }
         let (kind, delay) = (
             usize::from(nodes.is_none()),
-            if header.is_repetition { timing.get_timeout(0) / 2 } else { timing.get_local_timeout() },
+            if header.is_repetition || nodes.is_none() {
+                timing.get_timeout(0) / 2
+            } else {
+                timing.get_local_timeout()
+            },
         );
         if nodes.is_none() {
             self.reservation.get_or_insert((header.author, header.arrival + timing.get_local_timeout() / 2));

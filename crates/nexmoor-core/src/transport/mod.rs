@@ -18,11 +18,14 @@ pub(crate) use self::slot::Slot;
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::topology::Route;
-use crate::wire::{Confirmation, Item, Signed, Vote};
+use crate::wire::{Confirmation, Item, Signed, Threshold, Vote};
 use crate::{Instant, NodeId};
 
 /// An [`Audience::Any`] turns to the next recipient at this suspicion. Silence adds as much, and a mere confirmation 1.
 const SUSPICION_LIMIT: u8 = 3;
+
+/// A mesh of up to this many devices has the airtime to ask every member at once.
+const MAX_UNTHRIFTY_NODE_COUNT: usize = 40;
 
 /// One item with everyone that it goes to in this pass, so that equal items share a multicast.
 struct Outgoing {
@@ -66,7 +69,7 @@ impl Transport {
         nodes: &[NodeId],
     ) -> crate::time::Duration {
         let hop_count = self.plan_route(environment, nodes, false, false).get_height();
-        environment.timing.get_timeout(2 * hop_count) / 2
+        environment.timing.get_timeout(3 * hop_count) / 2
     }
 
     /// Returns how many copies this device transmits of an item for each of `nodes`.
@@ -91,6 +94,32 @@ impl Transport {
             Audience::Any => recipients.iter().copied().min_by_key(get_rank).into_iter().collect(),
             _ => recipients.to_vec(),
         }
+    }
+
+    /// Returns this device, if it is a member, and the first others that meet `threshold`, and then `spare_count` more.
+    /// A member that has let a request time out is included but not counted.
+    pub fn select_signers(
+        &self,
+        environment: &Environment,
+        threshold: &Threshold,
+        spare_count: usize,
+    ) -> Vec<NodeId> {
+        let mut members = threshold.members.clone();
+        members.retain(|member| self.is_reachable(environment, *member));
+        members.sort_by_key(|member| *member != environment.node);
+        let is_trusted =
+            |member: &NodeId| self.suspicion.get(member).is_none_or(|suspicion| *suspicion < SUSPICION_LIMIT);
+        let is_enough = |count: &usize| {
+            threshold.is_met(
+                &environment.mesh,
+                &members[..*count].iter().copied().filter(is_trusted).collect::<Vec<_>>(),
+            )
+        };
+        if environment.mesh.get_node_count() > MAX_UNTHRIFTY_NODE_COUNT {
+            members
+                .truncate((1..members.len()).find(is_enough).map_or(usize::MAX, |count| count + spare_count));
+        }
+        members
     }
 
     fn queue_item(&mut self, audience: Audience, targets: &[NodeId], item: &Item, is_repetition: bool) {
@@ -147,7 +176,13 @@ impl Transport {
     }
 
     pub fn handle_vote(&mut self, environment: &Environment, vote: &Vote, is_local: bool) {
-        self.slots.values_mut().for_each(|slot| slot.handle_vote(environment, vote, is_local));
+        for slot in self.slots.values_mut() {
+            let pending_count = slot.publication.recipients.len();
+            slot.handle_vote(environment, vote, is_local);
+            if slot.publication.recipients.len() < pending_count {
+                self.suspicion.remove(&vote.signer);
+            }
+        }
     }
 
     pub fn handle_confirmation(&mut self, environment: &Environment, confirmation: &Signed<Confirmation>) {
@@ -185,6 +220,9 @@ impl Transport {
                 let suspicion = self.suspicion.entry(*target).or_default();
                 *suspicion = suspicion.saturating_add(if slot.is_confirmed { 1 } else { SUSPICION_LIMIT });
             }
+            if slot.publication.spare_count.is_some() && slot.timeout_count > 0 {
+                self.suspicion.insert(*target, u8::MAX);
+            }
             if let (false, Some(route)) = (slot.is_confirmed, &slot.route) {
                 self.forwarder.router.penalize_relays(environment, route, *target);
             }
@@ -201,7 +239,13 @@ impl Transport {
                 (slot.timeout_count, slot.is_confirmed) = (slot.timeout_count.saturating_add(1), false);
             }
             let Publication { audience, recipients, items, prerequisites, .. } = &slot.publication;
-            let selected = self.select_targets(environment, *audience, recipients);
+            let mut selected = self.select_targets(environment, *audience, recipients);
+            if let Some((threshold, spare_count)) =
+                slot.publication.threshold.as_ref().zip(slot.publication.spare_count)
+            {
+                let signers = self.select_signers(environment, threshold, spare_count);
+                selected.retain(|node| signers.contains(node) || slot.timeout_count > 2);
+            }
             let reachable: Vec<NodeId> =
                 selected.iter().copied().filter(|node| self.is_reachable(environment, *node)).collect();
             let is_new = |node: &NodeId| slot.route.is_some() && !slot.targets.contains(node);

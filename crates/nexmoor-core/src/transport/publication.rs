@@ -41,6 +41,18 @@ pub(crate) enum Topic {
     TagValue(u64),
 }
 
+impl Topic {
+    /// Returns [`Publication::spare_count`] for a request whose signers must first be sent much data.
+    pub fn get_spare_count(self) -> Option<usize> {
+        match self {
+            Self::Write(_) | Self::Read(_) | Self::Handover(..) | Self::Endorse | Self::Conclude(..) => {
+                Some(0)
+            }
+            _ => None,
+        }
+    }
+}
+
 /// Who should get an item.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Audience {
@@ -62,6 +74,8 @@ pub(crate) struct Publication {
     pub prerequisites: Vec<Item>,
     /// If set, the recipients' votes on the publication's id are collected until they meet it.
     pub threshold: Option<Threshold>,
+    /// If set, only as many recipients are asked at first as the threshold needs, and this many more.
+    pub spare_count: Option<usize>,
     /// How long a recipient may take to answer, apart from the way there and back.
     pub response_time: Duration,
 }
@@ -75,6 +89,7 @@ impl Publication {
             items,
             prerequisites: Vec::new(),
             threshold: None,
+            spare_count: None,
             response_time: Duration::ZERO,
         }
     }

@@ -204,9 +204,11 @@ impl RootLeader {
             .collect();
         let is_overdue = runtime.environment.poll_deadline(start + timing.get_phase_timeout() * 2);
         let known_missing = member.poll_missing_devices(&mut runtime.environment, &summaries);
+        let is_blocked =
+            unread.is_empty() && runtime.environment.poll_deadline(start + timing.get_phase_timeout());
         let unread_nodes = unread.iter().flat_map(|region| mesh.get_zone_nodes(*region)).copied();
         let missing: NodeSet =
-            known_missing.iter().chain(unread_nodes).filter(|_| is_overdue || unread.is_empty()).collect();
+            known_missing.iter().chain(unread_nodes).filter(|_| is_overdue || is_blocked).collect();
         let id = Digest::compute("collect", &(&collection, &missing));
         for (region, terms) in mesh.get_regions().iter().copied().zip(&configuration.regions) {
             let build_body =
@@ -238,7 +240,7 @@ impl RootLeader {
         attempt.forwarded_summaries.clone_from(&prefixes);
         if unread.is_empty() {
             let (proposal, basis) =
-                missing.is_empty().then(|| build_round(runtime, &summaries, root_index as u8))??;
+                known_missing.is_empty().then(|| build_round(runtime, &summaries, root_index as u8))??;
             let request = RequestBody::Endorse { root_index: root_index as u8, summaries: prefixes };
             return Some(Draft {
                 proposal: Arc::new(proposal),
