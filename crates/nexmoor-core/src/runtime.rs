@@ -96,17 +96,26 @@ impl Runtime {
         self.get_chain().get_latest_proposal(&self.environment.mesh).round.get_next()
     }
 
+    /// Returns whether this device lacks the decision that takes over from the earlier manifests.
+    pub fn is_awaiting_succession(&self) -> bool {
+        self.get_next_round() == self.environment.mesh.get_base_round()
+    }
+
     /// Returns a lower bound on the first undecided round.
     pub fn get_known_round(&self) -> Round {
         self.known_round.max(self.get_next_round())
     }
 
     /// Returns whether this device is a member of `committee` whose disk has all that it signed since `first_round`.
-    /// Where a quorum is every member, the others remember for it.
+    /// Where a quorum is every member, the others remember for it, unless a manifest change has removed some. In the
+    /// round of the succession every disk is new.
     pub fn can_vote(&self, committee: &Committee, first_round: Round) -> bool {
-        let is_complete = |round: Round| round <= first_round || committee.get_spare_count() == 0;
+        let base_round = self.environment.mesh.get_base_round();
+        let is_complete = |round: Round| {
+            round <= first_round || (committee.get_spare_count() == 0 && first_round > base_round)
+        };
         committee.contains(self.environment.node)
-            && self.get_member_state().complete_from.is_some_and(is_complete)
+            && (first_round == base_round || self.get_member_state().complete_from.is_some_and(is_complete))
     }
 
     /// As [`Self::can_vote`], for the statements from which a new disk learns the current round. Before the first
@@ -131,6 +140,29 @@ impl Runtime {
 
     pub fn send_item(&mut self, audience: Audience, recipients: &[NodeId], item: &Item) {
         self.transport.send_item(&self.environment, audience, recipients, item);
+    }
+
+    /// Sends what a certificate is computed from to the nearest members that can meet `threshold`, and one more. It
+    /// reaches the others with a repeated request. Returns those that did not get it.
+    pub fn send_to_signers(&mut self, threshold: &Threshold, item: &Item) -> Vec<NodeId> {
+        let (mesh, node, mut members) =
+            (&self.environment.mesh, self.environment.node, threshold.members.clone());
+        let search = crate::manifest::PathSearch::from_source(mesh, node)
+            .map(|(other, _)| other)
+            .filter(|other| members.contains(other));
+        let mut nearest: Vec<NodeId> = search
+            .take(members.len())
+            .filter(|member| self.transport.is_reachable(&self.environment, *member))
+            .collect();
+        nearest.truncate(
+            (1..nearest.len())
+                .find(|count| threshold.is_met(mesh, &nearest[..*count]))
+                .map_or(usize::MAX, |count| count + 1),
+        );
+        nearest.retain(|member| *member != node);
+        self.send_item(Audience::Committee, &nearest, item);
+        members.retain(|member| *member != node && !nearest.contains(member));
+        members
     }
 
     pub fn send_reply(&mut self, recipient: NodeId, item: &Item) {
