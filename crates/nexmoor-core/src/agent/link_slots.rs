@@ -36,7 +36,7 @@ fn get_priority(message: &Message) -> Priority {
             Item::Nonce(_)
             | Item::WriteReceipt(_)
             | Item::Attestation(..)
-            | Item::FetchOutcome
+            | Item::FetchOutcome { .. }
             | Item::OwnRecords(_)
             | Item::Record { .. }
             | Item::Confirmation(_)

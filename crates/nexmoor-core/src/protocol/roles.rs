@@ -155,11 +155,11 @@ impl Roles {
                 let Some(role) = self.regions.get_mut(&mesh.get_node_region(record.content.node)) else {
                     return Verdict::Deferred;
                 };
-                if !role.redirect_record(runtime, arrival, &record.content) {
+                if !role.redirect_item(runtime, arrival, record.content.node) {
                     role.handle_record(runtime, computations, record, *needs_receipt);
                 }
             }
-            Item::FetchOutcome => {
+            Item::FetchOutcome { .. } => {
                 let role = self.regions.get_mut(&mesh.get_node_region(arrival.source));
                 role.into_iter().for_each(|role| role.handle_fetch(runtime, computations, arrival));
             }

@@ -35,6 +35,8 @@ pub(crate) struct Leader {
     /// Those of the outstanding write.
     batch: BTreeMap<NodeId, bool>,
     next_batch: Instant,
+    /// For each replica, the devices whose entries it has been sent on request, and when they will have arrived.
+    repairs: BTreeMap<NodeId, (alloc::collections::BTreeSet<NodeId>, Instant)>,
     /// The round and the time of the latest receipt of each device.
     receipts: BTreeMap<NodeId, (crate::Round, Instant)>,
     /// The outstanding read, with whether the term was established when it was computed.
@@ -52,6 +54,7 @@ impl Leader {
             clients: BTreeMap::new(),
             batch: BTreeMap::new(),
             next_batch: Instant(0),
+            repairs: BTreeMap::new(),
             receipts: BTreeMap::new(),
             read: None,
             table_topics: Vec::new(),
@@ -126,7 +129,7 @@ impl Leader {
 
     /// Sends a replica the entries in which its inventory differs.
     pub fn handle_inventory(
-        &self,
+        &mut self,
         runtime: &mut Runtime,
         header: &RequestHeader,
         nodes: &[NodeId],
@@ -137,9 +140,18 @@ impl Leader {
             |(node, hash): &(&NodeId, &[u8; 4])| hash_entry(table, header.statement, **node) != **hash;
         let different: Vec<NodeId> =
             nodes.iter().zip(hashes).filter(is_different).map(|(node, _)| *node).collect();
+        // The entries that an earlier inventory asked for may still be on their way.
+        let (now, timing) = (runtime.environment.now, runtime.environment.timing);
+        let (sent, end) = self.repairs.entry(header.author).or_default();
+        sent.retain(|_| now < *end);
+        let is_equal = different.is_empty();
+        let different: Vec<NodeId> = different.into_iter().filter(|node| sent.insert(*node)).collect();
+        if !different.is_empty() {
+            *end = now + timing.get_timeout(sent.len() as u32 / 2);
+        }
         let entries = table.select_entries(&Table::default(), &different);
         let mut items = sign_entries(runtime, self.region, &entries, &different, false);
-        items.extend(self.find_handover(runtime).filter(|_| different.is_empty()));
+        items.extend(self.find_handover(runtime).filter(|_| is_equal));
         items.iter().for_each(|item| runtime.send_reply(header.author, item));
     }
 

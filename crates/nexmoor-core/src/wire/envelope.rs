@@ -59,8 +59,11 @@ pub enum Item {
     /// With the details of the zones above the receiver's region.
     Conclusion(Arc<Certificate<Conclusion>>, Vec<(ZoneId, Arc<Payload>)>),
     Outcome(Arc<Certificate<Outcome>>, Arc<OutcomePart>),
-    /// From a device to a replica: asks for the latest outcome and the binding one.
-    FetchOutcome,
+    /// From a device to a replica: asks for the latest outcome and the binding one, unless `held` has their
+    /// round and conclusion count.
+    FetchOutcome {
+        held: [Option<(crate::Round, u32)>; 2],
+    },
     /// From any device to a replica: asks for the chunk with this index.
     FetchChunk(PartKey, u16),
     Chunk(Chunk),

@@ -14,7 +14,7 @@ const LANDMARK_COUNT: usize = 6;
 /// A candidate anchor lies at most this many hops off the way from its region to the root.
 const CORRIDOR_HOP_COUNT: f64 = 10.0;
 /// How many candidates get a committee, and how many of the most compact ones then get a load estimate.
-const CANDIDATE_COUNTS: [usize; 2] = [64, 24];
+const CANDIDATE_COUNTS: [usize; 2] = [80, 48];
 /// The kilobytes that a relay receives or sends in a cycle: for one record, for one device's receipt and outcome, for
 /// those of any number of devices together, and for one region's part in a round.
 const RECORD_KB: f64 = 0.12;
@@ -152,6 +152,11 @@ pub(super) fn choose_anchors(mesh: &Mesh, hop_us: f64) -> BTreeMap<ZoneId, NodeI
     {
         loads[member.to_index()] = 2.0 * ROUND_KB * regions.len() as f64 + MAX_REPLY_KB;
     }
+    // A round waits for its slowest region, so the others have slack to move out of its way.
+    let min_delays = candidates
+        .iter()
+        .map(|list| list.iter().map(|candidate| candidate.delay).fold(f64::INFINITY, f64::min));
+    let max_delay = min_delays.fold(1.0, f64::max) * 1.5;
     let compute_cost = |load: f64| REFERENCE_LOAD.1 * libm::pow(load / REFERENCE_LOAD.0, 3.0);
     let mut choices: Vec<Option<&Candidate>> = vec![None; regions.len()];
     for index in (0..PASS_COUNT).flat_map(|_| 0..regions.len()) {
@@ -163,7 +168,8 @@ pub(super) fn choose_anchors(mesh: &Mesh, hop_us: f64) -> BTreeMap<ZoneId, NodeI
             let get_increase = |(node, load): (&NodeId, &f64)| {
                 compute_cost(loads[node.to_index()] + load) - compute_cost(loads[node.to_index()])
             };
-            (candidate.delay + candidate.loads.iter().map(get_increase).sum::<f64>()) as u64
+            (libm::pow(candidate.delay / max_delay, 4.0) * max_delay / 4.0
+                + candidate.loads.iter().map(get_increase).sum::<f64>()) as u64
         };
         choices[index] = candidates[index].iter().min_by_key(|candidate| rate_candidate(candidate));
         choices[index]

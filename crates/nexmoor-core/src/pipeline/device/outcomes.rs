@@ -197,13 +197,14 @@ impl Outcomes {
             let replicas = &configuration.get_terms(&mesh, mesh.get_node_region(runtime.environment.node))[0]
                 .committee
                 .members;
+            let held = [progress, self.binding.as_ref().map(|view| view.get_progress())];
             let response_time = if has_missed { timing.get_timeout(0) } else { timing.get_phase_timeout() };
             runtime.transport.publish_topic(
                 Topic::FetchOutcome,
-                Digest::compute("fetch", &(progress, replicas)),
+                Digest::compute("fetch", &(held, replicas)),
                 || Publication {
                     response_time,
-                    ..Publication::new(Audience::Any, replicas.clone(), Item::FetchOutcome)
+                    ..Publication::new(Audience::Any, replicas.clone(), Item::FetchOutcome { held })
                 },
             );
         }

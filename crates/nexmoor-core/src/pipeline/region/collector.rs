@@ -21,6 +21,8 @@ struct Request {
     earliest_read: Instant,
     /// When the request or the latest awaited record arrived.
     last_arrival: Instant,
+    /// When the root last asked.
+    last_request: Instant,
     is_reading: bool,
     summary: Option<Certified<Summary>>,
 }
@@ -99,11 +101,12 @@ impl Collector {
                 earliest_read: now
                     + window_end.map_or(Duration::ZERO, |end| (end + transit_time).saturating_sub(time)),
                 last_arrival: now,
+                last_request: now,
                 is_reading: false,
                 summary: None,
             }
         });
-        request.requester = header.author;
+        (request.requester, request.last_request) = (header.author, now);
         request.summary.take_if(|summary| leader.has_changed(runtime, summary.table));
         match &request.summary {
             Some(summary) => runtime.send_reply(header.author, &Item::Summary(summary.to_certificate())),
@@ -112,7 +115,13 @@ impl Collector {
         let is_missing =
             |node: &NodeId| !mesh.is_in_zone(*node, self.region) || request.awaited.contains(node);
         let missing = (collection.round, missing.iter().filter(is_missing).collect::<NodeSet>());
-        if core::mem::replace(&mut self.missing, missing) != self.missing && !self.missing.1.is_empty() {
+        // Later changes reach a device when it fetches the outcome.
+        let is_first_notice =
+            self.missing.0 != collection.round || self.missing.1.is_empty() || mesh.get_regions().len() == 1;
+        if core::mem::replace(&mut self.missing, missing) != self.missing
+            && !self.missing.1.is_empty()
+            && is_first_notice
+        {
             let notice = self.sign_notice(runtime);
             runtime.send_item(Audience::Each, nodes, &notice);
         }
@@ -138,7 +147,18 @@ impl Collector {
     }
 
     /// Leads the replicas, and reads once the collection is ready. `is_idle` allows a handover that nobody waits for.
-    pub fn advance_collection(&mut self, runtime: &mut Runtime, leader: &mut Leader, is_idle: bool) {
+    pub fn advance_collection(
+        &mut self,
+        runtime: &mut Runtime,
+        leader: &mut Leader,
+        is_idle: bool,
+        rank: u32,
+    ) {
+        // A later replica stands in only while the root keeps asking it.
+        let (now, timeout) = (runtime.environment.now, runtime.environment.timing.get_phase_timeout() * 2);
+        self.request.take_if(|request| {
+            rank > 0 && request.summary.is_none() && now >= request.last_request + timeout
+        });
         let Some(request) = &mut self.request else {
             return drop(leader.advance_requests(runtime, None, is_idle));
         };
@@ -146,7 +166,7 @@ impl Collector {
         // The poll outlives the round, so that a device which was cut off learns of the round when it returns.
         if nonce.is_some() || runtime.environment.poll_deadline(request.earliest_read) {
             let id = Digest::compute("poll", &request.collection);
-            let response_time = runtime.environment.timing.get_batch_interval();
+            let response_time = runtime.environment.timing.get_batch_interval() * 2;
             runtime.publish_request(
                 Topic::Poll(self.region),
                 id,

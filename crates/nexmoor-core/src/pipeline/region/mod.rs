@@ -21,7 +21,7 @@ use crate::replication::{Leader, Replica};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::Arrival;
 use crate::wire::{Certificate, Handover, NodeSet, Record, RequestBody, Signed, Statement, TableRequest};
-use crate::{Event, Instant, NodeId, Version, ZoneId};
+use crate::{Event, Instant, NodeId, ZoneId};
 
 pub(crate) struct RegionRole {
     region: ZoneId,
@@ -31,8 +31,8 @@ pub(crate) struct RegionRole {
     demand: Demand,
     /// By the digest of the basis.
     drivers: BTreeMap<Digest, Driver>,
-    /// The latest redirected record of each device, and when it first came.
-    redirections: BTreeMap<NodeId, (Version, Instant)>,
+    /// The hash of the latest redirected record and fetch of each device, and when it first came.
+    redirections: BTreeMap<(NodeId, bool), (u64, Instant)>,
 }
 
 impl RegionRole {
@@ -65,24 +65,28 @@ impl RegionRole {
         members.find(|member| runtime.transport.is_reachable(&runtime.environment, *member))
     }
 
-    /// Passes a record to an earlier replica that is leading, unless that has been tried. A device
-    /// also turns away from a leader that is only congested, and a second leader would double the traffic.
-    pub fn redirect_record(&mut self, runtime: &mut Runtime, arrival: &Arrival, record: &Record) -> bool {
-        let (environment, configuration) = (&runtime.environment, runtime.get_configuration());
-        let (now, timeout) = (environment.now, environment.timing.get_phase_timeout());
-        let members =
-            configuration.get_terms(&environment.mesh, self.region)[0].committee.members.iter().copied();
-        let is_active = |member: &NodeId| {
-            self.replica.find_last_request(*member).is_some_and(|time| now < time + timeout)
-                && runtime.transport.is_reachable(environment, *member)
-        };
-        let Some(leader) = members.take_while(|member| *member != environment.node).find(is_active) else {
+    /// Passes an item of `node` to an earlier replica, unless that has been tried for a while. A device also turns away
+    /// from a leader that is only congested, and a second leader would double the traffic.
+    pub fn redirect_item(&mut self, runtime: &mut Runtime, arrival: &Arrival, node: NodeId) -> bool {
+        let (now, timing) = (runtime.environment.now, runtime.environment.timing);
+        let Some(leader) =
+            self.find_first_replica(runtime).filter(|first| *first != runtime.environment.node)
+        else {
             return false;
         };
-        let first = self.redirections.entry(record.node).or_insert((record.version, now));
-        if first.0 != record.version {
-            *first = (record.version, now);
+        let (key, digest) = (
+            (node, matches!(arrival.item, crate::wire::Item::Record { .. })),
+            Digest::compute("redirection", &arrival.item).to_short(),
+        );
+        let first = self.redirections.entry(key).or_insert((digest, now));
+        if first.0 != digest {
+            *first = (digest, now);
         }
+        let is_active = self
+            .replica
+            .find_last_request(leader)
+            .is_some_and(|time| now < time + timing.get_round_timeout());
+        let timeout = if is_active { timing.get_round_timeout() } else { timing.get_phase_timeout() };
         let is_redirected = now < first.1 + timeout && !self.collector.is_collecting(runtime);
         if is_redirected {
             runtime.transport.forwarder.redirect_item(&mut runtime.environment, arrival, leader);
@@ -142,7 +146,16 @@ impl RegionRole {
     ) {
         let node = arrival.source;
         self.attach_tables(runtime, computations);
-        for computation in computations.0.iter().filter(|computation| computation.decision.is_some()) {
+        let crate::wire::Item::FetchOutcome { held } = &arrival.item else { return };
+        if self.redirect_item(runtime, arrival, node) {
+            return;
+        }
+        let is_lacking = |computation: &&Computation| {
+            !held.contains(&Some((computation.basis.header.round, computation.count_conclusions())))
+        };
+        for computation in
+            computations.0.iter().filter(|computation| computation.decision.is_some()).filter(is_lacking)
+        {
             self.drivers.entry(computation.digest).or_insert_with(|| Driver::new(self.region)).serve_device(
                 runtime,
                 computation,
@@ -327,7 +340,7 @@ impl RegionRole {
         let is_idle = rank == 0
             && !self.leader.is_established(runtime)
             && idle_time.is_none_or(|time| runtime.environment.poll_deadline(time));
-        self.collector.advance_collection(runtime, &mut self.leader, is_idle);
+        self.collector.advance_collection(runtime, &mut self.leader, is_idle, rank);
         self.demand.poll_demand(runtime, computations, self.replica.get_last_input_time(), rank)
     }
 }

@@ -47,7 +47,7 @@ fn repeated_notices_do_not_keep_a_device_from_fetching_a_lost_outcome() {
     let first_fetch = Arc::new(OnceLock::new());
     drop_items(&mut simulation, move |item| match item {
         Item::Outcome(..) => first_fetch.get().is_none(),
-        Item::FetchOutcome => first_fetch.set(()).is_ok(),
+        Item::FetchOutcome { .. } => first_fetch.set(()).is_ok(),
         _ => false,
     });
     injector.restore_filter(&mut simulation);
