@@ -21,13 +21,15 @@ use crate::link::LinkEvent;
 use crate::protocol::Protocol;
 use crate::time::Duration;
 use crate::wire::{DecodeError, Message};
-use crate::{Instant, Mesh, NodeId};
+use crate::{Answer, Instant, Mesh, NodeId};
 
 /// One device's state machine. After any other call that takes `&mut self`, drain the `poll_*` methods.
 pub struct Agent {
     protocol: Protocol,
     slots: LinkSlots,
     distribution: Distribution,
+    /// The binding answers that this process held when it left the previous manifest.
+    previous_binding_answers: Vec<Answer>,
 }
 
 impl Agent {
@@ -36,7 +38,7 @@ impl Agent {
         let protocol = Protocol::new(&config, now, unix_time)?;
         config.stages.iter().for_each(|stage| stage.prepare_device(&config.mesh, config.node));
         let (slots, distribution) = (LinkSlots::new(&config, now), Distribution::new(&config));
-        let mut agent = Self { protocol, slots, distribution };
+        let mut agent = Self { protocol, slots, distribution, previous_binding_answers: Vec::new() };
         agent.run_protocol(now, |_| ());
         Ok(agent)
     }
@@ -58,7 +60,7 @@ impl Agent {
     }
 
     fn handle_link_event(&mut self, now: Instant, event: LinkEvent) {
-        let Self { protocol, slots, distribution } = self;
+        let Self { protocol, slots, distribution, .. } = self;
         match event {
             LinkEvent::Message(index, bytes) => match TransferMessage::decode(&bytes) {
                 Some(message) => distribution.handle_message(now, index, message),

@@ -88,7 +88,11 @@ impl Agent {
     /// Returns each stage's answer in the binding round of the current cycle, or none while that round is not known.
     /// A newer input does not make them partial.
     pub fn get_binding_answers(&self) -> &[Answer] {
-        &self.protocol.participant.labels.binding_answers
+        let cycle = self.protocol.runtime.environment.get_cycle_position().cycle;
+        match self.previous_binding_answers.first() {
+            Some(answer) if answer.binding_cycle == Some(cycle) => &self.previous_binding_answers,
+            _ => &self.protocol.participant.labels.binding_answers,
+        }
     }
 
     /// Returns a stage's last settled answer in this boot.

@@ -4,10 +4,13 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 
 use super::acceptor::{MAX_VIEW_STEP, verify_lock};
-use crate::NodeId;
 use crate::runtime::Runtime;
 use crate::transport::Topic;
 use crate::wire::{Ballot, Certificate, Certified, Justification, RequestBody, Threshold};
+use crate::{Instant, NodeId};
+
+/// The random delay before a further view doubles with each lost view, up to this many times.
+const MAX_DOUBLING_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Proposer {
@@ -16,6 +19,9 @@ pub(crate) struct Proposer {
     candidate: Option<Justification>,
     /// The view of each member that has refused the current one.
     refusals: BTreeMap<NodeId, u64>,
+    lost_view_count: u32,
+    /// When the next view begins. Competing proposers would otherwise interrupt each other without end.
+    next_view_time: Instant,
 }
 
 impl Proposer {
@@ -72,7 +78,12 @@ impl Proposer {
         if let Some(view) = self.refusals.values().max().filter(|_| is_blocked) {
             self.min_view = (*view).min(self.min_view + MAX_VIEW_STEP / 2) + 1;
             self.refusals.clear();
+            let factor = (1 << self.lost_view_count.min(MAX_DOUBLING_COUNT)) - 1;
+            let max_delay = runtime.environment.timing.get_local_timeout() * factor;
+            self.next_view_time = runtime.environment.now + runtime.environment.generate_jitter(max_delay);
+            self.lost_view_count = self.lost_view_count.saturating_add(1);
         }
+        runtime.environment.poll_deadline(self.next_view_time).then_some(())?;
         let proposers = configuration.list_proposers();
         let is_own =
             |view: &u64| proposers[(view % proposers.len() as u64) as usize] == runtime.environment.node;

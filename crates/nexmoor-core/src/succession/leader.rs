@@ -104,15 +104,17 @@ impl SuccessionLeader {
         let configuration = runtime.get_configuration();
         let proposers = configuration.list_proposers();
         let Some(rank) = runtime.find_rank(&proposers) else { return };
-        let interval = runtime.environment.timing.get_phase_timeout() * 2;
+        let interval = runtime.environment.timing.get_round_timeout() * 2;
         let turn =
             runtime.environment.poll_interval_count(self.start_time, interval) % proposers.len() as u32;
+        if ![0, turn].contains(&rank) {
+            return;
+        }
         let is_usable = |candidate: &Justification| {
             candidate.get_lock_view().is_some()
                 || candidate.get_proposal().operator_values == runtime.operator_values
         };
-        if [0, turn].contains(&rank)
-            && !self.proposer.get_candidate().is_some_and(is_usable)
+        if !self.proposer.get_candidate().is_some_and(is_usable)
             && let Some(justification) = self.poll_justification(runtime)
         {
             self.proposer.set_candidate(justification);

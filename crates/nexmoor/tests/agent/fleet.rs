@@ -5,6 +5,7 @@ use std::net::UdpSocket;
 
 use nexmoor::agent::ClientError;
 use nexmoor::agent::types::{Problem, ReadOptions};
+use serde_json::json;
 
 use crate::harness::{TestMesh, assert_settled};
 
@@ -139,4 +140,65 @@ async fn a_different_manifest_of_the_same_version_is_diagnosed() {
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
     mesh.update_manifest("plan", &agents, 3).await;
     agents[1].wait_for_status(|status| status.problems.is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_restart_under_a_copied_manifest_keeps_the_input_of_a_device_that_is_off() {
+    let mesh = TestMesh::new(4);
+    let mut agents = mesh.install_devices();
+    agents[0].submit_moisture(0.25).await;
+    agents[3].submit_moisture(0.75).await;
+    agents[0].wait_for_fresh_answer().await;
+    agents.clear();
+    mesh.run_checked("plan . --out plan", 0, "Manifest version 2");
+    for directory in ["device0", "device1", "device2"] {
+        fs::copy(mesh.get_path("plan/manifest.bin"), mesh.get_path(directory).join("manifest.bin")).unwrap();
+        agents.push(mesh.start_device(directory));
+    }
+    let answer = agents[1].wait_for_fresh_answer().await;
+    assert_settled(&answer, 0.5, 2);
+    assert_eq!(json!(answer.absent), json!([3]));
+}
+
+#[tokio::test]
+async fn devices_that_lose_the_new_manifest_do_not_vote_under_the_old_one() {
+    let mesh = TestMesh::new(3);
+    let mut agents = mesh.install_devices();
+    agents[1].submit_moisture(0.25).await;
+    mesh.run_checked("plan . --out plan", 0, "Manifest version 2");
+    mesh.update_manifest("plan", &agents, 2).await;
+    for agent in &agents {
+        agent.wait_for_fresh_answer().await;
+    }
+    agents.clear();
+    for directory in ["device0", "device1", "device2"] {
+        fs::remove_file(mesh.get_path(directory).join("data/manifest.bin")).unwrap();
+        agents.push(mesh.start_device(directory));
+    }
+    assert_eq!(agents[0].post_json("/v1/input?timeout_s=3", r#"{"moisture": 0.75}"#).status, 202);
+    mesh.update_manifest("plan", &agents, 2).await;
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.5, 2);
+}
+
+#[tokio::test]
+async fn a_new_epoch_continues_without_a_quorum() {
+    let mesh = TestMesh::new(5);
+    let mut agents = mesh.install_devices();
+    for (agent, moisture) in agents.iter().zip([0.25, 0.75, 1.0, 1.0, 1.0]) {
+        agent.submit_moisture(moisture).await;
+    }
+    agents.truncate(2);
+    mesh.run_checked("plan . --out other --new-epoch", 1, "need an earlier plan");
+    mesh.run_checked(
+        "plan . --out plan --new-epoch --lost 9",
+        1,
+        "the lost device \"9\" is not in nodes.csv",
+    );
+    mesh.run_checked("plan . --out plan --new-epoch --lost 0 1 2 3 4", 1, "every device lost");
+    mesh.run_checked("plan . --out plan --new-epoch --lost 2 3 4", 0, "New epoch");
+    mesh.update_manifest("plan", &agents, 2).await;
+    let suspension =
+        format!("suspend 2 3 4 --key plan/daily.key --timeout-s 60 --agent {}", agents[0].address);
+    mesh.run_checked(&suspension, 0, "suspended devices: 2, 3, 4");
+    assert_settled(&agents[1].wait_for_fresh_answer().await, 0.5, 2);
 }

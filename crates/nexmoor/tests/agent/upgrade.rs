@@ -47,6 +47,7 @@ async fn assert_stored_values(directory: &TestDirectory, clients: Vec<Client>) {
             let ratio = answer.value.as_ref().unwrap().as_slice()[0] / expected["value"].as_f64().unwrap();
             // Each value has an error of at most 1e-6 of the largest head, which is under 4 times the smallest.
             assert!((ratio - 1.0).abs() < 8e-6, "{answer:#?}; expected {expected}");
+            assert!(answer.round > expected["round"].as_u64().unwrap(), "{answer:#?}");
             assert_eq!(answer.contributor_count, DEVICE_COUNT as u32);
         }
         let status = client.get_status().await.unwrap();

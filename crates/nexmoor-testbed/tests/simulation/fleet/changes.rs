@@ -1,7 +1,5 @@
 //! Each kind of change, without faults during the transfer.
 
-use std::sync::Arc;
-
 use nexmoor_core::Agent;
 use nexmoor_core::distribution::UpdateError;
 use nexmoor_core::manifest::{InputField, Setting};
@@ -19,7 +17,10 @@ fn adds_a_device_with_the_input_that_it_stored_before_the_switch() {
     simulation.submit_input(NodeId(DEVICE_COUNT), &[20.0]).unwrap();
     wait_for_value(&mut simulation, 2, 10.0, 60.0);
     assert!(!check_settled_values(&simulation, 1, 9.5).is_empty());
-    check_settled_values(&simulation, 2, 10.0);
+    // The input is not acknowledged before the switch, so only a round that reaches the device counts it.
+    let mut answers = list_answers(&simulation).filter(|answer| get_version(answer) == 2);
+    assert!(answers.all(|answer| answer.value
+        == Some(vec![if answer.absent.contains(&NodeId(DEVICE_COUNT)) { 9.5 } else { 10.0 }])));
 }
 
 #[test]
@@ -207,9 +208,10 @@ fn unchanged_chunks_are_not_sent() {
     let mut scenario = create_scenario();
     pad_deployment(&mut scenario.deployment, 400_000);
     let (mut simulation, mut deployment) = (start_simulation(&scenario, 12), scenario.deployment);
+    let transfer_bytes = count_transfer_bytes(&mut simulation);
     remove_device(&mut deployment, 0);
     submit_update(&mut simulation, &deployment, 5);
     wait_for_value(&mut simulation, 2, 10.0, 39.0);
-    let total_bytes: u64 = (0..DEVICE_COUNT).map(|index| simulation.get_sent_bytes(NodeId(index), 0)).sum();
-    assert!(total_bytes < 40_000 * u64::from(DEVICE_COUNT), "{total_bytes}");
+    let total_bytes = transfer_bytes.load(Ordering::Relaxed);
+    assert!((1..16_000 * DEVICE_COUNT as usize).contains(&total_bytes), "{total_bytes}");
 }

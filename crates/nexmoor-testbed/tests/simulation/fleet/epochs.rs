@@ -24,8 +24,7 @@ fn suspend_devices(simulation: &mut Simulation, devices: Range<u32>) {
 
 #[test]
 fn an_epoch_recovers_every_input_after_the_loss_of_the_councils_quorum() {
-    let edges = (0..24).flat_map(|index| [1, 2, 5, 9].map(|step| (index, (index + step) % 24)));
-    let scenario = crate::support::create_scenario(24, edges).add_readings(0, |index| vec![index.into()]);
+    let scenario = create_dense_scenario();
     let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
     wait_for_value(&mut simulation, 1, 11.5, 30.0);
     let configuration = simulation.get_status(NodeId(0)).unwrap().configuration;

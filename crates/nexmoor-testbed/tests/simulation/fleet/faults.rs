@@ -1,10 +1,6 @@
 //! Transfers under crashes, loss, failing disks and corrupt neighbors.
 
-use nexmoor_core::Instant;
-use nexmoor_core::agent::OutboundFilter;
-use nexmoor_core::distribution::TransferMessage;
 use nexmoor_core::manifest::InputField;
-use nexmoor_core::wire::Message;
 
 use super::*;
 use crate::support::get_seeds;
@@ -111,24 +107,12 @@ fn a_device_switches_only_once_the_manifest_is_durable() {
     wait_for_value(&mut simulation, 2, 9.5, 30.0);
 }
 
-/// Firmware that is honest in rounds, and rewrites the messages of a transfer.
-struct TransferFirmware<F>(F);
-
-impl<F: FnMut(TransferMessage) -> Vec<TransferMessage> + Send> OutboundFilter for TransferFirmware<F> {
-    fn filter_message(&mut self, _: Instant, _: NodeId, message: Message) -> Vec<Message> {
-        vec![message]
-    }
-
-    fn filter_transfer_message(&mut self, message: TransferMessage) -> Vec<TransferMessage> {
-        self.0(message)
-    }
-}
-
 /// Runs an update past two corrupt devices, and checks that the honest ones switch together and send little.
 fn check_firmware(rewrite_message: fn(TransferMessage) -> Vec<TransferMessage>) {
     let scenario = create_scenario();
     let (mut simulation, mut deployment) = (start_simulation(&scenario, 5), scenario.deployment);
     let corrupt = [NodeId(1), NodeId(16)];
+    let transfer_bytes = count_transfer_bytes(&mut simulation);
     for device in corrupt {
         let firmware = Box::new(TransferFirmware(rewrite_message));
         simulation.update_agent(device, |agent, _| agent.set_outbound_filter(firmware));
@@ -142,9 +126,8 @@ fn check_firmware(rewrite_message: fn(TransferMessage) -> Vec<TransferMessage>) 
     );
     assert!(simulation.wait_until(3.0, |simulation| honest().all(|device| has_switched(simulation, device))));
     wait_for_value(&mut simulation, 2, 9.5, 60.0);
-    let total_bytes: u64 =
-        honest().flat_map(|device| [0, 1].map(|cycle| simulation.get_sent_bytes(device, cycle))).sum();
-    assert!(total_bytes < 4 * UPDATE_BYTES as u64 * u64::from(DEVICE_COUNT), "{total_bytes}");
+    let total_bytes = transfer_bytes.load(Ordering::Relaxed);
+    assert!(total_bytes < 3 * UPDATE_BYTES / 2 * DEVICE_COUNT as usize, "{total_bytes}");
 }
 
 fn exaggerate_progress(message: TransferMessage) -> TransferMessage {

@@ -7,9 +7,14 @@ mod succession;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use nexmoor_core::NodeId;
+use nexmoor_core::agent::OutboundFilter;
+use nexmoor_core::distribution::TransferMessage;
 use nexmoor_core::manifest::Link;
+use nexmoor_core::wire::Message;
+use nexmoor_core::{Instant, NodeId};
 use nexmoor_plan::{Deployment, DeviceSpec};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::history::{AnswerEvent, HistoryEvent};
@@ -29,6 +34,12 @@ fn create_scenario() -> Scenario {
 fn create_small_scenario(device_count: u32) -> Scenario {
     let edges = (0..device_count).flat_map(|second| (0..second).map(move |first| (first, second)));
     crate::support::create_scenario(device_count, edges).add_readings(0, |index| vec![index.into()])
+}
+
+/// Returns a scenario of 24 devices that stays connected without any six.
+fn create_dense_scenario() -> Scenario {
+    let edges = (0..24).flat_map(|index| [1, 2, 5, 9].map(|step| (index, (index + step) % 24)));
+    crate::support::create_scenario(24, edges).add_readings(0, |index| vec![index.into()])
 }
 
 /// Returns a simulation that has settled its first round.
@@ -92,6 +103,33 @@ fn pad_deployment(deployment: &mut Deployment, byte_count: usize) {
             |index| nexmoor_core::crypto::Digest::compute("group", &(&device.name, &device.group, index));
         device.group = (0..word_count).map(|index| get_word(index).to_string()).collect();
     }
+}
+
+/// Firmware that is honest in rounds, and rewrites the messages of a transfer.
+struct TransferFirmware<F>(F);
+
+impl<F: FnMut(TransferMessage) -> Vec<TransferMessage> + Send> OutboundFilter for TransferFirmware<F> {
+    fn filter_message(&mut self, _: Instant, _: NodeId, message: Message) -> Vec<Message> {
+        vec![message]
+    }
+
+    fn filter_transfer_message(&mut self, message: TransferMessage) -> Vec<TransferMessage> {
+        self.0(message)
+    }
+}
+
+/// Returns a counter of the bytes in the transfer messages that the devices send until they switch.
+fn count_transfer_bytes(simulation: &mut Simulation) -> Arc<AtomicUsize> {
+    let total_bytes = Arc::<AtomicUsize>::default();
+    for device in (0..DEVICE_COUNT).map(NodeId) {
+        let total_bytes = total_bytes.clone();
+        let firmware = TransferFirmware(move |message: TransferMessage| {
+            total_bytes.fetch_add(message.encode().len(), Ordering::Relaxed);
+            vec![message]
+        });
+        simulation.update_agent(device, |agent, _| agent.set_outbound_filter(Box::new(firmware)));
+    }
+    total_bytes
 }
 
 /// Plans `deployment`, hands it to `entry`, and returns its version.

@@ -179,3 +179,41 @@ fn a_wiped_device_is_not_excluded_for_an_input_that_the_new_limits_refuse() {
     simulation.run_until(200.0);
     wait_for_value(&mut simulation, 2, 2.5, 0.0);
 }
+
+#[test]
+fn the_binding_answer_stays_readable_until_its_cycle_ends() {
+    let scenario = create_small_scenario(7).add_fault(FaultKind::Crash, [6], 20.0, Fault::NEVER_S);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 10), scenario.deployment);
+    simulation.run_until(70.0);
+    remove_device(&mut deployment, 0);
+    submit_update(&mut simulation, &deployment, 1);
+    wait_for_value(&mut simulation, 2, 3.5, 45.0);
+    let answer = &simulation.get_agent(NodeId(1)).unwrap().get_binding_answers()[0];
+    assert_eq!((answer.value.as_deref(), &answer.absent[..]), (Some(&[3.0][..]), &[NodeId(5)][..]));
+    simulation.run_until(120.5);
+    assert!(simulation.get_agent(NodeId(1)).unwrap().get_binding_answers().is_empty());
+}
+
+#[test]
+fn a_change_takes_over_from_committees_that_have_left_the_planned_ones() {
+    let scenario = create_dense_scenario();
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 11), scenario.deployment);
+    let planned = simulation.get_mesh().get_first_configuration().clone();
+    let failed = &planned.regions[0][0].committee.members[..3];
+    failed.iter().for_each(|member| add_fault(&mut simulation, FaultKind::Crash, member.0, 130.0));
+    let mut working = (0..24).filter(|index| !failed.contains(&NodeId(*index)));
+    let [retired, writer] = [(); 2].map(|()| working.next().unwrap());
+    simulation.run_until(135.0);
+    assert_ne!(simulation.get_status(NodeId(writer)).unwrap().configuration.regions, planned.regions);
+    simulation.submit_input(NodeId(writer), &[f64::from(writer + retired) + 23.0]).unwrap();
+    simulation.run_until(150.01);
+    assert!(is_acknowledged(&simulation, writer));
+    // The failed replicas have just returned, and know only the planned committees.
+    add_fault(&mut simulation, FaultKind::Crash, writer, 1e6);
+    remove_device(&mut deployment, retired);
+    simulation.plan_update(&deployment, &[]).unwrap();
+    restart_under_manifest(&mut simulation, 2, (0..24).filter(|index| *index != writer));
+    wait_for_value(&mut simulation, 2, 13.0, 60.0);
+    check_settled_values(&simulation, 2, 13.0);
+    list_binding_rounds(&simulation);
+}
