@@ -3,6 +3,7 @@
 use nexmoor_core::Agent;
 use nexmoor_core::distribution::UpdateError;
 use nexmoor_core::manifest::{InputField, Setting};
+use nexmoor_core::pubsub::TagValue;
 use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
 
 use super::*;
@@ -133,7 +134,8 @@ fn changes_the_workflow_and_keeps_inputs_and_parameters_by_name() {
 fn a_published_value_keeps_its_age() {
     let scenario = create_scenario();
     let mut simulation = start_simulation(&scenario, 13);
-    let (value, published_s) = (crate::pubsub::create_value(b"open"), simulation.get_time_s());
+    let (value, published_s) =
+        (TagValue { is_json: false, bytes: b"open"[..].into() }, simulation.get_time_s());
     let publish_value = |agent: &mut Agent, now| agent.publish_value(now, "valve", value.clone());
     simulation.update_agent(NodeId(3), publish_value).unwrap().unwrap();
     submit_update(&mut simulation, &scenario.deployment, 0);

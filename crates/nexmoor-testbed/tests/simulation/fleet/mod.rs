@@ -124,7 +124,7 @@ fn count_transfer_bytes(simulation: &mut Simulation) -> Arc<AtomicUsize> {
     for device in (0..DEVICE_COUNT).map(NodeId) {
         let total_bytes = total_bytes.clone();
         let firmware = TransferFirmware(move |message: TransferMessage| {
-            total_bytes.fetch_add(message.encode().len(), Ordering::Relaxed);
+            total_bytes.fetch_add(nexmoor_core::crypto::encode_value(&message).len(), Ordering::Relaxed);
             vec![message]
         });
         simulation.update_agent(device, |agent, _| agent.set_outbound_filter(Box::new(firmware)));
