@@ -25,3 +25,28 @@ export function formatNumber(value, digitCount = 5) {
 }
 
 export const formatName = (name) => name.replaceAll("_", " ");
+export const formatFarm = (name) => (/^\d+$/.test(name) ? `Farm ${name}` : name || "No farm");
+export const formatCount = (count) => count?.toLocaleString("en") ?? "unknown";
+export const formatQuantity = (value, unit, digitCount = 5) =>
+  formatNumber(value, digitCount) + (unit && value !== null ? `\u00a0${unit}` : "");
+
+export function formatDuration(seconds) {
+  const whole = Math.ceil(seconds);
+  if (whole < 60) return `${whole} s`;
+  if (whole < 3600) return `${Math.floor(whole / 60)} min ${whole % 60} s`;
+  return whole < 172800 ? `${Math.round(whole / 3600)} h` : `${Math.round(whole / 86400)} days`;
+}
+
+/** Formats a Unix time in the browser's time zone, or the time from the start of a replay. */
+export function formatTime(timeS, isReplay = false) {
+  if (isReplay) return `${timeS.toFixed(1)} s`;
+  const date = new Date(timeS * 1000);
+  const dateStyle = date.toDateString() === new Date().toDateString() ? undefined : "medium";
+  return date.toLocaleString("en", { dateStyle, timeStyle: "medium", hourCycle: "h23" });
+}
+
+export const createButton = (text, onclick) => createElement("button", { onclick }, text);
+export const createChips = (buttons, className = "") =>
+  createElement("div", { className: `chips ${className}` }, ...buttons);
+export const createTableRow = (cells, tag = "td") =>
+  createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));

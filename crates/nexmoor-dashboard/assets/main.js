@@ -1,114 +1,141 @@
 // Loads the mesh, then polls snapshots. At most one refresh is in flight, so a slow server builds no queue.
 
-import { createElement, formatName, formatNumber, getElement } from "./dom.js";
+import { formatTimeQuery, requestJson } from "./api.js";
+import { Card } from "./cards.js";
+import { Clock, takeSavedTime } from "./clock.js";
+import {
+  createElement,
+  formatCount,
+  formatDuration,
+  formatName,
+  formatQuantity,
+  formatTime,
+  getElement,
+  renderIfChanged,
+} from "./dom.js";
 import { buildGeometry } from "./geometry.js";
 import { applyLayer, listLayers } from "./layers.js";
 import { MeshMap } from "./map.js";
 import { Panel } from "./panel.js";
+import { attachSearch } from "./search.js";
 import { STATES } from "./symbols.js";
 
-const LIVE_INTERVAL_MS = 300;
-const REPLAY_INTERVAL_MS = 60;
+const LIVE_INTERVAL_MS = 500;
+const FRAME_INTERVAL_MS = 60;
 
-async function requestJson(path, body) {
-  const headers = body ? { "content-type": "application/json" } : {};
-  const response = await fetch(`api/${path}`, {
-    method: body ? "POST" : "GET",
-    headers,
-    body: JSON.stringify(body),
-  });
-  const result = await response.json();
-  if (!response.ok) throw new Error(result.error ?? `HTTP status ${response.status}`);
-  return result;
+const waitForDelay = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
+
+function showStatus(status, sentence, isOutOfDate) {
+  getElement("status").className = status;
+  renderIfChanged(getElement("sentence"), sentence, () => [sentence]);
+  document.body.classList.toggle("out-of-date", isOutOfDate);
 }
 
-function showError(error) {
-  const text =
-    error instanceof TypeError
-      ? "The dashboard's server does not respond. This view is out of date."
-      : error?.message;
-  Object.assign(getElement("error"), { hidden: !error, textContent: text ?? "" });
+async function loadMesh(timeS) {
+  for (;;) {
+    const mesh = await requestJson(`mesh${formatTimeQuery(timeS)}`).catch((error) =>
+      showStatus("fault", `${error.message} Trying again.`, true),
+    );
+    if (mesh) return mesh;
+    await waitForDelay(LIVE_INTERVAL_MS);
+  }
 }
 
-const mesh = await requestJson("mesh").catch((error) => {
-  showError(error);
-  throw error;
-});
+const savedTimeS = takeSavedTime();
+const mesh = await loadMesh(savedTimeS);
 const geometry = buildGeometry(mesh);
 const names = mesh.devices.map((device) => device.name);
 const layers = listLayers(mesh);
-const map = new MeshMap(getElement("map"), geometry, names, selectDevice, showTooltip);
-const panel = new Panel(mesh, revealDevice, injectFault);
-const slider = getElement("time");
 const state = {
   layer: layers[0],
-  selected: null,
+  selection: {},
   snapshot: null,
-  isStale: true,
-  playedAtMs: null,
-  faultError: null,
+  needsRefresh: true,
+  receivedAtS: Date.now() / 1000,
+  command: null,
 };
+const map = new MeshMap(
+  getElement("map"),
+  geometry,
+  names,
+  (node) => setSelection(node === null ? {} : { node }),
+  showTooltip,
+);
+const panel = new Panel(mesh, revealSelection);
+const card = new Card(mesh, geometry.neighbors, revealSelection, (command) =>
+  sendCommand("faults", command, "The change shows in the next round."),
+);
+const clock = new Clock(mesh, savedTimeS, () => (state.needsRefresh = true));
 
-function selectDevice(node) {
-  Object.assign(state, { selected: node, isStale: true, faultError: null });
-  map.updateScene({ selected: node });
+function setSelection(selection) {
+  Object.assign(state, { selection, needsRefresh: true });
+  map.updateScene({ selected: selection.node ?? null });
 }
 
-function revealDevice(node) {
-  selectDevice(node);
-  if (node !== null) map.revealNode(node);
+function revealSelection(selection) {
+  setSelection(selection);
+  if (selection.node !== undefined) map.revealNode(selection.node);
+  if (selection.farm !== undefined)
+    map.revealFarm(geometry.farms.find(({ name }) => name === selection.farm));
 }
 
 function showTooltip(node, x, y) {
+  const { layer, snapshot } = state;
   const tooltip = getElement("tooltip");
-  tooltip.hidden = node === null || state.snapshot === null;
+  tooltip.hidden = node === null || snapshot === null;
   if (tooltip.hidden) return;
-  const values = state.layer.getValues?.(state.snapshot);
-  tooltip.textContent = `${names[node]}: ${values ? formatNumber(values[node]) : STATES[state.snapshot.states[node]].label}`;
+  const value = layer.getColumn?.(snapshot).values[node] ?? null;
+  tooltip.textContent = `${names[node]}: ${STATES[snapshot.states[node]].title}${value === null ? "" : `, ${formatQuantity(value, layer.unit)}`}`;
   Object.assign(tooltip.style, { left: `${x + 14}px`, top: `${y + 14}px` });
 }
 
-async function injectFault(command) {
-  state.faultError = await requestJson("faults", command).then(
-    () => null,
-    (error) => error,
+/** Sends a command to the test cluster, and shows `confirmation` or the error until the next round. */
+async function sendCommand(path, body, confirmation) {
+  const timeS = state.snapshot?.time_s;
+  const message = await requestJson(path, body).then(
+    () => confirmation,
+    (error) => error.message,
   );
-  state.isStale = true;
+  Object.assign(state, { command: { timeS, message }, needsRefresh: true });
 }
 
-function setPlaying(isPlaying) {
-  state.playedAtMs = isPlaying ? performance.now() : null;
-  getElement("play").textContent = isPlaying ? "Pause" : "Play";
-}
-
-function advanceReplay() {
-  const nowMs = performance.now();
-  slider.valueAsNumber += ((nowMs - state.playedAtMs) / 1000) * Number(getElement("speed").value);
-  state.isStale = true;
-  setPlaying(slider.valueAsNumber < Number(slider.max));
-}
-
-async function refreshView() {
-  const { selected } = state;
-  const query = mesh.replay_interval_s ? `?time_s=${slider.value}` : "";
-  const [snapshot, detail] = await Promise.all([
-    requestJson(`snapshot${query}`),
-    selected === null ? null : requestJson(`devices/${selected}${query}`),
-  ]);
+function renderView(selection, snapshot, detail) {
   // Node indexes are valid for one manifest only.
-  if (snapshot.manifest_version !== mesh.manifest_version) return location.reload();
-  state.snapshot = snapshot;
+  if (snapshot.manifest_version !== mesh.manifest_version) {
+    clock.saveTime();
+    return location.reload();
+  }
+  Object.assign(state, { snapshot, receivedAtS: Date.now() / 1000 });
+  if (snapshot.round?.time_s > state.command?.timeS) state.command = null;
+  showStatus(snapshot.cycle.status, snapshot.cycle.sentence, snapshot.is_out_of_contact);
+  const countdown = snapshot.interval_s
+    ? ""
+    : `Next scheduled round in ${formatDuration(snapshot.next_round_in_s)}.`;
+  getElement("countdown").textContent = `${state.command?.message ?? ""} ${countdown}`;
   map.updateScene({
     symbols: applyLayer(state.layer, mesh, snapshot),
     cutLinks: snapshot.cut_links,
     corrupt: snapshot.corrupt,
   });
+  clock.renderSnapshot(snapshot);
   panel.renderSnapshot(snapshot);
-  panel.renderDevice(selected, detail, geometry.neighbors[selected], snapshot);
-  getElement("time-text").textContent = `${slider.valueAsNumber.toFixed(1)} s`;
+  card.renderSelection(selection, detail, snapshot);
 }
 
-getElement("source").textContent = `${mesh.title} · ${formatNumber(names.length, 9)} devices`;
+async function refreshView() {
+  const [{ selection }, query] = [state, formatTimeQuery(clock.timeS)];
+  let snapshot, detail;
+  try {
+    snapshot = await requestJson(`snapshot${query}`);
+    if (selection.node !== undefined && snapshot.manifest_version === mesh.manifest_version)
+      detail = await requestJson(`devices/${selection.node}${query}`);
+  } catch (error) {
+    return showStatus("fault", `Out of date since ${formatTime(state.receivedAtS)}. ${error.message}`, true);
+  }
+  renderView(selection, snapshot, detail);
+}
+
+getElement("source").textContent = `${mesh.title} · ${formatCount(names.length)} devices`;
 for (const layer of layers) {
   const button = createElement(
     "button",
@@ -117,43 +144,30 @@ for (const layer of layers) {
   );
   button.onclick = () => {
     for (const other of getElement("layers").children) other.ariaPressed = String(other === button);
-    Object.assign(state, { layer, isStale: true });
+    Object.assign(state, { layer, needsRefresh: true });
   };
   getElement("layers").append(button);
 }
 getElement("zoom-in").onclick = () => map.zoomView(1.6);
 getElement("zoom-out").onclick = () => map.zoomView(1 / 1.6);
 getElement("zoom-fit").onclick = () => map.fitView();
-getElement("search-name").oninput = ({ target }) => target.setCustomValidity("");
-getElement("search").onsubmit = (event) => {
-  event.preventDefault();
-  const input = getElement("search-name");
-  const node = names.indexOf(input.value.trim());
-  if (node >= 0) return revealDevice(node);
-  input.setCustomValidity(`The manifest has no device named ${input.value}.`);
-  input.reportValidity();
-};
-if (mesh.replay_interval_s) {
-  const [min, max] = mesh.replay_interval_s;
-  Object.assign(slider, { min, max, value: max, oninput: () => (state.isStale = true) });
-  getElement("replay").hidden = false;
-  getElement("play").onclick = () => {
-    if (slider.valueAsNumber >= Number(slider.max) - 1e-6) slider.value = min;
-    setPlaying(state.playedAtMs === null);
-  };
-}
-if (mesh.observer !== null) selectDevice(mesh.observer);
+getElement("run-round").hidden = !mesh.can_inject_faults;
+getElement("run-round").onclick = () => sendCommand("rounds", {}, "A round has been requested.");
+attachSearch(
+  names,
+  geometry.farms.map((farm) => farm.name),
+  revealSelection,
+);
 
-for (let refreshedAtMs = 0; ; await new Promise((resolve) => setTimeout(resolve, REPLAY_INTERVAL_MS))) {
-  if (state.playedAtMs !== null) advanceReplay();
-  const isPolled = !mesh.replay_interval_s && performance.now() - refreshedAtMs > LIVE_INTERVAL_MS;
-  if (document.hidden || !(state.isStale || isPolled)) continue;
-  state.isStale = false;
-  showError(
-    await refreshView().then(
-      () => state.faultError,
-      (error) => error,
-    ),
-  );
+for (let refreshedAtMs = 0; ; await waitForDelay(FRAME_INTERVAL_MS)) {
+  clock.advancePlayback();
+  const isLive = !mesh.is_replay || document.body.classList.contains("out-of-date");
+  if (
+    document.hidden ||
+    !(state.needsRefresh || (isLive && performance.now() - refreshedAtMs > LIVE_INTERVAL_MS))
+  )
+    continue;
+  state.needsRefresh = false;
+  await refreshView();
   refreshedAtMs = performance.now();
 }

@@ -1,5 +1,7 @@
 // The canvas map: pan, zoom, hit testing and drawing. Farms and links are redrawn only when the view changes.
 
+import { formatFarm } from "./dom.js";
+import { attachGestures } from "./gestures.js";
 import { CORRUPT_RING, createSprite } from "./symbols.js";
 
 const CLICK_TOLERANCE_PX = 4;
@@ -25,30 +27,12 @@ export class MeshMap {
     new ResizeObserver(() => (this.#isFitted ? this.fitView() : this.#setView({ ...this.view }))).observe(
       canvas,
     );
-    let drag = null;
-    canvas.onpointerdown = (event) => {
-      canvas.setPointerCapture(event.pointerId);
-      drag = { x: event.offsetX, y: event.offsetY, view: this.view, hasMoved: false };
-    };
-    canvas.onpointermove = ({ offsetX: x, offsetY: y }) => {
-      const node = drag ? null : this.findNode(x, y);
-      canvas.style.cursor = node === null ? "" : "pointer";
-      onHover(node, x, y);
-      if (drag && (drag.hasMoved ||= Math.hypot(x - drag.x, y - drag.y) > CLICK_TOLERANCE_PX)) {
-        this.#setView({ scale: drag.view.scale, x: drag.view.x + x - drag.x, y: drag.view.y + y - drag.y });
-      }
-    };
-    canvas.onpointerup = (event) => {
-      if (drag && !drag.hasMoved) onSelect(this.findNode(event.offsetX, event.offsetY));
-      drag = null;
-    };
-    canvas.onpointercancel = () => (drag = null);
-    canvas.onpointerleave = () => onHover(null);
-    const handleWheel = (event) => {
-      event.preventDefault();
-      this.zoomView(Math.exp(-event.deltaY / 400), event.offsetX, event.offsetY);
-    };
-    canvas.addEventListener("wheel", handleWheel, { passive: false });
+    attachGestures(canvas, {
+      onTap: (x, y) => onSelect(this.findNode(x, y)),
+      onHover: (position) => (position ? onHover(this.findNode(...position), ...position) : onHover(null)),
+      onPan: (x, y) => this.#setView({ scale: this.view.scale, x: this.view.x + x, y: this.view.y + y }),
+      onZoom: (factor, x, y) => this.zoomView(factor, x, y),
+    });
   }
 
   #getFittedScale() {
@@ -100,6 +84,13 @@ export class MeshMap {
     const scale = 40 / this.geometry.spacing;
     if (!this.#isFitted || this.view.scale < scale / 2)
       this.#centerView(this.geometry.positions[node], Math.max(scale, this.view.scale));
+  }
+
+  revealFarm({ x, y, count }) {
+    const scale =
+      Math.min(this.canvas.clientWidth, this.canvas.clientHeight) /
+      (2 * Math.sqrt(count) * this.geometry.spacing);
+    this.#centerView([x, y], Math.max(scale, this.#getFittedScale()));
   }
 
   getScreenPosition(node) {
@@ -259,10 +250,7 @@ export class MeshMap {
     }
     Object.assign(context, { font: "600 12px system-ui, sans-serif", fillStyle: "#3e4d42" });
     for (const farm of farms.filter(({ count }) => Math.sqrt(count) * spacing * scale > 110)) {
-      drawText(/^\d+$/.test(farm.name) ? `Farm ${farm.name}` : farm.name, [
-        farm.x * scale + x,
-        farm.y * scale + y,
-      ]);
+      drawText(farm.name && formatFarm(farm.name), [farm.x * scale + x, farm.y * scale + y]);
     }
   }
 }

@@ -1,9 +1,32 @@
-// The side panel: stage progress, quota, device lists and the selected device.
+// The side panel: water, the on-time history, the farms and the devices to check.
 
-import { createElement, formatName, formatNumber, getElement, renderIfChanged } from "./dom.js";
-import { STATES } from "./symbols.js";
+import {
+  createButton,
+  createChips,
+  createElement,
+  createTableRow,
+  formatCount,
+  formatFarm,
+  formatName,
+  formatQuantity,
+  formatTime,
+  getElement,
+  renderIfChanged,
+} from "./dom.js";
 
 const MAX_LISTED_COUNT = 200;
+
+/** The key in a snapshot and the title of each list of devices. */
+export const DEVICE_LISTS = [
+  ["missing", "Missing: the round waits for them"],
+  ["excluded", "Excluded: sent corrupt data"],
+  ["partial", "Held back: may not use their result"],
+  ["absent", "Absent: did not answer"],
+  ["no_reading", "No valid reading"],
+  ["stale", "Stale sensor"],
+  ["suspended", "Suspended"],
+  ["stopped", "Stopped by the test"],
+];
 
 const createRow = (left, right) =>
   createElement(
@@ -18,158 +41,114 @@ const createBar = (fraction) =>
     { className: "bar" },
     createElement("div", { style: { width: `${100 * Math.min(1, fraction)}%` } }),
   );
-const createButton = (text, onclick) => createElement("button", { onclick }, text);
-const createChips = (buttons, className = "") =>
-  createElement("div", { className: `chips ${className}` }, ...buttons);
-const createTable = (rows) =>
-  createElement(
-    "table",
-    {},
-    ...rows.map((cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)))),
-  );
 
 export class Panel {
   #lists = new Map();
 
-  /** `onSelect(node)` selects a device or, with null, none. `onFault(command)` injects a fault. */
-  constructor(mesh, onSelect, onFault) {
-    Object.assign(this, { mesh, onSelect, onFault });
-    getElement("lists").replaceChildren();
-  }
-
-  #createDeviceButton(node) {
-    return createButton(this.mesh.devices[node].name, () => this.onSelect(node));
+  /** `onSelect` takes `{ node }` or `{ farm }`. */
+  constructor(mesh, onSelect) {
+    Object.assign(this, { mesh, onSelect, waterUnit: mesh.stages[mesh.allocation_stage]?.unit });
   }
 
   renderSnapshot(snapshot) {
     const { mesh } = this;
-    getElement("round").textContent = snapshot.round === null ? "no round yet" : `round ${snapshot.round}`;
-    const progress = snapshot.stages.map(({ settled_count, reason }) => [settled_count, reason]);
-    renderIfChanged(getElement("stages"), [mesh.stage_names, mesh.devices.length, progress], () =>
-      progress.flatMap(([count, reason], index) => {
-        const name = formatName(mesh.stage_names[index]);
-        if (mesh.observer !== null)
-          return [createRow(name, count ? "settled" : formatName(reason ?? "unknown")), createBar(count)];
-        const text = `${formatNumber(count, 9)} of ${formatNumber(mesh.devices.length, 9)} settled`;
-        return [createRow(name, text), createBar(count / mesh.devices.length)];
-      }),
-    );
-    this.#renderQuota(snapshot.quota);
-    this.#renderList("Excluded", snapshot.excluded, true);
-    this.#renderList("Missing", snapshot.missing, true);
-    this.#renderList("Absent", snapshot.absent, true);
-    if (mesh.observer === null) this.#renderList("Stopped", snapshot.stopped, true);
-    this.#renderList(
-      "Partial",
-      snapshot.states.flatMap((state, node) => (state === "partial" ? [node] : [])),
-      false,
-    );
-    this.#renderList("Weak: fewer than 3 neighbors", mesh.sparse, false);
-    this.#renderList("Weak: not provably 3-robust", mesh.weak, false);
+    this.#renderRound(snapshot);
+    this.#renderHistory(snapshot.history);
+    this.#renderFarms(snapshot.farms);
+    for (const [key, title] of DEVICE_LISTS) {
+      if (key !== "stopped" || mesh.is_replay || mesh.can_inject_faults)
+        this.#renderList(key, title, snapshot[key]);
+    }
+    this.#renderList("sparse", "Fewer than 3 radio neighbors", mesh.sparse);
+    this.#renderList("weak", "Too few links to outvote a faulty neighbor", mesh.weak);
   }
 
-  #renderQuota(quota) {
-    getElement("quota").hidden = quota === null;
-    if (quota === null) return;
-    const fraction = quota.limit > 0 ? quota.used / quota.limit : 0;
-    const scope = this.mesh.observer === null ? "allocated to settled devices" : "allocated to this device";
-    renderIfChanged(getElement("quota"), quota, () => [
-      createElement(
-        "h2",
-        {},
-        "Quota used",
-        createElement("span", {}, `${quota.name} = ${formatNumber(quota.limit, 7)}`),
+  #renderRound({ round, note, stages, quota: { used, limit } }) {
+    const { mesh, waterUnit } = this;
+    getElement("round").textContent = round
+      ? `${round.is_binding ? "scheduled" : "extra"} round at ${formatTime(round.time_s, mesh.is_replay)}`
+      : "none yet";
+    getElement("note").textContent =
+      note ?? (round?.is_binding === false ? "Valves act only on scheduled rounds." : "");
+    const counts = stages.map((stage) => stage.settled_count);
+    renderIfChanged(getElement("stages"), counts, () =>
+      counts.flatMap((count, index) =>
+        count === null
+          ? []
+          : [
+              createRow(
+                formatName(mesh.stages[index].name),
+                `${formatCount(count)} of ${formatCount(mesh.devices.length)} final`,
+              ),
+            ],
       ),
-      createRow(`${formatNumber(quota.used, 7)} ${scope}`, `${(100 * fraction).toFixed(1)}%`),
-      createBar(fraction),
+    );
+    const fraction = limit > 0 ? used / limit : 0;
+    const text = `${formatQuantity(used, waterUnit, 6)} released of ${formatQuantity(limit, waterUnit, 6)}`;
+    renderIfChanged(getElement("quota"), [used, limit], () =>
+      used === null || limit === null
+        ? []
+        : [createRow(createElement("b", {}, text), `${(100 * fraction).toFixed(1)}%`), createBar(fraction)],
+    );
+  }
+
+  #renderHistory(history) {
+    const { deadline_s, is_replay } = this.mesh;
+    const getClassName = (durationS) =>
+      durationS === null ? "unknown" : durationS <= deadline_s ? "on-time" : "late";
+    const onTimeCount = history.filter((cycle) => getClassName(cycle.duration_s) === "on-time").length;
+    getElement("on-time").textContent = `${onTimeCount} of ${history.length} within ${deadline_s} s`;
+    const createColumn = ({ start_s, duration_s }) => {
+      const title = `${formatTime(start_s, is_replay)}: ${duration_s === null ? "no result known" : `took ${duration_s.toFixed(1)} s`}`;
+      const style = { height: `${Math.min(100, (50 * (duration_s ?? Infinity)) / deadline_s)}%` };
+      return createElement("div", {
+        className: getClassName(duration_s),
+        role: "img",
+        title,
+        ariaLabel: title,
+        style,
+      });
+    };
+    renderIfChanged(
+      getElement("history"),
+      history.map(({ start_s, duration_s }) => [start_s, duration_s?.toFixed(1)]),
+      () => history.map(createColumn),
+    );
+  }
+
+  #renderFarms(farms) {
+    const hasWater = this.waterUnit !== undefined;
+    const createCount = (count) =>
+      createElement("span", { className: count > 0 ? "alert" : "muted" }, formatCount(count));
+    const createFarmRow = ({ name, water, fault_count, stale_count }) =>
+      createTableRow([
+        createButton(formatFarm(name), () => this.onSelect({ farm: name })),
+        ...(hasWater ? [formatQuantity(water, this.waterUnit, 4)] : []),
+        createCount(fault_count),
+        createCount(stale_count),
+      ]);
+    const countFaults = (farm) => farm.fault_count + farm.stale_count;
+    const compareFarms = (first, second) =>
+      countFaults(second) - countFaults(first) ||
+      first.name.localeCompare(second.name, "en", { numeric: true });
+    renderIfChanged(getElement("farms"), farms, () => [
+      createTableRow(["Farm", ...(hasWater ? ["Water"] : []), "To check", "Stale sensors"], "th"),
+      ...farms.toSorted(compareFarms).map(createFarmRow),
     ]);
   }
 
-  #renderList(title, nodes, isOpen) {
-    if (!this.#lists.has(title)) {
-      this.#lists.set(title, getElement("lists").appendChild(createElement("details", { open: isOpen })));
-    }
-    renderIfChanged(this.#lists.get(title), nodes, () => {
-      const buttons = nodes.slice(0, MAX_LISTED_COUNT).map((node) => this.#createDeviceButton(node));
+  /** `nodes` is null if the list is unknown. */
+  #renderList(key, title, nodes) {
+    if (!this.#lists.has(key))
+      this.#lists.set(key, getElement("lists").appendChild(createElement("details", { id: `list-${key}` })));
+    renderIfChanged(this.#lists.get(key), nodes, () => {
+      const summary = createElement("summary", {}, title, createElement("b", {}, formatCount(nodes?.length)));
+      if (!nodes?.length) return [summary];
+      const buttons = nodes
+        .slice(0, MAX_LISTED_COUNT)
+        .map((node) => createButton(this.mesh.devices[node].name, () => this.onSelect({ node })));
       if (nodes.length > MAX_LISTED_COUNT) buttons.push(`and ${nodes.length - MAX_LISTED_COUNT} more`);
-      const summary = createElement(
-        "summary",
-        {},
-        title,
-        createElement("b", {}, formatNumber(nodes.length, 9)),
-      );
-      return [summary, nodes.length ? createChips(buttons) : null];
+      return [summary, createChips(buttons)];
     });
-  }
-
-  renderDevice(node, detail, neighbors, snapshot) {
-    const section = getElement("device");
-    section.hidden = node === null;
-    if (node === null) return;
-    const { name, group } = this.mesh.devices[node];
-    const cutNeighbors = snapshot.cut_links.filter((link) => link.includes(node)).flat();
-    const [isStopped, isCorrupt] = [snapshot.stopped, snapshot.corrupt].map((nodes) => nodes.includes(node));
-    renderIfChanged(section, [node, name, detail, cutNeighbors, isStopped, isCorrupt], () => {
-      const { label, color } = STATES[detail.state];
-      const badge = createElement("span", { className: "badge", style: { background: color } }, label);
-      const close = createElement(
-        "button",
-        { className: "close", ariaLabel: "Close", onclick: () => this.onSelect(null) },
-        "×",
-      );
-      const fields = detail.input.map(
-        (value, index) => `${this.mesh.input_names[index]}\u00a0${formatNumber(value, 6)}`,
-      );
-      const remedy =
-        detail.remedy && createElement("p", {}, createElement("b", {}, "What to do: "), detail.remedy);
-      return [
-        createElement(
-          "div",
-          { className: "row" },
-          createElement("h3", {}, "Device ", createElement("bdi", {}, name), badge),
-          close,
-        ),
-        group
-          ? createElement("div", { className: "muted" }, "Farm: ", createElement("bdi", {}, group))
-          : null,
-        createElement(
-          "div",
-          { className: "explanation" },
-          createElement("p", {}, detail.cause),
-          remedy || null,
-        ),
-        createTable(
-          detail.answers.map(({ stage, reason, value }) => [
-            formatName(stage),
-            formatName(reason ?? "settled"),
-            formatNumber(value, 6),
-          ]),
-        ),
-        fields.length ? createElement("p", { className: "muted" }, `Input: ${fields.join(", ")}`) : null,
-        createElement("h2", {}, "Neighbors"),
-        createChips(neighbors.map((neighbor) => this.#createDeviceButton(neighbor))),
-        ...(this.mesh.can_inject_faults
-          ? this.#createFaultControls(node, neighbors, cutNeighbors, isStopped, isCorrupt)
-          : []),
-      ];
-    });
-  }
-
-  #createFaultControls(node, neighbors, cutNeighbors, isStopped, isCorrupt) {
-    const getName = (other) => this.mesh.devices[other].name;
-    const createControl = (text, action, extra = {}) =>
-      createButton(text, () => this.onFault({ action, device: getName(node), ...extra }));
-    const createLinkControl = (other) => {
-      const [verb, action] = cutNeighbors.includes(other) ? ["Restore", "restore_link"] : ["Cut", "cut_link"];
-      return createControl(`${verb} link to ${getName(other)}`, action, { neighbor: getName(other) });
-    };
-    const controls = [
-      isStopped ? createControl("Restart", "restart") : createControl("Kill", "kill"),
-      isCorrupt ? createControl("Repair", "repair") : createControl("Corrupt", "corrupt"),
-    ];
-    return [
-      createElement("h2", {}, "Inject a fault"),
-      createChips([...controls, ...neighbors.map(createLinkControl)], "faults"),
-    ];
   }
 }

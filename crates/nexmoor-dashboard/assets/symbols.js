@@ -1,15 +1,18 @@
 // The colors and shapes of devices. Each state has its own shape too, for readers who cannot tell the colors apart.
 
 export const STATES = {
-  unknown: { label: "Not known here", color: "#a9b3b3", shape: "circle", size: 0.7 },
-  counted: { label: "Accounted for", color: "#7dbfae", shape: "circle", size: 0.8 },
-  running: { label: "Computing", color: "#7fa6cf", shape: "circle", size: 0.8 },
-  settled: { label: "Settled", color: "#17957f", shape: "circle", size: 1 },
-  partial: { label: "Partial", color: "#e08a00", shape: "triangle", size: 1.25 },
-  absent: { label: "Absent", color: "#6b5ca5", shape: "ring", size: 1.4 },
-  missing: { label: "Missing", color: "#a63fb8", shape: "square", size: 1.3 },
-  excluded: { label: "Excluded", color: "#c62f3e", shape: "diamond", size: 1.6 },
-  stopped: { label: "Stopped", color: "#1d2a2e", shape: "cross", size: 1.4 },
+  unknown: { title: "Unknown", color: "#a9b3b3", shape: "circle", size: 0.7 },
+  counted: { title: "Took part", color: "#7dbfae", shape: "circle", size: 0.8 },
+  running: { title: "Computing", color: "#7fa6cf", shape: "circle", size: 0.8 },
+  settled: { title: "Finished", color: "#17957f", shape: "circle", size: 1 },
+  partial: { title: "Held back", color: "#e08a00", shape: "triangle", size: 1.25 },
+  no_value: { title: "No value", color: "#a9b3b3", shape: "circle", size: 0.7 },
+  no_reading: { title: "No valid reading", color: "#a35a1c", shape: "inverted_triangle", size: 1.4 },
+  suspended: { title: "Suspended", color: "#5d6d71", shape: "bar", size: 1.4 },
+  absent: { title: "Absent", color: "#6b5ca5", shape: "ring", size: 1.4 },
+  missing: { title: "Missing", color: "#a63fb8", shape: "square", size: 1.3 },
+  excluded: { title: "Excluded", color: "#c62f3e", shape: "diamond", size: 1.6 },
+  stopped: { title: "Stopped", color: "#1d2a2e", shape: "cross", size: 1.4 },
 };
 
 /** The ring around a device that the testbed has corrupted, or that the attached agent suspects. */
@@ -36,6 +39,17 @@ const POLYGONS = {
     [0, -1.1],
     [1, 0.75],
     [-1, 0.75],
+  ],
+  inverted_triangle: [
+    [0, 1.1],
+    [1, -0.75],
+    [-1, -0.75],
+  ],
+  bar: [
+    [-1, -0.35],
+    [1, -0.35],
+    [1, 0.35],
+    [-1, 0.35],
   ],
   square: [
     [-0.8, -0.8],

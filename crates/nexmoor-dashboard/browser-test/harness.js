@@ -11,7 +11,7 @@ import { chromium } from "playwright-core";
 
 const { CHROMIUM, NEXMOOR, SCREENSHOT_DIRECTORY } = process.env;
 
-export const runCommand = (...args) => execFileSync(NEXMOOR, args, { encoding: "utf8" });
+export const runCommand = (...args) => execFileSync(NEXMOOR, args, { encoding: "utf8", stdio: "pipe" });
 
 export function createDirectory(context) {
   const directory = mkdtempSync(join(tmpdir(), "nexmoor-browser-test-"));
@@ -19,30 +19,29 @@ export function createDirectory(context) {
   return directory;
 }
 
-/** Starts a command that runs until the test ends, and returns its first JSON document and a function to stop it. */
+/** Starts a command that runs until the test ends, and returns its first JSON document and functions to signal it. */
 export async function startCommand(context, ...args) {
   const child = spawn(NEXMOOR, ["--json", ...args], { stdio: ["ignore", "pipe", "inherit"] });
   const exit = once(child, "exit");
-  const stopCommand = () => (child.kill("SIGINT"), exit);
+  const stopCommand = () => (child.kill("SIGCONT"), child.kill("SIGINT"), exit);
   context.after(stopCommand);
   const [line] = await once(createInterface(child.stdout), "line");
-  return { ...JSON.parse(line), stopCommand };
+  return { ...JSON.parse(line), stopCommand, sendSignal: (signal) => child.kill(signal) };
 }
 
 /** Opens `url`. The test fails on a script error, or on a request to any other origin. */
-export async function openPage(context, url) {
+export async function openPage(context, url, options = {}) {
   const browser = await chromium.launch({ executablePath: CHROMIUM });
-  const page = await browser.newPage({ viewport: { width: 1440, height: 860 } });
+  const page = await browser.newPage({ viewport: { width: 1440, height: 860 }, ...options });
   const failures = [];
   context.after(async () => {
     await browser.close();
     assert.deepEqual(failures, []);
   });
-  page.setDefaultTimeout(120_000);
+  page.setDefaultTimeout(60_000);
   page.on("pageerror", (error) => failures.push(error.message));
   page.on("request", (request) => request.url().startsWith(url) || failures.push(request.url()));
   await page.goto(url);
-  await page.locator("#legend span").first().waitFor();
   return page;
 }
 
@@ -57,7 +56,20 @@ export async function saveScreenshot(page, name) {
 }
 
 export async function findDevice(page, name) {
+  await page.locator("#legend span").first().waitFor();
   await page.locator("#search-name").fill(name);
   await page.keyboard.press("Enter");
-  await page.locator("#device h3 bdi").getByText(name, { exact: true }).waitFor();
+  await page.locator("#card h3 bdi").getByText(name, { exact: true }).waitFor();
 }
+
+export const fetchJson = async (url) => (await fetch(url)).json();
+
+/** Waits until the panel's list `key` holds exactly the devices `names`. */
+export const waitForList = (page, key, names) =>
+  page.waitForFunction(
+    ([key, expected]) =>
+      document.querySelector(`#list-${key} b`)?.textContent === String(expected.length) &&
+      String([...document.querySelectorAll(`#list-${key} button`)].map((button) => button.textContent)) ===
+        String(expected),
+    [key, names],
+  );

@@ -1,132 +1,143 @@
-//! What the page loads once: the devices, links and stages of one manifest.
+//! What the page loads once: the devices, farms, links and stages of one manifest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use nexmoor_agent::DeviceName;
-use nexmoor_agent::types::MeshReport;
-use nexmoor_core::manifest::{Device, Link, Workflow, Zone};
+use nexmoor_core::manifest::{Device, ManifestError, Setting, Workflow, Zone};
 use nexmoor_core::robustness::find_robust_nodes;
 use nexmoor_core::{Manifest, Mesh, NodeId};
+use nexmoor_ledger::find_allocation_stage;
+use nexmoor_plan::Deployment;
 use nexmoor_plan::files::DeviceIndex;
-use nexmoor_plan::{Deployment, RADIO_PROFILES};
-use serde::Serialize;
+use serde_json::{Value, json};
 
-#[derive(Serialize)]
-pub(crate) struct DeviceLayout {
-    pub name: String,
-    group: String,
-    position: [f32; 2],
-}
+const MAX_NAMED_DEVICE_COUNT: usize = 5;
+/// The unit that the end of a field's or stage's name stands for.
+const UNITS: [(&str, &str); 4] = [("_m3", "m³"), ("_mm", "mm"), ("_m", "m"), ("groundwater", "m")];
 
-#[derive(Default, Serialize)]
 pub(crate) struct Layout {
+    pub mesh: Arc<Mesh>,
     pub title: String,
-    pub manifest_version: u32,
-    pub devices: Vec<DeviceLayout>,
-    pub links: Vec<[NodeId; 2]>,
-    pub stage_names: Vec<String>,
-    pub input_names: Vec<String>,
-    /// The devices with fewer than 3 neighbors.
-    sparse: Vec<NodeId>,
-    /// The devices in no provably 3-robust region.
-    weak: Vec<NodeId>,
-    /// The one device whose view this is, if it is not the whole mesh's.
+    /// The devices of each farm.
+    pub farms: BTreeMap<String, Vec<NodeId>>,
+    /// The device that the dashboard is attached to.
     pub observer: Option<NodeId>,
     pub can_inject_faults: bool,
-    /// The first and last time of a replay.
-    pub replay_interval_s: Option<[f64; 2]>,
-    /// The stage whose values share a quota.
-    #[serde(skip)]
-    pub allocation_stage: Option<usize>,
-    #[serde(skip)]
-    pub parameter_names: Vec<String>,
-    #[serde(skip)]
-    index: DeviceIndex,
+    /// Whether times count from the start of a run, and not from the Unix epoch.
+    pub is_replay: bool,
+    pub index: DeviceIndex,
+}
+
+fn find_unit(name: &str) -> &'static str {
+    UNITS.iter().find(|(suffix, _)| name.ends_with(suffix)).map_or("", |(_, unit)| unit)
 }
 
 impl Layout {
-    pub fn from_deployment(deployment: &Deployment) -> Self {
-        let workflow = &deployment.workflow;
-        let devices = deployment.devices.iter().map(|device| DeviceLayout {
-            name: device.name.clone(),
-            group: device.group.clone(),
-            position: device.position,
-        });
-        let layout = Self {
-            manifest_version: 1,
-            devices: devices.collect(),
-            links: deployment.links.iter().map(|link| link.nodes).collect(),
-            stage_names: workflow.stages.iter().map(|stage| stage.name.clone()).collect(),
-            input_names: workflow.inputs.iter().map(|field| field.name.clone()).collect(),
-            parameter_names: workflow.parameters.iter().map(|field| field.name.clone()).collect(),
-            allocation_stage: workflow.stages.iter().position(|stage| stage.processor == "allocation"),
-            index: deployment.index_devices(),
-            ..Self::default()
-        };
-        layout.add_weak_devices()
-    }
-
-    pub fn from_report(MeshReport { manifest_version, devices, links, workflow }: MeshReport) -> Self {
-        let index = DeviceIndex::new(devices.iter().map(|device| device.name.0.as_str()));
-        let devices = devices.into_iter().map(|device| DeviceLayout {
-            name: device.name.0,
-            group: device.group,
-            position: [device.x_m, device.y_m],
-        });
-        let links = links.iter().filter_map(|link| {
-            Some([index.get_node(&link.devices[0].0)?, index.get_node(&link.devices[1].0)?])
-        });
-        let layout = Self {
-            manifest_version,
-            devices: devices.collect(),
-            links: links.collect(),
-            allocation_stage: workflow.stages.iter().position(|stage| stage.processor == "allocation"),
-            stage_names: workflow.stages.into_iter().map(|stage| stage.name).collect(),
-            input_names: workflow.inputs.into_iter().map(|field| field.name).collect(),
-            parameter_names: workflow.parameters.into_iter().map(|field| field.name).collect(),
+    pub fn new(mesh: Arc<Mesh>, title: &str) -> Self {
+        let (devices, mut farms) = (&mesh.get_manifest().devices, BTreeMap::<_, Vec<_>>::new());
+        mesh.get_nodes()
+            .zip(devices)
+            .for_each(|(node, device)| farms.entry(device.group.to_string()).or_default().push(node));
+        let index = DeviceIndex::new(devices.iter().map(|device| device.name.as_str()));
+        Self {
+            mesh,
+            title: title.into(),
+            farms,
+            observer: None,
+            can_inject_faults: false,
+            is_replay: false,
             index,
-            ..Self::default()
-        };
-        layout.add_weak_devices()
+        }
     }
 
-    /// Runs the agents' own 3-robustness test, on a manifest that holds only the links.
-    fn add_weak_devices(mut self) -> Self {
-        let (name, group, position, address, signing_key, link_key, input_maximums) = Default::default();
+    /// Uses a manifest with one zone and no keys, since a map needs no plan.
+    pub fn from_deployment(deployment: &Deployment, title: &str) -> Result<Self, ManifestError> {
+        let devices = deployment.devices.iter().map(|device| {
+            let (name, group) = (device.name.as_str().into(), device.group.as_str().into());
+            let (address, signing_key, link_key, input_maximums) = Default::default();
+            Device { name, group, position: device.position, address, signing_key, link_key, input_maximums }
+        });
+        let members = (0..deployment.devices.len() as u32).map(NodeId).collect();
         let manifest = Manifest {
             version: 1,
             operator_key: [0; 32],
             delegation: Default::default(),
             lineage: Default::default(),
-            radio: RADIO_PROFILES[0].1,
-            devices: vec![
-                Device { name, group, position, address, signing_key, link_key, input_maximums };
-                self.devices.len()
-            ],
-            links: self.links.iter().map(|nodes| Link { nodes: *nodes, loss: 0.0, delay_ms: 0.0 }).collect(),
-            zones: vec![Zone {
-                children: Vec::new(),
-                members: self.get_nodes().collect(),
-                site: vec![NodeId(0)],
-            }],
-            workflow: Workflow::default(),
+            radio: deployment.radio,
+            devices: devices.collect(),
+            links: deployment.links.clone(),
+            zones: vec![Zone { children: Vec::new(), members, site: vec![NodeId(0)] }],
+            workflow: deployment.workflow.clone(),
         };
-        if let Ok(mesh) = Mesh::new(manifest) {
-            let is_robust = find_robust_nodes(&mesh, &[]);
-            self.weak = mesh.get_nodes().filter(|node| !is_robust[node.to_index()]).collect();
-            self.sparse = mesh.get_nodes().filter(|node| mesh.get_neighbors(*node).len() < 3).collect();
+        Ok(Self::new(Arc::new(Mesh::new(manifest)?), title))
+    }
+
+    pub fn get_workflow(&self) -> &Workflow {
+        &self.mesh.get_manifest().workflow
+    }
+
+    fn get_quota_setting(&self) -> Option<&Setting> {
+        self.get_workflow().stages[find_allocation_stage(self.get_workflow())?].settings.get("quota")
+    }
+
+    /// Returns the quota in a round with the values `parameters`.
+    pub fn find_quota(&self, parameters: &[Option<f64>]) -> Option<f64> {
+        match self.get_quota_setting()? {
+            Setting::Number(quota) => Some(*quota),
+            Setting::Text(name) => *parameters
+                .get(self.get_workflow().parameters.iter().position(|field| field.name == *name)?)?,
+            _ => None,
         }
-        self
-    }
-
-    pub fn get_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (0..self.devices.len() as u32).map(NodeId)
-    }
-
-    pub fn find_node(&self, name: &DeviceName) -> Option<NodeId> {
-        self.index.get_node(&name.0)
     }
 
     /// Returns the nodes of the known `names`.
     pub fn find_nodes(&self, names: &[DeviceName]) -> Vec<NodeId> {
-        names.iter().filter_map(|name| self.find_node(name)).collect()
+        names.iter().filter_map(|name| self.index.get_node(&name.0)).collect()
+    }
+
+    /// Names the first few of `nodes`.
+    pub fn format_names(&self, nodes: &[NodeId]) -> String {
+        let names =
+            nodes.iter().take(MAX_NAMED_DEVICE_COUNT).map(|node| DeviceName::from_node(&self.mesh, *node).0);
+        let names = Vec::from_iter(names).join(", ");
+        match nodes.len().saturating_sub(MAX_NAMED_DEVICE_COUNT) {
+            0 => names,
+            other_count => format!("{names} and {other_count} more"),
+        }
+    }
+
+    pub fn build_document(&self) -> Value {
+        let (mesh, manifest, workflow) = (&self.mesh, self.mesh.get_manifest(), self.get_workflow());
+        let (is_robust, allocation_stage) = (find_robust_nodes(mesh, &[]), find_allocation_stage(workflow));
+        let stages = workflow.stages.iter().enumerate().map(|(index, stage)| {
+            let unit = match self.get_quota_setting() {
+                Some(Setting::Text(quota_name)) if allocation_stage == Some(index) => find_unit(quota_name),
+                _ => find_unit(&stage.name),
+            };
+            json!({ "name": stage.name, "unit": unit })
+        });
+        let inputs =
+            workflow.inputs.iter().map(|field| json!({ "name": field.name, "unit": find_unit(&field.name) }));
+        let devices = manifest
+            .devices
+            .iter()
+            .map(|device| json!({ "name": device.name, "group": device.group, "position": device.position }));
+        json!({
+            "title": self.title,
+            "manifest_version": manifest.version,
+            "devices": Vec::from_iter(devices),
+            "links": Vec::from_iter(manifest.links.iter().map(|link| link.nodes)),
+            "inputs": Vec::from_iter(inputs),
+            "stages": Vec::from_iter(stages),
+            "allocation_stage": allocation_stage,
+            "period_s": workflow.policy.period.as_secs_f64(),
+            "deadline_s": workflow.policy.deadline.as_secs_f64(),
+            "sparse": Vec::from_iter(mesh.get_nodes().filter(|node| mesh.get_neighbors(*node).len() < 3)),
+            "weak": Vec::from_iter(mesh.get_nodes().filter(|node| !is_robust[node.to_index()])),
+            "observer": self.observer,
+            "can_inject_faults": self.can_inject_faults,
+            "is_replay": self.is_replay,
+        })
     }
 }

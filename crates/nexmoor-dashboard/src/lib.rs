@@ -3,11 +3,12 @@
 //! A [`Source`] yields an observation of the mesh, from which the server derives what the page shows. The page's
 //! files are compiled in, so it works offline.
 
+mod detail;
 mod layout;
 mod observation;
 mod server;
+mod snapshot;
 mod sources;
-mod timeline;
 
 use std::net::SocketAddr;
 
@@ -27,6 +28,15 @@ pub enum DashboardError {
     Bind { address: SocketAddr, cause: std::io::Error },
     #[error("{0}")]
     InvalidRequest(String),
+    #[error("the history is not of this scenario: {0}")]
+    ForeignHistory(String),
+    /// The source may recover.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error(transparent)]
+    Ledger(#[from] nexmoor_ledger::LedgerError),
+    #[error(transparent)]
+    Manifest(#[from] nexmoor_core::manifest::ManifestError),
     #[error(transparent)]
     Agent(#[from] nexmoor_agent::ClientError),
     #[error(transparent)]

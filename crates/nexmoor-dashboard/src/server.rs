@@ -9,20 +9,30 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use nexmoor_agent::{ClientError, DeviceName};
 use nexmoor_core::NodeId;
-use nexmoor_testbed::cluster::{ClusterError, ClusterHandle, FaultCommand};
+use nexmoor_testbed::cluster::{ClusterError, FaultCommand};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
+use crate::detail::build_detail;
+use crate::snapshot::build_snapshot;
+use crate::sources::LiveCluster;
 use crate::{DashboardError, Source};
 
+const MAX_TIME_S: f64 = 1e11;
 const MAX_BODY_BYTES: usize = 4096;
 /// The page loads nothing from elsewhere, runs no inline script and cannot be framed.
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
-const ASSETS: [(&str, &str, &str); 9] = [
+const ASSETS: [(&str, &str, &str); 14] = [
+    ("/api.js", "text/javascript", include_str!("../assets/api.js")),
+    ("/cards.js", "text/javascript", include_str!("../assets/cards.js")),
+    ("/clock.js", "text/javascript", include_str!("../assets/clock.js")),
+    ("/gestures.js", "text/javascript", include_str!("../assets/gestures.js")),
+    ("/search.js", "text/javascript", include_str!("../assets/search.js")),
     ("/", "text/html", include_str!("../assets/index.html")),
     ("/style.css", "text/css", include_str!("../assets/style.css")),
     ("/dom.js", "text/javascript", include_str!("../assets/dom.js")),
@@ -41,7 +51,7 @@ pub struct Dashboard {
 }
 
 impl Dashboard {
-    /// Checks that `source` responds, and serves it on a background thread. Port 0 chooses a free port.
+    /// Serves `source` on a background thread, even while its agent is down. Port 0 chooses a free port.
     pub fn start(source: Source, address: SocketAddr) -> Result<Self, DashboardError> {
         if !address.ip().is_loopback() {
             return Err(DashboardError::NotLoopback(address));
@@ -50,7 +60,11 @@ impl Dashboard {
         let listener = runtime
             .block_on(TcpListener::bind(address))
             .map_err(|cause| DashboardError::Bind { address, cause })?;
-        runtime.block_on(source.observe_mesh(None))?;
+        match runtime.block_on(source.observe_mesh(None)) {
+            Ok(_)
+            | Err(DashboardError::Unavailable(_) | DashboardError::Agent(ClientError::NoReply { .. })) => {}
+            Err(error) => return Err(error),
+        }
         let address = listener.local_addr()?;
         runtime.spawn(axum::serve(listener, build_router(source)).into_future());
         Ok(Self { address, _runtime: runtime })
@@ -68,6 +82,7 @@ fn build_router(source: Source) -> Router {
         .route("/api/snapshot", get(get_snapshot))
         .route("/api/devices/{index}", get(get_detail))
         .route("/api/processes", get(list_processes))
+        .route("/api/rounds", post(start_round))
         .route("/api/faults", post(inject_fault));
     for (path, media_type, content) in ASSETS {
         let headers = [
@@ -87,66 +102,94 @@ impl IntoResponse for DashboardError {
             Self::InvalidRequest(_) | Self::Cluster(ClusterError::Invalid(_)) => {
                 (StatusCode::BAD_REQUEST, "invalid_request")
             }
+            Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             Self::Agent(_) => (StatusCode::BAD_GATEWAY, "agent_unavailable"),
             _ => (StatusCode::INTERNAL_SERVER_ERROR, "internal"),
         };
-        (status, Json(json!({ "error": self.to_string(), "code": code }))).into_response()
+        let message = match self {
+            Self::Agent(ClientError::NoReply { address, .. }) => {
+                format!("The agent at {address} does not answer.")
+            }
+            error => error.to_string(),
+        };
+        (status, Json(json!({ "error": message, "code": code }))).into_response()
     }
 }
 
 type Reply = Result<Json<Value>, DashboardError>;
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct TimeQuery {
     time_s: Option<f64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EmptyQuery {}
+
+type QueryResult<T> = Result<Query<T>, QueryRejection>;
+
+fn read_time(query: QueryResult<TimeQuery>) -> Result<Option<f64>, DashboardError> {
+    match query.map_err(reject_request)?.time_s {
+        Some(time_s) if !(0.0..=MAX_TIME_S).contains(&time_s) => {
+            Err(reject_request(format!("time_s is {time_s}; it must be from 0 to {MAX_TIME_S}")))
+        }
+        time_s => Ok(time_s),
+    }
 }
 
 fn reject_request(cause: impl ToString) -> DashboardError {
     DashboardError::InvalidRequest(cause.to_string())
 }
 
-fn get_cluster(source: &Source) -> Result<&ClusterHandle, DashboardError> {
+fn get_cluster(source: &Source) -> Result<&LiveCluster, DashboardError> {
     source.get_cluster().ok_or_else(|| reject_request("this dashboard only observes; it has no test cluster"))
 }
 
-async fn get_layout(State(source): State<Arc<Source>>) -> Reply {
-    Ok(Json(json!(*source.observe_mesh(None).await?.0)))
+async fn get_layout(State(source): State<Arc<Source>>, query: QueryResult<TimeQuery>) -> Reply {
+    Ok(Json(source.observe_mesh(read_time(query)?).await?.0.build_document()))
 }
 
-async fn get_snapshot(
-    State(source): State<Arc<Source>>,
-    query: Result<Query<TimeQuery>, QueryRejection>,
-) -> Reply {
-    let (layout, observation) = source.observe_mesh(query.map_err(reject_request)?.time_s).await?;
-    Ok(Json(observation.build_snapshot(&layout)))
+async fn get_snapshot(State(source): State<Arc<Source>>, query: QueryResult<TimeQuery>) -> Reply {
+    let (layout, observation) = source.observe_mesh(read_time(query)?).await?;
+    Ok(Json(build_snapshot(&layout, &observation)))
 }
 
 async fn get_detail(
     State(source): State<Arc<Source>>,
     index: Result<Path<u32>, PathRejection>,
-    query: Result<Query<TimeQuery>, QueryRejection>,
+    query: QueryResult<TimeQuery>,
 ) -> Reply {
     let node = NodeId(index.map_err(reject_request)?.0);
-    let (layout, observation) = source.observe_mesh(query.map_err(reject_request)?.time_s).await?;
-    if node.to_index() >= layout.devices.len() {
-        return Err(reject_request(format!(
-            "the device index is {}; it must be below {}",
-            node.0,
-            layout.devices.len()
-        )));
+    let (layout, observation) = source.observe_mesh(read_time(query)?).await?;
+    if !layout.mesh.has_node(node) {
+        let node_count = layout.mesh.get_node_count();
+        return Err(reject_request(format!("the device index is {}; it must be below {node_count}", node.0)));
     }
-    Ok(Json(observation.build_detail(&layout, node)))
+    Ok(Json(build_detail(&layout, &observation, node)))
 }
 
-async fn list_processes(State(source): State<Arc<Source>>) -> Reply {
-    Ok(Json(json!({ "devices": get_cluster(&source)?.list_devices() })))
+async fn list_processes(State(source): State<Arc<Source>>, query: QueryResult<EmptyQuery>) -> Reply {
+    query.map_err(reject_request)?;
+    Ok(Json(json!({ "devices": get_cluster(&source)?.handle.list_devices() })))
+}
+
+async fn start_round(State(source): State<Arc<Source>>, query: QueryResult<EmptyQuery>) -> Reply {
+    query.map_err(reject_request)?;
+    let cluster = get_cluster(&source)?;
+    Ok(Json(
+        json!({ "device": DeviceName::from_node(cluster.handle.get_mesh(), cluster.start_round().await?) }),
+    ))
 }
 
 async fn inject_fault(
     State(source): State<Arc<Source>>,
+    query: QueryResult<EmptyQuery>,
     command: Result<Json<FaultCommand>, JsonRejection>,
 ) -> Reply {
-    let cluster = get_cluster(&source)?;
+    query.map_err(reject_request)?;
+    let cluster = &get_cluster(&source)?.handle;
     let Json(command) = command.map_err(|rejection| reject_request(rejection.body_text()))?;
     cluster.apply_command(&command)?;
     Ok(Json(json!({ "applied": command, "time_s": cluster.get_time_s() })))

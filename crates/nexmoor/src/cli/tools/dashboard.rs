@@ -1,4 +1,4 @@
-//! `nexmoor dashboard`: serves the map of one agent's view, or of a history.
+//! `nexmoor dashboard`: serves the map of a mesh, from an agent, a ledger or a history.
 
 use std::io::{self, IsTerminal};
 use std::net::SocketAddr;
@@ -38,6 +38,9 @@ pub(super) struct Arguments {
     scenario: Option<PathBuf>,
     /// The run's history, or one for each of its machines
     histories: Vec<PathBuf>,
+    /// Show a file that `nexmoor record` writes or wrote
+    #[arg(long, value_name = "FILE", conflicts_with = "scenario")]
+    ledger: Option<PathBuf>,
     #[command(flatten)]
     input: InputArguments,
     #[command(flatten)]
@@ -47,12 +50,13 @@ pub(super) struct Arguments {
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let source = match &arguments.scenario {
-        Some(directory) => {
+    let source = match (&arguments.scenario, &arguments.ledger) {
+        (Some(directory), _) => {
             let scenario = arguments.input.read_scenario_or_deployment(directory)?;
-            Source::from_history(&scenario, read_histories(&scenario.deployment, &arguments.histories)?)
+            Source::from_history(&scenario, read_histories(&scenario.deployment, &arguments.histories)?)?
         }
-        None => Source::from_agent(arguments.connection.build_client()?),
+        (None, Some(path)) => Source::from_ledger(path)?,
+        (None, None) => Source::from_agent(arguments.connection.build_client()?, context.registry.clone())?,
     };
     let dashboard = arguments.listen.start_dashboard(source, true)?;
     let (url, interruption) = (dashboard.get_url(), Interruption::register_handlers()?);

@@ -79,8 +79,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         ..ClusterOptions::new(std::env::current_exe()?, context.registry.clone())
     };
     let mut cluster = Cluster::start(&scenario, options)?;
-    let start_dashboard =
-        || arguments.listen.start_dashboard(Source::from_cluster(&scenario, cluster.clone())?, true);
+    let start_dashboard = || arguments.listen.start_dashboard(Source::from_cluster(cluster.clone())?, true);
     let dashboard = arguments.dashboard.then(start_dashboard).transpose()?;
     if let Some(dashboard) = &dashboard {
         eprintln!("The dashboard is at {}", dashboard.get_url());

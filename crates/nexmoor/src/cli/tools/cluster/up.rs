@@ -57,9 +57,8 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     let interruption = Interruption::register_handlers()?;
     eprintln!("starting {} agents", scenario.get_node_count());
     let mut cluster = Cluster::start(&scenario, options)?;
-    let dashboard = arguments
-        .listen
-        .start_dashboard(Source::from_cluster(&scenario, cluster.clone())?, arguments.dashboard)?;
+    let dashboard =
+        arguments.listen.start_dashboard(Source::from_cluster(cluster.clone())?, arguments.dashboard)?;
     // The generated readings come first, so that none replaces a submission of the user's.
     let has_initial_readings = arguments.directory.is_none() && !cluster.is_resumed();
     let mut history = cluster.open_history()?;

@@ -1,0 +1,181 @@
+// Drives the dashboard on real agents: as a test cluster's page, attached to one agent, and on a ledger.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import {
+  clickButton,
+  createDirectory,
+  fetchJson,
+  findDevice,
+  openPage,
+  runCommand,
+  saveScreenshot,
+  startCommand,
+  waitForList,
+  waitForText,
+} from "./harness.js";
+
+/** Starts a 4 x 4 grid with a fast radio. Device 0 is a corner, and the neighbors of device 10 are 6, 9, 11 and 14. */
+async function startGrid(context, periodS) {
+  const directory = createDirectory(context);
+  const options = `--nodes 16 --topology grid --cycles 1 --cycle-s ${periodS} --window-s 3 --radio wisun_ofdm_1200`;
+  runCommand("generate", "ideal", ...options.split(" "), "--out", directory);
+  return startCommand(context, "cluster", "up", directory);
+}
+
+const readOpacity = (page) =>
+  page.locator("aside").evaluate((panel) => Number(getComputedStyle(panel).opacity));
+
+test("a test cluster", async (context) => {
+  const cluster = await startGrid(context, 600);
+  const page = await openPage(context, cluster.dashboard_url);
+  await waitForText(page, "#stages", "groundwater16 of 16");
+  await waitForText(page, "#sentence", "This cycle is finished.");
+  await findDevice(page, "15");
+
+  await context.test("shows only the new round's figures after a device is cut off", async () => {
+    const previousQuota = await page.locator("#quota").textContent();
+    for (const neighbor of [11, 14]) await clickButton(page, `Cut link to ${neighbor}`);
+    await page.getByRole("button", { name: "Restore link to 14" }).waitFor();
+    await clickButton(page, "Run a round now");
+    await waitForList(page, "absent", [15]);
+    await waitForText(page, "#round", "extra round");
+    await waitForText(page, "#stages", "groundwater15 of 16");
+    await waitForText(page, "#card .water", "no figure");
+    assert.notEqual(await page.locator("#quota").textContent(), previousQuota);
+    await saveScreenshot(page, "cluster");
+    for (const neighbor of [11, 14]) await clickButton(page, `Restore link to ${neighbor}`);
+  });
+
+  for (const [action, key, expected] of [
+    ["Corrupt", "excluded", [5]],
+    ["Repair", "excluded", []],
+    ["Kill", "absent", [5]],
+  ]) {
+    await context.test(`offers a countdown and a round after "${action}"`, async () => {
+      await findDevice(page, "5");
+      await clickButton(page, action);
+      await page.getByRole("button", { name: action, exact: true }).waitFor({ state: "detached" });
+      await waitForText(page, "#countdown", /Next scheduled round in \d+ min \d+ s/);
+      await clickButton(page, "Run a round now");
+      await waitForList(page, key, expected);
+    });
+  }
+});
+
+test("a dashboard that is attached to an agent", async (context) => {
+  const cluster = await startGrid(context, 8);
+  const agent = cluster.devices[0].api_address;
+  const injectFault = (action, ...devices) =>
+    devices.forEach((device) => runCommand("cluster", "fault", cluster.dashboard_url, action, device));
+  const observer = await startCommand(context, "dashboard", "--agent", agent);
+  const page = await openPage(context, observer.dashboard_url);
+
+  await context.test("shows another device's own water", async () => {
+    await waitForText(page, "#stages", "groundwater16 of 16");
+    await waitForText(page, "#quota", "100.0%");
+    const { value } = await (
+      await fetch(`http://${cluster.devices[13].api_address}/v1/answers/allocation/wait`, { method: "POST" })
+    ).json();
+    await findDevice(page, "13");
+    await waitForText(page, "#card .water", `Water: ${Number(value.toPrecision(5))} m³`);
+    assert.equal(await page.getByRole("button", { name: /Kill|Run a round/ }).count(), 0);
+  });
+
+  await context.test("lists a device whose reading was deleted", async () => {
+    runCommand("submit", "--agent", cluster.devices[3].api_address, "--delete");
+    await waitForList(page, "no_reading", [3]);
+  });
+
+  await context.test("says since when it is out of date while its server is suspended", async () => {
+    observer.sendSignal("SIGSTOP");
+    await waitForText(page, "#sentence", /^Out of date since .*\d\d:\d\d.*server does not answer/);
+    assert.ok((await readOpacity(page)) < 0.5);
+    assert.equal(await page.locator("#card .explanation").isVisible(), false);
+    observer.sendSignal("SIGCONT");
+    await waitForText(page, "#sentence", /^This cycle/);
+  });
+
+  await context.test(
+    "says so while its agent is down, and recovers even if it was loaded then",
+    async (context) => {
+      injectFault("kill", "0");
+      await waitForText(page, "#sentence", /^Out of date since .*The agent at [\d.:]+ does not answer\.$/);
+      assert.ok((await readOpacity(page)) < 0.5);
+      await saveScreenshot(page, "agent-down");
+      const latePage = await openPage(
+        context,
+        (await startCommand(context, "dashboard", "--agent", agent)).dashboard_url,
+      );
+      await waitForText(latePage, "#sentence", "does not answer. Trying again.");
+      injectFault("restart", "0");
+      for (const recoveredPage of [page, latePage])
+        await waitForText(recoveredPage, "#sentence", "This cycle is finished");
+      await waitForText(latePage, "#quota", "released");
+      assert.equal(await readOpacity(page), 1);
+    },
+  );
+
+  await context.test("says that its agent is out of contact, and claims no empty lists", async () => {
+    injectFault("kill", "1", "4");
+    await waitForText(page, "#sentence", "Device 0 is out of contact");
+    for (const key of ["missing", "absent", "partial"]) await waitForText(page, `#list-${key} b`, "unknown");
+    await waitForText(page, "#legend", /^Unknown16$/);
+    injectFault("restart", "1", "4");
+    await waitForList(page, "absent", []);
+  });
+
+  await context.test(
+    "lists the held-back neighbors of a corrupt device, and marks their values",
+    async () => {
+      injectFault("corrupt", "10");
+      await waitForList(page, "excluded", [10]);
+      await waitForList(page, "partial", [6, 9, 11, 14]);
+      await clickButton(page, "allocation");
+      await waitForText(page, "#legend", "Not final4");
+      await saveScreenshot(page, "agent");
+    },
+  );
+
+  await context.test("agrees with a ledger, whose slider shows earlier cycles", async (context) => {
+    const ledger = join(createDirectory(context), "ledger.sqlite");
+    await startCommand(context, "record", ledger, "--agent", cluster.devices[12].api_address);
+    const url = (await startCommand(context, "dashboard", "--ledger", ledger)).dashboard_url;
+    const ledgerPage = await openPage(context, url);
+    await waitForList(ledgerPage, "partial", [6, 9, 11, 14]);
+    await waitForText(ledgerPage, "#farms", await page.locator("#farms").textContent());
+    const { history } = await fetchJson(`${observer.dashboard_url}/api/snapshot`);
+    await ledgerPage.locator(`#time[min="${history[0].start_s}"]`).press("Home");
+    await waitForList(ledgerPage, "excluded", []);
+    await saveScreenshot(ledgerPage, "ledger");
+  });
+});
+
+test("names stay text, and a mesh without coordinates gets a layout", async (context) => {
+  const directory = createDirectory(context);
+  const [name, farm] = ["<img src=x onerror=alert(1)>", "</div><script>alert(2)</script> مزرعة"];
+  writeFileSync(join(directory, "nodes.csv"), `node_id,farm\nV-1,${farm}\n${name},${farm}\nV-3,北\n`);
+  writeFileSync(join(directory, "links.csv"), `node_a,node_b\nV-1,${name}\n${name},V-3\n`);
+  const workflow = [
+    "[[input]]",
+    'name = "level"',
+    "minimum = 0",
+    "maximum = 1",
+    "[[stage]]",
+    'name = "mean"',
+    'processor = "mean"',
+    'field = "level"',
+  ];
+  writeFileSync(join(directory, "workflow.toml"), workflow.join("\n"));
+  const page = await openPage(
+    context,
+    (await startCommand(context, "cluster", "up", directory)).dashboard_url,
+  );
+  await findDevice(page, name);
+  await waitForText(page, "#card", farm);
+  await waitForText(page, "#farms", farm);
+  assert.equal(await page.locator("body img, body script").count(), 0);
+  await saveScreenshot(page, "names");
+});

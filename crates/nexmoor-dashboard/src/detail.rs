@@ -1,0 +1,75 @@
+//! The card of one device: its values, why it is in its state, and what to do.
+
+use nexmoor_agent::explanation::explain_reason;
+use nexmoor_core::{NodeId, Reason};
+use nexmoor_ledger::is_input_stale;
+use serde_json::{Value, json};
+
+use crate::layout::Layout;
+use crate::observation::{Observation, State};
+
+const SENSOR_REMEDY: &str = "Check the sensor and the program that submits its readings.";
+
+/// `node` must be in range.
+pub(crate) fn build_detail(layout: &Layout, observation: &Observation, node: NodeId) -> Value {
+    let (device, state) = (&observation.devices[node.to_index()], observation.list_states()[node.to_index()]);
+    let (input, reason) = (device.input.clone().unwrap_or_default(), device.find_first_reason());
+    let (cause, remedy) = match state {
+        State::Unknown => ("Nothing current is known about this device.", ""),
+        State::Counted => {
+            ("This device took part in the latest round. Its figures have not been fetched yet.", "")
+        }
+        State::Settled => ("This device's result in the round shown is final.", ""),
+        State::Running | State::Partial => {
+            let explanation = explain_reason(reason.unwrap_or(Reason::InProgress));
+            (explanation.cause, explanation.remedy)
+        }
+        State::NoReading if input.age_s.is_some() => {
+            ("This device's last reading is no longer valid, so the round leaves it out.", SENSOR_REMEDY)
+        }
+        State::NoReading => {
+            ("This device has had no valid reading, so the round leaves it out.", SENSOR_REMEDY)
+        }
+        State::Absent => (
+            "This device did not answer. Its last reading counts, but the result may not have reached it.",
+            "Check its power and its radio.",
+        ),
+        State::Missing => {
+            ("The next round waits for this device.", explain_reason(Reason::MissingDevices).remedy)
+        }
+        State::Suspended => (
+            "This device is suspended, so its reading does not count.",
+            "Use `nexmoor resume` once it is back in service.",
+        ),
+        State::Excluded => {
+            ("This device was caught sending corrupt data.", explain_reason(Reason::NotCounted).remedy)
+        }
+        State::Stopped => ("This device's agent is killed or paused.", ""),
+    };
+    let (mut causes, mut remedies) = (vec![cause.to_owned()], vec![remedy]);
+    let excluded = observation.membership.iter().flat_map(|membership| &membership.excluded).copied();
+    let excluded_neighbors = Vec::from_iter(excluded.filter(|other| layout.mesh.are_neighbors(node, *other)));
+    if state == State::Partial && !excluded_neighbors.is_empty() {
+        causes.push(format!("Excluded neighbors: {}.", layout.format_names(&excluded_neighbors)));
+    }
+    if input.is_counted && input.age_s.is_some_and(|age_s| is_input_stale(layout.mesh.get_policy(), age_s)) {
+        causes.push("Its reading is stale, and still counts.".into());
+        remedies.push(SENSOR_REMEDY);
+    }
+    for problem in &device.problems {
+        causes.push(problem.explanation.clone());
+        remedies.extend(Some(problem.remedy.as_str()).filter(|remedy| !remedies.contains(remedy)));
+    }
+    let answers = device
+        .answers
+        .iter()
+        .map(|answer| json!({ "is_settled": answer.reason.is_none(), "value": answer.value }));
+    json!({
+        "state": state,
+        "cause": causes.join(" "),
+        "remedy": remedies.join(" ").trim(),
+        "answers": Vec::from_iter(answers),
+        "input": input.values,
+        "input_age_s": input.age_s,
+    })
+}

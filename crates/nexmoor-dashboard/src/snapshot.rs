@@ -1,0 +1,151 @@
+//! The document that the page polls: the cycle's status, and the figures of each device, each farm and the mesh.
+
+use std::time::Duration;
+
+use nexmoor_agent::explanation::explain_reason;
+use nexmoor_core::NodeId;
+use nexmoor_ledger::{find_allocation_stage, is_input_stale};
+use serde_json::{Value, json};
+
+use crate::layout::Layout;
+use crate::observation::{CycleResult, Delay, HISTORY_CYCLE_COUNT, Observation, State};
+
+/// Returns the cycle at `time_s`, and the seconds from the end of its input window.
+pub(crate) fn locate_cycle(layout: &Layout, time_s: f64) -> (u64, f64) {
+    let policy = layout.mesh.get_policy();
+    let (cycle, _) = policy.locate_cycle(Duration::try_from_secs_f64(time_s).unwrap_or_default());
+    (cycle, time_s - policy.get_window_end(cycle).as_secs_f64())
+}
+
+/// Returns a keyword and one sentence on whether the current cycle is finished.
+fn describe_cycle(layout: &Layout, observation: &Observation, states: &[State]) -> (&'static str, String) {
+    let (cycle, elapsed_s) = locate_cycle(layout, observation.time_s);
+    let has_previous_cycle = observation.cycles.contains_key(&cycle.saturating_sub(1));
+    match (&observation.delay, observation.cycles.get(&cycle)) {
+        (Delay::OutOfContact, _) => {
+            let name = layout.format_names(layout.observer.as_slice());
+            ("fault", format!("Device {name} is out of contact with the district, so the state of this cycle is unknown."))
+        }
+        (_, Some(CycleResult { failure: Some(reason), .. })) => {
+            ("fault", format!("This cycle ended without a full result. {}", explain_reason(*reason).cause))
+        }
+        (_, Some(_)) => match states.iter().filter(|state| state.needs_attention()).count() {
+            0 => ("finished", "This cycle is finished.".into()),
+            count => ("finished", format!("This cycle is finished, with {count} of {} devices to check.", states.len())),
+        },
+        (Delay::MissingDevices(nodes), _) => {
+            let names = if nodes.is_empty() { String::new() } else { format!(" ({})", layout.format_names(nodes)) };
+            ("fault", format!("This cycle is not finished: it waits for devices that cannot be reached{names}."))
+        }
+        (Delay::Recording, _) if !has_previous_cycle => {
+            ("fault", "The ledger lacks this cycle and the previous one, so the recorder or the mesh was not running.".into())
+        }
+        _ if elapsed_s < 0.0 => {
+            ("running", format!("This cycle is not finished: readings are collected for another {} s.", -elapsed_s.floor()))
+        }
+        (Delay::Recording, _) => ("running", "This cycle has not been recorded yet.".into()),
+        _ if elapsed_s <= layout.mesh.get_policy().deadline.as_secs_f64() => {
+            ("running", "This cycle is not finished: the devices are computing it.".into())
+        }
+        _ if observation.membership.is_none() => {
+            ("fault", "This cycle is not finished: no round has run, which takes a reading and two thirds of the devices.".into())
+        }
+        _ => ("fault", format!("This cycle is late: it has no result {elapsed_s:.0} s after the readings were due.")),
+    }
+}
+
+/// Lists the latest cycles from the first with a result on. The current one is listed once it has a duration.
+fn list_history(layout: &Layout, observation: &Observation) -> Vec<Value> {
+    let (policy, (current, _)) = (layout.mesh.get_policy(), locate_cycle(layout, observation.time_s));
+    let first = observation
+        .cycles
+        .keys()
+        .next()
+        .map_or(current, |first| current.saturating_sub(HISTORY_CYCLE_COUNT - 1).max(*first));
+    let build_entry = |cycle: u64| {
+        let duration_s = match observation.cycles.get(&cycle) {
+            Some(result) => Some(result.duration_s?),
+            None if cycle == current => return None,
+            None => None,
+        };
+        Some(
+            json!({ "start_s": (policy.get_window_end(cycle) - policy.input_window).as_secs_f64(), "duration_s": duration_s }),
+        )
+    };
+    (first..=current).filter_map(build_entry).collect()
+}
+
+pub(crate) fn build_snapshot(layout: &Layout, observation: &Observation) -> Value {
+    let (states, workflow, devices) =
+        (observation.list_states(), layout.get_workflow(), &observation.devices);
+    let (policy, all_nodes) = (&workflow.policy, Vec::from_iter(layout.mesh.get_nodes()));
+    let get_value =
+        |stage_index: usize, node: &NodeId| devices[node.to_index()].answers.get(stage_index)?.value;
+    let is_settled = |stage_index: usize, node: &NodeId| {
+        devices[node.to_index()].answers.get(stage_index).is_some_and(|answer| answer.reason.is_none())
+    };
+    let is_stale = |node: &&NodeId| {
+        let age_s = devices[node.to_index()].input.as_ref().and_then(|input| input.age_s);
+        age_s.is_some_and(|age_s| is_input_stale(policy, age_s))
+    };
+    let sum_water = |nodes: &[NodeId]| {
+        let stage_index = find_allocation_stage(workflow).filter(|_| observation.round.is_some())?;
+        let values = nodes
+            .iter()
+            .filter(|node| is_settled(stage_index, node))
+            .filter_map(|node| get_value(stage_index, node));
+        Some(values.fold(0.0, |sum, value| sum + value))
+    };
+    let build_stage = |index: usize| {
+        json!({
+            "settled_count": observation.round.map(|_| all_nodes.iter().filter(|node| is_settled(index, node)).count()),
+            "values": Vec::from_iter(all_nodes.iter().map(|node| get_value(index, node))),
+            "unsettled": Vec::from_iter(all_nodes.iter().filter(|node| get_value(index, node).is_some() && !is_settled(index, node))),
+        })
+    };
+    // A null count or list is unknown, which the page must not show as none.
+    let has_states = observation.membership.is_some();
+    let farms = layout.farms.iter().map(|(name, nodes)| {
+        json!({
+            "name": name,
+            "water": sum_water(nodes),
+            "fault_count": has_states.then(|| nodes.iter().filter(|node| states[node.to_index()].needs_attention()).count()),
+            "stale_count": observation.round.map(|_| nodes.iter().filter(is_stale).count()),
+        })
+    });
+    let list_nodes =
+        |state: State| Vec::from_iter(all_nodes.iter().filter(|node| states[node.to_index()] == state));
+    let (membership, (status, sentence)) =
+        (observation.membership.as_ref(), describe_cycle(layout, observation, &states));
+    let missing = match &observation.delay {
+        Delay::MissingDevices(nodes) => Some(&nodes[..]).filter(|nodes| !nodes.is_empty()),
+        _ => has_states.then_some(&[][..]),
+    };
+    let (_, elapsed_s) = locate_cycle(layout, observation.time_s);
+    json!({
+        "manifest_version": layout.mesh.get_manifest().version,
+        "time_s": observation.time_s,
+        "interval_s": observation.interval_s,
+        "cycle": { "status": status, "sentence": sentence },
+        "next_round_in_s": (-elapsed_s).rem_euclid(policy.period.as_secs_f64()),
+        "is_out_of_contact": observation.delay == Delay::OutOfContact,
+        "round": observation.round,
+        "note": observation.note,
+        "history": list_history(layout, observation),
+        "stages": Vec::from_iter((0..workflow.stages.len()).map(build_stage)),
+        "first_inputs": Vec::from_iter(devices.iter().map(|device| device.input.as_ref()?.values.first())),
+        "quota": { "limit": layout.find_quota(&observation.parameters), "used": sum_water(&all_nodes) },
+        "farms": Vec::from_iter(farms),
+        "excluded": membership.map(|membership| &membership.excluded),
+        "absent": membership.map(|membership| &membership.absent),
+        "suspended": membership.map(|membership| &membership.suspended),
+        "missing": missing,
+        "partial": has_states.then(|| list_nodes(State::Partial)),
+        "no_reading": observation.round.filter(|_| has_states).map(|_| list_nodes(State::NoReading)),
+        "stale": observation.round.map(|_| Vec::from_iter(all_nodes.iter().filter(is_stale))),
+        "stopped": observation.stopped,
+        "corrupt": observation.corrupt,
+        "cut_links": observation.cut_links,
+        "states": states,
+    })
+}

@@ -1,0 +1,150 @@
+//! Observes the mesh through one agent: the figures from a temporary ledger, and the lists from the agent's latest round.
+
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::time::Duration;
+
+use nexmoor_agent::Client;
+use nexmoor_agent::types::{AnswerReport, StatusReport};
+use nexmoor_core::Reason;
+use nexmoor_core::archive::RETENTION_TIME;
+use nexmoor_core::stage::Registry;
+use nexmoor_ledger::{
+    AgentSource, Ledger, LedgerError, POLL_INTERVAL, Recorder, RecorderEvent, list_weaknesses,
+};
+use tempfile::TempDir;
+
+use super::ledger::LedgerReader;
+use crate::DashboardError;
+use crate::layout::Layout;
+use crate::observation::{Delay, HISTORY_CYCLE_COUNT, Membership, Observation, is_stage_failure};
+
+/// Shorter than the page's timeout, so that the page can tell a silent agent from a silent server.
+const AGENT_TIMEOUT: Duration = Duration::from_secs(3);
+
+type RecorderError = Mutex<Option<String>>;
+
+pub(super) struct AttachedAgent {
+    client: Client,
+    reader: Mutex<LedgerReader>,
+    /// Why the recorder's latest poll failed. Dropping it stops the recorder.
+    recorder_error: Arc<RecorderError>,
+    _directory: TempDir,
+}
+
+/// Polls the agent once, and deletes the cycles that neither the history shows nor the recorder would fetch again.
+fn advance_recorder(
+    recorder: &mut Recorder,
+    source: &mut AgentSource,
+    registry: &Registry,
+) -> Result<(), LedgerError> {
+    let Some(RecorderEvent::Recorded(row)) = recorder.advance_recording(source, registry)? else {
+        return Ok(());
+    };
+    let period = recorder.get_ledger().read_manifest(row.manifest_version)?.mesh.get_policy().period;
+    recorder.get_ledger().delete_cycles(
+        row.start_unix_s - (RETENTION_TIME + period * HISTORY_CYCLE_COUNT as u32).as_secs_f64(),
+    )
+}
+
+fn run_recorder(
+    mut recorder: Recorder,
+    mut source: AgentSource,
+    registry: &Registry,
+    shared_error: &Weak<RecorderError>,
+) {
+    while let Some(shared_error) = shared_error.upgrade() {
+        let error = advance_recorder(&mut recorder, &mut source, registry).err();
+        // The page's own requests report a silent agent.
+        *shared_error.lock().unwrap_or_else(PoisonError::into_inner) =
+            error.filter(|error| !matches!(error, LedgerError::Agent(_))).map(|error| error.to_string());
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Applies the lists of the agent's latest round, which may be later than the round of the figures.
+fn apply_membership(layout: &Layout, answer: &AnswerReport, observation: &mut Observation) {
+    let [excluded, absent, suspended] =
+        [&answer.excluded, &answer.absent, &answer.suspended].map(|names| layout.find_nodes(names));
+    for (device, weakness) in
+        observation.devices.iter_mut().zip(list_weaknesses(&layout.mesh, &excluded, &suspended))
+    {
+        device.weakness = weakness;
+    }
+    observation.membership = Some(Membership { excluded, absent, suspended });
+}
+
+fn apply_status(
+    layout: &Layout,
+    status: StatusReport,
+    binding_answers: &[AnswerReport],
+    observation: &mut Observation,
+) {
+    let mut reasons = binding_answers.iter().filter_map(|answer| answer.reason);
+    if let Some(cycle) = binding_answers.first().and_then(|answer| answer.binding_cycle)
+        && reasons.clone().all(|reason| reason != Reason::InProgress)
+    {
+        let result = observation.cycles.entry(cycle).or_default();
+        result.failure = result.failure.or(reasons.find(is_stage_failure));
+        observation.note =
+            result.duration_s.is_none().then(|| "This cycle's figures are being fetched.".into());
+    }
+    for answer in status.answers.iter().take(1) {
+        if answer.records_digest.is_some() {
+            apply_membership(layout, answer, observation);
+        }
+        if answer.reason == Some(Reason::MissingDevices) {
+            observation.delay = Delay::MissingDevices(layout.find_nodes(&answer.missing));
+        }
+    }
+    if !status.is_in_contact {
+        (observation.delay, observation.membership) = (Delay::OutOfContact, None);
+    }
+    observation.corrupt = layout.find_nodes(&status.suspects);
+    if let Some(observer) = layout.observer {
+        let unresponsive = status.neighbors.iter().filter(|neighbor| !neighbor.is_responsive);
+        observation.cut_links = unresponsive
+            .filter_map(|neighbor| Some([observer, layout.index.get_node(&neighbor.device.0)?]))
+            .collect();
+        observation.devices[observer.to_index()].problems = status.problems;
+    }
+}
+
+impl AttachedAgent {
+    pub fn new(client: Client, registry: Registry) -> Result<Self, DashboardError> {
+        let directory = tempfile::Builder::new().prefix("nexmoor-dashboard-").tempdir()?;
+        let (path, recorder_error) = (directory.path().join("ledger.sqlite"), Arc::default());
+        let (recorder, source) =
+            (Recorder::new(Ledger::open_for_writing(&path)?), AgentSource::new(client.clone())?);
+        let shared_error = Arc::downgrade(&recorder_error);
+        std::thread::Builder::new()
+            .name("recorder".into())
+            .spawn(move || run_recorder(recorder, source, &registry, &shared_error))?;
+        Ok(Self {
+            client: client.with_timeout(AGENT_TIMEOUT),
+            reader: Mutex::new(LedgerReader::open(&path)?),
+            recorder_error,
+            _directory: directory,
+        })
+    }
+
+    pub async fn observe_mesh(&self) -> Result<(Arc<Layout>, Observation), DashboardError> {
+        let client = &self.client;
+        let (status, archive, binding) =
+            tokio::try_join!(client.get_status(), client.get_archive(), client.list_binding_answers())?;
+        if let Some(error) = &*self.recorder_error.lock().unwrap_or_else(PoisonError::into_inner) {
+            return Err(DashboardError::Unavailable(format!("The figures cannot be fetched: {error}.")));
+        }
+        let mut reader = self.reader.lock().unwrap_or_else(PoisonError::into_inner);
+        let layout = reader.read_layout(status.manifest_version, Some(&status.device.0)).map_err(
+            |error| match error {
+                LedgerError::UnknownManifest(_) => {
+                    DashboardError::Unavailable("The map is being loaded from the agent.".into())
+                }
+                error => error.into(),
+            },
+        )?;
+        let mut observation = reader.read_observation(&layout, archive.mesh_unix_s)?;
+        apply_status(&layout, status, &binding.answers, &mut observation);
+        Ok((layout, observation))
+    }
+}

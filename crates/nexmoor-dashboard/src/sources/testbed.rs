@@ -1,0 +1,211 @@
+//! Observes the testbed: a live cluster, or the history of a run.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, UNIX_EPOCH};
+
+use nexmoor_agent::ClientError;
+use nexmoor_agent::types::WaitOptions;
+use nexmoor_core::NodeId;
+use nexmoor_core::manifest::PathSearch;
+use nexmoor_testbed::cluster::{ClusterHandle, HistoryReader, ProcessState};
+use nexmoor_testbed::fault::{Fault, FaultKind, build_cut_predicate};
+use nexmoor_testbed::history::HistoryEvent;
+use nexmoor_testbed::scenario::Scenario;
+use tokio::sync::Mutex;
+
+use super::timeline::Timeline;
+use crate::DashboardError;
+use crate::layout::Layout;
+use crate::observation::{Delay, Observation, State};
+
+const CLUSTER_AGENT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Adds the corrupt devices and the cut links of an active `fault`.
+fn add_fault(observation: &mut Observation, layout: &Layout, fault: &Fault) {
+    match (&fault.kind, &fault.nodes[..]) {
+        (FaultKind::CorruptFirmware(_), nodes) => observation.corrupt.extend(nodes),
+        (FaultKind::OneWayLink, &[first, second]) => {
+            observation.cut_links.push([first.min(second), first.max(second)])
+        }
+        (FaultKind::Partition { sides, .. }, _) => {
+            let links = layout.mesh.get_manifest().links.iter().map(|link| link.nodes);
+            observation
+                .cut_links
+                .extend(links.filter(build_cut_predicate(sides, layout.mesh.get_node_count())));
+        }
+        _ => {}
+    }
+}
+
+/// Returns how `events` show that they are not a history of `scenario`.
+fn find_mismatch(scenario: &Scenario, events: &[HistoryEvent]) -> Option<String> {
+    let (devices, workflow) = (&scenario.deployment.devices, &scenario.deployment.workflow);
+    let (mut readings, mut is_named) = (vec![Vec::new(); devices.len()], vec![false; devices.len()]);
+    scenario.readings.iter().for_each(|reading| readings[reading.node.to_index()].push(&reading.values));
+    let has_failing_sensor = |node| {
+        scenario
+            .faults
+            .iter()
+            .any(|fault| matches!(fault.kind, FaultKind::FailingSensor(_)) && fault.nodes.contains(node))
+    };
+    let mut named_round = None;
+    for event in events {
+        match event {
+            HistoryEvent::Input(input)
+                if scenario.cycle_count > 0
+                    && !readings[input.node.to_index()].contains(&&input.input)
+                    && !has_failing_sensor(&input.node) =>
+            {
+                return Some(format!(
+                    "device {} submits an input at {:.1} s that is not among its readings",
+                    devices[input.node.to_index()].name,
+                    input.submit_s
+                ));
+            }
+            HistoryEvent::Parameter(parameter) => {
+                let name = &workflow.parameters[parameter.parameter_index].name;
+                if scenario.parameters.get(name).is_some_and(|values| !values.contains(&parameter.value)) {
+                    return Some(format!(
+                        "it sets {name} to {}, which the scenario never does",
+                        parameter.value
+                    ));
+                }
+            }
+            HistoryEvent::Answer(answer) => {
+                is_named[answer.node.to_index()] = true;
+                if answer.is_settled() && named_round.replace(answer.round) != Some(answer.round) {
+                    [&answer.absent, &answer.excluded, &answer.suspended]
+                        .iter()
+                        .flat_map(|nodes| nodes.iter())
+                        .for_each(|node| is_named[node.to_index()] = true);
+                }
+            }
+            _ => {}
+        }
+    }
+    // A settled round accounts for every device.
+    let index = named_round.and(is_named.iter().position(|is_named| !is_named))?;
+    Some(format!(
+        "it never names device {}; a run on several machines needs the history of each",
+        devices[index].name
+    ))
+}
+
+pub(super) struct Replay {
+    layout: Arc<Layout>,
+    timeline: Timeline,
+    faults: Vec<Fault>,
+}
+
+impl Replay {
+    pub fn new(scenario: &Scenario, events: Vec<HistoryEvent>) -> Result<Self, DashboardError> {
+        if let Some(mismatch) = find_mismatch(scenario, &events) {
+            return Err(DashboardError::ForeignHistory(mismatch));
+        }
+        let layout = Layout { is_replay: true, ..Layout::from_deployment(&scenario.deployment, "Replay")? };
+        let mut timeline = Timeline::new(&layout, true);
+        events.into_iter().for_each(|event| timeline.add_event(event));
+        Ok(Self { layout: Arc::new(layout), timeline, faults: scenario.faults.clone() })
+    }
+
+    pub fn observe_mesh(&self, time_s: Option<f64>) -> (Arc<Layout>, Observation) {
+        let end_s = self.timeline.end_s.ceil();
+        let time_s = time_s.unwrap_or(end_s);
+        let mut observation =
+            Observation { time_s, interval_s: Some([0.0, end_s]), ..Observation::default() };
+        for fault in self.faults.iter().filter(|fault| fault.is_active(time_s)) {
+            add_fault(&mut observation, &self.layout, fault);
+            if fault.kind.is_kill() || fault.kind == FaultKind::Pause {
+                observation.stopped.extend(&fault.nodes);
+            }
+        }
+        observation.stopped.sort();
+        observation.stopped.dedup();
+        self.timeline.observe_mesh(&self.layout, 0.0, &mut observation);
+        (self.layout.clone(), observation)
+    }
+}
+
+pub(crate) struct LiveCluster {
+    pub handle: ClusterHandle,
+    layout: Arc<Layout>,
+    history: Mutex<(HistoryReader, Timeline)>,
+    /// Spreads the requested rounds over the devices, since each may start only `rounds_per_device`.
+    round_count: AtomicUsize,
+}
+
+impl LiveCluster {
+    pub fn new(handle: ClusterHandle) -> Result<Self, DashboardError> {
+        let layout =
+            Layout { can_inject_faults: true, ..Layout::new(handle.get_mesh().clone(), "Test cluster") };
+        let history = Mutex::new((handle.open_history()?, Timeline::new(&layout, false)));
+        Ok(Self { handle, layout: Arc::new(layout), history, round_count: AtomicUsize::new(0) })
+    }
+
+    pub async fn observe_mesh(&self) -> Result<(Arc<Layout>, Observation), DashboardError> {
+        let (reader, timeline) = &mut *self.history.lock().await;
+        reader.read_new_events()?.into_iter().for_each(|event| timeline.add_event(event));
+        let (run_time_s, time_s) =
+            (self.handle.get_time_s(), UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
+        let stopped =
+            self.handle.list_devices().into_iter().filter(|device| device.state != ProcessState::Running);
+        let mut observation = Observation {
+            time_s,
+            stopped: stopped.map(|device| device.node).collect(),
+            ..Observation::default()
+        };
+        self.handle
+            .list_active_faults()
+            .iter()
+            .for_each(|fault| add_fault(&mut observation, &self.layout, fault));
+        // A history does not name the missing devices, but the agent that waits for them does.
+        if let Some(client) = timeline
+            .observe_mesh(&self.layout, time_s - run_time_s, &mut observation)
+            .and_then(|node| self.handle.get_client(node))
+            && let Ok(list) = client.with_timeout(CLUSTER_AGENT_TIMEOUT).list_answers().await
+            && let Some(answer) = list.answers.first()
+        {
+            observation.delay = Delay::MissingDevices(self.layout.find_nodes(&answer.missing));
+        }
+        Ok((self.layout.clone(), observation))
+    }
+
+    /// Asks for a round at a device that no fault affects, and returns that device.
+    pub async fn start_round(&self) -> Result<NodeId, DashboardError> {
+        let (layout, observation) = self.observe_mesh().await?;
+        let (states, mesh) = (observation.list_states(), &layout.mesh);
+        let is_faulty =
+            |node: &NodeId| observation.stopped.contains(node) || observation.corrupt.contains(node);
+        let is_cut = |link: [NodeId; 2]| {
+            observation.cut_links.iter().any(|cut| cut.iter().all(|end| link.contains(end)))
+        };
+        let find_component = |source: NodeId| {
+            let search = PathSearch::new(mesh, [(source, 0)], |neighbor| {
+                (!is_faulty(&neighbor.node)
+                    && !is_cut(mesh.get_manifest().links[neighbor.link_index as usize].nodes))
+                .then_some(1)
+            });
+            Vec::from_iter(search.map(|(node, _)| node))
+        };
+        let mut components = mesh.get_nodes().filter(|node| !is_faulty(node)).map(find_component);
+        let component = components.find(|nodes| 2 * nodes.len() > mesh.get_node_count()).unwrap_or_default();
+        let candidates = component
+            .into_iter()
+            .filter(|node| !matches!(states[node.to_index()], State::Excluded | State::Suspended));
+        let mut clients = candidates.filter_map(|node| Some((node, self.handle.get_client(node)?))).cycle();
+        let Some((node, client)) =
+            clients.nth(self.round_count.fetch_add(1, Ordering::Relaxed) % mesh.get_node_count())
+        else {
+            return Err(DashboardError::Unavailable(
+                "No round can run, since most devices are stopped or cut off.".into(),
+            ));
+        };
+        // The round continues after the wait has timed out.
+        let options = WaitOptions { timeout_s: 0.0, fresh: true, min_round: 0 };
+        match client.wait_for_answer(&layout.get_workflow().stages[0].name, options).await {
+            Err(ClientError::Refused { report, .. }) if report.code == "wait_timeout" => Ok(node),
+            result => Ok(result.map(|_| node)?),
+        }
+    }
+}
