@@ -20,7 +20,7 @@ import {
 /** Starts a 4 x 4 grid with a fast radio. Device 0 is a corner, and the neighbors of device 10 are 6, 9, 11 and 14. */
 async function startGrid(context, periodS) {
   const directory = createDirectory(context);
-  const options = `--nodes 16 --topology grid --cycles 1 --cycle-s ${periodS} --window-s 3 --radio wisun_ofdm_1200`;
+  const options = `--nodes 16 --topology grid --cycles 1 --cycle-s ${periodS} --input-window-s 3 --radio wisun_ofdm_1200`;
   runCommand("generate", "ideal", ...options.split(" "), "--out", directory);
   return startCommand(context, "cluster", "up", directory);
 }

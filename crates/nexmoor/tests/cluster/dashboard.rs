@@ -1,9 +1,7 @@
 //! The dashboard's server. The page itself has a browser test in the dashboard's crate.
 
-use nexmoor::Reason;
-use nexmoor::agent::explanation::explain_reason;
 use nexmoor::testbed::fault::FaultKind;
-use nexmoor::testbed::simulator::Simulation;
+use nexmoor::testbed::simulator::{Simulation, WARM_UP_S};
 use nexmoor_dashboard::{Dashboard, Source};
 use serde_json::json;
 
@@ -15,29 +13,26 @@ const JSON_HEADER: &str = "content-type: application/json";
 
 #[test]
 fn a_replay_shows_the_state_at_any_time() {
-    let scenario = build_scenario(300.0).add_fault(FaultKind::Crash, [8], 0.0, 100.0);
+    let scenario = build_scenario(300.0).add_fault(FaultKind::Crash, [8], -WARM_UP_S, 100.0);
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
     simulation.run_to_end();
-    let source = Source::from_history(&scenario, simulation.take_history());
+    let source = Source::from_history(&scenario, simulation.take_history()).unwrap();
     let dashboard = Dashboard::start(source, "127.0.0.1:0".parse().unwrap()).unwrap();
     let url = &dashboard.get_url();
     assert_eq!(get_json(url, "/api/mesh")["sparse"], json!([0, 2, 6, 8]));
 
     let snapshot = get_json(url, "/api/snapshot?time_s=99");
-    assert_eq!((&snapshot["missing"], &snapshot["states"][0]), (&json!([8]), &json!("partial")));
-    let (detail, expected) =
-        (get_json(url, "/api/devices/0?time_s=99"), explain_reason(Reason::MissingDevices));
-    assert_eq!(
-        (&detail["cause"], &detail["remedy"]),
-        (&json!(format!("{} Missing: 8.", expected.cause)), &json!(expected.remedy))
-    );
+    assert_eq!((&snapshot["absent"], &snapshot["states"][0]), (&json!([8]), &json!("settled")));
+    assert_eq!(snapshot["cycle"]["sentence"], "This cycle is finished, with 1 of 9 devices to check.");
 
     let snapshot = get_json(url, "/api/snapshot?time_s=299");
     assert_eq!(snapshot["states"], json!(vec!["settled"; 9]));
     assert!(
         (snapshot["quota"]["used"].as_f64().unwrap() / scenario.parameters["quota_m3"][0] - 1.0).abs() < 1e-6
     );
-    assert_eq!(send_request(url, "GET /api/devices/9", &[], "").0, 400);
+    for path in ["devices/9", "snapshot?time_s=NaN"] {
+        assert_eq!(send_request(url, &format!("GET /api/{path}"), &[], "").0, 400, "{path}");
+    }
     assert_eq!(
         send_request(url, "POST /api/faults", &[JSON_HEADER], r#"{"action":"kill","device":0}"#).0,
         400
@@ -55,6 +50,17 @@ fn only_its_own_page_and_local_programs_may_inject_faults() {
         assert_eq!(send_request(url, "POST /api/faults", &[JSON_HEADER, header], body).0, 403, "{header}");
     }
     assert_eq!(send_request(url, "POST /api/faults", &["content-type: text/plain"], body).0, 400);
+    for route in [
+        "GET /api/mesh",
+        "GET /api/snapshot",
+        "GET /api/devices/0",
+        "GET /api/processes",
+        "POST /api/rounds",
+        "POST /api/faults",
+    ] {
+        let (status, reply) = send_request(url, &format!("{route}?time=1"), &[JSON_HEADER], body);
+        assert!(status == 400 && reply["error"].as_str().unwrap().contains("`time`"), "{route}: {reply}");
+    }
     assert_eq!(get_json(url, "/api/snapshot")["stopped"], json!([]));
     let own_page = [JSON_HEADER, &format!("origin: {url}"), "sec-fetch-site: same-origin"];
     assert_eq!(send_request(url, "POST /api/faults", &own_page, body).0, 200);

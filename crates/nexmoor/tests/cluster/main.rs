@@ -3,5 +3,6 @@
 mod contract;
 mod dashboard;
 mod harness;
+mod ledger;
 mod run;
 mod up;

@@ -1,0 +1,37 @@
+//! `nexmoor record`, `export` and `verify` on real agents. The ledger's crate tests faults in the simulator.
+
+use nexmoor::testbed::generate::write_scenario;
+use serde_json::Value;
+
+use crate::harness::{
+    Background, assert_error, build_scenario, get_json, run_command, send_request, wait_until,
+};
+
+#[test]
+fn a_recorded_cycle_holds_the_binding_answer_of_another_device_and_verifies() {
+    let directory = tempfile::tempdir().unwrap();
+    write_scenario(&build_scenario(3.0), directory.path(), true).unwrap();
+    let mut launcher = Background::spawn(&["cluster", "up", directory.path().to_str().unwrap()]);
+    let cluster = launcher.read_result();
+    let [agent, other_agent] = [0, 4].map(|index| cluster["devices"][index]["api_address"].as_str().unwrap());
+    let ledger = &format!("{}/ledger.sqlite", directory.path().display());
+    assert_error(run_command(&["export", ledger]), "cannot open the ledger");
+    let recorder = Background::spawn(&["record", ledger, "--agent", agent]);
+    let min_cycle = get_json(agent, "/v1/archive")["finished_cycle"].as_u64().unwrap() + 2;
+    let (_, answer) = send_request(
+        other_agent,
+        &format!("POST /v1/binding/allocation/wait?min_cycle={min_cycle}"),
+        &[],
+        "",
+    );
+    wait_until("the export holds the binding answer", || {
+        let text = String::from_utf8(run_command(&["export", ledger, "--device", "4"]).stdout).unwrap();
+        let line = text.lines().find(|line| line.starts_with(&format!("{},", answer["binding_cycle"])));
+        line.is_some_and(|line| line.split(',').nth_back(1).unwrap().parse().ok() == answer["value"].as_f64())
+    });
+    drop(recorder);
+    let manifest = format!("{}/manifest.bin", cluster["work_directory"].as_str().unwrap());
+    let output = run_command(&["--json", "verify", ledger, "--manifest", &manifest]);
+    assert!(output.status.success(), "{output:?}");
+    assert!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["valid_cycle_count"].as_u64() > Some(0));
+}
