@@ -57,6 +57,7 @@ pub(crate) struct Runtime {
     /// When to flood a new configuration, and the index of the neighbor that it came from.
     pub configuration_flood: Option<(Instant, Option<usize>)>,
     signer: RequestSigner,
+    sent_decisions: Vec<((NodeId, Round), Instant)>,
     /// Votes that wait for the store to make a revision durable.
     delayed_votes: Vec<(u64, NodeId, Digest)>,
 }
@@ -69,6 +70,7 @@ impl Runtime {
             operator_values: Order::collect_values(&environment.mesh, &store.get_state().device.orders),
             configuration_flood: None,
             signer: RequestSigner::default(),
+            sent_decisions: Vec::new(),
             delayed_votes: Vec::new(),
             environment,
             store,
@@ -163,9 +165,16 @@ impl Runtime {
         self.send_reply(recipient, &Item::Confirmation(confirmation));
     }
 
-    /// Sends the decisions that a lagging device needs.
+    /// Sends a lagging device the latest decision, unless that is still on its way. Configurations spread by themselves.
     pub fn send_decisions(&mut self, recipient: NodeId) {
-        self.get_chain().list_items().iter().for_each(|item| self.send_reply(recipient, item));
+        let (now, key) = (self.environment.now, (recipient, self.get_next_round()));
+        self.sent_decisions.retain(|(_, time)| now < *time + self.environment.timing.get_local_timeout());
+        if let Some(decision) = self.get_chain().get_latest_decision().cloned()
+            && self.sent_decisions.iter().all(|(other, _)| *other != key)
+        {
+            self.sent_decisions.push((key, now));
+            self.send_reply(recipient, &Item::Decision(decision));
+        }
     }
 
     /// Signs a statement that is a pure function of certified values.
@@ -207,12 +216,10 @@ impl Runtime {
         topic: Topic,
         id: Digest,
         build_body: impl FnOnce() -> RequestBody,
-        complete: impl FnOnce(Item, &Chain) -> Publication,
+        complete: impl FnOnce(Item) -> Publication,
     ) -> &mut Slot {
-        let Self { environment, transport, signer, store, .. } = self;
-        let chain = &store.get_state().member.chain;
-        transport
-            .publish_topic(topic, id, || complete(signer.sign_request(environment, id, build_body()), chain))
+        let Self { environment, transport, signer, .. } = self;
+        transport.publish_topic(topic, id, || complete(signer.sign_request(environment, id, build_body())))
     }
 
     /// Asks the members of `threshold` to sign `statement`, and returns it once enough have. `build` returns the
@@ -222,12 +229,12 @@ impl Runtime {
         topic: Topic,
         threshold: Threshold,
         statement: &T,
-        build: impl FnOnce(&Chain) -> (RequestBody, Vec<Item>),
+        build: impl FnOnce() -> (RequestBody, Vec<Item>),
     ) -> Option<Certified<T>> {
-        let Self { environment, transport, signer, store, .. } = self;
+        let Self { environment, transport, signer, .. } = self;
         let id = statement.get_digest(&environment.mesh);
         let slot = transport.publish_topic(topic, id, || {
-            let (body, prerequisites) = build(&store.get_state().member.chain);
+            let (body, prerequisites) = build();
             let publication = Publication::new(
                 Audience::Committee,
                 threshold.members.clone(),

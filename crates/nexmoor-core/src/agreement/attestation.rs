@@ -30,8 +30,8 @@ pub(crate) fn poll_attestation(
     };
     let threshold = Threshold::for_quorum(&runtime.get_configuration().council);
     let topic = Topic::Attestation(attestation.nonces.to_prefix());
-    runtime.poll_certificate(topic, threshold, &attestation, |chain| {
-        (RequestBody::Attest(attestation.clone()), chain.list_items())
+    runtime.poll_certificate(topic, threshold, &attestation, || {
+        (RequestBody::Attest(attestation.clone()), Vec::new())
     })
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::environment::Environment;
 use crate::manifest::{Committee, Configuration};
-use crate::wire::{Ballot, Certificate, Certified, Item, Proposal, Threshold};
+use crate::wire::{Ballot, Certificate, Certified, Proposal, Threshold};
 use crate::{Mesh, Round};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,11 +67,6 @@ impl Chain {
     /// Returns the decisions with a configuration, ascending.
     pub fn list_configuration_decisions(&self) -> impl Iterator<Item = Arc<Certificate<Ballot>>> {
         self.links.iter().map(|link| link.decision.clone())
-    }
-
-    /// Returns the latest decision as an item. Configurations spread by themselves.
-    pub fn list_items(&self) -> Vec<Item> {
-        self.get_latest_decision().cloned().map(Item::Decision).into_iter().collect()
     }
 
     /// Returns the verified decision, and the council that signed it.

@@ -2,6 +2,7 @@
 
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use super::acceptor::{MAX_VIEW_STEP, verify_lock};
 use crate::runtime::Runtime;
@@ -101,12 +102,12 @@ impl Proposer {
         let (threshold, proposal) =
             (Threshold::for_quorum(&configuration.council), justification.get_proposal().clone());
         let ballot = Ballot { is_commit: false, view, proposal };
-        let lock = runtime.poll_certificate(Topic::Prepare, threshold.clone(), &ballot, |chain| {
-            (RequestBody::Prepare { view, justification: justification.clone() }, chain.list_items())
+        let lock = runtime.poll_certificate(Topic::Prepare, threshold.clone(), &ballot, || {
+            (RequestBody::Prepare { view, justification: justification.clone() }, Vec::new())
         })?;
         self.candidate = Some(Justification::Locked(lock.to_certificate()));
-        runtime.poll_certificate(Topic::Commit, threshold, &Ballot { is_commit: true, ..ballot }, |chain| {
-            (RequestBody::Commit(lock.to_certificate()), chain.list_items())
+        runtime.poll_certificate(Topic::Commit, threshold, &Ballot { is_commit: true, ..ballot }, || {
+            (RequestBody::Commit(lock.to_certificate()), Vec::new())
         })
     }
 }

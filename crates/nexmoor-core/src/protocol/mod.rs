@@ -115,8 +115,16 @@ impl Protocol {
         let environment = &mut self.runtime.environment;
         if !matches!(&arrival.item, Item::Request(signed) if arrival.source != environment.node && !environment.verify_value(signed))
         {
-            self.inbox.push_arrival(environment.now, arrival);
             environment.request_pass();
+            let round = match &arrival.item {
+                Item::Request(signed) => signed.content.body.get_round(),
+                Item::Summary(summary) => Some(summary.content.collection.round),
+                _ => None,
+            };
+            if round.is_some_and(|round| round > self.runtime.get_next_round()) {
+                self.runtime.send_reply(arrival.source, &Item::FetchDecision);
+            }
+            self.inbox.push_arrival(self.runtime.environment.now, arrival);
         }
     }
 
@@ -140,6 +148,7 @@ impl Protocol {
                 pending.is_reported = header.is_reported;
                 return verdict;
             }
+            Item::FetchDecision => runtime.send_decisions(arrival.source),
             Item::Vote(vote) => runtime.transport.handle_vote(
                 &runtime.environment,
                 vote,

@@ -217,8 +217,7 @@ impl Roles {
                 Topic::Start,
                 Digest::compute("start", &(round, nonce)),
                 || RequestBody::Start { round, nonce },
-                |item, chain| Publication {
-                    prerequisites: chain.list_items(),
+                |item| Publication {
                     response_time: timeout / 2,
                     ..Publication::new(Audience::Any, proposers, item)
                 },

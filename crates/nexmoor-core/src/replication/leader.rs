@@ -11,7 +11,6 @@ use super::replica::{
 };
 use super::summary::{compute_summary, is_complete};
 use super::{Entry, Table};
-use crate::agreement::Chain;
 use crate::crypto::Digest;
 use crate::manifest::Term;
 use crate::runtime::{RequestHeader, Runtime};
@@ -194,11 +193,11 @@ impl Leader {
             return;
         }
         let receipt = build_receipt(&runtime.get_member_state().table, round, &nodes);
-        let build_request = |chain: &Chain| {
+        let build_request = || {
             let has_new_input = self.batch.values().any(|is_new| *is_new);
             let request =
                 TableRequest::Write { round, nodes: nodes.iter().copied().collect(), has_new_input };
-            (RequestBody::Table(region, request), chain.list_items())
+            (RequestBody::Table(region, request), Vec::new())
         };
         if let Some(receipt) = runtime.poll_certificate(
             Topic::Write(region),
@@ -222,7 +221,7 @@ impl Leader {
             let (topic, request) =
                 (Topic::Handover(region, term.get_id()), TableRequest::HandOver { handover, earlier });
             self.table_topics.push(topic);
-            let build_request = |_: &Chain| (RequestBody::Table(region, request), Vec::new());
+            let build_request = || (RequestBody::Table(region, request), Vec::new());
             Some(
                 runtime
                     .poll_certificate(
@@ -274,7 +273,7 @@ impl Leader {
             Topic::Read(region),
             Threshold::for_computing_quorum(&term.committee),
             summary,
-            |chain| {
+            || {
                 (
                     RequestBody::Table(
                         region,
@@ -284,7 +283,7 @@ impl Leader {
                             table: summary.table.to_prefix(),
                         },
                     ),
-                    chain.list_items(),
+                    Vec::new(),
                 )
             },
         )

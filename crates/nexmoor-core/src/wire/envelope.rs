@@ -53,6 +53,8 @@ pub enum Item {
     Nonce(Nonce),
     Attestation(Arc<Certificate<Attestation>>, Arc<[Nonce]>),
     Decision(Arc<Certificate<Ballot>>),
+    /// From a member to the author of a request for a round that it has not reached.
+    FetchDecision,
     Summary(Arc<Certificate<Summary>>),
     Basis(Arc<Basis>, Arc<Certificate<Endorsement>>),
     Aggregate(Arc<Certificate<Aggregate>>),

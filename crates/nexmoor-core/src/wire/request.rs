@@ -127,6 +127,24 @@ pub enum RequestBody {
     CarriedState(Arc<Succession>),
 }
 
+impl RequestBody {
+    /// Returns the round of a request that needs the decision of the round before.
+    pub fn get_round(&self) -> Option<Round> {
+        match self {
+            Self::Table(_, TableRequest::Write { round, .. })
+            | Self::Start { round, .. }
+            | Self::Attest(Attestation { round, .. }) => Some(*round),
+            Self::Table(_, TableRequest::Read { collection, .. }) | Self::Collect { collection, .. } => {
+                Some(collection.round)
+            }
+            Self::Table(_, TableRequest::HandOver { handover, .. }) => Some(handover.first_round),
+            Self::Prepare { justification, .. } => Some(justification.get_proposal().round),
+            Self::Commit(lock) => Some(lock.content.proposal.round),
+            _ => None,
+        }
+    }
+}
+
 /// One request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {

@@ -12,7 +12,8 @@ use crate::{Instant, NodeId, Round, ZoneId};
 
 struct Request {
     collection: Collection,
-    requester: NodeId,
+    /// The earliest of the proposers that have asked, and the latest to ask.
+    requesters: [NodeId; 2],
     /// The devices that are not present yet.
     awaited: BTreeSet<NodeId>,
     /// The time from the farthest device to this one.
@@ -34,6 +35,8 @@ pub(super) struct Collector {
     silent: BTreeSet<NodeId>,
     /// The round, and the devices that it waits for.
     missing: (Round, NodeSet),
+    /// The recipients of the next notice, and its earliest time.
+    notified: (BTreeSet<NodeId>, Instant),
 }
 
 /// Returns whether the device of `entry` is present, or has proved its fault.
@@ -43,7 +46,18 @@ fn has_answered(mesh: &crate::Mesh, entry: &crate::Entry, collection: &Collectio
 
 impl Collector {
     pub fn new(region: ZoneId) -> Self {
-        Self { region, request: None, silent: BTreeSet::new(), missing: Default::default() }
+        Self {
+            region,
+            request: None,
+            silent: BTreeSet::new(),
+            missing: Default::default(),
+            notified: Default::default(),
+        }
+    }
+
+    /// Adds `node` to the recipients of the next notice.
+    pub fn queue_notice(&mut self, node: NodeId) {
+        self.notified.0.insert(node);
     }
 
     pub fn is_collecting(&self, runtime: &Runtime) -> bool {
@@ -51,7 +65,7 @@ impl Collector {
     }
 
     /// Returns the devices that the next round waits for, as a signed notice.
-    pub fn sign_notice(&self, runtime: &mut Runtime) -> Item {
+    fn sign_notice(&self, runtime: &mut Runtime) -> Item {
         let round = runtime.get_next_round();
         let missing = if self.missing.0 == round { self.missing.1.clone() } else { NodeSet::default() };
         runtime.sign_request(Digest::default(), RequestBody::Notice { round, missing })
@@ -75,7 +89,7 @@ impl Collector {
         let is_busy = |request: &Request| {
             request.collection != *collection
                 && (request.collection.round, request.summary.is_none()) == (collection.round, true)
-                && request.requester != header.author
+                && !request.requesters.contains(&header.author)
                 && now < request.last_arrival + timing.get_phase_timeout()
         };
         let time = runtime.environment.get_mesh_time();
@@ -91,7 +105,7 @@ impl Collector {
             let transit_time = runtime.transport.estimate_transit_time(&runtime.environment, nodes);
             Request {
                 collection: collection.clone(),
-                requester: header.author,
+                requesters: [header.author; 2],
                 awaited: nodes
                     .iter()
                     .copied()
@@ -106,8 +120,16 @@ impl Collector {
                 summary: None,
             }
         });
-        (request.requester, request.last_request) = (header.author, now);
-        request.summary.take_if(|summary| leader.has_changed(runtime, summary.table));
+        let first = runtime
+            .get_configuration()
+            .list_proposers()
+            .into_iter()
+            .find(|proposer| [request.requesters[0], header.author].contains(proposer));
+        (request.requesters, request.last_request) = ([first.unwrap_or(header.author), header.author], now);
+        request.summary.take_if(|summary| {
+            time.as_secs().abs_diff(summary.read_s) >= timing.get_phase_timeout().as_secs()
+                && leader.has_changed(runtime, summary.table)
+        });
         match &request.summary {
             Some(summary) => runtime.send_reply(header.author, &Item::Summary(summary.to_certificate())),
             None => runtime.send_confirmation(header.author, header.statement, false),
@@ -154,6 +176,15 @@ impl Collector {
         is_idle: bool,
         rank: u32,
     ) {
+        if !self.notified.0.is_empty() && runtime.environment.poll_deadline(self.notified.1) {
+            let next =
+                (BTreeSet::new(), runtime.environment.now + runtime.environment.timing.get_batch_interval());
+            let (nodes, notice) = (
+                alloc::vec::Vec::from_iter(core::mem::replace(&mut self.notified, next).0),
+                self.sign_notice(runtime),
+            );
+            runtime.send_item(Audience::Each, &nodes, &notice);
+        }
         // A later replica stands in only while the root keeps asking it.
         let (now, timeout) = (runtime.environment.now, runtime.environment.timing.get_phase_timeout() * 2);
         self.request.take_if(|request| {
@@ -171,7 +202,7 @@ impl Collector {
                 Topic::Poll(self.region),
                 id,
                 || RequestBody::Poll { round, nonce },
-                |item, _| Publication {
+                |item| Publication {
                     response_time,
                     ..Publication::new(Audience::Each, request.awaited.iter().copied().collect(), item)
                 },
@@ -207,7 +238,7 @@ impl Collector {
             Some(&request.collection).filter(|_| is_open && request.is_reading && request.summary.is_none());
         let summary = leader.advance_requests(runtime, collection, is_idle || is_open);
         if let Some(summary) = summary {
-            runtime.send_reply(request.requester, &Item::Summary(summary.to_certificate()));
+            runtime.send_item(Audience::Each, &request.requesters, &Item::Summary(summary.to_certificate()));
             (self.silent, request.summary) = (request.awaited.clone(), Some(summary));
             runtime.environment.request_pass();
         }

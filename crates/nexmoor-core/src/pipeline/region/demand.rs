@@ -93,8 +93,9 @@ impl Demand {
         self.compare_inputs(runtime, computations);
         self.request.take_if(|(round, _)| *round != runtime.get_next_round());
         let (timing, policy) = (runtime.environment.timing, runtime.environment.mesh.get_policy());
-        let quiet_time =
-            policy.min_round_interval + timing.get_batch_interval() * 2 + timing.get_phase_timeout() * rank;
+        let quiet_time = policy.min_round_interval
+            + timing.get_batch_interval() * 2
+            + timing.get_phase_timeout() * rank * rank;
         // The scheduled round, or one that is being decided, may read the input anyway.
         let (now, since_window) = (
             runtime.environment.now,

@@ -31,6 +31,9 @@ pub(super) struct Driver {
     released: Option<(Certified<Outcome>, Vec<Arc<OutcomePart>>)>,
     /// The devices that have asked for the outcome. It goes to all devices if a proposer has asked.
     fetchers: Vec<NodeId>,
+    /// When the latest release has arrived, and when the next multicast to `fetchers` may leave.
+    release_end: crate::Instant,
+    next_multicast: crate::Instant,
 }
 
 impl Driver {
@@ -43,6 +46,8 @@ impl Driver {
             draft: None,
             released: None,
             fetchers: Vec::new(),
+            release_end: crate::Instant(0),
+            next_multicast: crate::Instant(0),
         }
     }
 
@@ -72,12 +77,26 @@ impl Driver {
         }
     }
 
-    /// Sends `node` its part of the outcome, now or once that is certified.
-    pub fn serve_device(&mut self, runtime: &mut Runtime, computation: &Computation, node: NodeId) {
-        let Some(state) = computation.regions.get(&self.region) else { return };
-        runtime.send_reply(node, &Item::OwnRecords(state.table.get_entry(node).list_records().collect()));
-        self.fetchers.extend((self.released.is_none() && !self.fetchers.contains(&node)).then_some(node));
-        self.send_outcome(runtime, |other| other == node);
+    /// Sends `node` its part of the outcome with the next multicast. `has_restarted` says that it may have lost its records.
+    pub fn serve_device(
+        &mut self,
+        runtime: &mut Runtime,
+        computation: &Computation,
+        node: NodeId,
+        has_restarted: bool,
+    ) {
+        let Some(entry) = computation.regions.get(&self.region).map(|state| state.table.get_entry(node))
+        else {
+            return;
+        };
+        if has_restarted || entry.get_input() != runtime.get_member_state().table.get_entry(node).get_input()
+        {
+            runtime.send_reply(node, &Item::OwnRecords(entry.list_records().collect()));
+        }
+        // The request may have crossed the release.
+        let has_crossed =
+            !has_restarted && self.requester.is_some() && runtime.environment.now < self.release_end;
+        self.fetchers.extend((!has_crossed && !self.fetchers.contains(&node)).then_some(node));
     }
 
     fn send_outcome(&self, runtime: &mut Runtime, is_recipient: impl Fn(NodeId) -> bool) {
@@ -164,7 +183,7 @@ impl Driver {
                 Topic::Reduce(round, region, stage_index),
                 threshold.clone(),
                 aggregate,
-                |_| {
+                || {
                     (
                         RequestBody::Reduce { phase: phase.id, region, commits: commits.clone() },
                         self.forwarded.iter().cloned().chain(list_commits()).collect(),
@@ -202,11 +221,12 @@ impl Driver {
             Topic::Release(computation.basis.header.round, self.region),
             RequestBody::Release { basis: computation.digest, region: self.region },
         );
-        let outcome = runtime.poll_certificate(topic, threshold, &self.draft.as_ref()?.0, |_| {
-            (body, self.forwarded.clone())
-        })?;
+        let outcome = runtime
+            .poll_certificate(topic, threshold, &self.draft.as_ref()?.0, || (body, self.forwarded.clone()))?;
         self.released = Some((outcome, self.draft.take()?.1));
         self.send_outcome(runtime, |node| self.requester.is_some() || self.fetchers.contains(&node));
+        self.fetchers.clear();
+        self.release_end = runtime.environment.now + runtime.environment.timing.get_phase_timeout() / 2;
         Some(())
     }
 
@@ -224,6 +244,14 @@ impl Driver {
             runtime.send_item(Audience::Committee, &others, item);
         }
         self.forwarded = items;
+        if self.released.is_some()
+            && !self.fetchers.is_empty()
+            && runtime.environment.poll_deadline(self.next_multicast)
+        {
+            self.send_outcome(runtime, |node| self.fetchers.contains(&node));
+            self.fetchers.clear();
+            self.next_multicast = runtime.environment.now + runtime.environment.timing.get_batch_interval();
+        }
         evaluate_cells(&runtime.environment, computation, self.region)?;
         if let Some((requester, _)) = self.requester {
             self.advance_reductions(runtime, computation, &threshold, requester);

@@ -132,7 +132,7 @@ impl RegionRole {
                 && let Some(driver) =
                     self.drivers.get_mut(&computation.digest).filter(|driver| driver.has_released())
             {
-                driver.serve_device(runtime, computation, node);
+                driver.serve_device(runtime, computation, node, false);
             }
         }
     }
@@ -160,6 +160,7 @@ impl RegionRole {
                 runtime,
                 computation,
                 node,
+                held[0].is_none() && arrival.is_repetition,
             );
         }
         let mesh = runtime.environment.mesh.clone();
@@ -171,8 +172,7 @@ impl RegionRole {
                     || runtime.environment.now < computation.last_progress + stall_time)
         });
         if is_held || runtime.get_chain().get_latest_proposal(&mesh).basis_round == mesh.get_base_round() {
-            let notice = self.collector.sign_notice(runtime);
-            runtime.send_reply(node, &notice);
+            self.collector.queue_notice(node);
         } else if let Some(first) =
             self.find_first_replica(runtime).filter(|first| *first != runtime.environment.node)
         {

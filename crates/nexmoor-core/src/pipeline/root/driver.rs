@@ -56,7 +56,7 @@ impl Driver {
         }
         let topic = Topic::Conclude(computation.basis.header.round, stage_index);
         let conclusion =
-            runtime.poll_certificate(topic, threshold, &self.drafts.get(&phase.id)?.0, |_| {
+            runtime.poll_certificate(topic, threshold, &self.drafts.get(&phase.id)?.0, || {
                 (
                     RequestBody::Conclude { phase: phase.id, aggregates: prefixes },
                     [&self.forwarded_items[..], &items].concat(),
@@ -96,7 +96,7 @@ impl Driver {
                 topic,
                 id,
                 || RequestBody::Advance { basis, conclusion_count },
-                |request, _| {
+                |request| {
                     let mut publication = Publication {
                         response_time,
                         ..Publication::new(Audience::Any, committee.members.clone(), request)

@@ -41,6 +41,8 @@ struct Attempt {
     needed_since: Option<Instant>,
     /// The collection, and when it began.
     collection: Option<(Collection, Instant)>,
+    /// Since when the summaries have sufficed for a round.
+    complete_since: Option<Instant>,
     forwarded_summaries: Vec<[u8; 4]>,
     replacement: Replacement,
     draft: Option<Draft>,
@@ -213,12 +215,10 @@ impl RootLeader {
         for (region, terms) in mesh.get_regions().iter().copied().zip(&configuration.regions) {
             let build_body =
                 || RequestBody::Collect { collection: collection.clone(), missing: missing.clone() };
-            let slot =
-                runtime.publish_request(Topic::Collect(region), id, build_body, |item, chain| Publication {
-                    prerequisites: chain.list_items(),
-                    response_time: timing.get_phase_timeout() / 4,
-                    ..Publication::new(Audience::Any, terms[0].committee.members.clone(), item)
-                });
+            let slot = runtime.publish_request(Topic::Collect(region), id, build_body, |item| Publication {
+                response_time: timing.get_phase_timeout() / 4,
+                ..Publication::new(Audience::Any, terms[0].committee.members.clone(), item)
+            });
             if summaries.iter().any(|summary| summary.region == region && summary.missing.is_empty())
                 && missing.is_empty()
             {
@@ -239,8 +239,13 @@ impl RootLeader {
         }
         attempt.forwarded_summaries.clone_from(&prefixes);
         if unread.is_empty() {
+            // The first proposer gets the same summaries, and two proposals would delay each other.
+            let delay =
+                timing.get_phase_timeout() * runtime.find_rank(&configuration.list_proposers())?.min(1) / 2;
+            let is_ready = known_missing.is_empty()
+                && runtime.environment.poll_deadline(*attempt.complete_since.get_or_insert(now) + delay);
             let (proposal, basis) =
-                known_missing.is_empty().then(|| build_round(runtime, &summaries, root_index as u8))??;
+                is_ready.then(|| build_round(runtime, &summaries, root_index as u8))??;
             let request = RequestBody::Endorse { root_index: root_index as u8, summaries: prefixes };
             return Some(Draft {
                 proposal: Arc::new(proposal),
@@ -300,7 +305,7 @@ impl RootLeader {
             Topic::Endorse,
             threshold,
             &build_endorsement(&mesh, &draft.proposal),
-            |chain| (draft.request.clone(), [&chain.list_items()[..], &draft.summaries].concat()),
+            || (draft.request.clone(), draft.summaries.clone()),
         )?;
         let Draft { proposal, basis, .. } = self.attempt.draft.take()?;
         if let Some((basis, digest)) = basis.zip(proposal.basis) {
@@ -332,7 +337,7 @@ impl RootLeader {
                 Topic::Probe(region),
                 id,
                 || RequestBody::Probe,
-                |item, _| Publication::new(audience, recipients.to_vec(), item),
+                |item| Publication::new(audience, recipients.to_vec(), item),
             );
         };
         if rank > 0 && (is_window_open || probe_count.is_some()) {
@@ -362,11 +367,15 @@ impl RootLeader {
             let collection = self.poll_collection(runtime, computations);
             self.attempt.needed_since =
                 collection.as_ref().map(|_| self.attempt.needed_since.unwrap_or(runtime.environment.now));
-            let asked_since = self.attempt.needed_since.filter(|_| self.attempt.request.is_some());
-            // Members ask a later proposer only if the earlier ones have failed them, so it gets a turn at once.
+            // Members ask a later proposer only if the earlier ones have failed them, so it gets the second turn.
+            let is_proposed =
+                computations.0.iter().any(|computation| computation.basis.header.round == self.attempt.round);
+            let asked_since =
+                self.attempt.needed_since.filter(|_| self.attempt.request.is_some() && !is_proposed);
             let is_leader = rank == 0
                 || asked_since.is_some_and(|since| {
-                    runtime.environment.poll_interval_count(since, timing.get_phase_timeout() * 2) == 0
+                    runtime.environment.poll_interval_count(since, timing.get_phase_timeout()).div_ceil(3)
+                        == 1
                 });
             let has_turn = |runtime: &mut Runtime, since: Instant, extra_time: Duration| {
                 is_leader

@@ -46,7 +46,7 @@ impl Replacement {
             Topic::Replacement,
             proposal.get_digest(&mesh),
             || RequestBody::Probe,
-            |item, _| Publication::new(Audience::Each, members, item),
+            |item| Publication::new(Audience::Each, members, item),
         );
         if slot.is_finished() {
             return Some((
