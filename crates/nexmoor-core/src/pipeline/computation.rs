@@ -13,7 +13,7 @@ use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::manifest::{Committee, Configuration};
 use crate::runtime::{Runtime, Verdict};
-use crate::stage::{Payload, Query, StageError, Step, sanitize_result};
+use crate::stage::{IterationPlan, Payload, Query, StageError, Step, sanitize_result};
 use crate::time::Duration;
 use crate::wire::{
     Aggregate, Ballot, Basis, Certificate, Certified, Conclusion, Endorsement, Item, Phase, StageState,
@@ -95,6 +95,11 @@ impl Computation {
 
     pub fn find_phase(&self, id: Digest) -> Option<(usize, &Phase)> {
         self.evaluator.list_phases().find(|(_, phase)| phase.id == id)
+    }
+
+    /// Returns the plan of the running phase with `id`, if that has an iteration.
+    pub fn find_iteration(&self, id: Digest) -> Option<&IterationPlan> {
+        self.find_phase(id)?.1.query.iteration.as_ref()
     }
 
     pub fn find_detail(&self, conclusion: &Conclusion, zone: ZoneId) -> Option<&Arc<Payload>> {
@@ -208,7 +213,7 @@ impl Computation {
             return;
         };
         self.aggregates.retain(|(_, aggregate)| aggregate.phase != phase.id);
-        self.regions.values_mut().for_each(|region| region.drop_commits(phase.id));
+        self.regions.values_mut().for_each(|region| region.commits.drop_phase(phase.id));
         self.history[stage_index].push((phase, conclusion.clone()));
         self.apply_step(environment, stage_index, conclusion.step.clone());
         self.begin_stages(environment);

@@ -96,6 +96,9 @@ impl Participant {
         };
         match body {
             RequestBody::Probe => runtime.send_confirmation(header.author, header.statement, true),
+            RequestBody::FetchCommits { region, stage_index } => {
+                self.hosting.handle_fetch(runtime, header, *region, usize::from(*stage_index))
+            }
             RequestBody::Poll { round, nonce } if is_replica() => {
                 self.poller = Some(header.author);
                 self.poll =

@@ -4,7 +4,7 @@ use alloc::collections::BTreeMap;
 
 use crate::agreement::{Acceptor, AttestationRelay};
 use crate::crypto::Digest;
-use crate::pipeline::{Computations, Hosting, RegionRole, RootLeader, RootMember};
+use crate::pipeline::{CommitStore, Computations, RegionRole, RootLeader, RootMember};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::succession::{SuccessionLeader, SuccessionSigner};
 use crate::transport::{Arrival, Audience, Publication, Topic};
@@ -122,6 +122,9 @@ impl Roles {
                     |combined, verdict| if verdict == Verdict::Done { verdict } else { combined },
                 )
             }
+            RequestBody::Commits(batch) => {
+                CommitStore::handle_batch(&runtime.environment, &mut self.computations, header.author, batch)
+            }
             RequestBody::Attest(attestation) => Acceptor::handle_attest(runtime, header, attestation),
             RequestBody::Refusal { round, view, lock } => {
                 self.root_leader.handle_refusal(runtime, header, (*round, *view), lock.as_ref())
@@ -142,7 +145,10 @@ impl Roles {
             RequestBody::Conclude { phase, aggregates } => {
                 self.root_member.handle_conclude(runtime, &mut self.computations, header, *phase, aggregates)
             }
-            RequestBody::Probe | RequestBody::Poll { .. } | RequestBody::Notice { .. } => Verdict::Done,
+            RequestBody::Probe
+            | RequestBody::FetchCommits { .. }
+            | RequestBody::Poll { .. }
+            | RequestBody::Notice { .. } => Verdict::Done,
         }
     }
 
@@ -181,7 +187,9 @@ impl Roles {
             Item::Conclusion(conclusion, details) => {
                 return computations.handle_conclusion(&runtime.environment, conclusion, details);
             }
-            Item::Commit(commit) => return Hosting::handle_commit(runtime, computations, arrival, commit),
+            Item::Commit(commit) => {
+                return CommitStore::handle_commit(&runtime.environment, computations, commit);
+            }
             _ => {}
         }
         Verdict::Done

@@ -169,8 +169,8 @@ pub trait Algorithm: Send + Sync {
     /// Reduces one cell. `members` lists all its devices in ascending order, contributors or not.
     ///
     /// `commits` is empty without an iteration. Otherwise it has one entry for the cell's unit, or one for each
-    /// member, as the placement says. An entry is `None` if its host is excluded, absent, late or inconsistent.
-    /// A corrupt host can commit any valid payload.
+    /// member, as the placement says. An entry is `None` if the unit does not exist or its host is late.
+    /// A corrupt host or replica can substitute any valid payload.
     fn reduce_cell(
         &self,
         context: &Context<'_>,

@@ -6,27 +6,34 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Member, Payload, Query, StageError};
+use super::{Context, Member, Payload, Query, StageError};
 use crate::time::Duration;
 use crate::{Mesh, NodeId, Round, Version, ZoneId};
 
-/// The unit of an iteration, and where it runs.
+/// The unit of an iteration, and where it runs. Any units may be peers, and the peer relation must be symmetric.
+/// Values between hosts that are not radio neighbors are signed and routed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Placement {
-    /// Each device that is neither excluded nor absent is a unit, numbered by its [`NodeId`]. Its peers must be
-    /// radio neighbors.
+    /// Each device that is neither excluded nor suspended is a unit, numbered by its [`NodeId`]. A device of its cell
+    /// hosts the unit if the device is absent or the unit has moved.
     Device,
     /// The largest zones within `max_device_count` and the region size are units, as is each larger cell. A unit
-    /// is numbered by its [`ZoneId`] and hosted by one of its witnesses, which hold its inputs since the census.
-    /// Its peers are any units; values are signed and routed. The peer relation must be symmetric.
+    /// is numbered by its [`ZoneId`] and hosted by one of its replicas.
     Zone {
         /// The most devices in a unit that is not a cell. With 0, the units are the cells.
         max_device_count: u32,
     },
+    /// As [`Self::Device`], but an excluded or suspended device is a unit too, with another host and no input.
+    EveryDevice,
 }
 
 impl Placement {
-    /// Returns the unit that is `zone` or holds it. Returns `None` above the units, and for [`Self::Device`].
+    /// Returns whether each unit is one device.
+    pub fn is_per_device(self) -> bool {
+        !matches!(self, Self::Zone { .. })
+    }
+
+    /// Returns the unit that is `zone` or holds it. Returns `None` above the units, and if they are devices.
     pub fn get_unit(self, mesh: &Mesh, zone: ZoneId) -> Option<ZoneId> {
         let Self::Zone { max_device_count } = self else { return None };
         let limit = mesh.get_manifest().workflow.get_region_limit().min(max_device_count as usize);
@@ -45,9 +52,23 @@ pub struct IterationPlan {
     /// A unit that has not converged commits after this many hop times, a hop time being the measured time to
     /// deliver a typical message over one link.
     pub timeout_hops: u32,
-    /// For [`Placement::Zone`]: how many times each unit has moved to its next host, ascending by zone. Units
-    /// that have not moved are omitted.
-    pub moves: Vec<(ZoneId, u8)>,
+    /// How many times each unit has moved to its next host, ascending by unit. Units that have not moved are omitted.
+    pub moves: Vec<(u32, u8)>,
+}
+
+impl IterationPlan {
+    /// Returns how many times `unit` has moved.
+    pub fn get_move_count(&self, unit: u32) -> u8 {
+        self.moves.binary_search_by_key(&unit, |entry| entry.0).map_or(0, |index| self.moves[index].1)
+    }
+
+    /// Moves `unit` to its next host.
+    pub fn move_unit(&mut self, unit: u32) {
+        match self.moves.binary_search_by_key(&unit, |entry| entry.0) {
+            Ok(index) => self.moves[index].1 = self.moves[index].1.saturating_add(1),
+            Err(index) => self.moves.insert(index, (unit, 1)),
+        }
+    }
 }
 
 /// What an iteration starts from.
@@ -58,8 +79,8 @@ pub struct IterationStart<'a> {
     pub unit: u32,
     /// The unit's devices, in the order of [`Mesh::get_zone_nodes`].
     pub members: &'a [Member<'a>],
-    /// The unit's latest commit that this host has seen, from this round or an earlier one. It is only a hint.
-    pub previous_commit: Option<&'a Payload>,
+    /// [`Iteration::save_state`] at this host's latest commit for the unit, in this round or an earlier one.
+    pub saved_state: Option<&'a Payload>,
 }
 
 /// The freshest value of one peer. A corrupt peer can send any valid payload.
@@ -110,4 +131,14 @@ pub trait Iteration: Send {
 
     /// Returns the value that the sweep will check.
     fn get_commit(&self) -> Payload;
+
+    /// Returns what a later iteration of this unit starts from.
+    fn save_state(&self) -> Payload {
+        self.get_commit()
+    }
+
+    /// Returns the unchecked answer of `member`, whose unit this is. It becomes the value of the partial answer.
+    fn estimate_answer(&self, _context: &Context<'_>, _member: &Member<'_>) -> Option<Vec<f64>> {
+        None
+    }
 }

@@ -31,11 +31,11 @@ pub(crate) enum Topic {
     Advance(Round, ZoneId),
     /// By the index of the stage.
     Reduce(Round, ZoneId, usize),
+    FetchCommits(Round, ZoneId, usize),
     Conclude(Round, usize),
     Release(Round, ZoneId),
     /// By the index of the stage, and the publishing and receiving units.
     Iterate(usize, [u32; 2]),
-    UnitCommit(usize, u32),
     /// Of application pubsub, each by a serial number.
     LeaseRequest(u64),
     TagValue(u64),

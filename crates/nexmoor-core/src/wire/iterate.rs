@@ -1,11 +1,13 @@
 //! The values that the units of an iteration exchange and commit.
 
+use alloc::vec::Vec;
+
 use serde::{Deserialize, Serialize};
 
 use super::Signable;
-use crate::crypto::Digest;
+use crate::crypto::{Digest, Signature};
 use crate::stage::Payload;
-use crate::{NodeId, Round, Version};
+use crate::{NodeId, Round, Version, ZoneId};
 
 /// One unit's latest value for one peer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,17 +51,28 @@ pub struct Commit {
     pub payload: Payload,
 }
 
-impl Commit {
-    /// Returns the id under which the commit of `unit` in `phase` is published and confirmed.
-    pub(crate) fn compute_publication_id(phase: Digest, unit: u32) -> Digest {
-        Digest::compute("commit topic", &(phase, unit))
-    }
-}
-
 impl Signable for Commit {
     const DOMAIN: &'static str = "commit";
 
     fn get_signer(&self) -> NodeId {
         self.host
+    }
+}
+
+/// Commits that a region's leader forwards to the other replicas.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommitBatch {
+    /// [`Phase::id`](super::Phase::id).
+    pub phase: Digest,
+    /// The region.
+    pub region: ZoneId,
+    /// Each unit with its value and, once any unit of the stage has moved, its host's signature on the [`Commit`].
+    pub commits: Vec<(u32, Payload, Option<Signature>)>,
+}
+
+impl CommitBatch {
+    /// Returns the hash by which a request names this batch.
+    pub(crate) fn compute_prefix(&self) -> [u8; 8] {
+        Digest::compute("commit batch", self).to_prefix()
     }
 }

@@ -28,7 +28,7 @@ pub use self::decision::{
     Attestation, Ballot, Endorsement, Justification, OperatorValues, Proposal, UsedCycles,
 };
 pub use self::envelope::{Confirmation, Envelope, Item};
-pub use self::iterate::{Commit, Iterate};
+pub use self::iterate::{Commit, CommitBatch, Iterate};
 pub use self::neighbor::{Echo, Hello, LinkReport, compute_known_answer};
 pub use self::node_set::NodeSet;
 pub use self::pubsub::{PubsubBody, PubsubMessage, Stamp};

@@ -8,8 +8,8 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Attestation, Ballot, Certificate, Collection, Justification, NodeSet, Nonce, Record, Signable, Signed,
-    Statement, Succession,
+    Attestation, Ballot, Certificate, Collection, CommitBatch, Justification, NodeSet, Nonce, Record,
+    Signable, Signed, Statement, Succession,
 };
 use crate::crypto::Digest;
 use crate::{NodeId, Round, ZoneId};
@@ -105,7 +105,14 @@ pub enum RequestBody {
         basis: Digest,
         conclusion_count: u32,
     },
-    /// Asks a replica for an [`Aggregate`](super::Aggregate), on the commits with these digest prefixes.
+    /// Asks a host for its [`Commit`](super::Commit)s in the phase that [`Request::statement`] names.
+    FetchCommits {
+        region: ZoneId,
+        stage_index: u16,
+    },
+    /// Forwards commits to a replica.
+    Commits(Arc<CommitBatch>),
+    /// Asks a replica for an [`Aggregate`](super::Aggregate), on the batches of commits with these digest prefixes.
     Reduce {
         phase: Digest,
         region: ZoneId,

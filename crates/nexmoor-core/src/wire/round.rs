@@ -207,6 +207,8 @@ pub struct CellOutcome {
     pub input_tags: Vec<[u8; 6]>,
     /// Each stage's result for the cell, if that stage is done and has details.
     pub results: Vec<Option<Result<Payload, StageError>>>,
+    /// The counted inputs of the members whose units another device hosts in a running iteration.
+    pub hosted_inputs: Vec<(NodeId, Vec<f64>)>,
 }
 
 /// The cells that share one multicast.

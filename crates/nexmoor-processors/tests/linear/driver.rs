@@ -78,11 +78,11 @@ impl Driver {
     fn start_hosts(&mut self, query: &Query) {
         let moves: BTreeMap<_, _> = query.iteration.iter().flat_map(|plan| plan.moves.clone()).collect();
         for unit in self.mesh.get_nodes().map(|node| self.get_unit(node)).collect::<BTreeSet<_>>() {
-            let move_count = moves.get(&unit).copied().unwrap_or(0);
+            let move_count = moves.get(&unit.0).copied().unwrap_or(0);
             if self.hosts.get(&unit).is_none_or(|host| host.0 != move_count) {
                 let members = &self.get_members(unit);
                 let start =
-                    IterationStart { query, unit: unit.0, members, previous_commit: self.commits.get(&unit) };
+                    IterationStart { query, unit: unit.0, members, saved_state: self.commits.get(&unit) };
                 let iteration = self.algorithm.start_iteration(&self.get_context(), &start).unwrap();
                 self.published.values_mut().for_each(|values| drop(values.remove(&unit.0)));
                 self.hosts.insert(unit, (move_count, iteration));

@@ -104,7 +104,7 @@ fn only_the_silent_host_moves_when_its_peers_time_out() {
     let mut driver = Driver::new(Problem::build_aquifer(24, "jacobi")).unwrap();
     let silent_unit = driver.get_unit(NodeId(250));
     driver.assert_round_settles("jacobi", &|unit, _, payload| (unit != silent_unit).then_some(payload));
-    assert_eq!(driver.queries.last().unwrap().iteration.as_ref().unwrap().moves, [(silent_unit, 1)]);
+    assert_eq!(driver.queries.last().unwrap().iteration.as_ref().unwrap().moves, [(silent_unit.0, 1)]);
 }
 
 #[test]

@@ -24,6 +24,8 @@ struct Source {
     staleness: Option<Reason>,
     notice: Option<(Round, NodeSet)>,
     error_count: usize,
+    /// The latest sample of each running iteration.
+    iterates: Vec<Vec<f64>>,
 }
 
 #[derive(Default)]
@@ -59,9 +61,12 @@ fn build_answers(runtime: &Runtime, view: &View, weakness: Option<Reason>, hosti
             (Some(Ok(estimate)), _) => (weakness, Some(estimate), None),
             (None, None) => (Some(Reason::InProgress), None, None),
         };
+        let iterate = hosting
+            .get_estimate(header.round, stage_index, environment.node)
+            .filter(|_| reason == Some(Reason::InProgress));
         answers.push(Answer {
             detail: error.map(|error| error.message.clone()),
-            value: estimate.map(|estimate| estimate.values.clone()),
+            value: estimate.map(|estimate| &estimate.values).or(iterate).cloned(),
             error_bound: estimate.map(|estimate| estimate.relative_error),
             method: estimate.map(|estimate| estimate.method),
             binding_cycle: header.binding_cycle,
@@ -178,6 +183,7 @@ impl Labels {
             staleness,
             notice: outcomes.get_notice(runtime).filter(|_| is_round_missing).cloned(),
             error_count: (0..stage_count).filter_map(|index| hosting.get_error(index)).count(),
+            iterates: hosting.list_estimates().cloned().collect(),
         };
         if self.source.as_ref() == Some(&source) {
             return;

@@ -6,13 +6,14 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::crypto::Digest;
+use crate::environment::Environment;
 use crate::pipeline::evaluator::Evaluator;
 use crate::replication::Client;
 use crate::runtime::{Runtime, Verdict};
-use crate::stage::{Estimate, StageError};
+use crate::stage::{Estimate, Member, StageError};
 use crate::transport::{Audience, Publication, Topic};
 use crate::wire::{Certificate, Input, Item, NodeSet, Outcome, OutcomePart, StageState, Threshold};
-use crate::{Instant, Round};
+use crate::{Instant, NodeId, Round};
 
 /// One certified outcome, evaluated at this device.
 pub(crate) struct View {
@@ -21,6 +22,8 @@ pub(crate) struct View {
     /// The input that the round read, and whether it counts.
     pub input: Option<Input>,
     is_counted: bool,
+    /// [`CellOutcome::hosted_inputs`](crate::wire::CellOutcome::hosted_inputs).
+    hosted_inputs: Vec<(NodeId, Vec<f64>)>,
     /// For each stage that has finished or failed.
     pub estimates: Vec<Option<Result<Estimate, StageError>>>,
     pub arrival: Instant,
@@ -29,6 +32,19 @@ pub(crate) struct View {
 impl View {
     pub fn get_values(&self) -> Option<&[f64]> {
         self.input.as_ref().filter(|_| self.is_counted)?.reading.values.as_deref()
+    }
+
+    /// Returns this device, or one whose unit it hosts, as the stage at `stage_index` sees it.
+    pub fn build_member(
+        &self,
+        environment: &Environment,
+        stage_index: usize,
+        node: NodeId,
+    ) -> Result<Member<'_>, StageError> {
+        let hosted = self.hosted_inputs.iter().find(|(other, _)| *other == node);
+        let input =
+            if node == environment.node { self.get_values() } else { hosted.map(|(_, values)| &values[..]) };
+        self.evaluator.build_member(environment, stage_index, node, input)
     }
 
     pub fn get_progress(&self) -> (Round, u32) {
@@ -159,6 +175,7 @@ impl Outcomes {
             conclusion_count: *conclusion_count,
             input: input.cloned(),
             is_counted,
+            hosted_inputs: cell.hosted_inputs.clone(),
             estimates: Vec::new(),
             arrival: environment.now,
         };

@@ -5,37 +5,34 @@ mod placement;
 mod unit;
 
 use alloc::collections::BTreeMap;
-use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-pub(super) use self::placement::list_units;
-use self::placement::{find_host, list_unit_nodes};
-use self::unit::{HostState, Unit};
+use self::placement::list_unit_nodes;
+pub(super) use self::placement::{find_host, is_hosted_elsewhere, list_units};
+use self::unit::{HostState, RunningPhase, Unit};
 use super::evaluator::Evaluator;
 use super::region::{build_members, evaluate_cells};
 use super::{Computations, Outcomes};
 use crate::crypto::Digest;
 use crate::environment::Environment;
-use crate::runtime::{Runtime, Verdict};
-use crate::stage::{IterationPlan, IterationStart, Member, Placement, StageError};
-use crate::transport::{Arrival, Audience};
-use crate::wire::{Commit, Iterate, Phase, Signable, Signed};
+use crate::runtime::{RequestHeader, Runtime};
+use crate::stage::{IterationStart, Member, StageError};
+use crate::wire::Iterate;
 use crate::{Instant, NodeId, Round, ZoneId};
 
-/// A host that restarts commits again, and a corrupt one may commit any number of values.
-const MAX_COMMITS_PER_UNIT: usize = 3;
+/// The units that this device hosts.
+#[derive(Default)]
+struct HostedUnits {
+    /// By stage index and unit number.
+    units: BTreeMap<(usize, u32), Unit>,
+    /// Their numbers, by phase and by the cell or region that they belong to.
+    assignments: BTreeMap<(Digest, ZoneId), Vec<u32>>,
+}
 
 #[derive(Default)]
 pub(crate) struct Hosting {
     state: HostState,
-    /// By stage index and unit number.
-    units: BTreeMap<(usize, u32), Unit>,
-    /// The units that this device hosts as a replica, by phase and region.
-    assignments: BTreeMap<(Digest, ZoneId), Vec<u32>>,
-}
-
-fn list_iterations(evaluator: &Evaluator) -> impl Iterator<Item = (usize, &Phase, &IterationPlan)> {
-    evaluator.list_phases().filter_map(|(index, phase)| Some((index, phase, phase.query.iteration.as_ref()?)))
+    hosted: HostedUnits,
 }
 
 impl Hosting {
@@ -44,82 +41,104 @@ impl Hosting {
         self.state.inbox.insert_value(now, iterate, is_routed);
     }
 
-    /// Stores the commit of a unit in a region that this device serves.
-    pub fn handle_commit(
-        runtime: &mut Runtime,
-        computations: &mut Computations,
-        arrival: &Arrival,
-        signed: &Arc<Signed<Commit>>,
-    ) -> Verdict {
-        let (mesh, Commit { phase, unit, host, payload }) =
-            (runtime.environment.mesh.clone(), &signed.content);
-        let Some(computation) = computations.find_by_phase(*phase) else {
-            return computations.judge_idle_phase(*phase);
-        };
-        let plan = computation.find_phase(*phase).and_then(|(_, phase)| phase.query.iteration.as_ref());
-        let found = plan.and_then(|plan| {
-            find_host(&mesh, &computation.configuration, &computation.evaluator, plan, *unit)
-        });
-        let Some((_, region)) = found.filter(|(expected, _)| {
-            expected == host && payload.is_valid() && runtime.environment.verify_value(signed)
-        }) else {
-            return Verdict::Done;
-        };
-        let replicas = computation
-            .get_committee(&mesh, region)
-            .map(|committee| committee.members.clone())
-            .unwrap_or_default();
-        let Some(state) = computation.regions.get_mut(&region) else { return Verdict::Done };
-        let prefix = signed.content.get_digest(&mesh).to_prefix();
-        if state
-            .commits
-            .values()
-            .filter(|held| (held.content.phase, held.content.unit) == (*phase, *unit))
-            .count()
-            < MAX_COMMITS_PER_UNIT
-            && state.commits.insert(prefix, signed.clone()).is_none()
-            && arrival.source == *host
+    /// Notes that a replica of `region` asks for the commits of the phase `header.statement`.
+    pub fn handle_fetch(
+        &mut self,
+        runtime: &Runtime,
+        header: &RequestHeader,
+        region: ZoneId,
+        stage_index: usize,
+    ) {
+        let configuration = runtime.get_configuration();
+        let mut terms = configuration.get_terms(&runtime.environment.mesh, region).iter();
+        if stage_index < runtime.environment.stages.len()
+            && terms.any(|term| term.committee.contains(header.author))
         {
-            runtime.send_item(Audience::Committee, &replicas, &arrival.item);
+            self.state.request_serial += 1;
+            let request = (header.statement, self.state.request_serial);
+            self.state.commit_requests.insert((stage_index, region, header.author), request);
         }
-        if arrival.source == *host {
-            runtime.send_confirmation(*host, Commit::compute_publication_id(*phase, *unit), true);
-        }
-        Verdict::Done
     }
 
     /// Sends the values for `neighbor` again, because its link has changed.
     pub fn resend_values(&mut self, neighbor: NodeId) {
-        self.units.values_mut().for_each(|unit| unit.resend_values(neighbor));
+        self.hosted.units.values_mut().for_each(|unit| unit.resend_values(neighbor));
     }
 
     /// Returns the error of an iteration of the stage at this device.
     pub fn get_error(&self, stage_index: usize) -> Option<&StageError> {
-        self.units
-            .range((stage_index, 0)..=(stage_index, u32::MAX))
-            .find_map(|(_, unit)| unit.iteration.as_ref().err())
+        let mut units = self.hosted.units.range((stage_index, 0)..=(stage_index, u32::MAX));
+        units.find_map(|(_, unit)| unit.iteration.as_ref().err())
     }
 
-    /// Takes the running unit with `key`, or starts it on the members that `build` returns.
-    fn take_unit<'a>(
+    /// Returns the latest sample of the answer of `node`, which is this device, in an iteration of `round`.
+    pub fn get_estimate(&self, round: Round, stage_index: usize, node: NodeId) -> Option<&Vec<f64>> {
+        self.hosted.units.get(&(stage_index, node.0)).filter(|unit| unit.round == round)?.estimate.as_ref()
+    }
+
+    /// Returns the latest sample of this device's answer in each running iteration.
+    pub fn list_estimates(&self) -> impl Iterator<Item = &Vec<f64>> {
+        self.hosted.units.values().filter_map(|unit| unit.estimate.as_ref())
+    }
+
+    /// Runs this device's units of `zone`. Those that `previous` lacks start on the output of `build_members`.
+    fn advance_zone<'a>(
         &mut self,
-        environment: &Environment,
-        (evaluator, phase): (&Evaluator, &Phase),
-        key: (usize, u32),
-        build: impl FnOnce() -> Result<Vec<Member<'a>>, StageError>,
-    ) -> Unit {
-        self.units.remove(&key).filter(|unit| unit.round == evaluator.header.round).unwrap_or_else(|| {
-            let iteration = build().and_then(|members| {
-                let start = IterationStart {
-                    query: &phase.query,
-                    unit: key.1,
-                    members: &members,
-                    previous_commit: self.state.commits.get(&key),
+        runtime: &mut Runtime,
+        previous: &mut HostedUnits,
+        (evaluator, zone): (&Evaluator, ZoneId),
+        is_replica: bool,
+        build_members: impl Fn(&Environment, usize, &[NodeId]) -> Result<Vec<Member<'a>>, StageError>,
+    ) {
+        for (stage_index, phase) in evaluator.list_phases() {
+            let plan = phase.query.iteration.as_ref();
+            let Some(plan) = plan.filter(|plan| is_replica || plan.placement.is_per_device()) else {
+                continue;
+            };
+            let (mesh, node) = (runtime.environment.mesh.clone(), runtime.environment.node);
+            let (context, round) = (evaluator.get_context(&mesh), evaluator.header.round);
+            let is_own = |unit: &u32| {
+                find_host(&mesh, &runtime.get_configuration(), evaluator, plan, *unit)
+                    .is_some_and(|(host, _)| host == node)
+            };
+            let numbers = (previous.assignments.remove(&(phase.id, zone)))
+                .or_else(|| self.hosted.assignments.remove(&(phase.id, zone)))
+                .unwrap_or_else(|| {
+                    list_units(&mesh, evaluator, plan, zone).into_iter().filter(is_own).collect()
+                });
+            for number in numbers.iter().copied() {
+                let key = (stage_index, number);
+                if self.hosted.units.contains_key(&key) {
+                    continue;
+                }
+                let build = |environment: &Environment| {
+                    let nodes = list_unit_nodes(&mesh, evaluator, plan, number).unwrap_or_default();
+                    build_members(environment, stage_index, &nodes)
                 };
-                environment.stages[key.0].start_iteration(&evaluator.get_context(&environment.mesh), &start)
-            });
-            Unit::new(evaluator.header.round, key, iteration)
-        })
+                let start_unit = || {
+                    let (environment, saved_state) =
+                        (&runtime.environment, self.state.saved_states.get(&key));
+                    let iteration = build(environment).and_then(|members| {
+                        let start = IterationStart {
+                            query: &phase.query,
+                            unit: number,
+                            members: &members,
+                            saved_state,
+                        };
+                        environment.stages[stage_index].start_iteration(&context, &start)
+                    });
+                    Unit::new(environment.now, round, key, iteration)
+                };
+                let running = previous.units.remove(&key).filter(|unit| unit.round == round);
+                let mut unit = running.unwrap_or_else(start_unit);
+                unit.advance_unit(runtime, &mut self.state, &RunningPhase { evaluator, phase, plan });
+                if number == node.0 && plan.placement.is_per_device() {
+                    unit.sample_estimate(&mut runtime.environment, &context, build);
+                }
+                self.hosted.units.insert(key, unit);
+            }
+            self.hosted.assignments.insert((phase.id, zone), numbers);
+        }
     }
 
     /// Runs the units of the latest decided round. `attested_round` is the one that the council attested in this boot.
@@ -131,69 +150,26 @@ impl Hosting {
         incarnation: u64,
         attested_round: Round,
     ) {
-        let (mesh, node, mut units) =
-            (runtime.environment.mesh.clone(), runtime.environment.node, BTreeMap::new());
+        let mut previous = core::mem::take(&mut self.hosted);
         (self.state.version.incarnation, self.state.first_own_round) = (incarnation, attested_round);
         if let Some(view) = outcomes.get_latest() {
-            let (evaluator, header) = (&view.evaluator, &view.evaluator.header);
-            self.state.inbox.set_min_round(header.round);
-            let is_host = !header.membership.absent.contains(node) && !evaluator.inactive.contains(&node);
-            for (index, phase, plan) in
-                list_iterations(evaluator).filter(|(.., plan)| is_host && plan.placement == Placement::Device)
-            {
-                let build = || {
-                    Ok(Vec::from([evaluator.build_member(
-                        &runtime.environment,
-                        index,
-                        node,
-                        view.get_values(),
-                    )?]))
-                };
-                let mut unit =
-                    self.take_unit(&runtime.environment, (evaluator, phase), (index, node.0), build);
-                unit.advance_unit(runtime, &mut self.state, evaluator, phase, plan);
-                units.insert((index, node.0), unit);
-            }
+            let source = (&view.evaluator, runtime.environment.mesh.get_cell(runtime.environment.node));
+            self.state.inbox.set_min_round(view.evaluator.header.round);
+            self.advance_zone(runtime, &mut previous, source, false, |environment, stage_index, nodes| {
+                nodes.iter().map(|node| view.build_member(environment, stage_index, *node)).collect()
+            });
         }
-        let mut assignments = BTreeMap::new();
-        if let Some(computation) = computations
-            .find_latest(runtime)
-            .filter(|computation| list_iterations(&computation.evaluator).next().is_some())
+        if let Some(computation) = computations.find_latest(runtime)
+            && computation.evaluator.list_phases().any(|(_, phase)| phase.query.iteration.is_some())
         {
             let mut regions: Vec<ZoneId> = computation.regions.keys().copied().collect();
             regions.retain(|region| evaluate_cells(&runtime.environment, computation, *region).is_some());
-            let (computation, evaluator) = (&*computation, &computation.evaluator);
-            for ((index, phase, plan), region) in list_iterations(evaluator)
-                .flat_map(|iteration| regions.iter().map(move |region| (iteration, *region)))
-            {
-                let is_own = |unit: &u32| {
-                    find_host(&mesh, &computation.configuration, evaluator, plan, *unit)
-                        == Some((node, region))
-                        && !units.contains_key(&(index, *unit))
-                        && (plan.placement != Placement::Device
-                            || evaluator.header.membership.absent.contains(NodeId(*unit)))
-                };
-                let numbers = self.assignments.remove(&(phase.id, region));
-                let numbers: Vec<u32> = numbers.unwrap_or_else(|| {
-                    list_units(&mesh, evaluator, plan, region).into_iter().filter(is_own).collect()
+            for region in regions {
+                let source = (&computation.evaluator, region);
+                self.advance_zone(runtime, &mut previous, source, true, |environment, stage_index, nodes| {
+                    build_members(environment, computation, stage_index, nodes)
                 });
-                for number in numbers.iter().copied() {
-                    let build = || {
-                        build_members(
-                            &runtime.environment,
-                            computation,
-                            index,
-                            &list_unit_nodes(&mesh, evaluator, plan, number).unwrap_or_default(),
-                        )
-                    };
-                    let mut unit =
-                        self.take_unit(&runtime.environment, (evaluator, phase), (index, number), build);
-                    unit.advance_unit(runtime, &mut self.state, evaluator, phase, plan);
-                    units.insert((index, number), unit);
-                }
-                assignments.insert((phase.id, region), numbers);
             }
         }
-        (self.units, self.assignments) = (units, assignments);
     }
 }

@@ -8,18 +8,20 @@ use crate::pipeline::evaluator::Evaluator;
 use crate::stage::{IterationPlan, Placement};
 use crate::{Mesh, NodeId, ZoneId};
 
-/// Returns the units of `region`.
-pub(crate) fn list_units(
-    mesh: &Mesh,
-    evaluator: &Evaluator,
-    plan: &IterationPlan,
-    region: ZoneId,
-) -> Vec<u32> {
+/// A device's unit tries this many other devices of its cell before its replicas.
+const CELL_HOST_COUNT: usize = 2;
+
+/// Returns the units of `zone`, which is a region or, with a unit for each device, any zone.
+pub(crate) fn list_units(mesh: &Mesh, evaluator: &Evaluator, plan: &IterationPlan, zone: ZoneId) -> Vec<u32> {
     let get_unit = |node: &NodeId| match plan.placement.get_unit(mesh, mesh.get_cell(*node)) {
         Some(zone) => Some(zone.0),
-        None => evaluator.inactive.binary_search(node).is_err().then_some(node.0),
+        None => has_unit(evaluator, plan, *node).then_some(node.0),
     };
-    collect_unique_ids(mesh.get_zone_nodes(region).iter().filter_map(get_unit))
+    collect_unique_ids(mesh.get_zone_nodes(zone).iter().filter_map(get_unit))
+}
+
+fn has_unit(evaluator: &Evaluator, plan: &IterationPlan, node: NodeId) -> bool {
+    plan.placement == Placement::EveryDevice || evaluator.inactive.binary_search(&node).is_err()
 }
 
 /// Returns the devices of `unit`, if that unit exists.
@@ -29,37 +31,61 @@ pub(super) fn list_unit_nodes(
     plan: &IterationPlan,
     unit: u32,
 ) -> Option<Vec<NodeId>> {
-    match plan.placement {
-        Placement::Device => (mesh.has_node(NodeId(unit))
-            && evaluator.inactive.binary_search(&NodeId(unit)).is_err())
-        .then(|| Vec::from([NodeId(unit)])),
-        Placement::Zone { .. } => {
-            let zone = Some(ZoneId(unit))
-                .filter(|zone| mesh.has_zone(*zone) && plan.placement.get_unit(mesh, *zone) == Some(*zone))?;
-            Some(mesh.get_zone_nodes(zone).to_vec())
-        }
+    let (node, zone) = (NodeId(unit), ZoneId(unit));
+    match plan.placement.is_per_device() {
+        true => (mesh.has_node(node) && has_unit(evaluator, plan, node)).then(|| Vec::from([node])),
+        false => (mesh.has_zone(zone) && plan.placement.get_unit(mesh, zone) == Some(zone))
+            .then(|| mesh.get_zone_nodes(zone).to_vec()),
     }
 }
 
-/// Returns the host of `unit` and its region. A present device hosts itself. A zone or an absent device is hosted by
-/// one of its replicas, which hold its inputs.
-pub(super) fn find_host(
+fn is_working(evaluator: &Evaluator, node: NodeId) -> bool {
+    !evaluator.header.membership.absent.contains(node) && evaluator.inactive.binary_search(&node).is_err()
+}
+
+/// Returns whether the plan has a unit for each device, and `node` does not host its own.
+pub(crate) fn is_hosted_elsewhere(evaluator: &Evaluator, plan: &IterationPlan, node: NodeId) -> bool {
+    plan.placement.is_per_device() && (!is_working(evaluator, node) || plan.get_move_count(node.0) > 0)
+}
+
+/// Returns the devices of the cell of `node` that may host its unit, nearest to its neighbors first.
+fn list_cell_hosts(mesh: &Mesh, evaluator: &Evaluator, plan: &IterationPlan, node: NodeId) -> Vec<NodeId> {
+    let list_neighbors = |center| {
+        mesh.get_neighbors(center).iter().map(|neighbor| neighbor.node).filter(|other| *other != node)
+    };
+    let estimate_hops = |host: NodeId, other: NodeId| match () {
+        _ if host == other => 0,
+        _ if mesh.are_neighbors(host, other) => 1,
+        _ if list_neighbors(host).any(|relay| mesh.are_neighbors(relay, other)) => 2,
+        _ => 4,
+    };
+    let mut hosts = mesh.get_zone(mesh.get_cell(node)).members.clone();
+    hosts.retain(|host| !is_hosted_elsewhere(evaluator, plan, *host));
+    hosts.sort_by_cached_key(|host| {
+        list_neighbors(node).map(|other| estimate_hops(*host, other)).sum::<u32>()
+    });
+    hosts.truncate(CELL_HOST_COUNT);
+    hosts
+}
+
+/// Returns the host of `unit` and its region. Each move takes the next candidate: for a device, itself and then other
+/// devices of its cell, which get its input with their outcome; for any unit, the region's replicas.
+pub(crate) fn find_host(
     mesh: &Mesh,
     configuration: &Configuration,
     evaluator: &Evaluator,
     plan: &IterationPlan,
     unit: u32,
 ) -> Option<(NodeId, ZoneId)> {
-    let (first_node, absent) =
-        (*list_unit_nodes(mesh, evaluator, plan, unit)?.first()?, &evaluator.header.membership.absent);
-    let region = mesh.get_node_region(first_node);
-    if plan.placement == Placement::Device && !absent.contains(first_node) {
-        return Some((first_node, region));
+    let node = *list_unit_nodes(mesh, evaluator, plan, unit)?.first()?;
+    let (region, mut hosts) = (mesh.get_node_region(node), Vec::new());
+    if is_hosted_elsewhere(evaluator, plan, node) {
+        hosts.extend(is_working(evaluator, node).then_some(node));
+        hosts.extend(list_cell_hosts(mesh, evaluator, plan, node));
+    } else if plan.placement.is_per_device() {
+        return Some((node, region));
     }
-    let members = configuration.find_term(mesh, region, evaluator.header.round)?.committee.members.iter();
-    let working = members
-        .filter(|member| !absent.contains(**member) && evaluator.inactive.binary_search(member).is_err());
-    let move_count =
-        plan.moves.iter().find(|(zone, _)| zone.0 == unit).map_or(0, |(_, count)| usize::from(*count));
-    Some((*working.cycle().nth(move_count)?, region))
+    let replicas = &configuration.find_term(mesh, region, evaluator.header.round)?.committee.members;
+    hosts.extend(replicas.iter().filter(|replica| is_working(evaluator, **replica)));
+    Some((*hosts.iter().cycle().nth(plan.get_move_count(unit).into())?, region))
 }

@@ -11,12 +11,16 @@ use alloc::vec::Vec;
 use super::inbox::{Inbox, Received};
 use super::placement::find_host;
 use crate::crypto::Digest;
+use crate::environment::Environment;
 use crate::pipeline::evaluator::Evaluator;
 use crate::runtime::Runtime;
-use crate::stage::{Iteration, IterationPlan, Payload, Placement, Sample, StageError, sanitize_result};
+use crate::stage::{Context, Iteration, IterationPlan, Member, Payload, Sample, StageError, sanitize_result};
 use crate::transport::{Audience, Publication, Topic};
 use crate::wire::{Commit, Item, Iterate, Message, Phase};
-use crate::{Instant, NodeId, Round, Version};
+use crate::{Instant, NodeId, Round, Version, ZoneId};
+
+/// The answer shows a new iterate after this many hop times, or after an eighth of the iteration's age if that is longer.
+const ESTIMATE_INTERVAL_HOPS: u32 = 32;
 
 /// What the units of one device share.
 #[derive(Default)]
@@ -26,8 +30,26 @@ pub(super) struct HostState {
     pub version: Version,
     /// The first round that no earlier boot has taken part in.
     pub first_own_round: Round,
-    /// The latest commit of each stage and unit, for warm starts in later rounds.
-    pub commits: BTreeMap<(usize, u32), Payload>,
+    /// The state of each stage and unit at its latest commit, for warm starts in later rounds.
+    pub saved_states: BTreeMap<(usize, u32), Payload>,
+    /// By stage index, region and replica: the phase whose commits it has asked for, and the request's serial.
+    pub commit_requests: BTreeMap<(usize, ZoneId, NodeId), (Digest, u64)>,
+    pub request_serial: u64,
+}
+
+/// A phase with an iteration.
+pub(super) struct RunningPhase<'a> {
+    pub evaluator: &'a Evaluator,
+    pub phase: &'a Phase,
+    pub plan: &'a IterationPlan,
+}
+
+/// A unit's commit in the running phase.
+struct SentCommit {
+    item: Item,
+    region: ZoneId,
+    /// The requests up to this serial have been answered.
+    answered_serial: Option<u64>,
 }
 
 struct Peer {
@@ -49,16 +71,22 @@ pub(super) struct Unit {
     phase: Digest,
     /// When to commit without convergence.
     deadline: Instant,
-    commit: Option<Item>,
+    commit: Option<SentCommit>,
     /// The latest value for each peer, or under `None` for all.
     published: BTreeMap<Option<u32>, Payload>,
     next_update: Instant,
     is_update_pending: bool,
     seen_serial: u64,
+    start: Instant,
+    /// The latest sample of the unit's answer.
+    pub estimate: Option<Vec<f64>>,
+    next_estimate: Instant,
+    is_estimate_stale: bool,
 }
 
 impl Unit {
     pub fn new(
+        start: Instant,
         round: Round,
         (stage_index, number): (usize, u32),
         iteration: Result<Box<dyn Iteration>, StageError>,
@@ -76,6 +104,10 @@ impl Unit {
             next_update: Instant(0),
             is_update_pending: true,
             seen_serial: 0,
+            start,
+            estimate: None,
+            next_estimate: start,
+            is_estimate_stale: false,
         }
     }
 
@@ -84,7 +116,7 @@ impl Unit {
         self.peers.iter_mut().filter(|peer| peer.host == host).for_each(|peer| peer.is_send_due = true);
     }
 
-    fn start_phase(&mut self, runtime: &Runtime, evaluator: &Evaluator, phase: &Phase, plan: &IterationPlan) {
+    fn start_phase(&mut self, runtime: &Runtime, RunningPhase { evaluator, phase, plan }: &RunningPhase<'_>) {
         let (environment, configuration) = (&runtime.environment, runtime.get_configuration());
         let build_peer = |unit| {
             let (host, _) = find_host(&environment.mesh, &configuration, evaluator, plan, unit)?;
@@ -110,8 +142,7 @@ impl Unit {
         &mut self,
         runtime: &mut Runtime,
         host: &HostState,
-        phase: &Phase,
-        plan: &IterationPlan,
+        RunningPhase { phase, plan, .. }: &RunningPhase<'_>,
     ) -> bool {
         let environment = &mut runtime.environment;
         let is_usable = |held: &&Received| {
@@ -142,7 +173,8 @@ impl Unit {
         });
         let Ok(update) = update.map_err(|error| self.iteration = Err(error)) else { return false };
         (self.is_update_pending, self.seen_serial) = (!update.publications.is_empty(), host.inbox.serial);
-        if self.is_update_pending || plan.placement == Placement::Device {
+        self.is_estimate_stale = true;
+        if self.is_update_pending || plan.placement.is_per_device() {
             self.next_update = environment.now + environment.timing.get_hop_time(1);
         }
         if self.is_update_pending {
@@ -214,38 +246,69 @@ impl Unit {
         }
     }
 
-    /// Does the work that is due.
-    pub fn advance_unit(
+    /// Refreshes [`Self::estimate`] if that is due.
+    pub fn sample_estimate<'a>(
         &mut self,
-        runtime: &mut Runtime,
+        environment: &mut Environment,
+        context: &Context<'_>,
+        build_members: impl FnOnce(&Environment) -> Result<Vec<Member<'a>>, StageError>,
+    ) {
+        if self.is_estimate_stale && environment.poll_deadline(self.next_estimate) {
+            let (now, interval) = (environment.now, environment.timing.get_hop_time(ESTIMATE_INTERVAL_HOPS));
+            (self.is_estimate_stale, self.next_estimate) =
+                (false, now + interval.max((now - self.start) / 8));
+            let sources = self.iteration.as_ref().ok().zip(build_members(environment).ok());
+            self.estimate = sources
+                .and_then(|(iteration, members)| iteration.estimate_answer(context, members.first()?))
+                .filter(|values| values.iter().all(|value| value.is_finite()));
+        }
+    }
+
+    fn sign_commit(
+        &self,
+        runtime: &Runtime,
         host: &mut HostState,
-        evaluator: &Evaluator,
-        phase: &Phase,
-        plan: &IterationPlan,
-    ) -> Option<()> {
-        if self.phase != phase.id {
-            self.start_phase(runtime, evaluator, phase, plan);
+        RunningPhase { evaluator, phase, plan }: &RunningPhase<'_>,
+    ) -> Option<SentCommit> {
+        let (environment, iteration) = (&runtime.environment, self.iteration.as_ref().ok()?);
+        let (_, region) =
+            find_host(&environment.mesh, &runtime.get_configuration(), evaluator, plan, self.number)?;
+        let payload = Some(iteration.get_commit()).filter(Payload::is_valid)?;
+        host.saved_states.insert((self.stage_index, self.number), iteration.save_state());
+        let commit = Commit { phase: phase.id, unit: self.number, host: environment.node, payload };
+        let item = Item::Commit(Arc::new(environment.sign_value(commit)));
+        Some(SentCommit { item, region, answered_serial: None })
+    }
+
+    /// Answers the requests for the commit. Without one, which a restart may have lost, it goes to the likely leader.
+    fn send_commit(&mut self, runtime: &mut Runtime, host: &HostState) -> Option<()> {
+        let SentCommit { item, region, answered_serial } = self.commit.as_mut()?;
+        let answered_serial = answered_serial.replace(host.request_serial);
+        let requests = host.commit_requests.iter().filter(|((stage_index, other, _), (phase, serial))| {
+            (*stage_index, *other, *phase) == (self.stage_index, *region, self.phase)
+                && Some(*serial) > answered_serial
+        });
+        let replicas: Vec<NodeId> = requests.map(|((.., replica), _)| *replica).collect();
+        if !replicas.is_empty() {
+            runtime.send_item(Audience::Each, &replicas, item);
+        } else if answered_serial.is_none() {
+            let configuration = runtime.get_configuration();
+            let term = configuration.find_term(&runtime.environment.mesh, *region, self.round)?;
+            runtime.send_item(Audience::Any, &term.committee.members, item);
         }
-        let is_converged = self.update_iteration(runtime, host, phase, plan);
-        if self.commit.is_none() && (is_converged || runtime.environment.poll_deadline(self.deadline)) {
-            let payload = Some(self.iteration.as_ref().ok()?.get_commit()).filter(Payload::is_valid)?;
-            host.commits.insert((self.stage_index, self.number), payload.clone());
-            let commit =
-                Commit { phase: phase.id, unit: self.number, host: runtime.environment.node, payload };
-            self.commit = Some(Item::Commit(Arc::new(runtime.environment.sign_value(commit))));
-        }
-        self.send_values(runtime, host);
-        let (commit, mesh, configuration) =
-            (self.commit.as_ref()?, &runtime.environment.mesh, runtime.get_configuration());
-        let (_, region) = find_host(mesh, &configuration, evaluator, plan, self.number)?;
-        let replicas = &configuration.find_term(mesh, region, self.round)?.committee.members;
-        let (topic, id) = (
-            Topic::UnitCommit(self.stage_index, self.number),
-            Commit::compute_publication_id(phase.id, self.number),
-        );
-        runtime
-            .transport
-            .publish_topic(topic, id, || Publication::new(Audience::Any, replicas.clone(), commit.clone()));
         Some(())
+    }
+
+    /// Does the work that is due.
+    pub fn advance_unit(&mut self, runtime: &mut Runtime, host: &mut HostState, running: &RunningPhase<'_>) {
+        if self.phase != running.phase.id {
+            self.start_phase(runtime, running);
+        }
+        let is_converged = self.update_iteration(runtime, host, running);
+        self.send_values(runtime, host);
+        if self.commit.is_none() && (is_converged || runtime.environment.poll_deadline(self.deadline)) {
+            self.commit = self.sign_commit(runtime, host, running);
+        }
+        self.send_commit(runtime, host);
     }
 }

@@ -4,18 +4,18 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::commits::CommitCollector;
 use super::state::{build_outcome, evaluate_cells, reduce_region};
 use crate::crypto::Digest;
 use crate::pipeline::computation::Computation;
-use crate::pipeline::hosting::list_units;
 use crate::runtime::{RequestHeader, Runtime};
 use crate::transport::{Audience, Topic};
-use crate::wire::{Aggregate, Certified, Item, Outcome, OutcomePart, Phase, RequestBody, Threshold};
+use crate::wire::{Aggregate, Certified, Item, Outcome, OutcomePart, RequestBody, Threshold};
 use crate::{NodeId, ZoneId};
 
 struct Reduction {
-    aggregate: Aggregate,
-    commits: Vec<[u8; 8]>,
+    collector: CommitCollector,
+    aggregate: Option<Aggregate>,
     certified: Option<Certified<Aggregate>>,
 }
 
@@ -95,37 +95,6 @@ impl Driver {
         }
     }
 
-    /// Reduces the region once every unit has committed or the iteration has timed out.
-    fn start_reduction(
-        &self,
-        runtime: &mut Runtime,
-        computation: &mut Computation,
-        phase: (usize, &Phase),
-    ) -> Option<Reduction> {
-        let commits = computation
-            .regions
-            .get(&self.region)?
-            .commits
-            .iter()
-            .filter(|(_, commit)| commit.content.phase == phase.1.id);
-        let commits: BTreeMap<u32, [u8; 8]> =
-            commits.map(|(prefix, commit)| (commit.content.unit, *prefix)).collect();
-        if let Some(plan) = &phase.1.query.iteration {
-            let deadline = computation.last_progress + computation.get_iteration_time(&runtime.environment);
-            let unit_count =
-                list_units(&runtime.environment.mesh, &computation.evaluator, plan, self.region).len();
-            (commits.len() >= unit_count
-                || (computation.decision.is_some() && runtime.environment.poll_deadline(deadline)))
-            .then_some(())?;
-        }
-        let commits: Vec<[u8; 8]> = commits.into_values().collect();
-        Some(Reduction {
-            aggregate: reduce_region(&runtime.environment, computation, self.region, phase, &commits)?,
-            commits,
-            certified: None,
-        })
-    }
-
     fn advance_reductions(
         &mut self,
         runtime: &mut Runtime,
@@ -141,33 +110,29 @@ impl Driver {
             .map(|(index, phase)| (index, phase.clone()))
             .collect::<Vec<_>>()
         {
-            let is_new = !self.reductions.contains_key(&phase.id);
-            if is_new
-                && let Some(reduction) = self.start_reduction(runtime, computation, (stage_index, &phase))
+            let start_reduction = || Reduction {
+                collector: CommitCollector::new(&runtime.environment, computation, region, &phase),
+                aggregate: None,
+                certified: None,
+            };
+            let Reduction { collector, aggregate, certified } =
+                self.reductions.entry(phase.id).or_insert_with(start_reduction);
+            let running = (stage_index, &phase);
+            if aggregate.is_none()
+                && collector.advance_collection(runtime, computation, running, &threshold.members).is_some()
             {
-                self.reductions.insert(phase.id, reduction);
+                *aggregate =
+                    reduce_region(&runtime.environment, computation, region, running, &collector.prefixes);
             }
-            let Some(Reduction { aggregate, commits, certified: certified @ None }) =
-                self.reductions.get_mut(&phase.id)
-            else {
-                continue;
-            };
-            let list_commits = || {
-                commits.iter().filter_map(|prefix| {
-                    computation.regions.get(&region)?.commits.get(prefix).cloned().map(Item::Commit)
-                })
-            };
-            list_commits()
-                .filter(|_| is_new)
-                .for_each(|item| runtime.send_item(Audience::Committee, &threshold.members, &item));
+            let (Some(aggregate), None) = (aggregate, &certified) else { continue };
             *certified = runtime.poll_certificate(
                 Topic::Reduce(round, region, stage_index),
                 threshold.clone(),
                 aggregate,
                 |_| {
                     (
-                        RequestBody::Reduce { phase: phase.id, region, commits: commits.clone() },
-                        self.forwarded.iter().cloned().chain(list_commits()).collect(),
+                        RequestBody::Reduce { phase: phase.id, region, commits: collector.prefixes.clone() },
+                        self.forwarded.iter().chain(&collector.requests).cloned().collect(),
                     )
                 },
             );
@@ -190,7 +155,7 @@ impl Driver {
         }
         let mut plans =
             computation.evaluator.list_phases().filter_map(|(_, phase)| phase.query.iteration.as_ref());
-        let is_due = plans.any(|plan| plan.placement == crate::stage::Placement::Device)
+        let is_due = plans.any(|plan| plan.placement.is_per_device())
             || computation.evaluator.is_complete()
             || environment.poll_deadline(computation.last_progress + environment.timing.get_phase_timeout());
         drop(plans);

@@ -1,6 +1,7 @@
 //! A device's part as a member of one region's committee: dispatches the region's items to the modules that own them.
 
 mod collector;
+mod commits;
 mod demand;
 mod driver;
 mod state;
@@ -10,6 +11,8 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use self::collector::Collector;
+pub(crate) use self::commits::CommitStore;
+use self::commits::is_selection_acceptable;
 use self::demand::Demand;
 use self::driver::Driver;
 use self::state::build_outcome;
@@ -270,6 +273,12 @@ impl RegionRole {
                 let Some(computation) = computations.find_by_phase(*phase) else {
                     return computations.judge_idle_phase(*phase);
                 };
+                let committee = computation.get_committee(&mesh, region);
+                if !committee.is_some_and(|committee| committee.contains(header.author)) {
+                    return Verdict::Done;
+                } else if !is_selection_acceptable(environment, computation, (region, *phase), commits) {
+                    return Verdict::Deferred;
+                }
                 let running = computation.find_phase(*phase).map(|(index, phase)| (index, phase.clone()));
                 let reduce = |(index, phase)| {
                     evaluate_cells(environment, computation, region).and_then(|()| {

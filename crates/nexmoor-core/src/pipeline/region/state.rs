@@ -1,16 +1,18 @@
 //! What a replica computes for its region in one round: the aggregates, and the outcome for the devices.
 
-use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::collections::{BTreeSet, VecDeque};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::commits::CommitStore;
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::pipeline::computation::Computation;
 use crate::pipeline::reduction::{Details, hash_details, reduce_tree};
+use crate::pipeline::hosting::is_hosted_elsewhere;
 use crate::replication::{Table, get_counted_values};
 use crate::stage::{Member, Payload, StageError, sanitize_result};
-use crate::wire::{Aggregate, CellOutcome, Commit, Outcome, OutcomePart, Phase, RoundHeader, Signed};
+use crate::wire::{Aggregate, CellOutcome, Outcome, OutcomePart, Phase, RoundHeader};
 use crate::{Mesh, NodeId, ZoneId};
 
 /// The cells of one part, which then fits in one frame together with the outcome and its route.
@@ -25,8 +27,7 @@ pub(crate) struct RegionState {
     reductions: VecDeque<((Digest, Option<Digest>), Details)>,
     /// The finished stages whose cell results are in the evaluator.
     evaluated_stages: BTreeSet<usize>,
-    /// The commits of the running phases, by the prefixes of their digests.
-    pub commits: BTreeMap<[u8; 8], Arc<Signed<Commit>>>,
+    pub commits: CommitStore,
 }
 
 impl RegionState {
@@ -36,12 +37,8 @@ impl RegionState {
             read_s,
             reductions: VecDeque::new(),
             evaluated_stages: BTreeSet::new(),
-            commits: BTreeMap::new(),
+            commits: CommitStore::default(),
         }
-    }
-
-    pub fn drop_commits(&mut self, phase: Digest) {
-        self.commits.retain(|_, commit| commit.content.phase != phase);
     }
 
     /// Returns the details of the reduction with `key`, which is its phase and its [`Aggregate::details`].
@@ -88,13 +85,7 @@ pub(crate) fn reduce_region(
 ) -> Option<Aggregate> {
     let (mesh, state, algorithm) =
         (&environment.mesh, computation.regions.get(&region)?, &*environment.stages[stage_index]);
-    let find_commit = |prefix| {
-        state.commits.get(prefix).map(|commit| &commit.content).filter(|commit| commit.phase == phase.id)
-    };
-    let commits: BTreeMap<u32, &Payload> = commit_prefixes
-        .iter()
-        .map(|prefix| find_commit(prefix).map(|commit| (commit.unit, &commit.payload)))
-        .collect::<Option<_>>()?;
+    let commits = state.commits.collect_payloads(phase.id, commit_prefixes)?;
     let context = computation.evaluator.get_context(mesh);
     let reduce_cell = |cell: ZoneId| {
         let nodes = Some(&mesh.get_zone(cell).members).filter(|nodes| !nodes.is_empty())?;
@@ -189,6 +180,12 @@ pub(super) fn build_outcome(
             state.get_values(mesh, header, *node).is_some(),
         )
     };
+    let find_hosted_input = |node: &NodeId| {
+        let mut plans =
+            computation.evaluator.list_phases().filter_map(|(_, phase)| phase.query.iteration.as_ref());
+        plans.find(|plan| is_hosted_elsewhere(&computation.evaluator, plan, *node))?;
+        Some((*node, state.get_values(mesh, header, *node)?.to_vec()))
+    };
     let (mut parts, mut part_bytes): (Vec<OutcomePart>, _) = (Vec::new(), 0);
     for cell in mesh.get_zone_cells(region) {
         let results = (0..environment.stages.len())
@@ -198,6 +195,7 @@ pub(super) fn build_outcome(
             cell,
             input_tags: mesh.get_zone(cell).members.iter().map(compute_tag).collect(),
             results,
+            hosted_inputs: mesh.get_zone(cell).members.iter().filter_map(find_hosted_input).collect(),
         };
         let byte_count = encode_value(&outcome).len();
         part_bytes += byte_count;

@@ -84,7 +84,7 @@ impl<P: Processor> Runner<P> {
     ) -> Result<Self, StageError> {
         let member = start.members.first().ok_or("the iteration has no device")?;
         let neighbors = get_active_neighbors(context, member.node);
-        let previous_commit = start.previous_commit.and_then(|commit| Commit::from_payload(commit).ok());
+        let previous_commit = start.saved_state.and_then(|commit| Commit::from_payload(commit).ok());
         let previous_value = previous_commit.as_ref().map(|commit| commit.value.as_slice());
         let previous_value = previous_value.filter(|value| value.len() == processor.get_dimension());
         let state = processor.start(context, &Device { member, neighbors: &neighbors, previous_value });
@@ -154,8 +154,9 @@ impl<P: Processor> Iteration for Runner<P> {
         let attempt = Attempt::from_payload(&query.data)?;
         let attempt_index = attempt.schedule.index;
         let (mut messages, mut snapshots) = (Vec::new(), Vec::new());
-        for sample in samples.iter().filter(|sample| self.neighbors.contains(&sample.publisher)) {
-            let Sample { publisher, version: (_, version), age, is_new, .. } = *sample;
+        for sample in samples.iter().filter(|sample| self.neighbors.contains(&NodeId(sample.peer))) {
+            let (publisher, Sample { version: (_, version), age, is_new, .. }) =
+                (NodeId(sample.peer), *sample);
             let (message, snapshot) = self.split_sample(sample, attempt_index);
             messages.extend(message.map(|values| Message { publisher, version, age, is_new, values }));
             snapshots.extend(snapshot.map(|values| (publisher, values.to_vec())));

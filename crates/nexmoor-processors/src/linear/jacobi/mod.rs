@@ -10,7 +10,7 @@ mod iteration;
 pub(super) mod subdomain;
 
 use alloc::boxed::Box;
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
@@ -112,7 +112,7 @@ impl Jacobi {
         })
     }
 
-    fn build_query(&self, attempt: Attempt, moves: Vec<(ZoneId, u8)>) -> Query {
+    fn build_query(&self, attempt: Attempt, moves: Vec<(u32, u8)>) -> Query {
         let growth = libm::pow(1.5, f64::from(attempt.index));
         let timeout_hops = ((f64::from(self.plan.timeout_hops) * growth) as u32).min(MAX_TIMEOUT_HOPS);
         SweepKind::Jacobi(attempt).into_query(Some(IterationPlan {
@@ -141,7 +141,7 @@ impl Jacobi {
         let unit = unit.ok_or("the zone is not a unit of the iteration")?;
         let right_hand_side = self.system.read_right_hand_side(mesh, unit, start.members)?;
         let previous_values =
-            start.previous_commit.and_then(|commit| Some(decode_commit(commit, right_hand_side.len())?.0));
+            start.saved_state.and_then(|commit| Some(decode_commit(commit, right_hand_side.len())?.0));
         let right_hand_side = right_hand_side.iter().map(|element| element.value);
         let iteration = UnitIteration::new(self, mesh, unit, right_hand_side, previous_values);
         Ok(Box::new(iteration.ok_or(UNSOLVABLE)?))
@@ -158,8 +158,7 @@ impl Jacobi {
         if let Some(accuracy) = accuracy {
             return Ok(Verdict::Passed(accuracy));
         }
-        let mut moves: BTreeMap<ZoneId, u8> =
-            query.iteration.iter().flat_map(|plan| plan.moves.iter().copied()).collect();
+        let mut plan = query.iteration.clone().ok_or("the query has no iteration")?;
         let mut suspects = BTreeSet::new();
         // Hosts that timed out are probably slow, not corrupt, and moving them discards their state. A corrupt host can
         // claim a timeout too, so this holds for every second attempt only.
@@ -170,14 +169,11 @@ impl Jacobi {
         for (_, unit) in summary.failed_units.iter().filter(must_move) {
             suspects.insert(*unit);
             // A host can mislead its peers and still commit right values itself.
-            if moves.contains_key(unit) {
+            if plan.get_move_count(unit.0) > 0 {
                 suspects.extend(Extent::new(mesh, &self.system, self.plan.decomposition, *unit).peers);
             }
         }
-        for unit in suspects {
-            let move_count = moves.entry(unit).or_default();
-            *move_count = move_count.saturating_add(1);
-        }
+        suspects.into_iter().for_each(|unit| plan.move_unit(unit.0));
         let limit = 2.0 * self.plan.residual_gain * summary.largest_input.to_value();
         let next_attempt = Attempt {
             index: attempt.index.saturating_add(1),
@@ -186,7 +182,7 @@ impl Jacobi {
             expected_floor: if summary.failed_units.is_empty() { 0.0 } else { attempt.expected_floor },
             plausible_limit: limit.min(MAX_MAGNITUDE),
         };
-        Ok(Verdict::Retry(self.build_query(next_attempt, moves.into_iter().collect())))
+        Ok(Verdict::Retry(self.build_query(next_attempt, plan.moves)))
     }
 
     /// Returns the checked values at the rows of `cell`, in the order of [`System::get_zone_rows`].

@@ -1,0 +1,227 @@
+//! Brings the commits of an iteration from their hosts to a region's committee.
+//!
+//! The leader fetches the signed commits and forwards them in batches. A check holds for any vector, so a batch omits
+//! the signatures, which are most of its bytes. A corrupt member can then fail one check. Once a unit has moved, the
+//! members verify every signature and wait for every unit, so that it cannot fail a second.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use crate::crypto::{Digest, encode_value};
+use crate::environment::Environment;
+use crate::ids::collect_unique_ids;
+use crate::pipeline::Computations;
+use crate::pipeline::computation::Computation;
+use crate::pipeline::hosting::{find_host, list_units};
+use crate::runtime::{Runtime, Verdict};
+use crate::stage::{IterationPlan, Payload};
+use crate::transport::{Audience, Publication, Topic};
+use crate::wire::{Commit, CommitBatch, Item, Phase, RequestBody, Signed};
+use crate::{Instant, NodeId, ZoneId};
+
+/// A batch of this size still fits in one frame with its signature and route.
+const BATCH_BYTES: usize = 900;
+/// A leader that restarts forwards each unit's commit again.
+const MAX_COMMITS_PER_UNIT: usize = 3;
+
+/// The commits of one region's running phases.
+#[derive(Default)]
+pub(crate) struct CommitStore {
+    /// The commits that hosts have sent to this device, by phase and unit.
+    received: BTreeMap<(Digest, u32), Arc<Signed<Commit>>>,
+    /// The batches with their authors, by the prefixes of their digests.
+    batches: BTreeMap<[u8; 8], (NodeId, Arc<CommitBatch>)>,
+}
+
+fn needs_signatures(plan: &IterationPlan) -> bool {
+    !plan.moves.is_empty()
+}
+
+impl CommitStore {
+    pub fn drop_phase(&mut self, phase: Digest) {
+        self.received.retain(|(other, _), _| *other != phase);
+        self.batches.retain(|_, (_, batch)| batch.phase != phase);
+    }
+
+    /// Returns each unit's payload in the batches with `prefixes`, or `None` if one of those is not held.
+    pub fn collect_payloads(&self, phase: Digest, prefixes: &[[u8; 8]]) -> Option<BTreeMap<u32, &Payload>> {
+        let mut payloads = BTreeMap::new();
+        for prefix in prefixes {
+            let (_, batch) = self.batches.get(prefix).filter(|(_, batch)| batch.phase == phase)?;
+            payloads.extend(batch.commits.iter().map(|(unit, payload, _)| (*unit, payload)));
+        }
+        Some(payloads)
+    }
+
+    /// Stores a commit that its host has sent.
+    pub fn handle_commit(
+        environment: &Environment,
+        computations: &mut Computations,
+        signed: &Arc<Signed<Commit>>,
+    ) -> Verdict {
+        let Commit { phase, unit, host, payload } = &signed.content;
+        let Some(computation) = computations.find_by_phase(*phase) else {
+            return computations.judge_idle_phase(*phase);
+        };
+        if let Some(plan) = computation.find_iteration(*phase)
+            && let Some((expected_host, region)) =
+                find_host(&environment.mesh, &computation.configuration, &computation.evaluator, plan, *unit)
+            && let Some(state) = computation.regions.get_mut(&region)
+            && !state.commits.received.contains_key(&(*phase, *unit))
+            && expected_host == *host
+            && payload.is_valid()
+            && environment.verify_value(signed)
+        {
+            state.commits.received.insert((*phase, *unit), signed.clone());
+        }
+        Verdict::Done
+    }
+
+    /// Stores a batch that `author` has forwarded.
+    pub fn handle_batch(
+        environment: &Environment,
+        computations: &mut Computations,
+        author: NodeId,
+        batch: &Arc<CommitBatch>,
+    ) -> Verdict {
+        let (mesh, CommitBatch { phase, region, .. }) = (&environment.mesh, &**batch);
+        let Some(computation) = computations.find_by_phase(*phase) else {
+            return computations.judge_idle_phase(*phase);
+        };
+        let Some(plan) = computation.find_iteration(*phase) else { return Verdict::Done };
+        let is_valid = computation
+            .get_committee(mesh, *region)
+            .is_some_and(|members| members.contains(author))
+            && batch.commits.iter().all(|(unit, payload, signature)| {
+                let found = find_host(mesh, &computation.configuration, &computation.evaluator, plan, *unit);
+                let Some((host, _)) = found.filter(|(_, other)| other == region) else { return false };
+                let is_signed = |signature| {
+                    let content = Commit { phase: *phase, unit: *unit, host, payload: payload.clone() };
+                    environment.verify_value(&Signed { content, signature })
+                };
+                payload.is_valid() && (!needs_signatures(plan) || signature.is_some_and(is_signed))
+            });
+        if let Some(state) = computation.regions.get_mut(region).filter(|_| is_valid) {
+            let batches = &mut state.commits.batches;
+            let held = batches.values().filter(|(other, held)| (*other, held.phase) == (author, *phase));
+            let commit_count: usize = held.map(|(_, held)| held.commits.len().max(1)).sum();
+            if commit_count < MAX_COMMITS_PER_UNIT * mesh.get_zone_nodes(*region).len() {
+                batches.insert(batch.compute_prefix(), (author, batch.clone()));
+            }
+        }
+        Verdict::Done
+    }
+}
+
+/// Returns whether a member may reduce `phase` now on the batches with `prefixes`.
+pub(super) fn is_selection_acceptable(
+    environment: &Environment,
+    computation: &Computation,
+    (region, phase): (ZoneId, Digest),
+    prefixes: &[[u8; 8]],
+) -> bool {
+    computation.find_iteration(phase).filter(|plan| needs_signatures(plan)).is_none_or(|plan| {
+        let state = computation.regions.get(&region);
+        let payloads = state.and_then(|state| state.commits.collect_payloads(phase, prefixes));
+        let unit_count = list_units(&environment.mesh, &computation.evaluator, plan, region).len();
+        payloads.is_some_and(|payloads| payloads.len() == unit_count)
+            || computation.last_progress + environment.timing.get_timeout(plan.timeout_hops)
+                <= environment.now
+    })
+}
+
+/// The leader's collection of the commits of one phase.
+pub(super) struct CommitCollector {
+    start: Instant,
+    unit_count: usize,
+    /// The host and the number of each unit whose commit has not arrived.
+    awaited: BTreeSet<(NodeId, u32)>,
+    unsent: CommitBatch,
+    /// The prefix of each batch that has been forwarded.
+    pub prefixes: Vec<[u8; 8]>,
+    /// The request that holds each of those batches.
+    pub requests: Vec<Item>,
+}
+
+impl CommitCollector {
+    pub fn new(environment: &Environment, computation: &Computation, region: ZoneId, phase: &Phase) -> Self {
+        let (mesh, evaluator, mut awaited) = (&environment.mesh, &computation.evaluator, BTreeSet::new());
+        if let Some(plan) = &phase.query.iteration {
+            let add_host =
+                |unit| Some((find_host(mesh, &computation.configuration, evaluator, plan, unit)?.0, unit));
+            awaited.extend(list_units(mesh, evaluator, plan, region).into_iter().filter_map(add_host));
+        }
+        let unsent = CommitBatch { phase: phase.id, region, commits: Vec::new() };
+        Self {
+            start: environment.now,
+            unit_count: awaited.len(),
+            awaited,
+            unsent,
+            prefixes: Vec::new(),
+            requests: Vec::new(),
+        }
+    }
+
+    fn forward_batch(&mut self, runtime: &mut Runtime, store: &mut CommitStore, members: &[NodeId]) {
+        let batch =
+            Arc::new(CommitBatch { commits: core::mem::take(&mut self.unsent.commits), ..self.unsent });
+        let (node, prefix) = (runtime.environment.node, batch.compute_prefix());
+        let request = runtime.sign_request(Digest::default(), RequestBody::Commits(batch.clone()));
+        let others: Vec<NodeId> = members.iter().copied().filter(|member| *member != node).collect();
+        runtime.send_item(Audience::Committee, &others, &request);
+        store.batches.insert(prefix, (node, batch));
+        self.prefixes.push(prefix);
+        self.requests.push(request);
+    }
+
+    /// Fetches and forwards commits. Returns `Some` once every unit has committed or the iteration has timed out.
+    pub fn advance_collection(
+        &mut self,
+        runtime: &mut Runtime,
+        computation: &mut Computation,
+        (stage_index, phase): (usize, &Phase),
+        members: &[NodeId],
+    ) -> Option<()> {
+        let Some(plan) = &phase.query.iteration else { return Some(()) };
+        computation.decision.as_ref()?;
+        let (region, now, timing) = (self.unsent.region, runtime.environment.now, runtime.environment.timing);
+        let commit_time = computation.last_progress + timing.get_timeout(plan.timeout_hops);
+        let store = &mut computation.regions.get_mut(&region)?.commits;
+        let find_commit = |(_, unit): &(NodeId, u32)| store.received.get(&(phase.id, *unit)).cloned();
+        let arrivals: Vec<_> = self.awaited.iter().filter_map(find_commit).collect();
+        for Signed { content, signature } in arrivals.iter().map(|signed| &**signed) {
+            self.awaited.remove(&(content.host, content.unit));
+            let signature = needs_signatures(plan).then_some(*signature);
+            self.unsent.commits.push((content.unit, content.payload.clone(), signature));
+            if encode_value(&self.unsent).len() >= BATCH_BYTES {
+                self.forward_batch(runtime, store, members);
+            }
+        }
+        if self.awaited.is_empty()
+            || runtime.environment.poll_deadline(commit_time.max(self.start) + timing.get_phase_timeout())
+        {
+            if !self.unsent.commits.is_empty() {
+                self.forward_batch(runtime, store, members);
+            }
+            return Some(());
+        }
+        let hosts = self.awaited.iter().map(|(host, _)| *host);
+        let slot = runtime.publish_request(
+            Topic::FetchCommits(computation.basis.header.round, region, stage_index),
+            phase.id,
+            || RequestBody::FetchCommits { region, stage_index: stage_index as u16 },
+            |item, _| Publication::new(Audience::Each, collect_unique_ids(hosts), item),
+        );
+        for host in arrivals.iter().map(|signed| signed.content.host) {
+            if self.awaited.range((host, 0)..=(host, u32::MAX)).next().is_none() {
+                slot.remove_recipient(host);
+            }
+        }
+        // A missing commit suggests a loss only once most units have committed and no more commits arrive.
+        if !arrivals.is_empty() || (now < commit_time && 2 * self.awaited.len() > self.unit_count) {
+            slot.postpone_repetition(now + timing.get_local_timeout());
+        }
+        None
+    }
+}
