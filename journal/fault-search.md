@@ -102,7 +102,7 @@ from 29, 10 and 19 s to 82 s, never and 22 s on three seeds. Fetching only after
 | with the wait of a returning device too | 404,000 to 407,999 | 2 | 0 |
 | the same, on `8f9f149` | 500,000 to 519,999 | 6 | 0 |
 
-Of the 41, 17 were late only in the last stage, and went away with [Jacobi's redesign](jacobi.md). Each new range still found a new cause, so
+Of the 41, 17 were late only in the last stage, and went away with [Jacobi's redesign](block-jacobi.md). Each new range still found a new cause, so
 more remain than are listed here.
 
 | seeds | failure |

@@ -24,7 +24,7 @@ with the longest branch first. That gains 1.8 s for 0.1 kB, since most devices a
 I guessed that a second copy of a 900 B aggregate would cost more airtime than it saves. It does not: a lost large frame also has a
 long retransmission timeout.
 
-The values and commits of Jacobi's hosts are `Critical` too; [jacobi.md](jacobi.md) has the figures.
+The values and commits of Jacobi's hosts are `Critical` too; [jacobi.md](block-jacobi.md) has the figures.
 
 ## Confirmations in place of redundant roots
 

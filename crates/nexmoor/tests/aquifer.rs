@@ -223,7 +223,7 @@ fn retirement_leaves_the_heads_of_the_aquifer_in_which_that_device_pumps_nothing
     assert!(report.contains("Would write ./wells.csv") && !district.has_wells_file(), "{report}");
     district.update_plan();
     let expected = District::build_pilot(0.0).simulate_heads("");
-    for method in ["direct", "jacobi"] {
+    for method in ["direct", "jacobi", "block_jacobi"] {
         let actual = district.simulate_heads(&format!("--set groundwater.method={method}"));
         assert_same_heads(&actual, &expected, DEVICE_COUNT - 1);
     }

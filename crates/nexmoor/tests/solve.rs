@@ -65,7 +65,7 @@ fn assert_within_bound(values: &[f64], result: &Value) {
 #[test]
 fn every_method_solves_all_rows_under_loss_and_corrupt_devices() {
     let directory = write_system();
-    for method in ["direct", "jacobi"] {
+    for method in ["direct", "jacobi", "block_jacobi"] {
         let arguments =
             format!("A.mtx b.mtx --json --simulate --devices 49 --loss 0.2 --corrupt 0.04 --method {method}");
         let result = get_settled_result(&directory, &arguments);

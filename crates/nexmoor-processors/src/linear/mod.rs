@@ -1,10 +1,11 @@
 //! The processor `linear_solve`: a sparse system whose rows belong to devices, solved with a proven error bound.
 //!
-//! The planner analyzes the matrix (`plan`, `gains`, `prediction`). A round then runs `jacobi`, `direct`, or the
-//! first followed by the second. This module reads the settings and builds the `solver`.
+//! The planner analyzes the matrix (`plan`, `gains`, `prediction`). A round then runs `jacobi`,
+//! `block_jacobi` or `direct`, or turns to `direct` after a failed check. This module reads the settings and builds the `solver`.
 
 mod accuracy;
 mod answers;
+mod block_jacobi;
 mod dense;
 mod direct;
 mod encoding;
@@ -38,7 +39,7 @@ use self::varying::check_varying_part;
 
 /// The setting in which the planner stores the encoded [`Plan`], one byte per element.
 const PLAN_KEY: &str = "planner_data";
-const PLAN_FORMAT_VERSION: u8 = 1;
+const PLAN_FORMAT_VERSION: u8 = 2;
 
 pub(crate) fn register(registry: &mut Registry) {
     registry.register("linear_solve", LinearSolveFactory);
@@ -47,15 +48,26 @@ pub(crate) fn register(registry: &mut Registry) {
 #[derive(Clone, Copy, PartialEq)]
 enum Method {
     Auto,
-    Jacobi,
+    BlockJacobi,
     Direct,
+    Jacobi,
 }
+
+/// In the order of the variants.
+const METHODS: [(&str, Method); 4] = [
+    ("auto", Method::Auto),
+    ("block_jacobi", Method::BlockJacobi),
+    ("direct", Method::Direct),
+    ("jacobi", Method::Jacobi),
+];
 
 /// The settings that do not define the system.
 struct Options {
     method: Method,
     overlap: Option<u32>,
     value_bytes: Option<u8>,
+    /// False gives textbook Jacobi, for comparison; see `journal/jacobi.md`.
+    cancels_echo: bool,
     /// Whether a device answers with all rows of its cell. That exposes the rows of failed devices, but gives
     /// downstream stages the wrong shape, so it is off unless the whole solution is read from outside the mesh.
     is_cell_answer: bool,
@@ -70,12 +82,13 @@ struct LinearSolveFactory;
 fn read_settings(mesh: &Mesh, spec: &StageSpec) -> Result<(Arc<System>, Options), SettingError> {
     let mut settings = Settings::new(mesh, spec);
     let system = Arc::new(System::read(&mut settings)?);
-    let methods = [("auto", Method::Auto), ("jacobi", Method::Jacobi), ("direct", Method::Direct)];
+
     let value_bytes = settings.get_integer_in("value_bytes", 3..=MAX_VALUE_BYTES.into())?;
     let options = Options {
-        method: settings.get_choice("method", &methods)?.unwrap_or(Method::Auto),
+        method: settings.get_choice("method", &METHODS)?.unwrap_or(Method::Auto),
         overlap: settings.get_integer_in("overlap", 0..=MAX_OVERLAP)?,
         value_bytes: value_bytes.map(|byte_count| byte_count as u8),
+        cancels_echo: settings.get_flag("echo_cancellation")?.unwrap_or(true),
         is_cell_answer: settings.get_choice("answer", &[("device", false), ("cell", true)])?.unwrap_or(false),
         is_matrix_exact: settings.get_flag("assume_exact_matrix")?.unwrap_or(false),
     };
@@ -84,6 +97,18 @@ fn read_settings(mesh: &Mesh, spec: &StageSpec) -> Result<(Arc<System>, Options)
     }
     settings.refuse_unknown_keys()?;
     Ok((system, options))
+}
+
+/// Decodes the setting [`PLAN_KEY`]. The plan names the method, so one of version 1, in which `jacobi` meant block
+/// Jacobi, keeps its meaning.
+fn decode_plan(mut bytes: Vec<u8>) -> Option<Plan> {
+    match *bytes.first()? {
+        // Version 1 ends before the field `jacobi`.
+        1 => bytes.extend(encode_value(&None::<()>)),
+        PLAN_FORMAT_VERSION => {}
+        _ => return None,
+    }
+    decode_value(&bytes[1..])
 }
 
 impl Factory for LinearSolveFactory {
@@ -100,24 +125,19 @@ impl Factory for LinearSolveFactory {
         let (system, options) = read_settings(mesh, spec)?;
         let plan = match Settings::new(mesh, spec).get_vector(PLAN_KEY)? {
             None => build_plan(mesh, spec, &system, &options)?.0,
-            Some(bytes) => {
-                match decode_value::<(u8, Plan)>(&bytes.iter().map(|byte| *byte as u8).collect::<Vec<_>>()) {
-                    Some((PLAN_FORMAT_VERSION, plan)) if plan.gains.levels.len() == get_level_count(mesh) => {
-                        plan
-                    }
-                    _ => {
-                        return Err(SettingError::new(
-                            spec,
-                            PLAN_KEY,
-                            "the data is not of this version or mesh; plan the mesh again",
-                        ));
-                    }
-                }
-            }
+            Some(bytes) => decode_plan(bytes.iter().map(|byte| *byte as u8).collect())
+                .filter(|plan| plan.gains.levels.len() == get_level_count(mesh))
+                .ok_or_else(|| {
+                    SettingError::new(
+                        spec,
+                        PLAN_KEY,
+                        "the data is not of this version or mesh; plan the mesh again",
+                    )
+                })?,
         };
         Ok(match plan.is_extended_precision {
-            true => Arc::new(LinearSolve::<DoubleDouble>::new(mesh, spec, system, options, plan)),
-            false => Arc::new(LinearSolve::<f64>::new(mesh, spec, system, options, plan)),
+            true => Arc::new(LinearSolve::<DoubleDouble>::new(mesh, spec, system, options, plan)?),
+            false => Arc::new(LinearSolve::<f64>::new(mesh, spec, system, options, plan)?),
         })
     }
 }

@@ -1,36 +1,40 @@
 //! The planner's model of the time and bytes of each method. It chooses a method and never affects a bound.
 //!
-//! A sweep climbs the sites from its cells, regions or units, and floods back from the root's; the model follows the slowest such path over
-//! the manifest's links. journal/linear-auto.md compares it with measurements.
+//! A phase goes from the root's leader to each region's leader and back, and a round ends with the way down to the
+//! devices. The model follows the slowest such path. journal/linear-auto.md compares it with measurements.
 
-use alloc::collections::{BTreeMap, BinaryHeap};
 use alloc::vec;
 use alloc::vec::Vec;
-use core::cmp::Reverse;
 
-use nexmoor_core::stage::Placement;
+use nexmoor_core::manifest::PathSearch;
 use nexmoor_core::{Mesh, NodeId, ZoneId};
 
+use super::block_jacobi::check::find_open_rows;
+use super::block_jacobi::subdomain::Subdomain;
 use super::direct::factors::Front;
 use super::encoding::get_max_magnitude;
-use super::jacobi::check::find_open_rows;
-use super::jacobi::subdomain::{Decomposition, Subdomain};
-use super::system::{System, get_zones};
+use super::system::System;
 
 /// The measured time of the slowest path over the sum of its links' expected costs.
 const PATH_SLOWDOWN: f64 = 1.55;
-/// The hops that the witnesses of one zone spend on a certificate.
-const CERTIFICATION_HOPS: f64 = 2.0;
+/// The hops that a committee spends on a certificate.
+const CERTIFICATION_HOPS: f64 = 6.0;
 /// The bytes of a signed publication without its values.
 const PUBLICATION_OVERHEAD_BYTES: usize = 170;
 /// Publications per host, per synchronous exchange.
 const PUBLICATIONS_PER_EXCHANGE: f64 = 1.5;
-/// The bytes of one device's input in a census.
-const ROSTER_BYTES_PER_DEVICE: usize = 10;
-/// The bytes of the cell results in one message, without its certificate.
-const CELL_RESULTS_BYTES: usize = 250;
-/// The zones at which a sweep without an iteration starts.
-const REGIONS: Placement = Placement::Zone { max_device_count: u32::MAX };
+/// The bytes of a certified message without its values, and of the outcome for one cell.
+const CERTIFICATE_BYTES: usize = 300;
+const OUTCOME_BYTES: usize = 800;
+/// The bytes of a device's signed commit, and of a frame with one of its values and the acknowledgment.
+const COMMIT_BYTES: usize = 150;
+const VALUE_FRAME_BYTES: usize = 90;
+/// The measured time of an asynchronous iteration over that of its longest route.
+const ITERATION_SLOWDOWN: f64 = 2.5;
+/// Jacobi's timeout over its predicted time. Detours around excluded devices take up the difference.
+const TIMEOUT_FACTOR: f64 = 2.5;
+/// The routes of Jacobi's values are averaged over this many devices.
+const SAMPLED_DEVICE_COUNT: usize = 500;
 /// The model stops here and reports this many exchanges.
 pub(super) const MAX_EXCHANGE_COUNT: u32 = 1_000;
 
@@ -48,45 +52,55 @@ struct Route {
     hop_count: f64,
 }
 
+pub(super) struct JacobiCost {
+    pub cost: Cost,
+    pub timeout_hops: u32,
+    /// The time until the conclusion of a check that waits in vain for one device.
+    pub failure_seconds: f64,
+}
+
 pub(super) struct IterationCost {
     pub cost: Cost,
     pub exchange_count: u32,
-    /// The hops of one exchange.
+    /// The hop times of one exchange: its longest route if any replica may be the host, and the wait after each publication.
     pub exchange_hops: f64,
 }
 
 /// Returns the fastest route from `source` to each of `targets`.
 fn find_routes(mesh: &Mesh, source: NodeId, targets: &[NodeId]) -> Vec<Route> {
-    let mut sorted_targets = targets.to_vec();
-    sorted_targets.sort_unstable();
-    sorted_targets.dedup();
-    let (mut routes, mut remaining_count) = (BTreeMap::new(), sorted_targets.len());
-    let mut queue = BinaryHeap::from([Reverse((0_u64, 0_u32, source))]);
-    while let (1.., Some(Reverse((cost_us, hop_count, node)))) = (remaining_count, queue.pop()) {
-        if routes.contains_key(&node) {
-            continue;
+    let (mut search, mut routes) =
+        (PathSearch::from_source(mesh, source), vec![Route::default(); targets.len()]);
+    let mut remaining_count = targets.len();
+    while let (1.., Some((node, cost_us))) = (remaining_count, search.next()) {
+        for (route, _) in routes.iter_mut().zip(targets).filter(|(_, target)| **target == node) {
+            let hop_count = (search.trace_path(node).len() - 1) as f64;
+            *route = Route { seconds: PATH_SLOWDOWN * 1e-6 * cost_us as f64, hop_count };
+            remaining_count -= 1;
         }
-        routes.insert(
-            node,
-            Route { seconds: PATH_SLOWDOWN * 1e-6 * cost_us as f64, hop_count: f64::from(hop_count) },
-        );
-        remaining_count -= usize::from(sorted_targets.binary_search(&node).is_ok());
-        let neighbors = mesh.get_neighbors(node).iter();
-        queue.extend(
-            neighbors.map(|next| Reverse((cost_us + u64::from(next.cost_us), hop_count + 1, next.node))),
-        );
     }
-    targets.iter().map(|target| routes.get(target).copied().unwrap_or_default()).collect()
+    routes
+}
+
+fn find_slowest(routes: &[Route]) -> Route {
+    routes.iter().copied().max_by(|a, b| a.seconds.total_cmp(&b.seconds)).unwrap_or_default()
+}
+
+/// Returns the planned leader of the region that holds `zone`.
+fn find_leader(mesh: &Mesh, zone: ZoneId) -> NodeId {
+    let region = mesh.get_node_region(mesh.get_zone_nodes(zone)[0]);
+    mesh.get_first_configuration().get_terms(mesh, region)[0].committee.members[0]
+}
+
+/// The routes of one region's leader.
+struct RegionRoutes {
+    region: ZoneId,
+    to_root: Route,
+    to_farthest_device: Route,
 }
 
 pub(super) struct Model<'a> {
     mesh: &'a Mesh,
-    /// For each zone: from its site to its parent's.
-    upward_routes: Vec<Route>,
-    /// For each zone: from its site to its farthest device.
-    flood_routes: Vec<Route>,
-    /// For each zone: from the root's site to its own.
-    root_routes: Vec<Route>,
+    regions: Vec<RegionRoutes>,
     hop_seconds: f64,
     /// Transmissions per delivered frame.
     repetition: f64,
@@ -94,11 +108,15 @@ pub(super) struct Model<'a> {
 
 impl<'a> Model<'a> {
     pub fn new(mesh: &'a Mesh) -> Self {
-        let get_site = |zone: ZoneId| mesh.get_zone(zone).site[0];
-        let find_farthest = |zone, targets: &[NodeId]| {
-            let routes = find_routes(mesh, get_site(zone), targets);
-            routes.into_iter().max_by(|a, b| a.seconds.total_cmp(&b.seconds)).unwrap_or_default()
-        };
+        let leaders: Vec<NodeId> =
+            mesh.get_regions().iter().map(|region| find_leader(mesh, *region)).collect();
+        let root_routes = find_routes(mesh, mesh.get_first_configuration().roots[0].members[0], &leaders);
+        let regions =
+            mesh.get_regions().iter().zip(&leaders).zip(root_routes).map(|((region, leader), to_root)| {
+                let to_farthest_device =
+                    find_slowest(&find_routes(mesh, *leader, mesh.get_zone_nodes(*region)));
+                RegionRoutes { region: *region, to_root, to_farthest_device }
+            });
         let manifest = mesh.get_manifest();
         let link_count = manifest.links.len().max(1) as f64;
         let total_cost_us: f64 =
@@ -106,18 +124,8 @@ impl<'a> Model<'a> {
         let mean_loss = manifest.links.iter().map(|link| f64::from(link.loss)).sum::<f64>() / link_count;
         Self {
             mesh,
-            upward_routes: get_zones(mesh)
-                .map(|zone| find_farthest(zone, &[get_site(mesh.get_parent(zone).unwrap_or(zone))]))
-                .collect(),
-            flood_routes: get_zones(mesh)
-                .map(|zone| find_farthest(zone, mesh.get_zone_nodes(zone)))
-                .collect(),
-            root_routes: find_routes(
-                mesh,
-                get_site(ZoneId::ROOT),
-                &get_zones(mesh).map(get_site).collect::<Vec<_>>(),
-            ),
-            hop_seconds: 1e-6 * total_cost_us / link_count,
+            regions: regions.collect(),
+            hop_seconds: (1e-6 * total_cost_us / link_count).max(1e-3),
             repetition: 1.0 / (1.0 - mean_loss.min(0.95)),
         }
     }
@@ -127,103 +135,94 @@ impl<'a> Model<'a> {
         route.seconds + route.hop_count * airtime * self.repetition
     }
 
-    /// Predicts a sweep that starts at the zones for which `get_start_seconds` gives a time. `get_byte_counts` gives
-    /// each zone's upward and detail bytes. Returns the time until the root is certified, and the whole cost.
-    fn predict_sweep(
-        &self,
-        get_start_seconds: impl Fn(ZoneId) -> Option<f64>,
-        get_byte_counts: impl Fn(ZoneId) -> (usize, usize),
-    ) -> (f64, Cost) {
-        let mesh = self.mesh;
-        let mut ready_times: Vec<Option<f64>> = get_zones(mesh).map(get_start_seconds).collect();
-        let (mut certified_time, mut cost) = (0.0, Cost::default());
-        for zone in get_zones(mesh).rev() {
-            let (upward_bytes, detail_bytes) = get_byte_counts(zone);
-            let (upward, flood) = (self.upward_routes[zone.to_index()], self.flood_routes[zone.to_index()]);
-            let byte_share = self.repetition / mesh.get_node_count() as f64;
-            cost.bytes += (mesh.get_zone_nodes(zone).len() * detail_bytes) as f64 * byte_share;
-            let Some(ready_time) = ready_times[zone.to_index()] else { continue };
-            certified_time = ready_time + CERTIFICATION_HOPS * self.hop_seconds;
-            cost.seconds = cost.seconds.max(certified_time + self.get_route_seconds(flood, detail_bytes));
-            cost.bytes += upward.hop_count * upward_bytes as f64 * byte_share;
-            if let Some(parent) = mesh.get_parent(zone) {
-                let arrival_time = certified_time + self.get_route_seconds(upward, upward_bytes);
-                let parent_time = ready_times[parent.to_index()].get_or_insert(0.0);
-                *parent_time = parent_time.max(arrival_time);
-            }
-        }
-        (certified_time, cost)
+    /// Returns the time to certify `value_bytes` and deliver them over `route`.
+    fn get_delivery_seconds(&self, route: Route, value_bytes: usize) -> f64 {
+        CERTIFICATION_HOPS * self.hop_seconds + self.get_route_seconds(route, CERTIFICATE_BYTES + value_bytes)
     }
 
-    /// Predicts a sweep that starts when the previous root reaches the witnesses of each unit of `placement`.
-    fn predict_later_sweep(
-        &self,
-        placement: Placement,
-        get_byte_counts: impl Fn(ZoneId) -> (usize, usize),
-    ) -> (f64, Cost) {
-        let is_unit = |zone| placement.get_unit(self.mesh, zone) == Some(zone);
-        self.predict_sweep(
-            |zone| is_unit(zone).then(|| self.root_routes[zone.to_index()].seconds),
-            get_byte_counts,
-        )
+    fn find_max_seconds(&self, get_seconds: impl Fn(&RegionRoutes) -> f64) -> f64 {
+        self.regions.iter().map(get_seconds).fold(0.0, f64::max)
     }
 
-    /// Predicts the time until the root of the last of `sweep_count` sweeps, the first of which is the census.
-    pub fn predict_preceding_sweeps(&self, sweep_count: usize) -> f64 {
-        let mesh = self.mesh;
-        let get_collection_seconds = |zone: ZoneId| {
-            mesh.get_zone(zone).children.is_empty().then(|| self.flood_routes[zone.to_index()].seconds)
-        };
-        let get_roster_bytes = |zone| match mesh.get_region(zone) {
-            Some(region) if region != zone => (ROSTER_BYTES_PER_DEVICE * mesh.get_zone_nodes(zone).len(), 0),
-            _ => (0, 0),
-        };
-        self.predict_sweep(get_collection_seconds, get_roster_bytes).0
-            + sweep_count.saturating_sub(1) as f64 * self.predict_later_sweep(REGIONS, |_| (0, 0)).0
-    }
-
-    pub fn predict_direct(&self, fronts: &[&Front], value_bytes: u8) -> Cost {
-        let get_byte_counts = |zone: ZoneId| {
-            let (factors, value_bytes) = (&fronts[zone.to_index()].factors, usize::from(value_bytes));
-            ((factors.get_size() - factors.pivot_count) * value_bytes, factors.pivot_count * value_bytes)
-        };
-        let mesh = self.mesh;
-        if get_zones(mesh).all(|zone| mesh.get_region(zone).is_none()) {
-            return self.predict_later_sweep(REGIONS, get_byte_counts).1;
-        }
-        // The root's detail goes to the regions' sites, which certify the cells' results and send those on.
-        let (root_seconds, cost) = self.predict_later_sweep(REGIONS, |zone| (get_byte_counts(zone).0, 0));
-        let get_descent_seconds = |region: ZoneId| {
-            self.get_route_seconds(self.root_routes[region.to_index()], get_byte_counts(ZoneId::ROOT).1)
-                + CERTIFICATION_HOPS * self.hop_seconds
-                + self.get_route_seconds(self.flood_routes[region.to_index()], CELL_RESULTS_BYTES)
-        };
-        let regions = get_zones(mesh).filter(|zone| REGIONS.get_unit(mesh, *zone) == Some(*zone));
-        Cost {
-            seconds: root_seconds + regions.map(get_descent_seconds).fold(0.0, f64::max),
-            bytes: cost.bytes + CELL_RESULTS_BYTES as f64 * self.repetition,
-        }
-    }
-
-    /// Returns the time from the query to the root of Jacobi's check, without the iteration, and the whole cost.
-    pub fn predict_check(&self, system: &System, decomposition: Decomposition) -> (f64, Cost) {
-        self.predict_later_sweep(decomposition.get_placement(), |zone| {
-            let own_rows =
-                self.mesh.get_zone(zone).members.iter().map(|node| system.get_device_rows(*node).len());
-            (5 * find_open_rows(self.mesh, system, zone).len(), 5 * own_rows.sum::<usize>())
+    /// Returns the time from a conclusion with `detail_bytes` to the outcome at the slowest device.
+    fn predict_descent(&self, detail_bytes: usize) -> f64 {
+        self.find_max_seconds(|routes| {
+            self.get_delivery_seconds(routes.to_root, detail_bytes)
+                + self.get_delivery_seconds(routes.to_farthest_device, OUTCOME_BYTES - CERTIFICATE_BYTES)
         })
     }
 
-    /// Predicts the iteration by running the hosts' contraction bound in synchronous exchanges until it reaches
+    /// Predicts a stage's last phase. Returns the time until its conclusion, and the whole cost.
+    fn predict_phase(&self, get_upward_bytes: impl Fn(ZoneId) -> usize, detail_bytes: usize) -> (f64, Cost) {
+        let seconds = self.find_max_seconds(|RegionRoutes { region, to_root, .. }| {
+            self.get_delivery_seconds(*to_root, 0)
+                + self.get_delivery_seconds(*to_root, get_upward_bytes(*region))
+        });
+        let byte_hops = (self.regions.iter())
+            .map(|routes| routes.to_root.hop_count * (get_upward_bytes(routes.region) + detail_bytes) as f64);
+        let bytes = byte_hops.sum::<f64>() * self.repetition / self.mesh.get_node_count() as f64;
+        (seconds, Cost { seconds: seconds + self.predict_descent(detail_bytes), bytes })
+    }
+
+    /// Predicts the time until the conclusion of the last of `phase_count` phases, the first of which collects the inputs.
+    pub fn predict_preceding_phases(&self, phase_count: usize) -> f64 {
+        self.find_max_seconds(|routes| routes.to_farthest_device.seconds)
+            + phase_count as f64 * self.predict_phase(|_| 0, 0).0
+    }
+
+    pub fn predict_direct(&self, fronts: &[&Front], value_bytes: u8) -> Cost {
+        let get_upward_bytes = |zone: ZoneId| {
+            let factors = &fronts[zone.to_index()].factors;
+            (factors.get_size() - factors.pivot_count) * usize::from(value_bytes)
+        };
+        self.predict_phase(get_upward_bytes, fronts[0].factors.pivot_count * usize::from(value_bytes)).1
+    }
+
+    /// Returns the time from the query to the conclusion of a residual check, without the iteration, and the whole cost.
+    pub fn predict_check(&self, system: &System, value_bytes: usize) -> (f64, Cost) {
+        self.predict_phase(|region| value_bytes * find_open_rows(self.mesh, system, region).len(), 0)
+    }
+
+    /// Predicts the way down to the devices, their iteration, and the check of their commits.
+    pub fn predict_jacobi(&self, system: &System, iteration_count: u32) -> JacobiCost {
+        let mesh = self.mesh;
+        let sample = mesh.get_nodes().step_by(mesh.get_node_count().div_ceil(SAMPLED_DEVICE_COUNT));
+        let hop_counts: Vec<Vec<f64>> = sample
+            .map(|node| {
+                find_routes(mesh, node, &system.list_coupled_devices(node))
+                    .iter()
+                    .map(|route| route.hop_count)
+                    .collect()
+            })
+            .collect();
+        let iterations_per_sample = f64::from(iteration_count) / hop_counts.len() as f64;
+        let frame_count = iterations_per_sample * hop_counts.iter().flatten().sum::<f64>();
+        let slowest_hops: f64 = hop_counts.into_iter().map(get_max_magnitude).sum();
+        let iteration_seconds = iterations_per_sample * slowest_hops * ITERATION_SLOWDOWN * self.hop_seconds;
+        let transit_seconds = self.find_max_seconds(|RegionRoutes { to_farthest_device: route, .. }| {
+            self.get_delivery_seconds(*route, OUTCOME_BYTES - CERTIFICATE_BYTES)
+                + self.get_route_seconds(*route, COMMIT_BYTES)
+        });
+        let (check_seconds, check) = self.predict_check(system, 8);
+        let bytes = check.bytes + frame_count * VALUE_FRAME_BYTES as f64 * self.repetition;
+        let timeout_seconds = TIMEOUT_FACTOR * iteration_seconds + transit_seconds;
+        JacobiCost {
+            cost: Cost { seconds: iteration_seconds + transit_seconds + check.seconds, bytes },
+            timeout_hops: (timeout_seconds / self.hop_seconds) as u32,
+            failure_seconds: timeout_seconds + 2.0 * transit_seconds + check_seconds,
+        }
+    }
+
+    /// Predicts block Jacobi by running the hosts' contraction bound in synchronous exchanges until it reaches
     /// `target`.
     pub fn predict_iteration(&self, system: &System, subdomains: &[Subdomain], target: f64) -> IterationCost {
         let (mesh, exchange_count) = (self.mesh, count_exchanges(system, subdomains, target));
         // A host waits one hop time after it has published, even if its peers are on the same device.
         let (mut exchange, mut exchange_hops) = (Cost { seconds: self.hop_seconds, bytes: 0.0 }, 0.0_f64);
         for Subdomain { extent, .. } in subdomains {
-            let hosts: Vec<NodeId> = extent.peers.iter().map(|peer| mesh.get_zone(*peer).site[0]).collect();
+            let hosts: Vec<NodeId> = extent.peers.iter().map(|peer| find_leader(mesh, *peer)).collect();
             for (peer, route) in
-                extent.peers.iter().zip(find_routes(mesh, mesh.get_zone(extent.unit).site[0], &hosts))
+                extent.peers.iter().zip(find_routes(mesh, find_leader(mesh, extent.unit), &hosts))
             {
                 let byte_count = PUBLICATION_OVERHEAD_BYTES + 5 * extent.find_positions(*peer, true).len();
                 exchange.seconds = exchange.seconds.max(self.get_route_seconds(route, byte_count));
@@ -236,7 +235,7 @@ impl<'a> Model<'a> {
         IterationCost {
             cost: Cost { seconds: exchanges * exchange.seconds, bytes },
             exchange_count,
-            exchange_hops,
+            exchange_hops: exchange_hops + CERTIFICATION_HOPS + PUBLICATIONS_PER_EXCHANGE,
         }
     }
 }

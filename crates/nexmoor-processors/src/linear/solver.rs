@@ -8,23 +8,24 @@ use alloc::vec;
 use alloc::vec::Vec;
 
 use nexmoor_core::crypto::{decode_value, encode_value};
-use nexmoor_core::manifest::StageSpec;
+use nexmoor_core::manifest::{Setting, StageSpec};
 use nexmoor_core::stage::{
-    Algorithm, Context, Estimate, Iteration, IterationPlan, IterationStart, Member, Payload, Query,
-    Reduction, StageError, Step,
+    Algorithm, Context, Estimate, Iteration, IterationPlan, IterationStart, Member, Payload, PayloadValue,
+    Placement, Processor, Query, Reduction, SettingError, Settings, StageError, Step,
 };
 use nexmoor_core::{Mesh, NodeId, ZoneId};
 use serde::{Deserialize, Serialize};
 
 use super::accuracy::Accuracy;
 use super::answers::{decode_answers, encode_answers};
+use super::block_jacobi::{Attempt, BlockJacobi, Verdict};
 use super::direct::Direct;
 use super::encoding::MAX_VALUE_BYTES;
-use super::jacobi::{Attempt, Jacobi, Verdict};
+use super::jacobi::Jacobi;
 use super::plan::Plan;
 use super::real::Real;
 use super::system::System;
-use super::{Method, Options};
+use super::{METHODS, Method, Options};
 
 /// The share of the unused tolerance that the short encoding of an answer may take.
 const ENCODING_SHARE: f64 = 0.5;
@@ -33,14 +34,14 @@ const ENCODING_SHARE: f64 = 0.5;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum SweepKind {
     Direct { value_bytes: u8 },
-    Jacobi(Attempt),
+    BlockJacobi(Attempt),
 }
 
 impl SweepKind {
     pub fn from_query(query: &Query) -> Result<Self, StageError> {
         let is_valid = |kind: &Self| match kind {
             Self::Direct { value_bytes } => (1..=MAX_VALUE_BYTES).contains(value_bytes),
-            Self::Jacobi(attempt) => attempt.is_valid(),
+            Self::BlockJacobi(attempt) => attempt.is_valid(),
         };
         decode_value(&query.data.bytes).filter(is_valid).ok_or_else(|| "the query is malformed".into())
     }
@@ -54,7 +55,8 @@ pub(super) struct LinearSolve<T> {
     system: Arc<System>,
     options: Options,
     direct: Direct<T>,
-    jacobi: Option<Jacobi>,
+    block_jacobi: Option<BlockJacobi>,
+    jacobi: Option<Arc<dyn Algorithm>>,
     value_bytes: u8,
     max_failure_count: Option<u8>,
     /// False if a downstream stage or a reader of the whole solution computes further, which may amplify errors.
@@ -72,12 +74,13 @@ fn build_result(method: Method, accuracy: Accuracy) -> Step {
     })
 }
 
-/// Returns whether Jacobi produced a result of [`build_result`], and its accuracy.
-fn decode_result(result: &Payload) -> Result<(bool, Accuracy), StageError> {
+/// Returns the method that produced a result of [`build_result`], and its accuracy.
+fn decode_result(result: &Payload) -> Result<(Method, Accuracy), StageError> {
     let (&[absolute_error, largest_value], &[method_code]) = (&result.reals[..], &result.bytes[..]) else {
         return Err("the result is malformed".into());
     };
-    Ok((method_code == Method::Jacobi as u8, Accuracy { absolute_error, largest_value }))
+    let (_, method) = METHODS.get(usize::from(method_code)).ok_or("the result is malformed")?;
+    Ok((*method, Accuracy { absolute_error, largest_value }))
 }
 
 /// Returns whether another stage reads the values of `spec`.
@@ -88,36 +91,58 @@ fn has_downstream(mesh: &Mesh, spec: &StageSpec) -> bool {
 }
 
 impl<T: Real> LinearSolve<T> {
-    pub fn new(mesh: &Mesh, spec: &StageSpec, system: Arc<System>, options: Options, plan: Plan) -> Self {
-        Self {
+    pub fn new(
+        mesh: &Mesh,
+        spec: &StageSpec,
+        system: Arc<System>,
+        options: Options,
+        plan: Plan,
+    ) -> Result<Self, SettingError> {
+        let settings = [("target_error".into(), Setting::Number(mesh.get_policy().tolerance))].into();
+        let jacobi_spec = StageSpec { settings, ..spec.clone() };
+        let jacobi = plan.jacobi.map(|plan| Jacobi::new(system.clone(), plan, options.cancels_echo));
+        Ok(Self {
+            jacobi: jacobi
+                .map(|jacobi| jacobi.into_algorithm(Settings::new(mesh, &jacobi_spec)))
+                .transpose()?,
             shortens_answers: !options.is_cell_answer && !has_downstream(mesh, spec),
             direct: Direct::new(mesh, system.clone(), plan.gains),
-            jacobi: plan.jacobi.map(|plan| Jacobi::new(system.clone(), plan)),
+            block_jacobi: plan.block_jacobi.map(|plan| BlockJacobi::new(system.clone(), plan)),
             value_bytes: plan.value_bytes,
             max_failure_count: plan.max_failure_count,
             system,
             options,
-        }
+        })
     }
 
-    fn get_jacobi(&self) -> Result<&Jacobi, StageError> {
-        self.jacobi.as_ref().ok_or_else(|| "the stage was planned without jacobi".into())
+    fn get_block_jacobi(&self) -> Result<&BlockJacobi, StageError> {
+        self.block_jacobi.as_ref().ok_or_else(|| "the stage was planned without block_jacobi".into())
+    }
+
+    /// Returns the algorithm of `jacobi`, if `query` is one of its own.
+    fn find_jacobi(&self, query: &Query) -> Option<&dyn Algorithm> {
+        query
+            .iteration
+            .as_ref()
+            .filter(|plan| plan.placement == Placement::EveryDevice)
+            .and(self.jacobi.as_deref())
     }
 }
 
 impl<T: Real> Algorithm for LinearSolve<T> {
     fn prepare_device(&self, mesh: &Mesh, node: NodeId) {
-        if self.options.method != Method::Jacobi {
+        if matches!(self.options.method, Method::Auto | Method::Direct) {
             // An error recurs, and is reported, in the first sweep that needs the front.
             let _ = self.direct.prepare_device(mesh, node);
         }
     }
 
-    fn begin(&self, _context: &Context<'_>, _survey: Option<&Payload>) -> Result<Step, StageError> {
-        Ok(match &self.jacobi {
-            Some(jacobi) => Step::Sweep(jacobi.build_first_query()),
-            None => build_direct_step(self.value_bytes),
-        })
+    fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError> {
+        match (&self.jacobi, &self.block_jacobi) {
+            (Some(jacobi), _) => jacobi.begin(context, survey),
+            (_, Some(block_jacobi)) => Ok(Step::Sweep(block_jacobi.build_first_query())),
+            _ => Ok(build_direct_step(self.value_bytes)),
+        }
     }
 
     fn reduce_cell(
@@ -128,11 +153,14 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         members: &[Member<'_>],
         commits: &[Option<&Payload>],
     ) -> Result<Reduction, StageError> {
+        if let Some(jacobi) = self.find_jacobi(query) {
+            return jacobi.reduce_cell(context, query, cell, members, commits);
+        }
         match SweepKind::from_query(query)? {
             SweepKind::Direct { value_bytes } => {
                 self.direct.reduce_cell(context.mesh, value_bytes, cell, members)
             }
-            SweepKind::Jacobi(attempt) => self.get_jacobi()?.reduce_cell(
+            SweepKind::BlockJacobi(attempt) => self.get_block_jacobi()?.reduce_cell(
                 context.mesh,
                 &attempt,
                 cell,
@@ -149,17 +177,30 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         zone: ZoneId,
         children: &[Option<&Payload>],
     ) -> Result<Reduction, StageError> {
+        if let Some(jacobi) = self.find_jacobi(query) {
+            return jacobi.reduce_zone(context, query, zone, children);
+        }
         match SweepKind::from_query(query)? {
             SweepKind::Direct { value_bytes } => {
                 self.direct.reduce_zone(context.mesh, value_bytes, zone, children)
             }
-            SweepKind::Jacobi(attempt) => {
-                self.get_jacobi()?.reduce_zone(context.mesh, &attempt, zone, children)
+            SweepKind::BlockJacobi(attempt) => {
+                self.get_block_jacobi()?.reduce_zone(context.mesh, &attempt, zone, children)
             }
         }
     }
 
     fn finish(&self, context: &Context<'_>, query: &Query, total: Payload) -> Result<Step, StageError> {
+        if let Some(jacobi) = self.find_jacobi(query) {
+            return match jacobi.finish(context, query, total) {
+                Ok(Step::Done(result)) => {
+                    let (absolute_error, largest_value) = PayloadValue::from_payload(&result)?;
+                    Ok(build_result(Method::Jacobi, Accuracy { absolute_error, largest_value }))
+                }
+                _ if self.max_failure_count.is_some() => Ok(build_direct_step(self.value_bytes)),
+                step => step,
+            };
+        }
         Ok(match SweepKind::from_query(query)? {
             SweepKind::Direct { value_bytes } => {
                 let (accuracy, quantization_error) = self.direct.compute_accuracy(&total)?;
@@ -171,9 +212,9 @@ impl<T: Real> Algorithm for LinearSolve<T> {
                     false => build_result(Method::Direct, accuracy),
                 }
             }
-            SweepKind::Jacobi(attempt) => {
-                match self.get_jacobi()?.finish_attempt(context.mesh, query, &attempt, &total)? {
-                    Verdict::Passed(accuracy) => build_result(Method::Jacobi, accuracy),
+            SweepKind::BlockJacobi(attempt) => {
+                match self.get_block_jacobi()?.finish_attempt(context.mesh, query, &attempt, &total)? {
+                    Verdict::Passed(accuracy) => build_result(Method::BlockJacobi, accuracy),
                     Verdict::Retry(_)
                         if self
                             .max_failure_count
@@ -194,10 +235,11 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         cell: ZoneId,
         details: &[&Payload],
     ) -> Result<Payload, StageError> {
-        let (mesh, (is_jacobi, accuracy)) = (context.mesh, decode_result(result)?);
-        let values = match is_jacobi {
-            true => self.get_jacobi()?.solve_cell(mesh, cell, details)?,
-            false => self.direct.solve_cell(mesh, cell, details)?,
+        let (mesh, (method, accuracy)) = (context.mesh, decode_result(result)?);
+        let values = match method {
+            Method::Jacobi => details.last().ok_or("the cell has no detail")?.reals.clone(),
+            Method::BlockJacobi => self.get_block_jacobi()?.solve_cell(mesh, cell, details)?,
+            _ => self.direct.solve_cell(mesh, cell, details)?,
         };
         let answers = self
             .system
@@ -217,13 +259,13 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         member: &Member<'_>,
     ) -> Result<Estimate, StageError> {
         let (mesh, cell) = (context.mesh, context.mesh.get_cell(member.node));
-        let (is_jacobi, accuracy) = decode_result(result)?;
+        let (method, accuracy) = decode_result(result)?;
         let list_answer_rows =
             || self.system.get_zone_rows(mesh, cell).filter(|row| self.system.is_answer_row(*row));
         let (mut values, error) = decode_answers(cell_result, list_answer_rows().count())
             .ok_or("the cell's result does not match its rows")?;
         let accuracy = accuracy.add_error(error).include_values(&values);
-        let (method, absolute_error) = (if is_jacobi { "jacobi" } else { "direct" }, accuracy.absolute_error);
+        let (method, absolute_error) = (METHODS[method as usize].0, accuracy.absolute_error);
         if !self.options.is_cell_answer {
             let own_rows = self.system.get_device_rows(member.node);
             let mut cell_rows = list_answer_rows();
@@ -239,6 +281,9 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         context: &Context<'_>,
         start: &IterationStart<'_>,
     ) -> Result<Box<dyn Iteration>, StageError> {
-        self.get_jacobi()?.start_iteration(context.mesh, start)
+        match self.find_jacobi(start.query) {
+            Some(jacobi) => jacobi.start_iteration(context, start),
+            None => self.get_block_jacobi()?.start_iteration(context.mesh, start),
+        }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A [`System`] is validated: every index in it is in range and every value is finite.
 
+use alloc::collections::BTreeSet;
 use alloc::format;
 use alloc::sync::Arc;
 use alloc::vec;
@@ -46,6 +47,7 @@ pub(super) struct System {
     /// Present if the stage has wells.
     row_roles: Option<Vec<RowRole>>,
     row_cells: Vec<ZoneId>,
+    row_devices: Vec<NodeId>,
     device_rows: IndexLists,
     /// The off-diagonal pattern of the matrix plus its transpose.
     coupled_rows: IndexLists,
@@ -102,6 +104,7 @@ impl System {
             coupled_rows: IndexLists::from_pairs(row_devices.len(), couplings),
             original_row_count: row_count as u32,
             row_roles,
+            row_devices,
             matrix,
         })
     }
@@ -168,6 +171,28 @@ impl System {
         self.coupled_rows.get_list(row)
     }
 
+    /// Returns the number of ordered pairs of coupled rows.
+    pub fn get_coupling_count(&self) -> usize {
+        self.coupled_rows.items.len()
+    }
+
+    /// Returns the index of the pair of `row` and its coupled row `column`.
+    pub fn find_coupling(&self, row: u32, column: u32) -> usize {
+        self.coupled_rows.offsets[row as usize] as usize
+            + self.get_coupled_rows(row).partition_point(|other| *other < column)
+    }
+
+    /// Returns the other devices that hold a row coupled to one of `node`, ascending.
+    pub fn list_coupled_devices(&self, node: NodeId) -> Vec<NodeId> {
+        let rows = self.get_device_rows(node).iter().flat_map(|row| self.get_coupled_rows(*row));
+        let devices: BTreeSet<NodeId> = rows.map(|row| self.get_row_device(*row)).collect();
+        devices.into_iter().filter(|device| *device != node).collect()
+    }
+
+    pub fn get_row_device(&self, row: u32) -> NodeId {
+        self.row_devices[row as usize]
+    }
+
     pub fn get_row_cell(&self, row: u32) -> ZoneId {
         self.row_cells[row as usize]
     }
@@ -181,6 +206,28 @@ impl System {
         mesh.get_zone_nodes(zone).iter().flat_map(|node| self.get_device_rows(*node)).copied()
     }
 
+    /// Returns the right-hand side of the rows of `member`.
+    pub fn read_device_terms(&self, mesh: &Mesh, member: &Member<'_>) -> Result<Vec<Bounded>, StageError> {
+        let rows = self.get_device_rows(member.node);
+        let varying = match (&self.varying, member.input) {
+            (Some(operand), Some(_)) => {
+                let varying = operand.read_vector(member)?;
+                check_value_count(mesh, self, member.node, varying.len())
+                    .map_err(|message| StageError::new(Reason::ProcessorError, message))?;
+                varying
+            }
+            _ => vec![Bounded::default()],
+        };
+        let elements = rows.iter().zip(varying.iter().cycle()).map(|(row, varying)| {
+            let scale = self.varying_scale * self.get_row_role(*row).share;
+            let term = scale * varying.value;
+            let value = self.get_constant(*row) + term;
+            let rounding_error = if term == 0.0 { 0.0 } else { f64::EPSILON * (term.abs() + value.abs()) };
+            Bounded { value, absolute_error: scale.abs() * varying.absolute_error + rounding_error }
+        });
+        Ok(elements.collect())
+    }
+
     /// Returns the right-hand side of the rows of `cell`, in the order of [`Self::get_zone_rows`]. A device that
     /// is not a contributor in `members` has a varying part of 0.
     pub fn read_right_hand_side(
@@ -191,25 +238,9 @@ impl System {
     ) -> Result<Vec<Bounded>, StageError> {
         let mut right_hand_side = Vec::new();
         for node in mesh.get_zone_nodes(cell) {
-            let rows = self.get_device_rows(*node);
-            let member = members.iter().find(|member| member.node == *node && member.input.is_some());
-            let varying = match (&self.varying, member) {
-                (Some(operand), Some(member)) => {
-                    let varying = operand.read_vector(member)?;
-                    check_value_count(mesh, self, *node, varying.len())
-                        .map_err(|message| StageError::new(Reason::ProcessorError, message))?;
-                    varying
-                }
-                _ => vec![Bounded::default()],
-            };
-            right_hand_side.extend(rows.iter().zip(varying.iter().cycle()).map(|(row, varying)| {
-                let scale = self.varying_scale * self.get_row_role(*row).share;
-                let term = scale * varying.value;
-                let value = self.get_constant(*row) + term;
-                let rounding_error =
-                    if term == 0.0 { 0.0 } else { f64::EPSILON * (term.abs() + value.abs()) };
-                Bounded { value, absolute_error: scale.abs() * varying.absolute_error + rounding_error }
-            }));
+            let without_input = Member { node: *node, input: None, upstream: Vec::new() };
+            let member = members.iter().find(|member| member.node == *node).unwrap_or(&without_input);
+            right_hand_side.extend(self.read_device_terms(mesh, member)?);
         }
         Ok(right_hand_side)
     }

@@ -23,7 +23,8 @@ pub struct Driver {
     /// The probability that a pending publication is delivered in one step of the iteration.
     pub delivery_probability: f64,
     pub max_sweep_count: usize,
-    pub commits: BTreeMap<ZoneId, Payload>,
+    commits: BTreeMap<ZoneId, Payload>,
+    pub saved_states: BTreeMap<ZoneId, Payload>,
     pub publication_count: usize,
     pub queries: Vec<Query>,
     /// Each unit's move count and iteration.
@@ -44,6 +45,7 @@ impl Driver {
             delivery_probability: 0.3,
             max_sweep_count: 8,
             commits: BTreeMap::new(),
+            saved_states: BTreeMap::new(),
             publication_count: 0,
             queries: Vec::new(),
             hosts: BTreeMap::new(),
@@ -67,12 +69,13 @@ impl Driver {
         self.mesh.get_zone_nodes(zone).iter().map(|node| self.get_member(*node)).collect()
     }
 
-    /// Returns the unit of the iteration that holds `node`.
+    /// Returns the unit of the iteration that holds `node`. A device's own unit has the device's number.
     pub fn get_unit(&self, node: NodeId) -> ZoneId {
         let Ok(Step::Sweep(query)) = self.algorithm.begin(&self.get_context(), None) else {
             panic!("the stage does not begin with a sweep")
         };
-        query.iteration.unwrap().placement.get_unit(&self.mesh, self.mesh.get_cell(node)).unwrap()
+        let zone = query.iteration.unwrap().placement.get_unit(&self.mesh, self.mesh.get_cell(node));
+        zone.unwrap_or(ZoneId(node.0))
     }
 
     fn start_hosts(&mut self, query: &Query) {
@@ -80,9 +83,19 @@ impl Driver {
         for unit in self.mesh.get_nodes().map(|node| self.get_unit(node)).collect::<BTreeSet<_>>() {
             let move_count = moves.get(&unit.0).copied().unwrap_or(0);
             if self.hosts.get(&unit).is_none_or(|host| host.0 != move_count) {
-                let members = &self.get_members(unit);
-                let start =
-                    IterationStart { query, unit: unit.0, members, saved_state: self.commits.get(&unit) };
+                if move_count > 0 {
+                    self.saved_states.remove(&unit);
+                }
+                let members = &match query.iteration.as_ref().unwrap().placement.is_per_device() {
+                    true => vec![self.get_member(NodeId(unit.0))],
+                    false => self.get_members(unit),
+                };
+                let start = IterationStart {
+                    query,
+                    unit: unit.0,
+                    members,
+                    saved_state: self.saved_states.get(&unit),
+                };
                 let iteration = self.algorithm.start_iteration(&self.get_context(), &start).unwrap();
                 self.published.values_mut().for_each(|values| drop(values.remove(&unit.0)));
                 self.hosts.insert(unit, (move_count, iteration));
@@ -130,7 +143,10 @@ impl Driver {
                     }
                 }
                 if update.is_converged || step == step_count {
-                    commits.entry(*unit).or_insert_with(|| alter(true, iteration.get_commit()));
+                    commits.entry(*unit).or_insert_with(|| {
+                        self.saved_states.insert(*unit, iteration.save_state());
+                        alter(true, iteration.get_commit())
+                    });
                 }
             }
             if commits.len() == self.hosts.len() {
@@ -153,15 +169,14 @@ impl Driver {
         let children = self.mesh.get_zone(zone).children.iter();
         let children: Vec<_> = children.map(|child| self.reduce(query, *child, details)).collect();
         let reduction = if children.is_empty() {
+            let nodes = self.mesh.get_zone_nodes(zone).iter().filter(|_| query.iteration.is_some());
+            let units: BTreeSet<_> = nodes.map(|node| self.get_unit(*node)).collect();
             self.algorithm.reduce_cell(
                 &self.get_context(),
                 query,
                 zone,
                 &self.get_members(zone),
-                &[query
-                    .iteration
-                    .as_ref()
-                    .and_then(|plan| self.commits.get(&plan.placement.get_unit(&self.mesh, zone)?))],
+                &units.into_iter().map(|unit| self.commits.get(&unit)).collect::<Vec<_>>(),
             )
         } else {
             self.algorithm.reduce_zone(
@@ -252,4 +267,9 @@ pub fn assert_settles(problem: Problem, method: &str) -> Driver {
     let mut driver = Driver::new(problem).unwrap();
     driver.assert_round_settles(method, &keep_payload);
     driver
+}
+
+pub fn scale_payload(mut payload: Payload, factor: f64) -> Option<Payload> {
+    payload.reals.iter_mut().for_each(|real| *real *= factor);
+    Some(payload).filter(Payload::is_valid)
 }

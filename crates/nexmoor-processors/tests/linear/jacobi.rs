@@ -1,142 +1,127 @@
-//! Jacobi, its check, and the turn to the direct method.
+//! Jacobi on every device, its check, and the turn to the direct method.
 
+use std::cell::Cell;
+
+use nexmoor_core::ZoneId;
 use nexmoor_core::manifest::Setting;
 use nexmoor_core::stage::Payload;
-use nexmoor_core::{NodeId, ZoneId};
 
-use crate::driver::{Driver, assert_settles, keep_payload};
-use crate::problem::{Matrix, Problem, Random};
+use crate::driver::{Driver, assert_refused, assert_settles, keep_payload, scale_payload};
+use crate::problem::{Matrix, Problem};
 
-fn scale_payload(mut payload: Payload, factor: f64) -> Option<Payload> {
-    payload.reals.iter_mut().for_each(|real| *real *= factor);
-    Some(payload).filter(Payload::is_valid)
+const CORRUPT_UNIT: ZoneId = ZoneId(65);
+
+fn list_moves(driver: &Driver) -> &[(u32, u8)] {
+    &driver.queries.last().unwrap().iteration.as_ref().unwrap().moves
 }
 
 #[test]
-fn the_first_check_passes_for_every_overlap_and_delay() {
-    for (overlap, delivery_probability) in [(0, 0.5), (1, 0.3), (3, 1.0), (3, 0.02)] {
-        let problem =
-            Problem::build_aquifer(24, "jacobi").with_setting("overlap", Setting::Number(overlap.into()));
-        let mut driver = Driver::new(problem).unwrap();
+fn the_first_check_passes_under_any_delay() {
+    for (cancels_echo, delivery_probability) in [(true, 1.0), (true, 0.3), (true, 0.02), (false, 0.3)] {
+        let problem = Problem::build_aquifer(16, "jacobi");
+        let mut driver =
+            Driver::new(problem.with_setting("echo_cancellation", Setting::Flag(cancels_echo))).unwrap();
         driver.delivery_probability = delivery_probability;
         driver.assert_round_settles("jacobi", &keep_payload);
-        assert_eq!(driver.queries.len(), 1, "overlap {overlap}");
+        assert_eq!(driver.queries.len(), 1, "delivery_probability {delivery_probability}");
     }
 }
 
 #[test]
-fn solutions_that_change_sign_pass_the_first_check() {
-    let aquifer = Problem::build_aquifer(20, "jacobi");
+fn echo_cancellation_and_a_warm_start_each_save_publications() {
+    let problem = Problem::build_aquifer(12, "jacobi");
+    let textbook =
+        assert_settles(problem.clone().with_setting("echo_cancellation", Setting::Flag(false)), "jacobi");
+    let mut driver = assert_settles(problem, "jacobi");
+    let cold_count = driver.publication_count;
+    assert!(3 * cold_count < 2 * textbook.publication_count, "{cold_count}, {}", textbook.publication_count);
+    driver.problem.sources[0] = Some(-3.0);
+    driver.problem.sources[100] = None;
+    driver.assert_round_settles("jacobi", &keep_payload);
+    assert!(driver.queries.len() == 1 && 10 * driver.publication_count < 9 * cold_count);
+}
+
+#[test]
+fn solutions_that_change_sign_settle() {
+    let aquifer = Problem::build_aquifer(12, "jacobi");
     let overdrawn =
-        Problem { sources: (0..400).map(|node| Some(-0.4 * f64::from(node))).collect(), ..aquifer.clone() };
-    let mut point_source =
-        Problem { constant: vec![0.0; 400], sources: vec![Some(0.0); 400], ..aquifer.clone() };
+        Problem { sources: (0..144).map(|node| Some(-f64::from(node))).collect(), ..aquifer.clone() };
+    assert!(assert_settles(overdrawn, "jacobi").queries.len() <= 2);
+    let zero = Problem { constant: vec![0.0; 144], sources: vec![Some(0.0); 144], ..aquifer.clone() };
+    let mut point_source = zero.clone();
     point_source.sources[0] = Some(5.0);
-    for problem in [Problem::new(aquifer.matrix, "jacobi"), overdrawn, point_source] {
+    for problem in [Problem::new(aquifer.matrix, "jacobi"), zero, point_source] {
         assert_eq!(assert_settles(problem, "jacobi").queries.len(), 1);
     }
 }
 
 #[test]
-fn poisson_and_upwind_advection_settle() {
-    for peclet_number in [0.0, 2.0] {
-        assert_settles(Problem::new(Matrix::build_advection(12, peclet_number), "jacobi"), "jacobi");
+fn h_matrices_of_any_sign_pattern_and_scaling_settle() {
+    let mut mixed = Matrix::build_diffusion(10, 0.5, || 1.0);
+    for (row, entries) in mixed.0.iter_mut().enumerate() {
+        for (column, entry) in entries {
+            *entry *= [1.0, -1.0, 1.0, 1.0, 1.0][(row + 2 * column) % 5] * [1.0, 3.0, 0.5][column % 3];
+        }
+    }
+    for matrix in [Matrix::build_advection(10, 0.0), Matrix::build_advection(10, 2.0), mixed] {
+        assert_eq!(assert_settles(Problem::new(matrix, "jacobi"), "jacobi").queries.len(), 1);
     }
 }
 
 #[test]
-fn a_warm_start_follows_changed_inputs() {
-    let mut driver = assert_settles(Problem::build_aquifer(20, "jacobi"), "jacobi");
-    driver.problem.sources[0] = Some(-30.0);
-    driver.problem.sources[200] = None;
-    driver.assert_round_settles("jacobi", &keep_payload);
-    assert_eq!(driver.queries.len(), 1);
+fn intermittent_garbage_is_rejected_and_the_first_check_passes() {
+    for factor in [1e300, 1e6, -1e4] {
+        let (mut driver, count) = (Driver::new(Problem::build_aquifer(12, "jacobi")).unwrap(), Cell::new(0));
+        driver.assert_round_settles("jacobi", &|unit, is_commit, payload| {
+            let is_garbage = unit == CORRUPT_UNIT && !is_commit && count.replace(count.get() + 1) % 7 == 0;
+            scale_payload(payload, if is_garbage { factor } else { 1.0 })
+        });
+        assert_eq!(driver.queries.len(), 1, "factor {factor}");
+    }
 }
 
 #[test]
-fn a_corrupt_host_fails_the_check_and_is_replaced() {
-    let alterations: [&dyn Fn(bool, Payload) -> Option<Payload>; 9] = [
+fn the_rows_of_a_corrupt_device_move() {
+    let alterations: [&dyn Fn(bool, Payload) -> Option<Payload>; 8] = [
         &|_, payload| scale_payload(payload, 1.001),
         &|_, payload| scale_payload(payload, 1e100),
-        &|_, payload| scale_payload(payload, 1e305),
+        &|_, payload| scale_payload(payload, 1e300),
         &|_, payload| scale_payload(payload, 0.0),
-        &|_, _| None,
-        &|_, payload| Some(Payload { bytes: payload.bytes[..9].to_vec(), ..payload }),
+        &|_, payload| Some(Payload { bytes: vec![0x40; 9], ..payload }),
         &|_, _| Some(Payload::from(vec![50.0; 9])),
         &|is_commit, payload| scale_payload(payload, if is_commit { 1.00001 } else { 1.0 }),
         &|is_commit, payload| scale_payload(payload, if is_commit { 1.0 } else { -3.0 }),
     ];
-    let mut driver = Driver::new(Problem::build_aquifer(24, "jacobi")).unwrap();
-    let corrupt_unit = driver.get_unit(NodeId(250));
     for (index, alter) in alterations.iter().enumerate() {
-        driver.commits.clear();
-        let tamper = |unit: ZoneId, is_commit, payload| {
-            if unit == corrupt_unit { alter(is_commit, payload) } else { Some(payload) }
-        };
-        driver.assert_round_settles("jacobi", &tamper);
-        assert!(
-            (2..=3).contains(&driver.queries.len()),
-            "alteration {index}: {} sweeps",
-            driver.queries.len()
-        );
+        let mut driver = Driver::new(Problem::build_aquifer(12, "jacobi")).unwrap();
+        driver.assert_round_settles("jacobi", &|unit, is_commit, payload| {
+            if unit == CORRUPT_UNIT { alter(is_commit, payload) } else { Some(payload) }
+        });
+        assert!((2..=3).contains(&driver.queries.len()), "alteration {index}: {:?}", list_moves(&driver));
     }
 }
 
 #[test]
-fn mutated_publications_and_commits_never_settle_wrongly() {
+fn only_the_silent_device_moves_when_its_peers_time_out() {
     let mut driver = Driver::new(Problem::build_aquifer(12, "jacobi")).unwrap();
-    let (random, corrupt_unit) = (std::cell::RefCell::new(Random(5)), driver.get_unit(NodeId(65)));
-    let tamper = |unit: ZoneId, _, mut payload: Payload| {
-        let [position, byte] = [payload.bytes.len(), 256]
-            .map(|limit| (limit as f64 * random.borrow_mut().draw_fraction()) as usize);
-        if unit == corrupt_unit {
-            payload.bytes[position] = byte as u8;
-        }
-        Some(payload)
-    };
-    for _ in 0..100 {
-        driver.assert_round_settles("jacobi", &tamper);
-    }
+    driver.assert_round_settles("jacobi", &|unit, _, payload| (unit != CORRUPT_UNIT).then_some(payload));
+    assert_eq!((driver.queries.len(), list_moves(&driver)), (2, &[(CORRUPT_UNIT.0, 1)][..]));
 }
 
 #[test]
-fn only_the_silent_host_moves_when_its_peers_time_out() {
-    let mut driver = Driver::new(Problem::build_aquifer(24, "jacobi")).unwrap();
-    let silent_unit = driver.get_unit(NodeId(250));
-    driver.assert_round_settles("jacobi", &|unit, _, payload| (unit != silent_unit).then_some(payload));
-    assert_eq!(driver.queries.last().unwrap().iteration.as_ref().unwrap().moves, [(silent_unit.0, 1)]);
-}
-
-#[test]
-fn a_host_that_always_claims_a_timeout_is_replaced() {
-    let mut driver = Driver::new(Problem::build_aquifer(12, "jacobi")).unwrap();
-    let corrupt_unit = driver.get_unit(NodeId(65));
-    driver.assert_round_settles("jacobi", &|unit, is_commit, mut payload| {
-        if unit != corrupt_unit || !is_commit {
-            return Some(payload);
-        }
-        *payload.bytes.last_mut().unwrap() = 0;
-        scale_payload(payload, 1.001)
-    });
-    assert_eq!(driver.queries.len(), 3);
-}
-
-#[test]
-fn a_stiff_system_does_not_settle_early() {
-    let mut driver = Driver::new(Problem::new(Matrix::build_diffusion(12, 1e-5, || 3.0), "jacobi")).unwrap();
-    driver.max_sweep_count = 2;
-    assert_eq!(driver.run_round(&keep_payload), None);
-}
-
-#[test]
-fn auto_turns_to_the_direct_method_when_checks_fail() {
-    let mut driver = assert_settles(Problem::build_aquifer(12, "auto"), "jacobi");
-    // No publication arrives, so every attempt times out.
-    driver.delivery_probability = 0.0;
-    driver.problem.sources[0] = Some(-30.0);
-    driver.assert_round_settles("direct", &keep_payload);
+fn auto_turns_to_the_direct_method_after_a_failed_check() {
+    let mut driver = assert_settles(Problem::build_aquifer(6, "auto"), "jacobi");
+    driver.assert_round_settles("direct", &|unit, _, payload| (unit != ZoneId(20)).then_some(payload));
     assert_eq!(
         driver.queries.iter().map(|query| query.iteration.is_some()).collect::<Vec<_>>(),
-        [true, true, false]
+        [true, false]
     );
+}
+
+#[test]
+fn a_cell_whose_values_exceed_a_message_is_refused() {
+    let wells = Some(Matrix(vec![[(0, 1.0)].into()]));
+    let problem =
+        Problem { side: 1, wells, row_devices: vec![0; 1369], ..Problem::build_aquifer(37, "jacobi") };
+    assert_refused(problem, "method", "1369 values");
 }

@@ -1,5 +1,6 @@
 //! Tests of `linear_solve` against an independent dense solver, through the `Algorithm` trait alone.
 
+mod block_jacobi;
 mod direct;
 mod driver;
 mod jacobi;

@@ -49,7 +49,7 @@ fn add_zone(zones: &mut Vec<Zone>, side: usize, rows: Range<usize>, columns: Ran
 
 /// Returns a square grid of devices with the input field `source`, in a quadtree of zones.
 pub fn build_mesh(side: usize, region_size: u32) -> Mesh {
-    let policy = Policy { region_size, ..Policy::default() };
+    let policy = Policy { region_size, deadline: std::time::Duration::from_secs(120), ..Policy::default() };
     let mut zones = Vec::new();
     add_zone(&mut zones, side, 0..side, 0..side);
     let build_device = |index: usize| Device {

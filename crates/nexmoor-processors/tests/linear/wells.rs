@@ -54,8 +54,9 @@ fn shares_that_lose_or_duplicate_a_source_are_refused() {
 
 #[test]
 fn wells_in_any_rows_settle_with_a_true_bound() {
-    for (seed, (side, method)) in
-        (0..12).zip([(1, "direct"), (7, "direct"), (1, "jacobi"), (7, "jacobi")].repeat(3))
+    for (seed, (side, method)) in (0..12)
+        .zip([(1, "direct"), (7, "direct"), (1, "block_jacobi"), (7, "block_jacobi")].repeat(3))
+        .chain((0..12).zip([(1, "jacobi"), (7, "jacobi")].repeat(6)))
     {
         let (mut problem, mut random) =
             (Problem { side, ..Problem::build_aquifer(14, method) }, Random(seed));
@@ -80,7 +81,7 @@ fn wells_in_any_rows_settle_with_a_true_bound() {
 
 #[test]
 fn many_devices_pump_from_one_row() {
-    for (method, (side, grid_side)) in ["direct", "jacobi"]
+    for (method, (side, grid_side)) in ["direct", "jacobi", "block_jacobi"]
         .into_iter()
         .flat_map(|method| [(12, 3), (20, 10), (24, 4)].map(|sides| (method, sides)))
     {

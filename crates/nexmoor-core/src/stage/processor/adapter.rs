@@ -7,13 +7,15 @@ use alloc::collections::BTreeMap;
 use alloc::format;
 use alloc::string::String;
 use alloc::sync::Arc;
+use alloc::vec;
 use alloc::vec::Vec;
 
 use super::attempt::Attempt;
+use super::coupled::ZoneSums;
 use super::forecast::{Forecast, compute_forecast};
 use super::runner::{Commit, Runner};
 use super::summary::{Tally, Verdict, get_magnitudes};
-use super::{Candidate, Processor, Scope, get_active_neighbors};
+use super::{Candidate, Processor, Scope};
 use crate::crypto::Digest;
 use crate::manifest::StageSpec;
 use crate::stage::{
@@ -24,6 +26,8 @@ use crate::{Mesh, NodeId, Reason, ZoneId};
 
 /// A stage that another one reads aims this far below the tolerance, since the reader may amplify its error.
 const UPSTREAM_MARGIN: f64 = 1e-4;
+/// The largest magnitude of a coupled value. Sums and products of such values stay finite.
+const MAX_COUPLED_MAGNITUDE: f64 = 1e150;
 
 pub(super) fn read_target_error(settings: &mut Settings<'_>) -> Result<f64, SettingError> {
     let (workflow, name) = (&settings.get_mesh().get_manifest().workflow, &settings.get_spec().name);
@@ -57,7 +61,7 @@ fn get_device_name<'a>(context: &Context<'a>, node: NodeId) -> &'a str {
     context.mesh.get_manifest().devices.get(node.to_index()).map_or("?", |device| &device.name)
 }
 
-/// A device that is neither excluded nor absent, with its commit if that is well formed.
+/// A device that is neither excluded nor suspended, with its commit if that is well formed.
 type Participant<'a> = (&'a Member<'a>, Option<Commit>);
 
 pub(super) struct Adapter<P> {
@@ -94,8 +98,11 @@ impl<P: Processor> Adapter<P> {
         candidate: &Candidate<'_>,
         verdict: &mut Verdict,
     ) -> Result<(), StageError> {
-        let magnitudes = get_magnitudes(&self.processor.get_answer(candidate.member, candidate.value)?)?;
-        verdict.add_term(&self.processor.check(context, candidate)?, &magnitudes)
+        let answer = self.processor.get_answer(candidate.member, candidate.value)?;
+        let magnitudes = (P::SCOPE != Scope::Coupled || !answer.is_empty())
+            .then(|| get_magnitudes(&answer))
+            .transpose()?;
+        verdict.add_term(&self.processor.check(context, candidate)?, magnitudes.as_slice().as_flattened())
     }
 
     /// Checks a cell's snapshots. Its detail holds them, so that each device answers with the checked one.
@@ -113,7 +120,7 @@ impl<P: Processor> Adapter<P> {
         let mut verdict = Verdict::default();
         let mut borders = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (member, commit) in participants {
-            let nodes = get_active_neighbors(context, member.node);
+            let nodes = self.processor.list_peers(context, member.node);
             let is_complete = |commit: &&Commit| commit.neighbor_values.len() == nodes.len() * dimension;
             let Some(commit) = commit.as_ref().filter(is_complete) else {
                 verdict.unchecked.get_or_insert(member.node.0);
@@ -137,6 +144,36 @@ impl<P: Processor> Adapter<P> {
         }
         let snapshots: Vec<_> = values.into_iter().map(|(node, value)| (node.0, value.to_vec())).collect();
         Ok(Reduction { upward: verdict.to_payload(), detail: Some(snapshots.to_payload()) })
+    }
+
+    /// Adds up the terms of a cell's commits. A device without a valid one counts with zeros, and fails the check.
+    fn check_terms(
+        &self,
+        context: &Context<'_>,
+        cell: ZoneId,
+        members: &[Member<'_>],
+        commits: &[Option<&Payload>],
+    ) -> Result<Reduction, StageError> {
+        let (mut verdict, mut sums, mut values) =
+            (Verdict::default(), ZoneSums::new(&*self.processor, context), Vec::new());
+        for (index, member) in members.iter().enumerate() {
+            let dimension = self.processor.get_device_dimension(member.node);
+            let commit = commits.get(index).and_then(|payload| Commit::from_payload((*payload)?).ok());
+            let commit = commit.filter(|Commit { value, .. }| {
+                value.len() == dimension && value.iter().all(|element| element.abs() <= MAX_COUPLED_MAGNITUDE)
+            });
+            sums.summary.is_timed_out |= commit.as_ref().is_some_and(|commit| !commit.is_converged);
+            sums.summary.missing.extend((commit.is_none() && dimension > 0).then_some(member.node.0));
+            let value = commit.map_or_else(|| vec![0.0; dimension], |commit| commit.value);
+            let candidate = Candidate { member, value: &value, neighbors: &[] };
+            self.check_device(context, &candidate, &mut verdict)?;
+            for (node, term) in self.processor.list_terms(context, &candidate)? {
+                sums.add_term(node, &term)?;
+            }
+            values.push((member.node.0, value));
+        }
+        verdict.set_sums(sums.into_summary(cell))?;
+        Ok(Reduction { upward: verdict.to_payload(), detail: Some(values.to_payload()) })
     }
 
     /// Returns the stage's result and its largest relative error, if the check covered one whole candidate.
@@ -183,14 +220,16 @@ impl<P: Processor> Algorithm for Adapter<P> {
     }
 
     fn forecast_iterations(&self, mesh: &Mesh, spec: &StageSpec) -> Result<Option<Forecast>, StageError> {
-        if !spec.upstream.is_empty() {
+        if P::SCOPE == Scope::Coupled {
+            return Err("the planner does not run a processor with Scope::Coupled".into());
+        } else if !spec.upstream.is_empty() {
             return Err("the values of its upstream stages are unknown when planning".into());
         }
         compute_forecast(self, mesh).map(Some)
     }
 
     fn begin(&self, context: &Context<'_>, _survey: Option<&Payload>) -> Result<Step, StageError> {
-        Ok(Attempt::new(context.mesh, self.target_error).into_step(P::SCOPE))
+        Ok(Attempt::new(context.mesh, &*self.processor, self.target_error).into_step(P::SCOPE, Vec::new()))
     }
 
     fn reduce_cell(
@@ -201,6 +240,9 @@ impl<P: Processor> Algorithm for Adapter<P> {
         members: &[Member<'_>],
         commits: &[Option<&Payload>],
     ) -> Result<Reduction, StageError> {
+        if P::SCOPE == Scope::Coupled {
+            return self.check_terms(context, cell, members, commits);
+        }
         let attempt = Attempt::from_payload(&query.data)?;
         let participants = self.read_participants(context, members, commits)?;
         let upward = if !attempt.schedule.is_checking {
@@ -228,27 +270,34 @@ impl<P: Processor> Algorithm for Adapter<P> {
 
     fn reduce_zone(
         &self,
-        _context: &Context<'_>,
+        context: &Context<'_>,
         query: &Query,
-        _zone: ZoneId,
+        zone: ZoneId,
         children: &[Option<&Payload>],
     ) -> Result<Reduction, StageError> {
-        let mut children = children.iter().flatten().copied();
-        if !Attempt::from_payload(&query.data)?.schedule.is_checking {
+        let children = children.iter().flatten().copied();
+        if P::SCOPE != Scope::Coupled && !Attempt::from_payload(&query.data)?.schedule.is_checking {
             let tallies = children.map(Tally::from_payload).collect::<Result<Vec<_>, _>>()?;
             return Ok(Reduction { upward: Tally::merge(&tallies).to_payload(), detail: None });
         }
-        let mut verdict = Verdict::default();
-        children.try_for_each(|child| verdict.add_zone(Verdict::from_payload(child)?))?;
+        let (mut verdict, mut sums) = (Verdict::default(), ZoneSums::new(&*self.processor, context));
+        for (child, payload) in context.mesh.get_zone(zone).children.iter().zip(children) {
+            let mut part = Verdict::from_payload(payload)?;
+            part.sums.take().map(|summary| sums.add_child(*child, summary)).transpose()?;
+            verdict.add_zone(part)?;
+        }
+        if P::SCOPE == Scope::Coupled {
+            verdict.set_sums(sums.into_summary(zone))?;
+        }
         Ok(Reduction {
             upward: verdict.to_payload(),
-            detail: (P::SCOPE == Scope::PerDevice).then(Payload::default),
+            detail: (P::SCOPE != Scope::Common).then(Payload::default),
         })
     }
 
     fn finish(&self, context: &Context<'_>, query: &Query, total: Payload) -> Result<Step, StageError> {
         let mut attempt = Attempt::from_payload(&query.data)?;
-        if !attempt.schedule.is_checking {
+        if P::SCOPE != Scope::Coupled && !attempt.schedule.is_checking {
             let Tally { is_timed_out, median, .. } = Tally::from_payload(&total)?;
             attempt.schedule.is_checking = true;
             attempt.schedule.is_timed_out = is_timed_out;
@@ -257,20 +306,32 @@ impl<P: Processor> Algorithm for Adapter<P> {
                 // If no device committed, the zero vector is as valid a candidate as any.
                 attempt.candidate.resize(self.processor.get_dimension(), 0.0);
             }
-            return Ok(attempt.into_step(P::SCOPE));
+            return Ok(attempt.into_step(P::SCOPE, Vec::new()));
         }
         let verdict = Verdict::from_payload(&total)?;
         let conclusion = self.conclude_check(context, &attempt, &verdict);
-        let next_attempt = match &conclusion {
-            Ok((_, relative_error)) if *relative_error <= self.target_error => None,
-            Ok((_, relative_error)) => {
-                attempt.get_next(context.mesh, relative_error / self.target_error, Some(verdict.residual))
+        let excess = match &conclusion {
+            Ok((_, relative_error)) if *relative_error > self.target_error => {
+                relative_error / self.target_error
             }
-            Err(error) if error.reason == Reason::NotConverged => attempt.get_next(context.mesh, 1.0, None),
-            Err(_) => None,
+            Err(error) if error.reason == Reason::NotConverged => 1.0,
+            _ => return conclusion.map(|(result, _)| Step::Done(result)),
         };
-        match next_attempt {
-            Some(attempt) => Ok(attempt.into_step(P::SCOPE)),
+        let mut plan = query.iteration.clone().ok_or("the query has no iteration")?;
+        if let Some(sums) = &verdict.sums {
+            attempt.schedule.is_timed_out = sums.is_timed_out;
+            sums.move_failed_units(&mut plan, excess, attempt.last_check.as_ref(), |node| {
+                self.processor.list_peers(context, node)
+            });
+        }
+        let total = (conclusion.is_ok() || P::SCOPE == Scope::Coupled).then_some(verdict.residual);
+        // An excess that moved a unit says nothing about the threshold.
+        match attempt.get_next(
+            context.mesh,
+            if query.iteration.as_ref() == Some(&plan) { excess } else { 1.0 },
+            total,
+        ) {
+            Some(attempt) => Ok(attempt.into_step(P::SCOPE, plan.moves)),
             None => conclusion.map(|(result, _)| Step::Done(result)),
         }
     }
@@ -286,11 +347,11 @@ impl<P: Processor> Algorithm for Adapter<P> {
         let values = match (&conclusion.total_answer, P::SCOPE) {
             (Some(answer), _) => answer.clone(),
             (None, Scope::Common) => self.processor.get_answer(member, &conclusion.candidate)?,
-            (None, Scope::PerDevice) => {
+            (None, _) => {
                 let value = find_snapshot(cell_result, member.node).ok_or_else(|| {
                     StageError::new(
                         Reason::NotCounted,
-                        "an excluded or absent device has no value in this stage",
+                        "an excluded or suspended device has no value in this stage",
                     )
                 })?;
                 self.processor.get_answer(member, &value)?

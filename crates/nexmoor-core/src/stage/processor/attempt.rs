@@ -1,17 +1,17 @@
 //! The schedule of a processor's attempts, as carried in each query.
 //!
 //! An attempt is two sweeps: the first waits until the devices converge or time out, and the second checks a
-//! candidate. The iteration runs through both. The schedule affects only timing, never a label.
+//! candidate. The iteration runs through both. With [`Scope::Coupled`] one phase does both.
+//! The schedule affects only timing, never a label.
 
 use alloc::vec::Vec;
 
-use super::{Residual, Scope};
+use super::{Inbox, Message, Processor, Residual, Scope};
 use crate::stage::{IterationPlan, PayloadValue, Placement, Query, Step};
 use crate::time::Duration;
 use crate::timing::Timing;
 use crate::{Mesh, impl_payload_value};
 
-const FIRST_TIMEOUT_HOPS: u32 = 64;
 /// Covers a restart or a stall of a neighbor whose snapshot is awaited.
 const SNAPSHOT_TIMEOUT_HOPS: u32 = 128;
 /// The part of a cycle that the attempts may take. The rest is slack for the last check and for later stages.
@@ -49,26 +49,33 @@ impl Attempt {
         mesh.get_policy().period.mul_f64(CYCLE_FRACTION)
     }
 
-    pub fn new(mesh: &Mesh, target_error: f64) -> Self {
+    pub fn new<P: Processor>(mesh: &Mesh, processor: &P, target_error: f64) -> Self {
+        let remaining_hops = convert_to_hops(mesh, Self::get_time_limit(mesh));
         let schedule = Schedule {
             index: 0,
             is_checking: false,
             is_timed_out: false,
-            timeout_hops: FIRST_TIMEOUT_HOPS,
-            remaining_hops: convert_to_hops(mesh, Self::get_time_limit(mesh)),
-            threshold: (0.1 * target_error) as f32,
+            timeout_hops: processor.get_timeout_hops().min(remaining_hops / 2),
+            remaining_hops,
+            threshold: if P::SCOPE == Scope::Coupled { target_error } else { 0.1 * target_error } as f32,
         };
         Self { schedule, candidate: Vec::new(), last_check: None }
     }
 
-    pub fn into_step(self, scope: Scope) -> Step {
+    pub fn build_inbox<'a>(&'a self, messages: &'a [Message<'a>]) -> Inbox<'a> {
+        let Schedule { index: attempt_index, threshold, .. } = self.schedule;
+        Inbox { messages, last_check: self.last_check.as_ref(), attempt_index, threshold: threshold.into() }
+    }
+
+    pub fn into_step(self, scope: Scope, moves: Vec<(u32, u8)>) -> Step {
         let timeout_hops = match (self.schedule.is_checking, scope) {
-            (false, _) => self.schedule.timeout_hops,
+            (false, _) | (_, Scope::Coupled) => self.schedule.timeout_hops,
             (true, Scope::PerDevice) => SNAPSHOT_TIMEOUT_HOPS,
             // This check reads no values, but an iteration runs only during sweeps that plan one.
             (true, Scope::Common) => 0,
         };
-        let iteration = Some(IterationPlan { placement: Placement::Device, timeout_hops, moves: Vec::new() });
+        let placement = if scope == Scope::Coupled { Placement::EveryDevice } else { Placement::Device };
+        let iteration = Some(IterationPlan { placement, timeout_hops, moves });
         Step::Sweep(Query { data: self.to_payload(), iteration })
     }
 

@@ -9,7 +9,7 @@ use super::adapter::{Adapter, Conclusion};
 use super::attempt::Attempt;
 use super::runner::take_messages;
 use super::summary::{Tally, Verdict};
-use super::{Candidate, Device, Inbox, Message, Processor, Residual, Scope, get_active_neighbors};
+use super::{Candidate, Device, Message, Processor, Scope};
 use crate::manifest::InputField;
 use crate::stage::{Context, Member, PayloadValue, StageError};
 use crate::time::Duration;
@@ -95,14 +95,15 @@ struct Model<'a, P: Processor> {
     context: Context<'a>,
     devices: Vec<ModelDevice<'a, P>>,
     generator: Generator,
-    last_check: Option<Residual>,
+    attempt: Attempt,
 }
 
 impl<'a, P: Processor> Model<'a, P> {
     fn start_device(&mut self, node: NodeId, input: &'a [f64]) -> Result<(), StageError> {
-        let (mesh, neighbors) = (self.context.mesh, get_active_neighbors(&self.context, node));
+        let (mesh, neighbors) = (self.context.mesh, self.adapter.processor.list_peers(&self.context, node));
         let member = Member { node, input: Some(input), upstream: Vec::new() };
-        let device = Device { member: &member, neighbors: &neighbors, previous_value: None };
+        let device =
+            Device { member: &member, neighbors: &neighbors, previous_value: None, saved_state: &[] };
         let state = self.adapter.processor.start(&self.context, &device)?;
         let channels = mesh.get_neighbors(node).iter().map(|neighbor| {
             let loss = mesh.get_manifest().links[neighbor.link_index as usize].loss.into();
@@ -124,14 +125,18 @@ impl<'a, P: Processor> Model<'a, P> {
             let messages: Vec<_> = (device.channels.iter_mut())
                 .filter_map(|(publisher, channel)| channel.receive_message(*publisher, &mut self.generator))
                 .collect();
-            let inbox = Inbox { messages: &messages, last_check: self.last_check.as_ref() };
+            let inbox = self.attempt.build_inbox(&messages);
             let mut progress = processor.update(&mut device.state, &inbox)?;
-            sent.push((device.member.node, take_messages(processor, &mut progress, &device.neighbors)?));
+            sent.push((
+                device.member.node,
+                take_messages(processor, &mut progress, device.member.node, &device.neighbors)?,
+            ));
             device.value = progress.value;
         }
         for (sender, messages) in sent {
             for (receiver, message) in messages {
-                self.devices[receiver.to_index()].channels.entry(sender).or_default().pending = Some(message);
+                self.devices[receiver.to_index()].channels.entry(sender).or_default().pending =
+                    processor.decode_message(message);
             }
         }
         Ok(())
@@ -152,7 +157,7 @@ impl<'a, P: Processor> Model<'a, P> {
                 .collect();
             let candidate = match P::SCOPE {
                 Scope::Common => Candidate { member, value: &median, neighbors: &[] },
-                Scope::PerDevice => Candidate { member, value, neighbors: &neighbors },
+                _ => Candidate { member, value, neighbors: &neighbors },
             };
             self.adapter.check_device(&self.context, &candidate, &mut verdict)?;
         }
@@ -162,7 +167,6 @@ impl<'a, P: Processor> Model<'a, P> {
     /// Returns the iteration count, and whether it is extrapolated from the second half of the run.
     fn count_iterations(&mut self) -> Result<(f64, bool), StageError> {
         let target_error = self.adapter.target_error;
-        let attempt = Attempt::new(self.context.mesh, target_error);
         let update_cost = 1 + self.context.mesh.get_manifest().workflow.inputs.len() / FIELDS_PER_UPDATE;
         let max_count = (MAX_UPDATE_COUNT / update_cost / self.devices.len()).clamp(2, MAX_ITERATION_COUNT);
         let (mut count, mut attempt_end) = (0, FIRST_ATTEMPT_ITERATION_COUNT);
@@ -173,7 +177,7 @@ impl<'a, P: Processor> Model<'a, P> {
                 count += 1;
             }
             let verdict = self.check_values()?;
-            let (result, _) = self.adapter.conclude_check(&self.context, &attempt, &verdict)?;
+            let (result, _) = self.adapter.conclude_check(&self.context, &self.attempt, &verdict)?;
             let Conclusion { absolute_error, largest, .. } = Conclusion::from_payload(&result)?;
             // Random inputs put some elements near 0 by chance, so the error is taken relative to the largest.
             let relative_error = absolute_error / largest.max(f64::MIN_POSITIVE);
@@ -187,7 +191,7 @@ impl<'a, P: Processor> Model<'a, P> {
                 (halfway_count, halfway_error) = (count, absolute_error);
             }
             if count >= attempt_end {
-                (self.last_check, attempt_end) = (Some(verdict.residual), count + count / 2);
+                (self.attempt.last_check, attempt_end) = (Some(verdict.residual), count + count / 2);
             }
         }
     }
@@ -203,7 +207,8 @@ pub(super) fn compute_forecast<P: Processor>(
     let parameters: Vec<_> = workflow.parameters.iter().map(|parameter| parameter.default).collect();
     let context =
         Context { mesh, parameters: &parameters, contributor_count: inputs.len() as u32, inactive: &[] };
-    let mut model = Model { adapter, context, devices: Vec::new(), generator, last_check: None };
+    let attempt = Attempt::new(mesh, &*adapter.processor, adapter.target_error);
+    let mut model = Model { adapter, context, devices: Vec::new(), generator, attempt };
     mesh.get_nodes().zip(&inputs).try_for_each(|(node, input)| model.start_device(node, input))?;
     let (iteration_count, is_extrapolated) = model.count_iterations()?;
     let message_bytes = 8 * adapter.processor.get_message_length() as u32;

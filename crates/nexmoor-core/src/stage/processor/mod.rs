@@ -1,10 +1,11 @@
 //! The [`Processor`] trait: an update rule on the freshest neighbor values, with a check that decides the label.
 //!
-//! The iteration is never trusted. The runtime freezes a candidate, has witnesses run [`Processor::check`] on it
+//! The iteration is never trusted. The runtime freezes a candidate, has committees run [`Processor::check`] on it
 //! and on the signed inputs, and reports that candidate with the bound from [`Processor::get_error_bound`].
 
 mod adapter;
 mod attempt;
+mod coupled;
 mod forecast;
 mod runner;
 mod summary;
@@ -14,7 +15,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 
 pub use self::forecast::Forecast;
-use super::{Algorithm, Context, Member, SettingError, Settings, StageError};
+use super::{Algorithm, Context, Member, Payload, SettingError, Settings, StageError};
 use crate::time::Duration;
 use crate::{NodeId, Version};
 
@@ -22,20 +23,35 @@ use crate::{NodeId, Version};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {
     /// Each device has its own value. The candidate is a snapshot of all of them, and the check needs the
-    /// snapshot of every device that is neither excluded nor absent.
+    /// snapshot of every device that is neither excluded nor suspended.
     PerDevice,
     /// All devices converge to one value. The candidate is a median of their values.
     Common,
+    /// Each device has its own value, and the values solve equations that are sums of [`Processor::list_terms`].
+    /// Excluded and suspended devices take part too, without an input. A device commits as soon as it has converged,
+    /// so an attempt is one phase, and a failed check moves the devices at fault to other hosts.
+    ///
+    /// For an [`Algorithm`] that wraps the stage: its result begins with two reals, the error bound and the largest
+    /// magnitude of any answer, and the reals of a cell's detail are its devices' checked values.
+    Coupled,
+}
+
+impl Scope {
+    fn includes_node(self, context: &Context<'_>, node: NodeId) -> bool {
+        self == Self::Coupled || context.inactive.binary_search(&node).is_err()
+    }
 }
 
 /// The device that an iteration starts on.
 pub struct Device<'a> {
     /// Its input and upstream values. A device without an input takes part too.
     pub member: &'a Member<'a>,
-    /// Its radio neighbors that are neither excluded nor absent, ascending.
+    /// The output of [`Processor::list_peers`].
     pub neighbors: &'a [NodeId],
     /// Its value at the end of an earlier attempt or round, as a warm start.
     pub previous_value: Option<&'a [f64]>,
+    /// The output of [`Processor::save_state`] at that time, or nothing.
+    pub saved_state: &'a [f64],
 }
 
 /// The freshest message of one neighbor. Older messages may have been skipped.
@@ -49,7 +65,7 @@ pub struct Message<'a> {
     pub age: Duration,
     /// Whether the message arrived since the previous update.
     pub is_new: bool,
-    /// Exactly [`Processor::get_message_length`] finite numbers.
+    /// Finite numbers, by default exactly [`Processor::get_message_length`].
     pub values: &'a [f64],
 }
 
@@ -59,6 +75,11 @@ pub struct Inbox<'a> {
     pub messages: &'a [Message<'a>],
     /// The mesh's total in the last failed check of this round.
     pub last_check: Option<&'a Residual>,
+    /// The number of failed checks in this round. With [`Scope::Coupled`], every message was sent after as many.
+    pub attempt_index: u8,
+    /// The device has converged when [`Progress::distance`] is at most this fraction of its value or, with
+    /// [`Scope::Coupled`], at most this number.
+    pub threshold: f64,
 }
 
 /// The outcome of one update.
@@ -109,7 +130,7 @@ impl Residual {
 
 /// An asynchronous iteration between radio neighbors. It starts afresh in each round, on the sealed inputs.
 ///
-/// All methods except `start` and `update` run at witnesses and must give bit-identical results everywhere, so
+/// All methods except `start` and `update` run at committee members and must give bit-identical results everywhere, so
 /// use `libm` for transcendental functions. An error or a non-finite number makes only this stage partial.
 pub trait Processor: Send + Sync + Sized + 'static {
     /// One device's state. It is lost when the agent restarts.
@@ -133,6 +154,33 @@ pub trait Processor: Send + Sync + Sized + 'static {
         self.get_dimension()
     }
 
+    /// Returns the number of elements of the value of `node`. Only [`Scope::Coupled`] allows it to vary.
+    fn get_device_dimension(&self, _node: NodeId) -> usize {
+        self.get_dimension()
+    }
+
+    /// Returns the devices that `node` exchanges messages with, ascending. The relation must be symmetric. The default
+    /// is its radio neighbors that take part; messages for any other device are signed and routed.
+    fn list_peers(&self, context: &Context<'_>, node: NodeId) -> Vec<NodeId> {
+        let neighbors = context.mesh.get_neighbors(node).iter().map(|neighbor| neighbor.node);
+        neighbors.filter(|neighbor| Self::SCOPE.includes_node(context, *neighbor)).collect()
+    }
+
+    /// Returns a message as it travels. Override this and `decode_message` to shorten it or to vary its length.
+    fn encode_message(&self, message: Vec<f64>) -> Result<Payload, StageError> {
+        runner::validate_reals("a message", &message, self.get_message_length()).map(|()| message.into())
+    }
+
+    /// Returns the message in `payload`, which a corrupt device may have sent, or `None` to drop it.
+    fn decode_message(&self, payload: Payload) -> Option<Vec<f64>> {
+        Some(payload.reals).filter(|message| message.len() == self.get_message_length())
+    }
+
+    /// Returns the hop times after which a device that has not converged commits, in a round's first attempt.
+    fn get_timeout_hops(&self) -> u32 {
+        64
+    }
+
     /// Returns whether the error bound holds for any candidate, even one chosen by corrupt devices. Return false
     /// if it rests on an invariant of the iteration, such as conserved mass.
     fn is_verifiable(&self) -> bool {
@@ -144,6 +192,21 @@ pub trait Processor: Send + Sync + Sized + 'static {
 
     /// Applies the update rule. It runs at the start, when messages arrive, and again after it sent any.
     fn update(&self, state: &mut Self::State, inbox: &Inbox<'_>) -> Result<Progress, StageError>;
+
+    /// Returns what a later round needs for a warm start, besides the value.
+    fn save_state(&self, _state: &Self::State) -> Vec<f64> {
+        Vec::new()
+    }
+
+    /// With [`Scope::Coupled`]: returns what the device adds to its own equations and to each peer's, at most one term
+    /// for each. The first of the total's [`Residual::maximums`] then bounds the magnitude of every device's sum.
+    fn list_terms(
+        &self,
+        _context: &Context<'_>,
+        _candidate: &Candidate<'_>,
+    ) -> Result<Vec<(NodeId, Vec<f64>)>, StageError> {
+        Err("a processor with Scope::Coupled must implement list_terms".into())
+    }
 
     /// Returns one device's term of the check.
     fn check(&self, context: &Context<'_>, candidate: &Candidate<'_>) -> Result<Residual, StageError>;
@@ -168,9 +231,4 @@ pub trait Processor: Send + Sync + Sized + 'static {
         settings.refuse_unknown_keys()?;
         Ok(Arc::new(adapter::Adapter { processor: Arc::new(self), target_error }))
     }
-}
-
-fn get_active_neighbors(context: &Context<'_>, node: NodeId) -> Vec<NodeId> {
-    let neighbors = context.mesh.get_neighbors(node).iter().map(|neighbor| neighbor.node);
-    neighbors.filter(|neighbor| context.inactive.binary_search(neighbor).is_err()).collect()
 }

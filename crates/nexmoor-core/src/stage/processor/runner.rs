@@ -6,17 +6,20 @@
 use alloc::collections::BTreeMap;
 use alloc::format;
 use alloc::sync::Arc;
-use alloc::vec;
 use alloc::vec::Vec;
 
 use super::attempt::Attempt;
-use super::{Device, Inbox, Message, Processor, Progress, Scope, get_active_neighbors};
+use super::{Candidate, Device, Message, Processor, Progress, Residual, Scope};
 use crate::NodeId;
 use crate::stage::{
-    Context, Iteration, IterationStart, Payload, PayloadValue, Publication, Query, Sample, StageError, Update,
+    Context, Iteration, IterationStart, Member, Payload, PayloadValue, Publication, Query, Sample,
+    StageError, Update,
 };
 
 const MAX_ERROR_BYTES: usize = 150;
+/// The last byte of a publication holds the attempt's index below these flags.
+const HAS_MESSAGE: u8 = 0x40;
+const HAS_SNAPSHOT: u8 = 0x80;
 
 pub(super) struct Commit {
     pub is_converged: bool,
@@ -36,19 +39,25 @@ struct Snapshot {
     neighbor_values: BTreeMap<NodeId, Vec<f64>>,
 }
 
+/// A neighbor's message and its snapshot.
+type PublicationParts<'a> = (Option<Vec<f64>>, Option<&'a [f64]>);
+
 pub(super) struct Runner<P: Processor> {
     processor: Arc<P>,
     /// After an error the device commits only that error.
     state: Result<P::State, StageError>,
+    node: NodeId,
     neighbors: Vec<NodeId>,
     value: Vec<f64>,
     is_converged: bool,
-    messages: BTreeMap<NodeId, Vec<f64>>,
+    attempt_index: u8,
+    last_check: Option<Residual>,
+    messages: BTreeMap<NodeId, Payload>,
     published: BTreeMap<NodeId, Payload>,
     snapshot: Option<Snapshot>,
 }
 
-fn validate_reals(name: &str, values: &[f64], length: usize) -> Result<(), StageError> {
+pub(super) fn validate_reals(name: &str, values: &[f64], length: usize) -> Result<(), StageError> {
     if values.len() != length {
         return Err(format!("{name} has {} elements; expected {length}", values.len()).as_str().into());
     }
@@ -62,18 +71,17 @@ fn validate_reals(name: &str, values: &[f64], length: usize) -> Result<(), Stage
 pub(super) fn take_messages(
     processor: &impl Processor,
     progress: &mut Progress,
+    node: NodeId,
     neighbors: &[NodeId],
-) -> Result<Vec<(NodeId, Vec<f64>)>, StageError> {
-    validate_reals("the value", &progress.value, processor.get_dimension())?;
+) -> Result<Vec<(NodeId, Payload)>, StageError> {
+    validate_reals("the value", &progress.value, processor.get_device_dimension(node))?;
     let broadcast = || neighbors.iter().map(|neighbor| (*neighbor, progress.value.clone())).collect();
     let messages = progress.messages.take().unwrap_or_else(broadcast);
-    for (neighbor, message) in &messages {
-        validate_reals("a message", message, processor.get_message_length())?;
-        if !neighbors.contains(neighbor) {
-            return Err("a message is addressed to a device that is not an active neighbor".into());
-        }
-    }
-    Ok(messages)
+    let encode_message = |(neighbor, message)| match neighbors.contains(&neighbor) {
+        true => Ok((neighbor, processor.encode_message(message)?)),
+        false => Err("a message is addressed to a device that is not an active neighbor".into()),
+    };
+    messages.into_iter().map(encode_message).collect()
 }
 
 impl<P: Processor> Runner<P> {
@@ -83,47 +91,53 @@ impl<P: Processor> Runner<P> {
         start: &IterationStart<'_>,
     ) -> Result<Self, StageError> {
         let member = start.members.first().ok_or("the iteration has no device")?;
-        let neighbors = get_active_neighbors(context, member.node);
-        let previous_commit = start.saved_state.and_then(|commit| Commit::from_payload(commit).ok());
-        let previous_value = previous_commit.as_ref().map(|commit| commit.value.as_slice());
-        let previous_value = previous_value.filter(|value| value.len() == processor.get_dimension());
-        let state = processor.start(context, &Device { member, neighbors: &neighbors, previous_value });
+        let (node, neighbors) = (member.node, processor.list_peers(context, member.node));
+        let saved = start.saved_state.and_then(|saved| <(Vec<f64>, Vec<f64>)>::from_payload(saved).ok());
+        let (value, saved_state) = saved.unwrap_or_default();
+        let previous_value = Some(value.as_slice()).filter(|value| !value.is_empty());
+        let device = Device { member, neighbors: &neighbors, previous_value, saved_state: &saved_state };
+        let state = processor.start(context, &device);
         Ok(Self {
             processor,
             state,
+            node,
             neighbors,
             value: Vec::new(),
             is_converged: false,
+            attempt_index: 0,
+            last_check: None,
             messages: BTreeMap::new(),
             published: BTreeMap::new(),
             snapshot: None,
         })
     }
 
-    /// Splits a sample into the message and, if it is of the attempt `attempt_index`, the snapshot.
-    fn split_sample<'a>(
-        &self,
-        sample: &Sample<'a>,
-        attempt_index: u8,
-    ) -> (Option<&'a [f64]>, Option<&'a [f64]>) {
-        let Payload { reals, bytes } = sample.value;
-        let snapshot_length = if bytes.is_empty() { 0 } else { self.processor.get_dimension() };
-        let (message, snapshot) = reals.split_at(reals.len().saturating_sub(snapshot_length));
-        (
-            (message.len() == self.processor.get_message_length()).then_some(message),
-            (*bytes == [attempt_index] && snapshot.len() == snapshot_length).then_some(snapshot),
-        )
+    /// Splits a publication into the message and, if it is of the current attempt, the snapshot.
+    fn split_publication<'a>(&self, payload: &'a Payload) -> Option<PublicationParts<'a>> {
+        let (flags, bytes) = payload.bytes.split_last()?;
+        let (is_current, has_snapshot) =
+            (flags % HAS_MESSAGE == self.attempt_index, flags & HAS_SNAPSHOT != 0);
+        let snapshot_length = if has_snapshot { self.processor.get_dimension() } else { 0 };
+        let (reals, snapshot) = payload.reals.split_at(payload.reals.len().checked_sub(snapshot_length)?);
+        let message = (flags & HAS_MESSAGE != 0 && (is_current || P::SCOPE != Scope::Coupled))
+            .then(|| self.processor.decode_message(Payload { reals: reals.into(), bytes: bytes.into() }));
+        Some((
+            message.flatten().filter(|message| message.iter().all(|element| element.is_finite())),
+            (is_current && has_snapshot).then_some(snapshot),
+        ))
     }
 
     fn apply_rule(&mut self, attempt: &Attempt, messages: &[Message<'_>]) -> Result<(), StageError> {
         let state = self.state.as_mut().map_err(|error| error.clone())?;
-        let mut progress =
-            self.processor.update(state, &Inbox { messages, last_check: attempt.last_check.as_ref() })?;
-        self.messages.extend(take_messages(&*self.processor, &mut progress, &self.neighbors)?);
+        let mut progress = self.processor.update(state, &attempt.build_inbox(messages))?;
+        self.messages.extend(take_messages(&*self.processor, &mut progress, self.node, &self.neighbors)?);
         let Progress { value, distance, .. } = progress;
         let magnitude = value.iter().fold(0.0, |largest, element| element.abs().max(largest));
-        self.is_converged = messages.len() == self.neighbors.len()
-            && distance <= f64::from(attempt.schedule.threshold) * magnitude;
+        let threshold = f64::from(attempt.schedule.threshold);
+        self.is_converged = match P::SCOPE {
+            Scope::Coupled => distance <= threshold,
+            _ => messages.len() == self.neighbors.len() && distance <= threshold * magnitude,
+        };
         self.value = value;
         Ok(())
     }
@@ -131,12 +145,13 @@ impl<P: Processor> Runner<P> {
     fn build_publications(&mut self) -> Vec<Publication> {
         let mut publications = Vec::new();
         for neighbor in &self.neighbors {
-            let mut payload = Payload::from(self.messages.get(neighbor).cloned().unwrap_or_default());
-            if let Some(snapshot) = &self.snapshot {
-                payload.reals.extend(&snapshot.value);
-                payload.bytes = vec![snapshot.attempt_index];
-            }
-            if !payload.reals.is_empty() && self.published.get(neighbor) != Some(&payload) {
+            let message = self.messages.get(neighbor).cloned();
+            let flags = message.as_ref().map_or(0, |_| HAS_MESSAGE)
+                | self.snapshot.as_ref().map_or(0, |_| HAS_SNAPSHOT);
+            let mut payload = message.unwrap_or_default();
+            payload.reals.extend(self.snapshot.iter().flat_map(|snapshot| &snapshot.value));
+            payload.bytes.push(flags | self.attempt_index);
+            if flags != 0 && self.published.get(neighbor) != Some(&payload) {
                 self.published.insert(*neighbor, payload.clone());
                 publications.push(Publication { peer: Some(neighbor.0), value: payload });
             }
@@ -153,14 +168,24 @@ impl<P: Processor> Iteration for Runner<P> {
     fn update(&mut self, query: &Query, samples: &[Sample<'_>]) -> Result<Update, StageError> {
         let attempt = Attempt::from_payload(&query.data)?;
         let attempt_index = attempt.schedule.index;
-        let (mut messages, mut snapshots) = (Vec::new(), Vec::new());
-        for sample in samples.iter().filter(|sample| self.neighbors.contains(&NodeId(sample.peer))) {
-            let (publisher, Sample { version: (_, version), age, is_new, .. }) =
-                (NodeId(sample.peer), *sample);
-            let (message, snapshot) = self.split_sample(sample, attempt_index);
-            messages.extend(message.map(|values| Message { publisher, version, age, is_new, values }));
-            snapshots.extend(snapshot.map(|values| (publisher, values.to_vec())));
+        if core::mem::replace(&mut self.attempt_index, attempt_index) != attempt_index {
+            self.last_check = attempt.last_check.clone();
         }
+        let (mut decoded, mut snapshots) = (Vec::new(), Vec::new());
+        for sample in samples.iter().filter(|sample| self.neighbors.contains(&NodeId(sample.peer))) {
+            let (message, snapshot) = self.split_publication(sample.value).unwrap_or_default();
+            decoded.extend(message.map(|values| (*sample, values)));
+            snapshots.extend(snapshot.map(|values| (NodeId(sample.peer), values.to_vec())));
+        }
+        let messages: Vec<_> = (decoded.iter())
+            .map(|&(Sample { peer, version: (_, version), age, is_new, .. }, ref values)| Message {
+                publisher: NodeId(peer),
+                version,
+                age,
+                is_new,
+                values,
+            })
+            .collect();
         if let Err(error) = self.apply_rule(&attempt, &messages) {
             self.state = Err(error);
             return Ok(Update { publications: Vec::new(), is_converged: true });
@@ -178,6 +203,24 @@ impl<P: Processor> Iteration for Runner<P> {
             is_converged = snapshot.neighbor_values.len() == self.neighbors.len();
         }
         Ok(Update { publications: self.build_publications(), is_converged })
+    }
+
+    fn save_state(&self) -> Payload {
+        let state = self.state.as_ref().map(|state| self.processor.save_state(state));
+        (self.value.clone(), state.unwrap_or_default()).to_payload()
+    }
+
+    fn estimate_answer(&self, context: &Context<'_>, member: &Member<'_>) -> Option<Vec<f64>> {
+        self.state.as_ref().ok()?;
+        // An answer that follows from the mesh's total is unknown before a check. The device's own term reveals that case.
+        let neighbors: Vec<_> = self.neighbors.iter().map(|node| (*node, self.value.as_slice())).collect();
+        let neighbors = if P::SCOPE == Scope::PerDevice { neighbors.as_slice() } else { &[] };
+        let term =
+            self.processor.check(context, &Candidate { member, value: &self.value, neighbors }).ok()?;
+        match self.processor.get_total_answer(&term) {
+            Some(_) => self.processor.get_total_answer(self.last_check.as_ref()?),
+            None => self.processor.get_answer(member, &self.value).ok(),
+        }
     }
 
     fn get_commit(&self) -> Payload {

@@ -6,6 +6,7 @@
 use alloc::vec::Vec;
 
 use super::Residual;
+use super::coupled::SumSummary;
 use crate::impl_payload_value;
 use crate::stage::StageError;
 
@@ -53,9 +54,11 @@ pub(super) struct Verdict {
     /// Pairs of linked cells with their hash, unless an equal entry has matched it. Empty at the root if all
     /// cells saw the same values.
     pub borders: Vec<(u32, u32, Vec<u8>)>,
+    /// Present with [`Scope::Coupled`](super::Scope::Coupled).
+    pub sums: Option<SumSummary>,
 }
 
-impl_payload_value!(Verdict { residual, magnitudes, unchecked, borders });
+impl_payload_value!(Verdict { residual, magnitudes, unchecked, borders, sums });
 
 fn combine_elements(total: &mut Vec<f64>, term: &[f64], combine: fn(f64, f64) -> f64) {
     total.iter_mut().zip(term).for_each(|(total, term)| *total = combine(*total, *term));
@@ -71,6 +74,12 @@ impl Verdict {
         combine_elements(&mut self.residual.sums, &residual.sums, |first, second| first + second);
         combine_elements(&mut self.residual.maximums, &residual.maximums, f64::max);
         combine_elements(&mut self.magnitudes, magnitudes, f64::max);
+        Ok(())
+    }
+
+    pub fn set_sums(&mut self, sums: SumSummary) -> Result<(), StageError> {
+        self.add_term(&Residual::from_maximum(sums.largest_sum), &[])?;
+        (self.unchecked, self.sums) = (sums.missing.first().copied(), Some(sums));
         Ok(())
     }
 

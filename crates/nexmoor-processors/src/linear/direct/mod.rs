@@ -87,13 +87,16 @@ impl<T: Real> Direct<T> {
         Self { factors: Factors::new(mesh, system.clone(), MatrixKind::Original), system, gains }
     }
 
-    /// Computes the fronts that `node` uses in a round without faults. The witnesses of a region reduce and solve
-    /// all of it, so only a device outside any region needs its own path.
+    /// Computes the fronts that `node` uses in the planned committees: a replica's region, and the zones above the
+    /// regions at a root member. A device that joins a committee later computes them in its first round.
     pub fn prepare_device(&self, mesh: &Mesh, node: NodeId) -> Result<(), FactorError> {
-        let is_witness = |zone: ZoneId| mesh.get_zone(zone).site.contains(&node);
-        let is_solver = |zone: &ZoneId| match mesh.get_region(*zone) {
-            Some(region) => is_witness(region),
-            None => is_witness(*zone) || *zone == mesh.get_cell(node),
+        let configuration = mesh.get_first_configuration();
+        let is_solver = |zone: &ZoneId| match mesh
+            .get_path_to_root(*zone)
+            .find_map(|zone| configuration.get_terms(mesh, zone).first())
+        {
+            Some(term) => term.committee.contains(node),
+            None => configuration.roots.iter().any(|root| root.contains(node)),
         };
         let needed: BTreeSet<ZoneId> =
             get_zones(mesh).filter(is_solver).flat_map(|zone| mesh.get_path_to_root(zone)).collect();

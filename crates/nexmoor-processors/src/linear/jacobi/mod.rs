@@ -1,202 +1,245 @@
-//! Asynchronous block Jacobi with overlap, one host per zone of up to a region, followed by a certified check of the residual.
+//! Asynchronous Jacobi: each device updates its own rows from the freshest values of the coupled devices.
 //!
-//! The iteration converges under any delay and loss for an H-matrix. When the check fails, the units at fault move
-//! to other hosts and a further attempt continues from the values reached.
+//! It uses only the public [`Processor`] trait. The label rests on the residual of the committed vector alone.
 
-pub(super) mod check;
-mod equations;
-mod export;
-mod iteration;
-pub(super) mod subdomain;
+mod device;
+mod echo;
+mod rows;
 
-use alloc::boxed::Box;
-use alloc::collections::BTreeSet;
+use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
 
-use nexmoor_core::stage::{Iteration, IterationPlan, IterationStart, Payload, Query, StageError};
-use nexmoor_core::{Mesh, ZoneId};
-use once_cell::race::OnceBox;
+use nexmoor_core::stage::{
+    Candidate, Context, Device, Inbox, Member, Payload, Processor, Progress, Residual, Scope, StageError,
+};
+use nexmoor_core::{Mesh, NodeId};
 use serde::{Deserialize, Serialize};
 
-use self::check::decode_commit;
-use self::iteration::UnitIteration;
-use self::subdomain::{Decomposition, Extent};
-use super::accuracy::{Accuracy, RELATIVE_FLOOR};
-use super::encoding::{Magnitude, decode_block, select_value_bytes};
-use super::solver::SweepKind;
+use self::device::DeviceState;
+use self::echo::EchoGains;
+use self::rows::DeviceRows;
+use super::accuracy::RELATIVE_FLOOR;
+use super::encoding::get_max_magnitude;
 use super::system::System;
 
-const UNSOLVABLE: &str = "the unit's equations are singular or too dense";
-/// The largest magnitude of a committed value. Sums and products of such values stay finite.
-const MAX_MAGNITUDE: f64 = 1e150;
-/// The Gauss-Seidel sweeps that approximate the solution for the constant part.
-const BASELINE_SWEEP_COUNT: usize = 50;
-/// The longest timeout of one attempt, in hop times.
-const MAX_TIMEOUT_HOPS: u32 = 4_000;
+/// The bound of a value that may be wrong by the largest element of the solution.
+const MAX_BOUND: f64 = 1.0 / RELATIVE_FLOOR;
+/// A device publishes until its bound is this fraction of the one at which it commits, so that its peers reach theirs.
+const SILENCE_FRACTION: f64 = 0.25;
+/// The synchronous iterations from whose second half the planner extrapolates.
+const MODEL_ITERATION_COUNT: usize = 48;
 
-/// The planner's constants for Jacobi.
+/// The planner's constants.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct JacobiPlan {
-    pub decomposition: Decomposition,
     /// A bound on the largest error per unit of the largest |residual / diagonal|.
     pub residual_gain: f64,
-    /// The error of committed values, per unit of the solution's floor, at which the check passes.
-    pub error_budget: f64,
-    /// A bound on the number of zones that add to the residual of one row.
-    pub max_term_count: f64,
-    /// See [`Attempt::expected_floor`].
+    /// A guess at the smallest magnitude in the solution, or 0 if the solution may change sign.
     pub expected_floor: f64,
+    /// The error of a cold start for the constant part, in units of `expected_floor`.
+    pub cold_bound: f64,
+    /// The predicted iterations of a cold start.
+    pub iteration_count: u32,
     /// The timeout of the first attempt.
     pub timeout_hops: u32,
 }
 
 impl JacobiPlan {
-    /// Returns the width of published and committed values. It suffices for a value of 0 whatever the expected
-    /// floor, since the solution may cross zero in a distant unit.
-    pub fn get_value_bytes(&self) -> u8 {
-        select_value_bytes(0.05 * self.error_budget * RELATIVE_FLOOR)
+    /// Returns how much the value of `row` rises if the right-hand side rises by 1 all around it.
+    pub fn estimate_response(&self, system: &System, row: u32) -> f64 {
+        let diagonal = system.get_entry(row, row);
+        let dominance: f64 = system.get_entries(row).map(|(_, entry)| entry / diagonal).sum();
+        1.0 / (diagonal * dominance.max(1.0 / self.residual_gain))
     }
-}
-
-/// The state of one iteration and its check.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Attempt {
-    /// The number of failed checks in this round.
-    pub index: u8,
-    /// The number of those that voided the hosts' progress. One that failed for a timeout does not.
-    restart_count: u8,
-    /// A guess at the smallest magnitude in the solution, or 0 if the solution may change sign. It sets how far
-    /// the hosts iterate, and has no part in the verdict.
-    expected_floor: f64,
-    /// No element of the solution or of the scaled right-hand side is larger, so hosts clamp values to it.
-    plausible_limit: f64,
-}
-
-impl Attempt {
-    pub fn is_valid(&self) -> bool {
-        self.expected_floor >= 0.0 && (0.0..=MAX_MAGNITUDE).contains(&self.plausible_limit)
-    }
-}
-
-/// The outcome of a check.
-pub(super) enum Verdict {
-    Passed(Accuracy),
-    Retry(Query),
 }
 
 pub(super) struct Jacobi {
     system: Arc<System>,
     plan: JacobiPlan,
-    baseline: OnceBox<Vec<f64>>,
+    gains: EchoGains,
+}
+
+/// The elements of [`Residual::maximums`]. A residual or an input is divided by its row's diagonal entry.
+struct Maximums {
+    residual: f64,
+    input_error: f64,
+    input: f64,
+    value: f64,
+    answer: f64,
+    negated_answer: f64,
+}
+
+impl Maximums {
+    fn from_total(total: &Residual) -> Option<Self> {
+        let [residual, input_error, input, value, answer, negated_answer] = *total.maximums.first_chunk()?;
+        Some(Self { residual, input_error, input, value, answer, negated_answer })
+    }
 }
 
 impl Jacobi {
-    pub fn new(system: Arc<System>, plan: JacobiPlan) -> Self {
-        Self { system, plan, baseline: OnceBox::new() }
+    pub fn new(system: Arc<System>, plan: JacobiPlan, cancels_echo: bool) -> Self {
+        Self {
+            gains: if cancels_echo { EchoGains::new(&system) } else { EchoGains::default() },
+            system,
+            plan,
+        }
     }
 
-    /// Returns an approximate solution for the constant part, identical on all hosts. Ghosts start from it, and are
-    /// published as deviations from it.
-    fn get_baseline(&self) -> &[f64] {
-        self.baseline.get_or_init(|| {
-            let system = &*self.system;
-            let mut values = vec![0.0; system.get_row_count()];
-            for row in (0..BASELINE_SWEEP_COUNT).flat_map(|_| system.get_rows()) {
-                let product: f64 =
-                    system.get_entries(row).map(|(column, entry)| entry * values[column as usize]).sum();
-                values[row as usize] += (system.get_constant(row) - product) / system.get_entry(row, row);
+    /// Returns the synchronous iterations in which every bound falls by the factor `reduction`.
+    pub fn predict_iteration_count(&self, mesh: &Mesh, reduction: f64) -> u32 {
+        let build_rows = |node| {
+            let mut rows =
+                DeviceRows::new(&self.system, &self.gains, node, vec![0.0; self.get_device_dimension(node)]);
+            rows.reset_bounds(1.0);
+            rows
+        };
+        let (mut devices, mut bounds): (Vec<_>, Vec<f64>) =
+            (mesh.get_nodes().map(build_rows).collect(), Vec::new());
+        while bounds.len() < MODEL_ITERATION_COUNT
+            && bounds.last().is_none_or(|bound| bound * reduction > 1.0)
+        {
+            devices.iter_mut().for_each(|rows| rows.relax_rows(1.0 / reduction));
+            bounds.push(get_max_magnitude(devices.iter().map(DeviceRows::get_bound)));
+            let mut deliveries = Vec::new();
+            for (node, rows) in mesh.get_nodes().zip(&devices) {
+                for (peer, couplings) in &rows.couplings {
+                    let pairs = couplings.iter().zip(&devices[peer.to_index()].couplings[&node]);
+                    deliveries.extend(
+                        pairs.map(|(own, far)| (*peer, far.received_index, rows.compute_message(own))),
+                    );
+                }
             }
-            Box::new(values)
+            for (peer, index, iterate) in deliveries {
+                devices[peer.to_index()].iterates[index] = iterate;
+            }
+        }
+        let (count, last) = (bounds.len(), bounds[bounds.len() - 1]);
+        let decay_rate = libm::log(bounds[(count - 1) / 2] / last) / (count / 2) as f64;
+        let remaining_count = libm::log(last * reduction) / decay_rate.max(1.0 / self.plan.residual_gain);
+        (count as f64 + remaining_count.max(0.0)) as u32
+    }
+}
+
+impl Processor for Jacobi {
+    type State = DeviceState;
+    const SCOPE: Scope = Scope::Coupled;
+
+    fn get_method(&self) -> &'static str {
+        "jacobi"
+    }
+
+    fn get_device_dimension(&self, node: NodeId) -> usize {
+        self.system.get_device_rows(node).len()
+    }
+
+    fn list_peers(&self, _context: &Context<'_>, node: NodeId) -> Vec<NodeId> {
+        self.system.list_coupled_devices(node)
+    }
+
+    fn get_timeout_hops(&self) -> u32 {
+        self.plan.timeout_hops
+    }
+
+    /// A message alternates values and bounds. A bound takes 4 bytes.
+    fn encode_message(&self, message: Vec<f64>) -> Result<Payload, StageError> {
+        let pairs = message.as_chunks().0.iter();
+        let bytes =
+            pairs.clone().flat_map(|[_, bound]| (*bound as f32).min(f32::MAX).to_le_bytes()).collect();
+        Ok(Payload { reals: pairs.map(|[value, _]| *value).collect(), bytes })
+    }
+
+    fn decode_message(&self, payload: Payload) -> Option<Vec<f64>> {
+        let bounds = payload.bytes.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes).abs());
+        Some(payload.reals.into_iter().zip(bounds).flat_map(|(value, bound)| [value, bound.into()]).collect())
+    }
+
+    fn start(&self, context: &Context<'_>, device: &Device<'_>) -> Result<DeviceState, StageError> {
+        let (node, elements) =
+            (device.member.node, self.system.read_device_terms(context.mesh, device.member)?);
+        let right_hand_side = elements.iter().map(|element| element.value).collect();
+        let rows = DeviceRows::new(&self.system, &self.gains, node, right_hand_side);
+        Ok(DeviceState::new(&self.system, &self.plan, node, rows, device.saved_state))
+    }
+
+    fn save_state(&self, state: &DeviceState) -> Vec<f64> {
+        state.save_state()
+    }
+
+    fn update(&self, state: &mut DeviceState, inbox: &Inbox<'_>) -> Result<Progress, StageError> {
+        let gain = self.plan.residual_gain;
+        if state.attempt_index != inbox.attempt_index
+            && let Some(largest) = inbox.last_check.and_then(Maximums::from_total)
+        {
+            let floor = (-largest.negated_answer).max(RELATIVE_FLOOR * largest.answer);
+            let bound = ((gain * largest.residual).min(largest.answer) / floor).min(MAX_BOUND);
+            state.start_attempt(inbox.attempt_index, bound, 2.0 * gain * largest.input);
+        }
+        inbox.messages.iter().for_each(|message| state.accept_message(message.publisher, message.values));
+        let silence_bound = SILENCE_FRACTION * inbox.threshold / gain;
+        state.rows.relax_rows(silence_bound);
+        let bound = state.rows.get_bound();
+        Ok(Progress {
+            value: state.rows.get_own_iterates().iter().map(|iterate| iterate.value).collect(),
+            distance: gain * bound,
+            // An iteration contracts by at least 1 / gain, so withholding smaller changes cannot stall it.
+            messages: Some(state.build_messages(0.5 / gain, bound <= silence_bound)),
         })
     }
 
-    fn build_query(&self, attempt: Attempt, moves: Vec<(u32, u8)>) -> Query {
-        let growth = libm::pow(1.5, f64::from(attempt.index));
-        let timeout_hops = ((f64::from(self.plan.timeout_hops) * growth) as u32).min(MAX_TIMEOUT_HOPS);
-        SweepKind::Jacobi(attempt).into_query(Some(IterationPlan {
-            placement: self.plan.decomposition.get_placement(),
-            timeout_hops,
-            moves,
-        }))
-    }
-
-    pub fn build_first_query(&self) -> Query {
-        let attempt = Attempt {
-            index: 0,
-            restart_count: 0,
-            expected_floor: self.plan.expected_floor,
-            plausible_limit: MAX_MAGNITUDE,
-        };
-        self.build_query(attempt, Vec::new())
-    }
-
-    pub fn start_iteration(
+    /// The terms are the device's right-hand side and the products of its own columns.
+    fn list_terms(
         &self,
-        mesh: &Mesh,
-        start: &IterationStart<'_>,
-    ) -> Result<Box<dyn Iteration>, StageError> {
-        let unit = Some(ZoneId(start.unit)).filter(|zone| self.plan.decomposition.is_unit(mesh, *zone));
-        let unit = unit.ok_or("the zone is not a unit of the iteration")?;
-        let right_hand_side = self.system.read_right_hand_side(mesh, unit, start.members)?;
-        let previous_values =
-            start.saved_state.and_then(|commit| Some(decode_commit(commit, right_hand_side.len())?.0));
-        let right_hand_side = right_hand_side.iter().map(|element| element.value);
-        let iteration = UnitIteration::new(self, mesh, unit, right_hand_side, previous_values);
-        Ok(Box::new(iteration.ok_or(UNSOLVABLE)?))
-    }
-
-    pub fn finish_attempt(
-        &self,
-        mesh: &Mesh,
-        query: &Query,
-        attempt: &Attempt,
-        total: &Payload,
-    ) -> Result<Verdict, StageError> {
-        let (accuracy, summary) = self.judge_total(mesh, total)?;
-        if let Some(accuracy) = accuracy {
-            return Ok(Verdict::Passed(accuracy));
-        }
-        let mut plan = query.iteration.clone().ok_or("the query has no iteration")?;
-        let mut suspects = BTreeSet::new();
-        // Hosts that timed out are probably slow, not corrupt, and moving them discards their state. A corrupt host can
-        // claim a timeout too, so this holds for every second attempt only.
-        let is_slow = summary.has_timeout && attempt.index.is_multiple_of(2);
-        let must_move = |(residual, unit): &&(Magnitude, ZoneId)| {
-            self.plan.decomposition.is_unit(mesh, *unit) && (!is_slow || *residual == Magnitude::INFINITY)
-        };
-        for (_, unit) in summary.failed_units.iter().filter(must_move) {
-            suspects.insert(*unit);
-            // A host can mislead its peers and still commit right values itself.
-            if plan.get_move_count(unit.0) > 0 {
-                suspects.extend(Extent::new(mesh, &self.system, self.plan.decomposition, *unit).peers);
+        context: &Context<'_>,
+        candidate: &Candidate<'_>,
+    ) -> Result<Vec<(NodeId, Vec<f64>)>, StageError> {
+        let (system, mut terms) = (&*self.system, BTreeMap::new());
+        let elements = system.read_device_terms(context.mesh, candidate.member)?;
+        let columns = system.get_device_rows(candidate.member.node).iter().zip(candidate.value).zip(elements);
+        for ((column, value), element) in columns {
+            let rows = system.get_coupled_rows(*column).iter().chain([column]);
+            let products = rows.map(|row| (*row, -system.get_entry(*row, *column) * value));
+            for (row, term) in products.chain([(*column, element.value)]) {
+                let node = system.get_row_device(row);
+                let sums = terms.entry(node).or_insert_with(|| vec![0.0; self.get_device_dimension(node)]);
+                sums[system.get_device_rows(node).partition_point(|other| *other < row)] +=
+                    term / system.get_entry(row, row);
             }
         }
-        suspects.into_iter().for_each(|unit| plan.move_unit(unit.0));
-        let limit = 2.0 * self.plan.residual_gain * summary.largest_input.to_value();
-        let next_attempt = Attempt {
-            index: attempt.index.saturating_add(1),
-            restart_count: attempt.restart_count.saturating_add(u8::from(!is_slow)),
-            // If no unit missed its limit, the limit was too loose.
-            expected_floor: if summary.failed_units.is_empty() { 0.0 } else { attempt.expected_floor },
-            plausible_limit: limit.min(MAX_MAGNITUDE),
-        };
-        Ok(Verdict::Retry(self.build_query(next_attempt, plan.moves)))
+        Ok(terms.into_iter().collect())
     }
 
-    /// Returns the checked values at the rows of `cell`, in the order of [`System::get_zone_rows`].
-    pub fn solve_cell(
-        &self,
-        mesh: &Mesh,
-        cell: ZoneId,
-        details: &[&Payload],
-    ) -> Result<Vec<f64>, StageError> {
-        let row_count = self.system.get_zone_rows(mesh, cell).count();
-        if row_count == 0 {
-            return Ok(Vec::new());
-        }
-        let values = details.last().and_then(|detail| Some(decode_block::<()>(detail, row_count)?.0));
-        values.ok_or_else(|| "the cell's detail does not match its rows".into())
+    fn check(&self, context: &Context<'_>, candidate: &Candidate<'_>) -> Result<Residual, StageError> {
+        let elements = self.system.read_device_terms(context.mesh, candidate.member)?;
+        let rows = self.system.get_device_rows(candidate.member.node).iter();
+        let inputs = elements.iter().zip(rows.map(|row| self.system.get_entry(*row, *row)));
+        let answer = self.get_answer(candidate.member, candidate.value)?;
+        let maximums = vec![
+            0.0,
+            get_max_magnitude(inputs.clone().map(|(element, diagonal)| element.absolute_error / diagonal)),
+            get_max_magnitude(inputs.map(|(element, diagonal)| element.value / diagonal)),
+            get_max_magnitude(candidate.value.iter().copied()),
+            get_max_magnitude(answer.iter().copied()),
+            answer.iter().map(|value| -value.abs()).fold(f64::MIN, f64::max),
+        ];
+        Ok(Residual { sums: Vec::new(), maximums })
+    }
+
+    fn get_error_bound(&self, _context: &Context<'_>, total: &Residual) -> f64 {
+        let Some(largest) = Maximums::from_total(total) else { return f64::INFINITY };
+        let rounding_errors = self.system.get_rows().map(|row| {
+            let weights =
+                self.system.get_entries(row).map(|(_, entry)| entry / self.system.get_entry(row, row));
+            let magnitude = largest.input + weights.map(f64::abs).sum::<f64>() * largest.value;
+            (self.system.get_coupled_rows(row).len() + 4) as f64 * f64::EPSILON * magnitude
+        });
+        self.plan.residual_gain
+            * (largest.residual + largest.input_error + get_max_magnitude(rounding_errors))
+    }
+
+    fn get_answer(&self, member: &Member<'_>, value: &[f64]) -> Result<Vec<f64>, StageError> {
+        let rows = self.system.get_device_rows(member.node).iter().zip(value);
+        Ok(rows.filter(|(row, _)| self.system.is_answer_row(**row)).map(|(_, value)| *value).collect())
     }
 }

@@ -48,7 +48,7 @@ pub(super) struct Arguments {
     #[arg(long)]
     simulate: bool,
     /// The method
-    #[arg(long, default_value = "direct", value_parser = ["direct", "jacobi", "auto"])]
+    #[arg(long, default_value = "direct", value_parser = ["direct", "jacobi", "block_jacobi", "auto"])]
     method: String,
     /// Take the entries of A as exact. Otherwise A is refused if it is singular within the rounding of their digits
     #[arg(long)]

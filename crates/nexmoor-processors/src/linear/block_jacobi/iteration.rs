@@ -3,7 +3,7 @@
 //! Values that stop changing do not show convergence, since a peer may be late. So each publication carries its
 //! `contraction`: a bound on its error as a fraction of the mesh's largest initial error, propagated through the
 //! subdomain's influences. A host publishes to a peer when that bound has improved enough and the peer still needs
-//! it, and commits when it meets the strictest `target` that any peer has reported. See journal/jacobi.md.
+//! it, and commits when it meets the strictest `target` that any peer has reported. See journal/block-jacobi.md.
 
 use alloc::sync::Arc;
 use alloc::vec;
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::export::Export;
 use super::subdomain::{Extent, Subdomain};
-use super::{Attempt, Jacobi, JacobiPlan, MAX_MAGNITUDE, UNSOLVABLE};
+use super::{Attempt, BlockJacobi, BlockJacobiPlan, MAX_MAGNITUDE, UNSOLVABLE};
 use crate::linear::accuracy::RELATIVE_FLOOR;
 use crate::linear::direct::factors::index_labels;
 use crate::linear::encoding::{Block, Magnitude, decode_block, get_max_magnitude};
@@ -52,7 +52,7 @@ struct Peer {
 
 pub(super) struct UnitIteration {
     system: Arc<System>,
-    plan: JacobiPlan,
+    plan: BlockJacobiPlan,
     subdomain: Subdomain,
     peers: Vec<Peer>,
     /// At the own rows: the solution for the constant part, and the varying part divided by the diagonal.
@@ -81,7 +81,7 @@ fn get_max_difference(first: &[f64], second: &[f64]) -> f64 {
 impl UnitIteration {
     /// Returns `None` if the equations of `unit` are singular or too dense.
     pub fn new(
-        jacobi: &Jacobi,
+        jacobi: &BlockJacobi,
         mesh: &Mesh,
         unit: ZoneId,
         right_hand_side: impl Iterator<Item = f64>,
@@ -228,7 +228,9 @@ impl Iteration for UnitIteration {
     }
 
     fn update(&mut self, query: &Query, samples: &[Sample<'_>]) -> Result<Update, StageError> {
-        let SweepKind::Jacobi(attempt) = SweepKind::from_query(query)? else { return Ok(Update::default()) };
+        let SweepKind::BlockJacobi(attempt) = SweepKind::from_query(query)? else {
+            return Ok(Update::default());
+        };
         let is_restart = self.restart_count != Some(attempt.restart_count);
         if is_restart {
             self.restart_iteration(&attempt);

@@ -10,7 +10,7 @@ use nexmoor_core::stage::{Member, Payload, Reduction, StageError};
 use nexmoor_core::{Mesh, ZoneId};
 use serde::{Deserialize, Serialize};
 
-use super::{Attempt, Jacobi, MAX_MAGNITUDE};
+use super::{Attempt, BlockJacobi, MAX_MAGNITUDE};
 use crate::linear::accuracy::{Accuracy, RELATIVE_FLOOR};
 use crate::linear::encoding::{Block, Magnitude, decode_block, get_max_magnitude, select_value_bytes};
 use crate::linear::system::System;
@@ -68,7 +68,7 @@ pub(super) fn decode_commit(commit: &Payload, row_count: usize) -> Option<(Vec<f
     (get_max_magnitude(values.iter().copied()) <= MAX_MAGNITUDE).then_some((values, is_converged))
 }
 
-impl Jacobi {
+impl BlockJacobi {
     /// Returns the values at the rows of `cell` in the `commit` of its `unit`, and whether the host converged.
     fn read_cell_values(
         &self,

@@ -1,0 +1,202 @@
+//! Asynchronous block Jacobi with overlap, one host per zone of up to a region, followed by a certified check of the residual.
+//!
+//! The iteration converges under any delay and loss for an H-matrix. When the check fails, the units at fault move
+//! to other hosts and a further attempt continues from the values reached.
+
+pub(super) mod check;
+mod equations;
+mod export;
+mod iteration;
+pub(super) mod subdomain;
+
+use alloc::boxed::Box;
+use alloc::collections::BTreeSet;
+use alloc::sync::Arc;
+use alloc::vec;
+use alloc::vec::Vec;
+
+use nexmoor_core::stage::{Iteration, IterationPlan, IterationStart, Payload, Query, StageError};
+use nexmoor_core::{Mesh, ZoneId};
+use once_cell::race::OnceBox;
+use serde::{Deserialize, Serialize};
+
+use self::check::decode_commit;
+use self::iteration::UnitIteration;
+use self::subdomain::{Decomposition, Extent};
+use super::accuracy::{Accuracy, RELATIVE_FLOOR};
+use super::encoding::{Magnitude, decode_block, select_value_bytes};
+use super::solver::SweepKind;
+use super::system::System;
+
+const UNSOLVABLE: &str = "the unit's equations are singular or too dense";
+/// The largest magnitude of a committed value. Sums and products of such values stay finite.
+const MAX_MAGNITUDE: f64 = 1e150;
+/// The Gauss-Seidel sweeps that approximate the solution for the constant part.
+const BASELINE_SWEEP_COUNT: usize = 50;
+/// The longest timeout of one attempt, in hop times.
+const MAX_TIMEOUT_HOPS: u32 = 4_000;
+
+/// The planner's constants for block Jacobi.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct BlockJacobiPlan {
+    pub decomposition: Decomposition,
+    /// A bound on the largest error per unit of the largest |residual / diagonal|.
+    pub residual_gain: f64,
+    /// The error of committed values, per unit of the solution's floor, at which the check passes.
+    pub error_budget: f64,
+    /// A bound on the number of zones that add to the residual of one row.
+    pub max_term_count: f64,
+    /// See [`Attempt::expected_floor`].
+    pub expected_floor: f64,
+    /// The timeout of the first attempt.
+    pub timeout_hops: u32,
+}
+
+impl BlockJacobiPlan {
+    /// Returns the width of published and committed values. It suffices for a value of 0 whatever the expected
+    /// floor, since the solution may cross zero in a distant unit.
+    pub fn get_value_bytes(&self) -> u8 {
+        select_value_bytes(0.05 * self.error_budget * RELATIVE_FLOOR)
+    }
+}
+
+/// The state of one iteration and its check.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Attempt {
+    /// The number of failed checks in this round.
+    pub index: u8,
+    /// The number of those that voided the hosts' progress. One that failed for a timeout does not.
+    restart_count: u8,
+    /// A guess at the smallest magnitude in the solution, or 0 if the solution may change sign. It sets how far
+    /// the hosts iterate, and has no part in the verdict.
+    expected_floor: f64,
+    /// No element of the solution or of the scaled right-hand side is larger, so hosts clamp values to it.
+    plausible_limit: f64,
+}
+
+impl Attempt {
+    pub fn is_valid(&self) -> bool {
+        self.expected_floor >= 0.0 && (0.0..=MAX_MAGNITUDE).contains(&self.plausible_limit)
+    }
+}
+
+/// The outcome of a check.
+pub(super) enum Verdict {
+    Passed(Accuracy),
+    Retry(Query),
+}
+
+pub(super) struct BlockJacobi {
+    system: Arc<System>,
+    plan: BlockJacobiPlan,
+    baseline: OnceBox<Vec<f64>>,
+}
+
+impl BlockJacobi {
+    pub fn new(system: Arc<System>, plan: BlockJacobiPlan) -> Self {
+        Self { system, plan, baseline: OnceBox::new() }
+    }
+
+    /// Returns an approximate solution for the constant part, identical on all hosts. Ghosts start from it, and are
+    /// published as deviations from it.
+    fn get_baseline(&self) -> &[f64] {
+        self.baseline.get_or_init(|| {
+            let system = &*self.system;
+            let mut values = vec![0.0; system.get_row_count()];
+            for row in (0..BASELINE_SWEEP_COUNT).flat_map(|_| system.get_rows()) {
+                let product: f64 =
+                    system.get_entries(row).map(|(column, entry)| entry * values[column as usize]).sum();
+                values[row as usize] += (system.get_constant(row) - product) / system.get_entry(row, row);
+            }
+            Box::new(values)
+        })
+    }
+
+    fn build_query(&self, attempt: Attempt, moves: Vec<(u32, u8)>) -> Query {
+        let growth = libm::pow(1.5, f64::from(attempt.index));
+        let timeout_hops = ((f64::from(self.plan.timeout_hops) * growth) as u32).min(MAX_TIMEOUT_HOPS);
+        SweepKind::BlockJacobi(attempt).into_query(Some(IterationPlan {
+            placement: self.plan.decomposition.get_placement(),
+            timeout_hops,
+            moves,
+        }))
+    }
+
+    pub fn build_first_query(&self) -> Query {
+        let attempt = Attempt {
+            index: 0,
+            restart_count: 0,
+            expected_floor: self.plan.expected_floor,
+            plausible_limit: MAX_MAGNITUDE,
+        };
+        self.build_query(attempt, Vec::new())
+    }
+
+    pub fn start_iteration(
+        &self,
+        mesh: &Mesh,
+        start: &IterationStart<'_>,
+    ) -> Result<Box<dyn Iteration>, StageError> {
+        let unit = Some(ZoneId(start.unit)).filter(|zone| self.plan.decomposition.is_unit(mesh, *zone));
+        let unit = unit.ok_or("the zone is not a unit of the iteration")?;
+        let right_hand_side = self.system.read_right_hand_side(mesh, unit, start.members)?;
+        let previous_values =
+            start.saved_state.and_then(|commit| Some(decode_commit(commit, right_hand_side.len())?.0));
+        let right_hand_side = right_hand_side.iter().map(|element| element.value);
+        let iteration = UnitIteration::new(self, mesh, unit, right_hand_side, previous_values);
+        Ok(Box::new(iteration.ok_or(UNSOLVABLE)?))
+    }
+
+    pub fn finish_attempt(
+        &self,
+        mesh: &Mesh,
+        query: &Query,
+        attempt: &Attempt,
+        total: &Payload,
+    ) -> Result<Verdict, StageError> {
+        let (accuracy, summary) = self.judge_total(mesh, total)?;
+        if let Some(accuracy) = accuracy {
+            return Ok(Verdict::Passed(accuracy));
+        }
+        let mut plan = query.iteration.clone().ok_or("the query has no iteration")?;
+        let mut suspects = BTreeSet::new();
+        // Hosts that timed out are probably slow, not corrupt, and moving them discards their state. A corrupt host can
+        // claim a timeout too, so this holds for every second attempt only.
+        let is_slow = summary.has_timeout && attempt.index.is_multiple_of(2);
+        let must_move = |(residual, unit): &&(Magnitude, ZoneId)| {
+            self.plan.decomposition.is_unit(mesh, *unit) && (!is_slow || *residual == Magnitude::INFINITY)
+        };
+        for (_, unit) in summary.failed_units.iter().filter(must_move) {
+            suspects.insert(*unit);
+            // A host can mislead its peers and still commit right values itself.
+            if plan.get_move_count(unit.0) > 0 {
+                suspects.extend(Extent::new(mesh, &self.system, self.plan.decomposition, *unit).peers);
+            }
+        }
+        suspects.into_iter().for_each(|unit| plan.move_unit(unit.0));
+        let limit = 2.0 * self.plan.residual_gain * summary.largest_input.to_value();
+        let next_attempt = Attempt {
+            index: attempt.index.saturating_add(1),
+            restart_count: attempt.restart_count.saturating_add(u8::from(!is_slow)),
+            // If no unit missed its limit, the limit was too loose.
+            expected_floor: if summary.failed_units.is_empty() { 0.0 } else { attempt.expected_floor },
+            plausible_limit: limit.min(MAX_MAGNITUDE),
+        };
+        Ok(Verdict::Retry(self.build_query(next_attempt, plan.moves)))
+    }
+
+    /// Returns the checked values at the rows of `cell`, in the order of [`System::get_zone_rows`].
+    pub fn solve_cell(
+        &self,
+        mesh: &Mesh,
+        cell: ZoneId,
+        details: &[&Payload],
+    ) -> Result<Vec<f64>, StageError> {
+        let row_count = self.system.get_zone_rows(mesh, cell).count();
+        if row_count == 0 {
+            return Ok(Vec::new());
+        }
+        let values = details.last().and_then(|detail| Some(decode_block::<()>(detail, row_count)?.0));
+        values.ok_or_else(|| "the cell's detail does not match its rows".into())
+    }
+}

@@ -1,0 +1,134 @@
+//! Plans block Jacobi: its units, its overlap and its timeout.
+
+use alloc::format;
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use nexmoor_core::{Mesh, ZoneId};
+
+use super::format_cost;
+use crate::linear::accuracy::RELATIVE_FLOOR;
+use crate::linear::block_jacobi::BlockJacobiPlan;
+use crate::linear::block_jacobi::subdomain::{Decomposition, Extent, Subdomain, build_subdomains};
+use crate::linear::encoding::get_max_magnitude;
+use crate::linear::jacobi::JacobiPlan;
+use crate::linear::prediction::{Cost, MAX_EXCHANGE_COUNT, Model};
+use crate::linear::system::{System, get_level_count};
+
+/// The deepest overlap. See journal/block-jacobi.md for this and the limits below.
+pub(in crate::linear) const MAX_OVERLAP: u32 = 32;
+/// The most rows of a unit that is not a cell, since its commit goes to the other witnesses in one piece.
+const MAX_UNIT_ROW_COUNT: usize = 500;
+/// The default overlap keeps a subdomain within this many rows and this share of the system, so that no host
+/// solves the whole system, and a unit within this many peers, each of which gets its own publications.
+const MAX_SUBDOMAIN_ROW_COUNT: usize = 2_500;
+const MAX_SUBDOMAIN_SHARE: f64 = 0.75;
+const MAX_PEER_COUNT: usize = 16;
+/// A subdomain of this many rows is allowed whatever its share, as a smaller one would need dozens of exchanges.
+const MAX_WHOLE_SYSTEM_ROW_COUNT: usize = 64;
+/// The first attempt's timeout over its predicted length, with two spare exchanges.
+const TIMEOUT_FACTOR: f64 = 1.1;
+
+/// Returns the largest units whose rows are few enough, and which leave at least two of them, without overlap.
+fn select_units(mesh: &Mesh, system: &System) -> Decomposition {
+    let mut decomposition = Decomposition { max_device_count: mesh.get_node_count() as u32 / 2, overlap: 0 };
+    let is_too_large = |unit: &ZoneId| {
+        !mesh.get_zone(*unit).children.is_empty()
+            && system.get_zone_rows(mesh, *unit).count() > MAX_UNIT_ROW_COUNT
+    };
+    while let Some(unit) = decomposition.get_units(mesh).find(is_too_large) {
+        decomposition.max_device_count = mesh.get_zone_nodes(unit).len() as u32 - 1;
+    }
+    decomposition
+}
+
+/// Returns the deepest overlap within the limits with which one exchange does not already reach `target`, and its
+/// subdomains. Distant peers, whose values are the slowest, then have so little influence that they publish once.
+fn select_overlap(
+    mesh: &Mesh,
+    system: &System,
+    units: Decomposition,
+    target: f64,
+) -> Option<(Decomposition, Vec<Subdomain>)> {
+    let share_row_count = (MAX_SUBDOMAIN_SHARE * f64::from(system.get_original_row_count())) as usize;
+    let max_row_count = share_row_count.max(MAX_WHOLE_SYSTEM_ROW_COUNT);
+    let is_within_limits = |decomposition: &Decomposition| {
+        let mut extents = units.get_units(mesh).map(|unit| Extent::new(mesh, system, *decomposition, unit));
+        extents.all(|extent| {
+            let solved_rows = extent.rows[..extent.solved_count].iter();
+            solved_rows.filter(|row| **row < system.get_original_row_count()).count() <= max_row_count
+                && extent.solved_count <= MAX_SUBDOMAIN_ROW_COUNT
+                && extent.peers.len() <= MAX_PEER_COUNT
+        })
+    };
+    let candidates: Vec<_> = (0..=MAX_OVERLAP).map(|overlap| Decomposition { overlap, ..units }).collect();
+    let candidates = &candidates[..candidates.partition_point(is_within_limits).max(1)];
+    let compute_gain = |decomposition: &Decomposition| {
+        let subdomains = build_subdomains(mesh, system, *decomposition)?;
+        Some(get_max_magnitude(subdomains.iter().map(Subdomain::get_exchange_gain)))
+    };
+    let count =
+        candidates.partition_point(|candidate| compute_gain(candidate).is_some_and(|gain| gain > target));
+    let mut index = count.saturating_sub(1);
+    // In a small, stiff system the gain can jump from almost 1 to 0 with the overlap that covers it.
+    if candidates.get(count).and_then(compute_gain).is_some()
+        && compute_gain(&candidates[index]).is_some_and(|gain| gain > libm::cbrt(target))
+    {
+        index = count;
+    }
+    Some((candidates[index], build_subdomains(mesh, system, candidates[index])?))
+}
+
+/// Returns the method's constants and a line for the report, or why it cannot run.
+pub(super) fn plan_block_jacobi(
+    mesh: &Mesh,
+    model: &Model<'_>,
+    system: &System,
+    overlap: Option<u32>,
+    JacobiPlan { residual_gain, expected_floor, .. }: JacobiPlan,
+) -> Result<(BlockJacobiPlan, String), String> {
+    // The contraction that the hosts are expected to need, in error budgets.
+    let target_ratio = match (expected_floor > 0.0, system.has_varying_part()) {
+        (true, true) => 10.0,
+        (true, false) => 1.0,
+        (false, _) => RELATIVE_FLOOR,
+    };
+    let max_cell_count = system.get_rows().map(|row| {
+        let mut cells: Vec<_> =
+            system.get_coupled_rows(row).iter().chain([&row]).map(|row| system.get_row_cell(*row)).collect();
+        cells.sort_unstable();
+        cells.dedup();
+        cells.len()
+    });
+    let max_term_count = (max_cell_count.max().unwrap_or(1) * get_level_count(mesh)) as f64;
+    let (units, error_budget) = (select_units(mesh, system), mesh.get_policy().tolerance / residual_gain);
+    let target = error_budget * target_ratio;
+    let selection = match overlap.map(|overlap| Decomposition { overlap, ..units }) {
+        Some(given) => build_subdomains(mesh, system, given).map(|subdomains| (given, subdomains)),
+        None => select_overlap(mesh, system, units, target),
+    };
+    let (decomposition, subdomains) = selection.ok_or("the equations of a zone are too dense to factor")?;
+    let iteration = model.predict_iteration(system, &subdomains, target);
+    let timeout_hops =
+        (TIMEOUT_FACTOR * f64::from(iteration.exchange_count + 2) * iteration.exchange_hops) as u32;
+    let plan = BlockJacobiPlan {
+        decomposition,
+        residual_gain,
+        error_budget,
+        max_term_count,
+        expected_floor,
+        timeout_hops,
+    };
+    let check = model.predict_check(system, 5).1;
+    let cost =
+        Cost { seconds: iteration.cost.seconds + check.seconds, bytes: iteration.cost.bytes + check.bytes };
+    let line = format!(
+        "{}{} exchanges between {} zones with overlap {}; {}",
+        if iteration.exchange_count == MAX_EXCHANGE_COUNT { "over " } else { "" },
+        iteration.exchange_count,
+        units.get_units(mesh).count(),
+        decomposition.overlap,
+        format_cost(cost)
+    );
+    Ok((plan, line))
+}

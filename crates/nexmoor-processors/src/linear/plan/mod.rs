@@ -1,0 +1,191 @@
+//! The planner's analysis of a system: its gains, the choice of a method, and the report.
+//!
+//! The [`Plan`] is a few dozen numbers, stored in the stage's settings. Agents derive everything else.
+
+mod block_jacobi;
+mod jacobi;
+
+use alloc::format;
+use alloc::string::{String, ToString};
+use alloc::sync::Arc;
+use alloc::vec;
+use alloc::vec::Vec;
+
+use nexmoor_core::Mesh;
+use nexmoor_core::manifest::StageSpec;
+use nexmoor_core::stage::SettingError;
+use serde::{Deserialize, Serialize};
+
+pub(super) use self::block_jacobi::MAX_OVERLAP;
+use self::block_jacobi::plan_block_jacobi;
+use self::jacobi::{check_message_sizes, plan_jacobi};
+use super::accuracy::RELATIVE_FLOOR;
+use super::block_jacobi::BlockJacobiPlan;
+use super::direct::factors::{Factors, MatrixKind};
+use super::direct::{Direct, DirectGains};
+use super::encoding::{MAX_VALUE_BYTES, select_value_bytes};
+use super::gains::compute_gains;
+use super::jacobi::JacobiPlan;
+use super::prediction::{Cost, Model};
+use super::real::DoubleDouble;
+use super::singularity::RoundedMatrix;
+use super::system::System;
+use super::{Method, Options};
+
+/// The slowest rounds take about this many times the predicted time. See `journal/linear-auto.md`.
+const ROUND_MARGIN: f64 = 1.5;
+/// After an outage the deadline must hold too, and the earlier sweeps then take about this many times as long.
+const RECOVERY_FACTOR: f64 = 3.0;
+/// From this size on, some device fails during the iteration in too many rounds, so `auto` uses the direct method.
+const MAX_AUTO_DEVICE_COUNT: usize = 1_000;
+
+/// Fewer bytes per value miss the tolerance at a value near 0, even in a well-conditioned system.
+const MIN_VALUE_BYTES: u8 = 5;
+/// The typical error bound per unit of relative quantization error and of the condition number. A wrong guess
+/// costs one more sweep. See journal/direct-solver.md.
+const QUANTIZATION_GAIN: f64 = 0.25;
+/// How far a sweep's upper bound on the solution typically exceeds its lower bound, for a dominant diagonal.
+const NORM_BOUND_RATIO: f64 = 4.0;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Plan {
+    pub gains: DirectGains,
+    /// Whether the direct method computes in [`DoubleDouble`].
+    pub is_extended_precision: bool,
+    /// The bytes per value of the first direct sweep.
+    pub value_bytes: u8,
+    /// Present if a round starts with block Jacobi.
+    pub block_jacobi: Option<BlockJacobiPlan>,
+    /// The failed checks after which a round turns to the direct method, or `None` for never.
+    pub max_failure_count: Option<u8>,
+    /// Present if a round starts with Jacobi.
+    pub jacobi: Option<JacobiPlan>,
+}
+
+fn format_cost(cost: Cost) -> String {
+    format!("predicted {:.1} s and {:.1} kB per device", cost.seconds, cost.bytes / 1e3)
+}
+
+/// Returns the number of sweeps before a stage can start: the census, and one for each level of upstream stages
+/// that themselves have upstream stages. The first level usually rides on the census.
+fn count_preceding_sweeps(mesh: &Mesh, spec: &StageSpec) -> usize {
+    let stages = &mesh.get_manifest().workflow.stages;
+    let upstream = spec.upstream.iter().filter_map(|index| stages.get(usize::from(*index)));
+    upstream
+        .map(|stage| count_preceding_sweeps(mesh, stage) + usize::from(!stage.upstream.is_empty()))
+        .max()
+        .unwrap_or(1)
+}
+
+/// Analyzes the system of `spec`. Returns the plan and the lines of the report.
+pub(super) fn build_plan(
+    mesh: &Mesh,
+    spec: &StageSpec,
+    system: &Arc<System>,
+    options: &Options,
+) -> Result<(Plan, Vec<String>), SettingError> {
+    let refuse_matrix = |message: String| SettingError::new(spec, "matrix", message);
+    let (model, policy) = (Model::new(mesh), mesh.get_policy());
+    let rounded_matrix = RoundedMatrix::new(mesh, system, options.is_matrix_exact);
+    rounded_matrix.check_row_sums().map_err(refuse_matrix)?;
+    let factors: Factors = Factors::new(mesh, system.clone(), MatrixKind::Original);
+    let fronts = factors.get_all_fronts(mesh).map_err(|error| refuse_matrix(error.to_string()))?;
+    rounded_matrix.check_null_vectors(&fronts).map_err(refuse_matrix)?;
+    let mut gains = compute_gains(mesh, system, &factors, &fronts).map_err(refuse_matrix)?;
+    let norm_ratio = NORM_BOUND_RATIO * fronts[0].subtree_norm.min(gains.direct.scaled_input).max(1.0);
+    // The ratio is larger for a rough right-hand side, which a trial sweep on the constant part detects.
+    let is_trial_inaccurate = || {
+        let accuracy = Direct::<f64>::new(mesh, system.clone(), gains.direct.clone()).predict_accuracy(mesh);
+        accuracy.is_ok_and(|accuracy| accuracy.get_relative_error(0.0) > 0.5 * policy.tolerance)
+    };
+    let is_extended_precision =
+        gains.direct.rounding * norm_ratio > RELATIVE_FLOOR * policy.tolerance || is_trial_inaccurate();
+    if is_extended_precision {
+        let extended = Factors::<DoubleDouble>::new(mesh, system.clone(), MatrixKind::Original);
+        let extended = extended.get_all_fronts(mesh).map_err(|error| refuse_matrix(error.to_string()))?;
+        gains = compute_gains(mesh, system, &factors, &extended).map_err(refuse_matrix)?;
+    }
+    let precision = RELATIVE_FLOOR * policy.tolerance / (QUANTIZATION_GAIN * gains.direct.scaled_input);
+    let value_bytes = options.value_bytes.unwrap_or(match select_value_bytes(precision) {
+        // Seven bytes share one step, which loses the small values of an ill-conditioned system for little gain.
+        7.. => MAX_VALUE_BYTES,
+        value_bytes => value_bytes.max(MIN_VALUE_BYTES),
+    });
+    let direct_cost = model.predict_direct(&fronts, value_bytes);
+    let mut report = vec![format!(
+        "direct: {} rows, {} in the top separator; condition number about {:.0e}; {} precision, \
+         {value_bytes} bytes per value; {}",
+        system.get_original_row_count(),
+        fronts[0].factors.pivot_count,
+        gains.direct.scaled_input,
+        if is_extended_precision { "extended" } else { "double" },
+        format_cost(direct_cost)
+    )];
+    if gains.direct.scaled_input * f64::EPSILON > RELATIVE_FLOOR * policy.tolerance {
+        report.push(
+            "warning: the matrix is ill-conditioned, so small values of the solution may stay partial".into(),
+        );
+    }
+    let mut plan = Plan {
+        gains: gains.direct,
+        is_extended_precision,
+        value_bytes,
+        block_jacobi: None,
+        max_failure_count: None,
+        jacobi: None,
+    };
+    let refuse_method =
+        |cause: &str| SettingError::new(spec, "method", format!("{cause}; use direct or auto"));
+    let Some(residual_gain) = gains.residual else {
+        let cause =
+            "the matrix is not an H-matrix (diagonally dominant after scaling), so Jacobi may diverge";
+        report.extend([format!("jacobi: {cause}"), "method: direct, as jacobi cannot run".into()]);
+        return match options.method {
+            Method::Auto | Method::Direct => Ok((plan, report)),
+            _ => Err(refuse_method(cause)),
+        };
+    };
+    let mut jacobi = plan_jacobi(mesh, system, &fronts, residual_gain, options.cancels_echo);
+    let prediction = model.predict_jacobi(system, jacobi.iteration_count);
+    jacobi.timeout_hops = prediction.timeout_hops;
+    report.push(format!(
+        "jacobi: spectral radius at most {:.6}; about {} iterations; {}",
+        1.0 - 1.0 / residual_gain,
+        jacobi.iteration_count,
+        format_cost(prediction.cost)
+    ));
+    let preceding_seconds = model.predict_preceding_phases(count_preceding_sweeps(mesh, spec));
+    let worst_seconds = ROUND_MARGIN
+        * (RECOVERY_FACTOR * preceding_seconds + prediction.failure_seconds + direct_cost.seconds);
+    let choice = match options.method {
+        Method::Direct => "direct, as set",
+        Method::BlockJacobi => {
+            let (block_jacobi, line) = plan_block_jacobi(mesh, &model, system, options.overlap, jacobi)
+                .map_err(|cause| refuse_method(&cause))?;
+            report.push(format!("block_jacobi: {line}"));
+            plan.block_jacobi = Some(block_jacobi);
+            "block_jacobi, as set"
+        }
+        Method::Jacobi => {
+            check_message_sizes(mesh, system).map_err(|cause| refuse_method(&cause))?;
+            plan.jacobi = Some(jacobi);
+            "jacobi, as set"
+        }
+        Method::Auto if mesh.get_node_count() >= MAX_AUTO_DEVICE_COUNT => {
+            "direct, as jacobi waits for every device, and this mesh has too many"
+        }
+        Method::Auto
+            if worst_seconds <= policy.deadline.as_secs_f64()
+                && check_message_sizes(mesh, system).is_ok() =>
+        {
+            (plan.jacobi, plan.max_failure_count) = (Some(jacobi), Some(1));
+            "jacobi, then direct after a failed check"
+        }
+        Method::Auto => "direct, as jacobi leaves no time for a slow run or a failed check",
+    };
+    report.push(format!(
+        "method: {choice}; the deadline is {:?}, and earlier phases take about {preceding_seconds:.1} s",
+        policy.deadline
+    ));
+    Ok((plan, report))
+}
