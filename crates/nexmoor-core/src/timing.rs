@@ -70,6 +70,11 @@ impl Timing {
         self.get_timeout(20 + self.extent.radius_hops * 5 / 2)
     }
 
+    /// Returns how long the units of an iteration may be quiet while some of them have yet to learn of its phase.
+    pub fn get_stall_timeout(&self) -> Duration {
+        self.get_phase_timeout() + self.get_local_timeout()
+    }
+
     /// Returns a generous time for a round without iterations.
     pub fn get_round_timeout(&self) -> Duration {
         self.get_phase_timeout() * 3 + self.get_batch_interval() * 3

@@ -245,6 +245,14 @@ impl Iteration for MonitoredIteration {
     fn get_commit(&self) -> Payload {
         self.inner.get_commit()
     }
+
+    fn save_state(&self) -> Payload {
+        self.inner.save_state()
+    }
+
+    fn estimate_answer(&self, context: &Context<'_>, member: &Member<'_>) -> Option<Vec<f64>> {
+        self.inner.estimate_answer(context, member)
+    }
 }
 
 #[cfg(test)]

@@ -205,6 +205,13 @@ impl Protocol {
             self.roles.advance_roles(runtime);
             let is_abstaining = self.roles.is_abstaining(runtime);
             self.participant.advance_participant(runtime, &mut self.roles.computations, is_abstaining);
+            while let Some((tag, value)) = self.participant.hosting.poll_tag_value(&runtime.environment.mesh)
+            {
+                // An iterate past the limits of tags is only shown in the answer.
+                if self.pubsub.publisher.insert_value(&mut runtime.environment, &tag, value).is_ok() {
+                    self.pubsub.deliver_own_value(&mut runtime.environment, &tag);
+                }
+            }
             self.pubsub.advance_state(runtime, self.participant.client.get_confirmed_incarnation());
             self.archive.store_rounds(runtime, &self.roles.computations);
             self.downloads.advance_downloads(runtime, &self.participant.outcomes);

@@ -37,15 +37,16 @@ fn the_mean_does_not_drift_down_to_1e_11() {
 }
 
 #[test]
-fn the_mean_follows_new_inputs_and_a_long_absence() {
+fn the_mean_follows_new_inputs_and_counts_an_absent_device() {
     for method in METHODS {
-        let mut scenario =
+        let scenario =
             build_scenario(&format_settings(method), 3).add_fault(FaultKind::Crash, [5], 290.0, 590.0);
-        scenario.deployment.workflow.policy.absence_timeout = Some(Duration::from_secs(10));
         let mut simulation = Simulation::new(&scenario, 4).unwrap();
         simulation.run_until(580.0);
-        let expected = compute_mean(1, list_contributors().filter(|index| *index != 5));
-        let value = simulation.get_settled_value(NodeId(1), 0).expect("settled without the absent device");
+        let total: f64 = list_contributors().map(|index| get_input(usize::from(index != 5), index)[2]).sum();
+        let expected = repeat_for_devices(vec![total / list_contributors().count() as f64]);
+        let value =
+            simulation.get_settled_value(NodeId(1), 0).expect("settled with the absent device's input");
         assert!(compute_error(value, &expected, 1) <= 1e-6);
         simulation.run_until(602.0);
         assert_settles(&mut simulation, &compute_mean(2, list_contributors()));

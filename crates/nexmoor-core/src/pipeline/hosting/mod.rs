@@ -5,6 +5,8 @@ mod placement;
 mod unit;
 
 use alloc::collections::BTreeMap;
+use alloc::format;
+use alloc::string::String;
 use alloc::vec::Vec;
 
 use self::placement::list_unit_nodes;
@@ -15,10 +17,11 @@ use super::region::{build_members, evaluate_cells};
 use super::{Computations, Outcomes};
 use crate::crypto::Digest;
 use crate::environment::Environment;
+use crate::pubsub::TagValue;
 use crate::runtime::{RequestHeader, Runtime};
 use crate::stage::{IterationStart, Member, StageError};
 use crate::wire::Iterate;
-use crate::{Instant, NodeId, Round, ZoneId};
+use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
 /// The units that this device hosts.
 #[derive(Default)]
@@ -33,6 +36,8 @@ struct HostedUnits {
 pub(crate) struct Hosting {
     state: HostState,
     hosted: HostedUnits,
+    /// The samples that have not been published as tags, each with the index of its stage.
+    new_estimates: Vec<(usize, Vec<f64>)>,
 }
 
 impl Hosting {
@@ -79,6 +84,13 @@ impl Hosting {
     /// Returns the latest sample of this device's answer in each running iteration.
     pub fn list_estimates(&self) -> impl Iterator<Item = &Vec<f64>> {
         self.hosted.units.values().filter_map(|unit| unit.estimate.as_ref())
+    }
+
+    /// Returns a new sample as a JSON array, with its tag `iterate:STAGE`.
+    pub fn poll_tag_value(&mut self, mesh: &Mesh) -> Option<(String, TagValue)> {
+        let (stage_index, values) = self.new_estimates.pop()?;
+        let value = TagValue { is_json: true, bytes: format!("{values:?}").into_bytes().into() };
+        Some((format!("iterate:{}", mesh.get_manifest().workflow.stages[stage_index].name), value))
     }
 
     /// Runs this device's units of `zone`. Those that `previous` lacks start on the output of `build_members`.
@@ -132,8 +144,11 @@ impl Hosting {
                 let running = previous.units.remove(&key).filter(|unit| unit.round == round);
                 let mut unit = running.unwrap_or_else(start_unit);
                 unit.advance_unit(runtime, &mut self.state, &RunningPhase { evaluator, phase, plan });
-                if number == node.0 && plan.placement.is_per_device() {
-                    unit.sample_estimate(&mut runtime.environment, &context, build);
+                if number == node.0
+                    && plan.placement.is_per_device()
+                    && unit.sample_estimate(&mut runtime.environment, &context, build)
+                {
+                    self.new_estimates.extend(unit.estimate.clone().map(|values| (stage_index, values)));
                 }
                 self.hosted.units.insert(key, unit);
             }

@@ -69,7 +69,7 @@ pub(super) struct Unit {
     pub iteration: Result<Box<dyn Iteration>, StageError>,
     peers: Vec<Peer>,
     phase: Digest,
-    /// When to commit without convergence.
+    /// When to commit without convergence, at the latest.
     deadline: Instant,
     commit: Option<SentCommit>,
     /// The latest value for each peer, or under `None` for all.
@@ -246,14 +246,15 @@ impl Unit {
         }
     }
 
-    /// Refreshes [`Self::estimate`] if that is due.
+    /// Refreshes [`Self::estimate`] if that is due, and returns whether it did.
     pub fn sample_estimate<'a>(
         &mut self,
         environment: &mut Environment,
         context: &Context<'_>,
         build_members: impl FnOnce(&Environment) -> Result<Vec<Member<'a>>, StageError>,
-    ) {
-        if self.is_estimate_stale && environment.poll_deadline(self.next_estimate) {
+    ) -> bool {
+        let is_due = self.is_estimate_stale && environment.poll_deadline(self.next_estimate);
+        if is_due {
             let (now, interval) = (environment.now, environment.timing.get_hop_time(ESTIMATE_INTERVAL_HOPS));
             (self.is_estimate_stale, self.next_estimate) =
                 (false, now + interval.max((now - self.start) / 8));
@@ -262,6 +263,7 @@ impl Unit {
                 .and_then(|(iteration, members)| iteration.estimate_answer(context, members.first()?))
                 .filter(|values| values.iter().all(|value| value.is_finite()));
         }
+        is_due
     }
 
     fn sign_commit(
@@ -306,7 +308,14 @@ impl Unit {
         }
         let is_converged = self.update_iteration(runtime, host, running);
         self.send_values(runtime, host);
-        if self.commit.is_none() && (is_converged || runtime.environment.poll_deadline(self.deadline)) {
+        // An iteration without updates waits for a unit that has failed, and only a check moves that unit.
+        let stall_time = self.next_update + runtime.environment.timing.get_stall_timeout();
+        let deadline = if running.plan.placement.is_per_device() {
+            self.deadline.min(stall_time)
+        } else {
+            self.deadline
+        };
+        if self.commit.is_none() && (is_converged || runtime.environment.poll_deadline(deadline)) {
             self.commit = self.sign_commit(runtime, host, running);
         }
         self.send_commit(runtime, host);

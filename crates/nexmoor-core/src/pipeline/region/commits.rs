@@ -133,7 +133,8 @@ pub(super) fn is_selection_acceptable(
 
 /// The leader's collection of the commits of one phase.
 pub(super) struct CommitCollector {
-    start: Instant,
+    /// When the collection began, or the latest commit arrived.
+    last_arrival: Instant,
     unit_count: usize,
     /// The host and the number of each unit whose commit has not arrived.
     awaited: BTreeSet<(NodeId, u32)>,
@@ -154,7 +155,7 @@ impl CommitCollector {
         }
         let unsent = CommitBatch { phase: phase.id, region, commits: Vec::new() };
         Self {
-            start: environment.now,
+            last_arrival: environment.now,
             unit_count: awaited.len(),
             awaited,
             unsent,
@@ -191,6 +192,7 @@ impl CommitCollector {
         let find_commit = |(_, unit): &(NodeId, u32)| store.received.get(&(phase.id, *unit)).cloned();
         let arrivals: Vec<_> = self.awaited.iter().filter_map(find_commit).collect();
         for Signed { content, signature } in arrivals.iter().map(|signed| &**signed) {
+            self.last_arrival = now;
             self.awaited.remove(&(content.host, content.unit));
             let signature = needs_signatures(plan).then_some(*signature);
             self.unsent.commits.push((content.unit, content.payload.clone(), signature));
@@ -198,9 +200,12 @@ impl CommitCollector {
                 self.forward_batch(runtime, store, members);
             }
         }
-        if self.awaited.is_empty()
-            || runtime.environment.poll_deadline(commit_time.max(self.start) + timing.get_phase_timeout())
-        {
+        let has_majority = 2 * self.awaited.len() < self.unit_count;
+        let deadline = match has_majority && plan.placement.is_per_device() && !needs_signatures(plan) {
+            true => self.last_arrival + timing.get_stall_timeout(),
+            false => commit_time.max(self.last_arrival) + timing.get_phase_timeout(),
+        };
+        if self.awaited.is_empty() || runtime.environment.poll_deadline(deadline) {
             if !self.unsent.commits.is_empty() {
                 self.forward_batch(runtime, store, members);
             }
@@ -219,7 +224,7 @@ impl CommitCollector {
             }
         }
         // A missing commit suggests a loss only once most units have committed and no more commits arrive.
-        if !arrivals.is_empty() || (now < commit_time && 2 * self.awaited.len() > self.unit_count) {
+        if !arrivals.is_empty() || (now < commit_time && !has_majority) {
             slot.postpone_repetition(now + timing.get_local_timeout());
         }
         None

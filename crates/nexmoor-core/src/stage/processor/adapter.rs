@@ -246,13 +246,14 @@ impl<P: Processor> Algorithm for Adapter<P> {
         let attempt = Attempt::from_payload(&query.data)?;
         let participants = self.read_participants(context, members, commits)?;
         let upward = if !attempt.schedule.is_checking {
-            let tallies = participants.iter().map(|(_, commit)| match commit {
+            let tallies = participants.iter().map(|(member, commit)| match commit {
                 Some(commit) => Tally {
                     is_timed_out: !commit.is_converged,
                     value_count: 1,
+                    missing: Vec::new(),
                     median: if P::SCOPE == Scope::Common { commit.value.clone() } else { Vec::new() },
                 },
-                None => Tally { is_timed_out: true, ..Tally::default() },
+                None => Tally { is_timed_out: true, missing: vec![member.node.0], ..Tally::default() },
             });
             Tally::merge(&tallies.collect::<Vec<_>>()).to_payload()
         } else if P::SCOPE == Scope::Common {
@@ -297,8 +298,10 @@ impl<P: Processor> Algorithm for Adapter<P> {
 
     fn finish(&self, context: &Context<'_>, query: &Query, total: Payload) -> Result<Step, StageError> {
         let mut attempt = Attempt::from_payload(&query.data)?;
+        let mut plan = query.iteration.clone().ok_or("the query has no iteration")?;
         if P::SCOPE != Scope::Coupled && !attempt.schedule.is_checking {
-            let Tally { is_timed_out, median, .. } = Tally::from_payload(&total)?;
+            let Tally { is_timed_out, median, missing, .. } = Tally::from_payload(&total)?;
+            missing.into_iter().for_each(|unit| plan.move_unit(unit));
             attempt.schedule.is_checking = true;
             attempt.schedule.is_timed_out = is_timed_out;
             attempt.candidate = median;
@@ -306,7 +309,7 @@ impl<P: Processor> Algorithm for Adapter<P> {
                 // If no device committed, the zero vector is as valid a candidate as any.
                 attempt.candidate.resize(self.processor.get_dimension(), 0.0);
             }
-            return Ok(attempt.into_step(P::SCOPE, Vec::new()));
+            return Ok(attempt.into_step(P::SCOPE, plan.moves));
         }
         let verdict = Verdict::from_payload(&total)?;
         let conclusion = self.conclude_check(context, &attempt, &verdict);
@@ -317,7 +320,6 @@ impl<P: Processor> Algorithm for Adapter<P> {
             Err(error) if error.reason == Reason::NotConverged => 1.0,
             _ => return conclusion.map(|(result, _)| Step::Done(result)),
         };
-        let mut plan = query.iteration.clone().ok_or("the query has no iteration")?;
         if let Some(sums) = &verdict.sums {
             attempt.schedule.is_timed_out = sums.is_timed_out;
             sums.move_failed_units(&mut plan, excess, attempt.last_check.as_ref(), |node| {

@@ -18,7 +18,8 @@ const SNAPSHOT_TIMEOUT_HOPS: u32 = 128;
 const CYCLE_FRACTION: f64 = 0.85;
 
 fn convert_to_hops(mesh: &Mesh, duration: Duration) -> u32 {
-    duration.div_duration_f64(Timing::new(mesh).get_hop_time(1)) as u32
+    let timing = Timing::new(mesh);
+    duration.div_duration_f64(timing.add_contention(timing.get_hop_time(1))) as u32
 }
 
 pub(super) struct Schedule {
@@ -82,7 +83,8 @@ impl Attempt {
     /// Returns the attempt after a check whose bound was `excess` times the target, or `None` if no time is left.
     pub fn get_next(mut self, mesh: &Mesh, excess: f64, total: Option<Residual>) -> Option<Self> {
         let schedule = &mut self.schedule;
-        let check_hops = convert_to_hops(mesh, Timing::new(mesh).get_phase_timeout() * 2);
+        let timing = Timing::new(mesh);
+        let check_hops = convert_to_hops(mesh, (timing.get_phase_timeout() + timing.get_timeout(0)) * 2);
         let mut spent_hops = check_hops
             + if schedule.is_timed_out { schedule.timeout_hops } else { schedule.timeout_hops / 2 };
         if total.is_none() {

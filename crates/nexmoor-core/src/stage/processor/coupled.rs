@@ -7,13 +7,13 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec;
 use alloc::vec::Vec;
 
+use super::summary::MAX_MISSING_COUNT;
 use super::{Processor, Residual};
 use crate::stage::{Context, IterationPlan, StageError};
 use crate::{NodeId, ZoneId, impl_payload_value};
 
-/// The most units that one check moves for a large sum, and for a missing value.
+/// The most units that one check moves for a large sum.
 const MAX_SUSPECT_COUNT: usize = 16;
-const MAX_MISSING_COUNT: usize = 256;
 /// Devices that all report convergence may miss the target by this factor without a corrupt one.
 const MAX_HONEST_EXCESS: f64 = 30.0;
 

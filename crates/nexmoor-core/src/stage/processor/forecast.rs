@@ -144,9 +144,9 @@ impl<'a, P: Processor> Model<'a, P> {
 
     fn check_values(&self) -> Result<Verdict, StageError> {
         let to_tally = |device: &ModelDevice<'_, P>| Tally {
-            is_timed_out: false,
             value_count: 1,
             median: device.value.clone(),
+            ..Tally::default()
         };
         let median = Tally::merge(&self.devices.iter().map(to_tally).collect::<Vec<_>>()).median;
         let mut verdict = Verdict::default();

@@ -59,7 +59,7 @@ pub struct Device<'a> {
 pub struct Message<'a> {
     /// The neighbor.
     pub publisher: NodeId,
-    /// Never decreases. A new incarnation means that the neighbor restarted and lost its state.
+    /// Never decreases for one host. A new incarnation means that the neighbor restarted or moved, and lost its state.
     pub version: Version,
     /// The time since the message arrived.
     pub age: Duration,

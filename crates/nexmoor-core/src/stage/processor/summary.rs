@@ -10,6 +10,9 @@ use super::coupled::SumSummary;
 use crate::impl_payload_value;
 use crate::stage::StageError;
 
+/// The most units that one phase moves for a missing commit.
+pub(super) const MAX_MISSING_COUNT: usize = 256;
+
 /// The values that devices committed while iterating.
 #[derive(Default)]
 pub(super) struct Tally {
@@ -17,9 +20,11 @@ pub(super) struct Tally {
     pub value_count: u32,
     /// A median of each element, so that a few devices that lag or have just restarted do not move it.
     pub median: Vec<f64>,
+    /// The devices without a valid commit.
+    pub missing: Vec<u32>,
 }
 
-impl_payload_value!(Tally { is_timed_out, value_count, median });
+impl_payload_value!(Tally { is_timed_out, value_count, median, missing });
 
 impl Tally {
     pub fn merge(parts: &[Self]) -> Self {
@@ -39,6 +44,7 @@ impl Tally {
             is_timed_out: parts.iter().any(|part| part.is_timed_out),
             value_count,
             median: median.collect(),
+            missing: parts.iter().flat_map(|part| &part.missing).copied().take(MAX_MISSING_COUNT).collect(),
         }
     }
 }

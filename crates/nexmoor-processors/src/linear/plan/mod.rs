@@ -157,6 +157,9 @@ pub(super) fn build_plan(
     let preceding_seconds = model.predict_preceding_phases(count_preceding_sweeps(mesh, spec));
     let worst_seconds = ROUND_MARGIN
         * (RECOVERY_FACTOR * preceding_seconds + prediction.failure_seconds + direct_cost.seconds);
+    if options.overlap.is_some() && options.method != Method::BlockJacobi {
+        report.push("warning: overlap has no effect unless method is block_jacobi".into());
+    }
     let choice = match options.method {
         Method::Direct => "direct, as set",
         Method::BlockJacobi => {

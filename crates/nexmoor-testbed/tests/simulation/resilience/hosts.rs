@@ -20,7 +20,7 @@ const GROUNDWATER: usize = 2;
 const CYCLE_DURATION_S: f64 = 50.0;
 
 fn create_scenario(seed: u64) -> Scenario {
-    let overrides = [("groundwater.method", "jacobi"), ("groundwater.overlap", "3")];
+    let overrides = [("groundwater.method", "block_jacobi"), ("groundwater.overlap", "3")];
     let options = GenerateOptions {
         cycle_count: 1,
         cycle_duration_s: CYCLE_DURATION_S,
