@@ -27,7 +27,10 @@ use super::system::System;
 /// The bound of a value that may be wrong by the largest element of the solution.
 const MAX_BOUND: f64 = 1.0 / RELATIVE_FLOOR;
 /// A device publishes until its bound is this fraction of the one at which it commits, so that its peers reach theirs.
-const SILENCE_FRACTION: f64 = 0.25;
+const SILENCE_FRACTION: f64 = 0.5;
+/// The residual of the committed vector over the bound at which devices commit. It was at most 0.1 in measurements, since
+/// coupled rows have nearly the same error.
+const RESIDUAL_PER_BOUND: f64 = 0.3;
 /// The synchronous iterations from whose second half the planner extrapolates.
 const MODEL_ITERATION_COUNT: usize = 48;
 
@@ -42,6 +45,8 @@ pub(super) struct JacobiPlan {
     pub cold_bound: f64,
     /// The predicted iterations of a cold start.
     pub iteration_count: u32,
+    /// The fraction by which the slowest bound falls in one iteration.
+    pub contraction: f64,
     /// The timeout of the first attempt.
     pub timeout_hops: u32,
 }
@@ -177,14 +182,15 @@ impl Processor for Jacobi {
             state.start_attempt(inbox.attempt_index, bound, 2.0 * gain * largest.input);
         }
         inbox.messages.iter().for_each(|message| state.accept_message(message.publisher, message.values));
-        let silence_bound = SILENCE_FRACTION * inbox.threshold / gain;
+        let silence_bound = SILENCE_FRACTION * inbox.threshold / (RESIDUAL_PER_BOUND * gain);
         state.rows.relax_rows(silence_bound);
         let bound = state.rows.get_bound();
+        // Withholding changes below the contraction cannot stall the iteration. 1 / gain is a proven lower bound on that.
+        let min_change = 0.9 * if inbox.attempt_index == 0 { self.plan.contraction } else { 1.0 / gain };
         Ok(Progress {
             value: state.rows.get_own_iterates().iter().map(|iterate| iterate.value).collect(),
-            distance: gain * bound,
-            // An iteration contracts by at least 1 / gain, so withholding smaller changes cannot stall it.
-            messages: Some(state.build_messages(0.5 / gain, bound <= silence_bound)),
+            distance: RESIDUAL_PER_BOUND * gain * bound,
+            messages: Some(state.build_messages(min_change, bound <= silence_bound)),
         })
     }
 

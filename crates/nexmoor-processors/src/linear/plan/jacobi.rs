@@ -16,6 +16,8 @@ use crate::linear::system::{System, get_cells, get_zones};
 
 /// The share of the smallest element by which the varying part is assumed to move the solution.
 const VARYING_SHARE: f64 = 0.05;
+/// A mean over few iterations overestimates the contraction of the slowest.
+const MAX_CONTRACTION: f64 = 0.25;
 /// This many values with their bounds fit in one payload.
 const MAX_VALUE_COUNT: usize = 1_300;
 
@@ -36,6 +38,7 @@ pub(super) fn plan_jacobi(
         expected_floor: 0.0,
         cold_bound: 1.0 / RELATIVE_FLOOR,
         iteration_count: 0,
+        contraction: 0.0,
         timeout_hops: 0,
     };
     if floor > RELATIVE_FLOOR * get_max_magnitude(elements.clone().map(|(_, value)| *value)) {
@@ -47,7 +50,8 @@ pub(super) fn plan_jacobi(
     let reduction = (plan.cold_bound + VARYING_SHARE) * residual_gain / mesh.get_policy().tolerance;
     let iteration_count =
         Jacobi::new(system.clone(), plan, cancels_echo).predict_iteration_count(mesh, reduction);
-    JacobiPlan { iteration_count, ..plan }
+    let contraction = 1.0 - libm::pow(reduction, -1.0 / f64::from(iteration_count));
+    JacobiPlan { iteration_count, contraction: contraction.min(MAX_CONTRACTION), ..plan }
 }
 
 /// Returns the number of rows of the devices that are coupled across the border of `zone`.
