@@ -66,8 +66,10 @@ impl Harness {
             Stimulus::Timeout => {}
         }
         protocol.advance_state();
-        while let Some(state) =
-            protocol.runtime.store.start_write(|| protocol.participant.client.allocate_version())
+        while let Some(state) = protocol
+            .runtime
+            .store
+            .start_write(&protocol.runtime.environment, || protocol.participant.client.allocate_version())
         {
             self.stored_state = Some(state);
             protocol.handle_write_result(true);

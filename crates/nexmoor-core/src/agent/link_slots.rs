@@ -28,9 +28,9 @@ fn get_priority(message: &Message) -> Priority {
         | Message::Routed(Envelope {
             item: Item::Pubsub(_) | Item::FetchChunk(..) | Item::Chunk(_), ..
         }) => Priority::Background,
-        Message::Order(_) => Priority::Normal,
+        Message::Order(_) | Message::Iterate(_) => Priority::Normal,
         Message::Hello(_) | Message::Echo(_) => Priority::Critical,
-        Message::LinkReport(..) | Message::Iterate(_) => Priority::Urgent,
+        Message::LinkReport(..) => Priority::Urgent,
         Message::Routed(Envelope { is_repetition: true, .. }) => Priority::Normal,
         Message::Routed(Envelope { item, route, .. }) => match item {
             Item::Nonce(_)

@@ -67,6 +67,9 @@ async fn agents_keep_their_values_under_the_stored_manifest() {
     let (_lock, directory) = copy_fixture();
     let agents = start_agents(&directory);
     assert_stored_values(&directory, list_clients(&agents)).await;
+    let options = WaitOptions { timeout_s: TIMEOUT.as_secs_f64(), ..Default::default() };
+    let answer = list_clients(&agents)[0].wait_for_answer("groundwater", options).await.unwrap();
+    assert_eq!(answer.method.as_deref(), Some("block_jacobi"), "release 0.1.0 planned this method as jacobi");
     let update = format!("update-manifest plan --agent {}", agents[0].address);
     directory.run_checked(&update, 0, "the agent runs manifest version 1");
 }

@@ -2,6 +2,7 @@
 
 mod adapter;
 mod forecast;
+mod jacobi;
 mod mean;
 mod optimization;
 mod power;
@@ -13,6 +14,8 @@ use nexmoor::testbed::history::HistoryEvent;
 use nexmoor::testbed::scenario::Scenario;
 use nexmoor::testbed::simulator::Simulation;
 use nexmoor::{Answer, NodeId, Reason};
+use nexmoor_core::wire::Message;
+use nexmoor_core::{Instant, OutboundFilter};
 
 const NODE_COUNT: u32 = 12;
 /// Degrees run from 1 to 6, so an average that is weighted by degree is far from the mean.
@@ -122,4 +125,25 @@ fn assert_never_wrong(simulation: &Simulation, expected: &[Vec<f64>], corrupt_in
 
 fn repeat_for_devices(value: Vec<f64>) -> Vec<Vec<f64>> {
     vec![value; NODE_COUNT as usize]
+}
+
+/// Multiplies the reals of a device's messages to its neighbors by 1.001, and leaves its commits intact.
+struct IterateBias;
+
+impl OutboundFilter for IterateBias {
+    fn filter_message(&mut self, _: Instant, _: NodeId, mut message: Message) -> Vec<Message> {
+        if let Message::Iterate(iterate) = &mut message {
+            iterate.payload.reals.iter_mut().for_each(|real| *real *= 1.001);
+        }
+        vec![message]
+    }
+}
+
+fn start_with_bias(scenario: &Scenario, seed: u64, corrupt_index: u32) -> Simulation {
+    let mut simulation = Simulation::new(scenario, seed).unwrap();
+    simulation.run_until(0.5);
+    simulation
+        .update_agent(NodeId(corrupt_index), |agent, _| agent.set_outbound_filter(Box::new(IterateBias)))
+        .unwrap();
+    simulation
 }

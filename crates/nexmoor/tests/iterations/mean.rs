@@ -55,13 +55,23 @@ fn the_mean_follows_new_inputs_and_counts_an_absent_device() {
 
 #[test]
 fn a_device_that_corrupts_the_iteration_causes_no_wrong_settled_mean() {
-    let firmware = FaultKind::CorruptFirmware(FirmwareMode::Stealth { relative_bias: 1e-3 });
-    let mut scenario =
-        build_scenario(&format_settings("push_flow"), 1).add_fault(firmware, [5], 0.0, Fault::NEVER_S);
+    let mut scenario = build_scenario(&format_settings("push_flow"), 1);
     scenario.deployment.workflow.policy.period = Duration::from_secs(60);
-    let mut simulation = Simulation::new(&scenario, 5).unwrap();
+    let mut simulation = start_with_bias(&scenario, 5, 5);
     simulation.run_until(59.0);
     let answer = get_answer(&simulation, 1, 0);
     assert_eq!((answer.reason, &answer.excluded[..]), (Some(Reason::NotConverged), &[][..]), "{answer:?}");
+    assert_never_wrong(&simulation, &compute_mean(0, list_contributors()), 5);
+}
+
+#[test]
+fn the_unit_of_a_device_with_malformed_commits_moves() {
+    let firmware = FaultKind::CorruptFirmware(FirmwareMode::Stealth { relative_bias: 1e-3 });
+    let scenario =
+        build_scenario(&format_settings("push_flow"), 1).add_fault(firmware, [5], 0.0, Fault::NEVER_S);
+    let mut simulation = Simulation::new(&scenario, 5).unwrap();
+    simulation.run_until(59.0);
+    let answer = get_answer(&simulation, 1, 0);
+    assert_eq!((answer.reason, &answer.excluded[..]), (None, &[][..]), "{answer:?}");
     assert_never_wrong(&simulation, &compute_mean(0, list_contributors()), 5);
 }
