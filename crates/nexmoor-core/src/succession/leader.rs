@@ -74,7 +74,7 @@ impl SuccessionLeader {
         let mut signatures = Vec::new();
         for (term, fence) in &fences {
             let (topic, committee) = (Topic::Fence(fence.signing_term), &term.committee);
-            let build_request = |_: &_| (RequestBody::Succeed(draft.clone()), Vec::new());
+            let build_request = || (RequestBody::Succeed(draft.clone()), Vec::new());
             if let Some(certified) =
                 runtime.poll_certificate(topic, Threshold::for_quorum(committee), fence, build_request)
             {

@@ -216,7 +216,7 @@ impl CommitCollector {
             Topic::FetchCommits(computation.basis.header.round, region, stage_index),
             phase.id,
             || RequestBody::FetchCommits { region, stage_index: stage_index as u16 },
-            |item, _| Publication::new(Audience::Each, collect_unique_ids(hosts), item),
+            |item| Publication::new(Audience::Each, collect_unique_ids(hosts), item),
         );
         for host in arrivals.iter().map(|signed| signed.content.host) {
             if self.awaited.range((host, 0)..=(host, u32::MAX)).next().is_none() {
