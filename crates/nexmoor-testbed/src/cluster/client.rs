@@ -22,11 +22,15 @@ const ACKNOWLEDGMENT_TIMEOUT_S: f64 = 25.0;
 const RETRY_INTERVAL_S: f64 = 0.1;
 const SERVICE_UNAVAILABLE: u16 = 503;
 
-/// Waits until the agent of `device` runs. Returns false if the cluster stops or `deadline_s` comes first.
+/// Waits for `at_s`, and then until the agent of `device` runs. Returns false if the cluster stops, or if the agent
+/// is stopped from then until `deadline_s`.
 async fn wait_for_agent(shared: &Shared, device: &Device, at_s: f64, deadline_s: f64) -> bool {
     let mut receiver = device.process.subscribe();
     let wait_until_running = async {
         shared.sleep_until(at_s).await;
+        if receiver.borrow().0 == ProcessState::Running {
+            return true;
+        }
         tokio::select! {
             biased;
             _ = receiver.wait_for(|(state, _)| *state == ProcessState::Running) => shared.get_time_s() < deadline_s,

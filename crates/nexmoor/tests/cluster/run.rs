@@ -92,6 +92,11 @@ fn a_burst_of_inputs_ends_with_its_last_one_acknowledged() {
     cluster.stop().unwrap();
     events.extend(history.read_new_events().unwrap());
     assert_safety(&scenario, &events);
+    let input_count = events
+        .iter()
+        .filter(|event| matches!(event, HistoryEvent::Input(input) if input.node == NodeId(0)))
+        .count();
+    assert!(input_count > 5, "only {input_count} inputs of the burst were submitted");
 }
 
 #[test]
