@@ -54,6 +54,9 @@ cannot verify what the other signed. The command prints the list that it signed.
 Overlapping requests on several connections can reach a paused agent in any order, and one request at a time would pace a burst by the quorum's latency. So a client
 waits only until its next row is due. A later 200 covers the earlier stored rows, exactly as the agent would have answered them had they still been waiting.
 
+A count of the history's inputs then showed 51 for a scenario with 986 rows. Since 0.1.0 the client had skipped every row of a burst but the last, and no rule of the checker
+notices that. It now submits all 986. In a resumable run, which syncs each submission, 1,970 of 2,020 rows got a 200.
+
 ## The valve's outage schedule
 
 A valve that fails closed can kill a crop in a long outage, and one that falls back to a fixed volume delivers water outside the quota. Only the cooperative can weigh
