@@ -53,6 +53,11 @@ impl Chain {
         decided.chain([(Round(0), mesh.get_first_configuration())])
     }
 
+    /// Returns whether every configuration is well formed, as those of verified decisions are.
+    pub fn is_well_formed(&self, mesh: &Mesh) -> bool {
+        self.list_configurations(mesh).all(|(_, configuration)| configuration.is_well_formed(mesh))
+    }
+
     /// Returns the latest known configuration that was decided before `round`.
     pub fn find_configuration<'a>(&'a self, mesh: &'a Mesh, round: Round) -> &'a Arc<Configuration> {
         let found = self.list_configurations(mesh).find(|(decided, _)| *decided < round);

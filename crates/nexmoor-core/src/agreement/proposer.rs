@@ -37,9 +37,9 @@ impl Proposer {
             if current.get_lock_view().is_some() && current.get_lock_view() >= candidate.get_lock_view() {
                 return;
             }
-            self.min_view += 1;
+            self.min_view = self.min_view.saturating_add(1);
         }
-        self.min_view = self.min_view.max(candidate.get_lock_view().map_or(0, |view| view + 1));
+        self.min_view = self.min_view.max(candidate.get_lock_view().map_or(0, |view| view.saturating_add(1)));
         self.candidate = Some(candidate);
     }
 
@@ -85,7 +85,7 @@ impl Proposer {
         {
             let delay = runtime.environment.timing.get_local_timeout() * (1 << self.backoff.1.min(2));
             self.backoff = (runtime.environment.now + delay, self.backoff.1 + 1);
-            self.min_view = (*view).min(self.min_view + MAX_VIEW_STEP / 2) + 1;
+            self.min_view = (*view).min(self.min_view.saturating_add(MAX_VIEW_STEP / 2)).saturating_add(1);
             self.refusals.clear();
             let factor = (1 << self.lost_view_count.min(MAX_DOUBLING_COUNT)) - 1;
             let max_delay = runtime.environment.timing.get_local_timeout() * factor;
@@ -96,7 +96,7 @@ impl Proposer {
         let proposers = configuration.list_proposers();
         let is_own =
             |view: &u64| proposers[(view % proposers.len() as u64) as usize] == runtime.environment.node;
-        let view = (self.min_view..).take(proposers.len()).find(is_own)?;
+        let view = (self.min_view..=u64::MAX).take(proposers.len()).find(is_own)?;
         self.min_view = view;
         let (threshold, proposal) =
             (Threshold::for_quorum(&configuration.council), justification.get_proposal().clone());

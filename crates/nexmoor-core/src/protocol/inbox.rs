@@ -3,7 +3,7 @@
 //! Links do not preserve order, so an item may overtake one that it depends on. It is then tried again whenever
 //! something else has happened, until it expires. Its sender repeats it if it still matters.
 
-use alloc::collections::VecDeque;
+use alloc::collections::{BTreeMap, VecDeque};
 
 use crate::Instant;
 use crate::crypto::encode_value;
@@ -46,9 +46,9 @@ impl Inbox {
             .get_or_insert_with(|| encode_value(&pending.arrival.item).len() + size_of::<Pending>());
         self.0.push_back(pending);
         while is_new && self.0.iter().filter_map(|pending| pending.byte_count).sum::<usize>() > MAX_BYTES {
-            let count_items = |index: &usize| {
-                self.0.iter().filter(|other| other.arrival.source == self.0[*index].arrival.source).count()
-            };
+            let mut item_counts = BTreeMap::new();
+            self.0.iter().for_each(|pending| *item_counts.entry(pending.arrival.source).or_insert(0) += 1);
+            let count_items = |index: &usize| item_counts[&self.0[*index].arrival.source];
             self.0.remove((0..self.0.len()).rev().max_by_key(count_items).unwrap_or(0));
         }
     }

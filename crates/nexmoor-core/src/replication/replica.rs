@@ -29,10 +29,13 @@ pub(super) fn verify_record(
     region: ZoneId,
     signed: &Arc<Signed<Record>>,
 ) -> Option<Entry> {
-    let (mesh, Record { node, version, .. }) = (&environment.mesh, &signed.content);
+    let (mesh, Record { node, version, input, .. }) = (&environment.mesh, &signed.content);
     // The limit grows with time, so a repaired device can exceed whatever its corrupt firmware has signed.
     let max_generation = (environment.get_mesh_time().as_secs() / 2).max(1 << 24);
+    // With more values, the record could make a message of several records too large to send.
+    let value_count = input.as_ref().and_then(|input| input.reading.values.as_ref()).map_or(0, Vec::len);
     (mesh.has_node(*node)
+        && value_count <= mesh.get_manifest().workflow.inputs.len()
         && mesh.is_in_zone(*node, region)
         && version.get_generation() <= max_generation
         && environment.verify_value(signed))

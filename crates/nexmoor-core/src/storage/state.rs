@@ -146,8 +146,14 @@ impl StoredState {
         environment.events.extend(matches!(decoded, Some(None)).then_some(Event::StoredStateDamaged));
         let ((state, index), mesh) = (decoded.flatten().unwrap_or_default(), environment.mesh.clone());
         let (version, is_new_manifest) = (mesh.get_manifest().version, index.digest != mesh.get_digest());
-        let member = if !is_new_manifest {
+        let MemberState { chain, table, .. } = &state.member;
+        let is_well_formed =
+            || chain.is_well_formed(&mesh) && table.list_nodes().all(|node| mesh.has_node(node));
+        let member = if !is_new_manifest && is_well_formed() {
             state.member
+        } else if !is_new_manifest {
+            environment.events.push_back(Event::StoredStateDamaged);
+            MemberState::default()
         } else if (1..version).contains(&index.version) {
             migrate_member_state(&state.member, &index, &state.device.input_fields, &mesh)
         } else {

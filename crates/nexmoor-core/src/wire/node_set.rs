@@ -7,10 +7,30 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Mesh, NodeId};
 
+/// Exceeds every id of a decoded set, which bounds the work that a run of a few bytes can cause.
+const ID_LIMIT: u32 = 1 << 17;
+
 /// Ascending ids as varints. Each run is twice its gap from the previous run; if that number is odd, the run's
 /// length follows, and otherwise the length is 1.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "Vec<u32>")]
 pub struct NodeSet(Vec<u32>);
+
+impl TryFrom<Vec<u32>> for NodeSet {
+    type Error = &'static str;
+
+    /// Accepts only the shortest encoding, so that equal sets compare equal and none can be padded.
+    fn try_from(codes: Vec<u32>) -> Result<Self, Self::Error> {
+        let (set, mut min_start, mut code_count) = (Self(codes), 0, 0);
+        for run in set.get_runs() {
+            if run.start < min_start || run.is_empty() || run.end > ID_LIMIT {
+                return Err("a run of a node set is empty, adjacent to another or out of range");
+            }
+            (min_start, code_count) = (run.end + 1, code_count + run.len().min(2));
+        }
+        (code_count == set.0.len()).then_some(set).ok_or("a node set has superfluous codes")
+    }
+}
 
 impl NodeSet {
     fn get_runs(&self) -> impl Iterator<Item = Range<u32>> + '_ {
@@ -68,6 +88,7 @@ impl FromIterator<NodeId> for NodeSet {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::crypto::{decode_value, encode_value};
 
     #[test]
     fn preserves_isolated_ids_and_runs() {
@@ -75,6 +96,15 @@ mod tests {
         assert!(set.iter().map(|node| node.0).eq([0, 1, 2, 5, 7, 900, 901]));
         assert_eq!(set.get_count(), 7);
         assert!(set.contains(NodeId(901)) && !set.contains(NodeId(6)));
+    }
+
+    #[test]
+    fn decodes_only_canonical_sets_of_bounded_ids() {
+        let decode_set = |codes: &[u32]| decode_value::<NodeSet>(&encode_value(codes));
+        assert!(decode_set(&[1, 3, 4, 2]).unwrap().iter().map(|node| node.0).eq([0, 1, 2, 5, 7]));
+        for codes in [&[1, u32::MAX][..], &[u32::MAX - 1], &[1, 0], &[1, 1], &[0, 0], &[0, 3]] {
+            assert_eq!(decode_set(codes), None, "{codes:?}");
+        }
     }
 
     #[test]
