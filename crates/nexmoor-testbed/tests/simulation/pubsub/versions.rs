@@ -185,6 +185,9 @@ fn random_faults_and_replaying_relays_never_take_a_subscriber_back() {
             run.add_subscription((subscriber, publisher, "tag"));
         }
         [4, 11].into_iter().for_each(|relay| start_replaying(&mut run, relay));
+        // With more empty disks no quorum may remain, and then no restarted publisher gets a version.
+        let spare_count = run.simulation.get_mesh().get_first_configuration().council.get_spare_count();
+        let mut wiped_nodes = Vec::new();
         for step in 0..400 {
             run.publish_value(0, "tag");
             run.publish_value(7, "tag");
@@ -200,11 +203,14 @@ fn random_faults_and_replaying_relays_never_take_a_subscriber_back() {
                     FaultKind::StaleDisk { snapshot_at_s },
                 ];
                 let node = [0, 0, 1, 3, 6, 6, 7, 8][generator.random_range(0..8)];
-                run.inject_fault(
-                    kinds[generator.random_range(0..4)].clone(),
-                    [node],
-                    generator.random_range(0.0..3.0),
-                );
+                let mut kind = kinds[generator.random_range(0..4)].clone();
+                if kind == FaultKind::WipeDisk && !wiped_nodes.contains(&node) {
+                    match wiped_nodes.len() < spare_count {
+                        true => wiped_nodes.push(node),
+                        false => kind = FaultKind::Crash,
+                    }
+                }
+                run.inject_fault(kind, [node], generator.random_range(0.0..3.0));
             }
             run.run_for(0.2);
         }

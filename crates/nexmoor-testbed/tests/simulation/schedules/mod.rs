@@ -5,6 +5,7 @@
 mod corrupt_members;
 mod disks;
 mod injector;
+mod malformed;
 
 use std::sync::Arc;
 

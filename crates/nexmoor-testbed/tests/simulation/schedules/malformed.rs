@@ -1,0 +1,46 @@
+//! Values that are signed or checksummed, but do not fit the manifest.
+
+use nexmoor_core::crypto::Digest;
+use nexmoor_core::link::MAX_MESSAGE_BYTES;
+use nexmoor_core::wire::{Input, Item, Reading, Record};
+use nexmoor_core::{Event, NodeId, Version};
+use nexmoor_testbed::fault::FaultKind;
+
+use super::injector::Injector;
+use super::{acknowledge_input, create_scenario, inject_fault, run_fresh_round, start_settled_mesh};
+
+#[test]
+fn a_record_that_fills_a_message_does_not_stop_the_reads() {
+    let (mut simulation, members) = start_settled_mesh(&create_scenario());
+    let injector = Injector::install_filter(&mut simulation, members[6]);
+    let version = Version { incarnation: 1 << 55, sequence: 1 };
+    // Each value takes one byte. The record fits in a message by itself, but not inside a leader's signed request.
+    let input = Some(Input { version, reading: Reading::new(Some(vec![0.0; MAX_MESSAGE_BYTES - 150]), 0) });
+    let record = Record { node: members[6], version, known_answer: None, input, presence: None };
+    let item = Item::Record { record: injector.sign_value(&simulation, record), needs_receipt: true };
+    for member in &members[..3] {
+        injector.send_items(&mut simulation, [(*member, item.clone())]);
+        simulation.run_for(8.0);
+    }
+    acknowledge_input(&mut simulation, members[4], 5.0);
+    assert_eq!(run_fresh_round(&mut simulation, members[4]), 11.0);
+}
+
+#[test]
+fn a_stored_table_that_names_an_unknown_device_counts_as_damage() {
+    let (mut simulation, _) = start_settled_mesh(&create_scenario());
+    inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(0)], 1.0);
+    simulation.run_for(0.5);
+    let mut state = simulation.get_stored_state(NodeId(0)).unwrap().to_vec();
+    state.truncate(state.len() - size_of::<Digest>());
+    // The table's key of device 6, its entry's record count, and the record's device.
+    let offset = state.windows(3).position(|bytes| bytes == [6, 1, 6]).unwrap();
+    state[offset] = 100;
+    state.extend(Digest::compute("stored state", &state[..]).0);
+    simulation.set_stored_state(NodeId(0), Some(state));
+    simulation.run_for(10.0);
+    assert!(
+        simulation.get_other_events().iter().any(|(_, _, event)| matches!(event, Event::StoredStateDamaged))
+    );
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 7.0);
+}
