@@ -1,4 +1,4 @@
-# Pubsub: leases, stamps and boot proofs
+# Pubsub: leases, stamps and confirmed incarnations
 
 ## Problem
 
@@ -60,7 +60,23 @@ Six agents ran on loopback without a rate limit (release build, AMD EPYC), and o
 for 20 s. The resident memory of the publisher, of a relay with a stream that nobody read, and of a subscriber three hops away did not
 change by a page (10.2 to 10.8 MiB). They used 23%, 9% and 6% of a core. The subscriber had the last value within 3 ms.
 
+## The rebuild on the shared transport
+
+The sections above describe the first version, which had its own retries, floods and boot proofs. The proofs lost an incarnation
+whenever no reachable neighbor held one: an empty disk, an earlier clock and a partition gave a lower version. Versions now use the
+incarnation that the replicas confirm. With that wait removed, six tests fail on a version that goes back, the script of that case among them. The price is
+that a restarted device publishes nothing without a quorum of its replicas.
+
+- **A topic for each value was rejected on paper.** A new value restarts its topic's timeout, so a busy tag behind a relay that drops would never
+  time out. The topic is instead one lease's wait for an acknowledgment. Values are sent once, and replace the item that the topic repeats.
+- **Repetitions pass the pacing too.** The publisher moves the deadline of every topic but the one whose turn it is.
+- **A repeated request keeps its old stamp**, which would add a whole outage to `age_s`. So a value that overtakes the reply to the second,
+  fresh request waits for it.
+- **Relays that do not inspect pubsub were tried**, as for all other items. A replayed value then replaced a newer one in an honest relay's
+  slot. Verifying at each hop came back, and it also marks the forger's link as failed.
+- **The guess that the code would halve was wrong.** Retries and proofs were about a third of it. Leases, pacing and stamps remain.
+
 ## Open
 
-- Behind relays that acknowledge and drop, every value waits for a repair: 3.6 s in the median, and 10 s for the first.
 - Relays do not ration pubsub by sender. A corrupt device cannot displace rounds, but can slow other pubsub traffic near it.
+- Pubsub's timeouts penalize relays in the router that the rounds use too.

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 
 use super::summary::{compute_summary, is_complete};
 use super::{Entry, Table};
-use crate::crypto::Digest;
+use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::wire::{
@@ -20,6 +20,8 @@ use crate::{Instant, NodeId, Round, ZoneId};
 
 /// The records in one message, which then fills about one frame.
 pub(super) const CHUNK_SIZE: usize = 10;
+/// A larger record from a corrupt device could make the chunk that holds it too large to send.
+const MAX_RECORD_BYTES: usize = crate::link::MAX_MESSAGE_BYTES / CHUNK_SIZE;
 /// The tables that are kept for each leader, of which a round may have decided on any.
 const SNAPSHOTS_PER_LEADER: usize = 3;
 
@@ -29,13 +31,11 @@ pub(super) fn verify_record(
     region: ZoneId,
     signed: &Arc<Signed<Record>>,
 ) -> Option<Entry> {
-    let (mesh, Record { node, version, input, .. }) = (&environment.mesh, &signed.content);
+    let (mesh, Record { node, version, .. }) = (&environment.mesh, &signed.content);
     // The limit grows with time, so a repaired device can exceed whatever its corrupt firmware has signed.
     let max_generation = (environment.get_mesh_time().as_secs() / 2).max(1 << 24);
-    // With more values, the record could make a message of several records too large to send.
-    let value_count = input.as_ref().and_then(|input| input.reading.values.as_ref()).map_or(0, Vec::len);
     (mesh.has_node(*node)
-        && value_count <= mesh.get_manifest().workflow.inputs.len()
+        && encode_value(signed).len() <= MAX_RECORD_BYTES
         && mesh.is_in_zone(*node, region)
         && version.get_generation() <= max_generation
         && environment.verify_value(signed))

@@ -5,6 +5,7 @@ mod fleet;
 mod formats;
 mod medium;
 mod mutation;
+mod pubsub;
 mod radio;
 mod schedules;
 mod simulator;

@@ -16,7 +16,8 @@ fn a_record_that_fills_a_message_does_not_stop_the_reads() {
     let version = Version { incarnation: 1 << 55, sequence: 1 };
     // Each value takes one byte. The record fits in a message by itself, but not inside a leader's signed request.
     let input = Some(Input { version, reading: Reading::new(Some(vec![0.0; MAX_MESSAGE_BYTES - 150]), 0) });
-    let record = Record { node: members[6], version, known_answer: None, input, presence: None };
+    let record =
+        Record { node: members[6], version, known_answer: None, input, presence: None, original: None };
     let item = Item::Record { record: injector.sign_value(&simulation, record), needs_receipt: true };
     for member in &members[..3] {
         injector.send_items(&mut simulation, [(*member, item.clone())]);
