@@ -70,6 +70,6 @@ After that fix, 254,000 more inputs found nothing, and neither did 457,000 of `n
 
 On the committee protocol the targets accept any signature under the corrupt device's key instead of signing again, which covers nested values too.
 `neighbor` (68,000 inputs), `stored_state` (124,000) and `message` (2.3 million) found nothing. `mesh` now runs without links, at 40 inputs a second, and
-after 8,000 found an endless pass: a region's leader discarded its summary as outdated, and got the same one back at once. Reading the
+after 8,000 found an endless pass, in which a region's leader kept discarding its summary and reading again. Reading the
 handlers found more than the fuzzer: a record of nearly 60 kB made the message that carries its chunk too large to send, a few bytes could
 encode a node set of 4 billion ids, and eviction from a full inbox was quadratic.
