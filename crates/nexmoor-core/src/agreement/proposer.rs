@@ -17,6 +17,8 @@ pub(crate) struct Proposer {
     /// The proposer uses the first view of its own from this one on.
     min_view: u64,
     candidate: Option<Justification>,
+    /// The earliest time of the next view change, and the number of those so far.
+    backoff: (crate::Instant, u32),
     /// The view of each member that has refused the current one.
     refusals: BTreeMap<NodeId, u64>,
     lost_view_count: u32,
@@ -35,9 +37,9 @@ impl Proposer {
             if current.get_lock_view().is_some() && current.get_lock_view() >= candidate.get_lock_view() {
                 return;
             }
-            self.min_view += 1;
+            self.min_view = self.min_view.saturating_add(1);
         }
-        self.min_view = self.min_view.max(candidate.get_lock_view().map_or(0, |view| view + 1));
+        self.min_view = self.min_view.max(candidate.get_lock_view().map_or(0, |view| view.saturating_add(1)));
         self.candidate = Some(candidate);
     }
 
@@ -75,8 +77,15 @@ impl Proposer {
         let is_blocked = self.refusals.len() > configuration.council.get_spare_count()
             || has_timed_out(Topic::Prepare)
             || has_timed_out(Topic::Commit);
-        if let Some(view) = self.refusals.values().max().filter(|_| is_blocked) {
-            self.min_view = (*view).min(self.min_view + MAX_VIEW_STEP / 2) + 1;
+        if let Some(view) = self
+            .refusals
+            .values()
+            .max()
+            .filter(|_| is_blocked && runtime.environment.poll_deadline(self.backoff.0))
+        {
+            let delay = runtime.environment.timing.get_local_timeout() * (1 << self.backoff.1.min(2));
+            self.backoff = (runtime.environment.now + delay, self.backoff.1 + 1);
+            self.min_view = (*view).min(self.min_view.saturating_add(MAX_VIEW_STEP / 2)).saturating_add(1);
             self.refusals.clear();
             let factor = (1 << self.lost_view_count.min(MAX_DOUBLING_COUNT)) - 1;
             let max_delay = runtime.environment.timing.get_local_timeout() * factor;
@@ -87,7 +96,7 @@ impl Proposer {
         let proposers = configuration.list_proposers();
         let is_own =
             |view: &u64| proposers[(view % proposers.len() as u64) as usize] == runtime.environment.node;
-        let view = (self.min_view..).take(proposers.len()).find(is_own)?;
+        let view = (self.min_view..=u64::MAX).take(proposers.len()).find(is_own)?;
         self.min_view = view;
         let (threshold, proposal) =
             (Threshold::for_quorum(&configuration.council), justification.get_proposal().clone());

@@ -14,7 +14,7 @@ const LANDMARK_COUNT: usize = 6;
 /// A candidate anchor lies at most this many hops off the way from its region to the root.
 const CORRIDOR_HOP_COUNT: f64 = 10.0;
 /// How many candidates get a committee, and how many of the most compact ones then get a load estimate.
-const CANDIDATE_COUNTS: [usize; 2] = [64, 24];
+const CANDIDATE_COUNTS: [usize; 2] = [80, 48];
 /// The kilobytes that a relay receives or sends in a cycle: for one record, for one device's receipt and outcome, for
 /// those of any number of devices together, and for one region's part in a round.
 const RECORD_KB: f64 = 0.12;
@@ -22,7 +22,7 @@ const REPLY_KB: f64 = 1.0;
 const MAX_REPLY_KB: f64 = 12.0;
 const ROUND_KB: f64 = 2.0;
 /// A device whose load is this many kilobytes costs as much as this many hops. The cost grows with the cube.
-const REFERENCE_LOAD: (f64, f64) = (100.0, 12.0);
+const REFERENCE_LOAD: (f64, f64) = (100.0, 3.0);
 const PASS_COUNT: usize = 4;
 
 struct Candidate {
@@ -63,7 +63,9 @@ fn find_paths(
 }
 
 fn find_member_paths(mesh: &Mesh, committee: &Committee) -> Vec<(u64, Vec<NodeId>)> {
-    find_paths(mesh, committee.members[0], committee.members.len(), |node| committee.contains(node))
+    find_paths(mesh, committee.members[0], committee.quorum.into(), |node| {
+        committee.members[..committee.quorum.into()].contains(&node)
+    })
 }
 
 /// Charges both ends of each link on `paths` with `get_load` of the number of paths that use it.
@@ -150,6 +152,11 @@ pub(super) fn choose_anchors(mesh: &Mesh, hop_us: f64) -> BTreeMap<ZoneId, NodeI
     {
         loads[member.to_index()] = 2.0 * ROUND_KB * regions.len() as f64 + MAX_REPLY_KB;
     }
+    // A round waits for its slowest region, so the others have slack to move out of its way.
+    let min_delays = candidates
+        .iter()
+        .map(|list| list.iter().map(|candidate| candidate.delay).fold(f64::INFINITY, f64::min));
+    let max_delay = min_delays.fold(1.0, f64::max) * 1.5;
     let compute_cost = |load: f64| REFERENCE_LOAD.1 * libm::pow(load / REFERENCE_LOAD.0, 3.0);
     let mut choices: Vec<Option<&Candidate>> = vec![None; regions.len()];
     for index in (0..PASS_COUNT).flat_map(|_| 0..regions.len()) {
@@ -161,7 +168,8 @@ pub(super) fn choose_anchors(mesh: &Mesh, hop_us: f64) -> BTreeMap<ZoneId, NodeI
             let get_increase = |(node, load): (&NodeId, &f64)| {
                 compute_cost(loads[node.to_index()] + load) - compute_cost(loads[node.to_index()])
             };
-            (candidate.delay + candidate.loads.iter().map(get_increase).sum::<f64>()) as u64
+            (libm::pow(candidate.delay / max_delay, 4.0) * max_delay / 4.0
+                + candidate.loads.iter().map(get_increase).sum::<f64>()) as u64
         };
         choices[index] = candidates[index].iter().min_by_key(|candidate| rate_candidate(candidate));
         choices[index]

@@ -6,8 +6,12 @@
 use alloc::vec::Vec;
 
 use super::Residual;
+use super::coupled::SumSummary;
 use crate::impl_payload_value;
 use crate::stage::StageError;
+
+/// The most units that one phase moves for a missing commit.
+pub(super) const MAX_MISSING_COUNT: usize = 256;
 
 /// The values that devices committed while iterating.
 #[derive(Default)]
@@ -16,9 +20,11 @@ pub(super) struct Tally {
     pub value_count: u32,
     /// A median of each element, so that a few devices that lag or have just restarted do not move it.
     pub median: Vec<f64>,
+    /// The devices without a valid commit.
+    pub missing: Vec<u32>,
 }
 
-impl_payload_value!(Tally { is_timed_out, value_count, median });
+impl_payload_value!(Tally { is_timed_out, value_count, median, missing });
 
 impl Tally {
     pub fn merge(parts: &[Self]) -> Self {
@@ -38,6 +44,7 @@ impl Tally {
             is_timed_out: parts.iter().any(|part| part.is_timed_out),
             value_count,
             median: median.collect(),
+            missing: parts.iter().flat_map(|part| &part.missing).copied().take(MAX_MISSING_COUNT).collect(),
         }
     }
 }
@@ -53,9 +60,11 @@ pub(super) struct Verdict {
     /// Pairs of linked cells with their hash, unless an equal entry has matched it. Empty at the root if all
     /// cells saw the same values.
     pub borders: Vec<(u32, u32, Vec<u8>)>,
+    /// Present with [`Scope::Coupled`](super::Scope::Coupled).
+    pub sums: Option<SumSummary>,
 }
 
-impl_payload_value!(Verdict { residual, magnitudes, unchecked, borders });
+impl_payload_value!(Verdict { residual, magnitudes, unchecked, borders, sums });
 
 fn combine_elements(total: &mut Vec<f64>, term: &[f64], combine: fn(f64, f64) -> f64) {
     total.iter_mut().zip(term).for_each(|(total, term)| *total = combine(*total, *term));
@@ -71,6 +80,12 @@ impl Verdict {
         combine_elements(&mut self.residual.sums, &residual.sums, |first, second| first + second);
         combine_elements(&mut self.residual.maximums, &residual.maximums, f64::max);
         combine_elements(&mut self.magnitudes, magnitudes, f64::max);
+        Ok(())
+    }
+
+    pub fn set_sums(&mut self, sums: SumSummary) -> Result<(), StageError> {
+        self.add_term(&Residual::from_maximum(sums.largest_sum), &[])?;
+        (self.unchecked, self.sums) = (sums.missing.first().copied(), Some(sums));
         Ok(())
     }
 
