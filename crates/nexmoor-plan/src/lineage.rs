@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use nexmoor_core::manifest::{Epoch, Lineage};
-use nexmoor_core::wire::NodeSet;
+use nexmoor_core::wire::{NodeSet, Threshold};
 use nexmoor_core::{Manifest, Mesh, NodeId};
 
 use crate::PlanError;
@@ -52,6 +52,22 @@ pub(crate) fn build_lineage(
     let continuing: NodeSet = previous_mesh.get_nodes().filter_map(convert_node).collect();
     let added = nodes.values().copied().filter(|node| !continuing.contains(*node)).collect();
     Ok(Lineage { endorsers, added, lost, epoch, is_format_1: false })
+}
+
+/// Refuses a mesh in which so many devices are lost that a committee could certify no value.
+pub(crate) fn check_committees(mesh: &Mesh) -> Result<(), PlanError> {
+    let configuration = mesh.get_first_configuration();
+    let mut committees =
+        configuration.regions.iter().map(|terms| &terms[0].committee).chain(&configuration.roots);
+    if mesh.get_manifest().lineage.lost.is_empty()
+        || committees
+            .all(|committee| Threshold::for_computing_quorum(committee).is_met(mesh, &committee.members))
+    {
+        return Ok(());
+    }
+    Err(PlanError::new(
+        "without the lost devices, no two committee members have a common neighbor; retire or replace those devices",
+    ))
 }
 
 fn find_lost_device(manifest: &Manifest, name: &str) -> Result<NodeId, PlanError> {

@@ -11,7 +11,7 @@ use nexmoor_core::{Manifest, Mesh, NodeId};
 use crate::deployment::check_device_count;
 use crate::keys::{DeviceKeyPairs, KeyRole, Keys, get_public_key};
 use crate::layout::build_zones;
-use crate::lineage::build_lineage;
+use crate::lineage::{build_lineage, check_committees};
 use crate::{Deployment, DeviceSpec, KeySource, PlanError};
 
 /// The sizes of a manifest's chunks. `journal/fleet-changes.md` compares others.
@@ -68,6 +68,7 @@ pub fn build_plan(
     deployment.check_links()?;
     let zones = build_zones(&mesh, deployment.layout)?;
     let mesh = index_manifest(Manifest { zones, ..mesh.into_manifest() })?;
+    check_committees(&mesh)?;
 
     let mut specs = deployment.workflow.stages.clone();
     let mut stage_notes = Vec::new();

@@ -8,8 +8,10 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::{Agent, AgentConfig, StartError};
+use crate::crypto::PublicKey;
 use crate::distribution::{UpdateError, UpdateStatus};
 use crate::ids::collect_unique_ids;
+use crate::link::LinkEvent;
 use crate::manifest::{ManifestHeader, SignedManifest, Workflow};
 use crate::protocol::Protocol;
 use crate::runtime::Runtime;
@@ -85,6 +87,30 @@ impl Agent {
         self.protocol.runtime.store.is_idle() && self.protocol.runtime.environment.events.is_empty()
     }
 
+    fn list_link_keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.slots
+            .neighbors
+            .iter()
+            .map(|node| self.get_mesh().get_manifest().devices[node.to_index()].link_key)
+    }
+
+    /// Takes over the sessions of `predecessor` if the radio and the neighbors are unchanged, which saves the handshakes.
+    fn inherit_links(&mut self, now: Instant, predecessor: &mut Self) {
+        if self.get_mesh().get_manifest().radio != predecessor.get_mesh().get_manifest().radio
+            || !self.list_link_keys().eq(predecessor.list_link_keys())
+        {
+            return;
+        }
+        core::mem::swap(&mut self.slots.links, &mut predecessor.slots.links);
+        for index in 0..self.slots.neighbors.len() {
+            self.slots.links.take_pending_messages(index, |_| true);
+            self.handle_link_event(now, LinkEvent::Connected(index));
+            if !self.slots.links.is_responsive(index) {
+                self.handle_link_event(now, LinkEvent::Unresponsive(index));
+            }
+        }
+    }
+
     /// Restarts under the manifest of `config`. The stored state, the outstanding tickets and the published values
     /// carry over, and `config.stored_state` is ignored. The outbound filter is removed.
     pub fn activate_manifest(
@@ -109,6 +135,7 @@ impl Agent {
         successor.protocol.archive = core::mem::take(&mut self.protocol.archive);
         successor.previous_binding_answers =
             convert_answers(self.get_binding_answers(), self.get_mesh(), successor.get_mesh());
+        successor.run_protocol(now, |agent| agent.inherit_links(now, self));
         *self = successor;
         Ok(())
     }

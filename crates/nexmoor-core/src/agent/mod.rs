@@ -63,20 +63,20 @@ impl Agent {
         let Self { protocol, slots, distribution, .. } = self;
         match event {
             LinkEvent::Message(index, bytes) => match TransferMessage::decode(&bytes) {
-                Some(message) => distribution.handle_message(now, index, message),
+                Some(message) => {
+                    let had_switched = distribution.has_peer_switched(index);
+                    distribution.handle_message(now, index, message);
+                    if !had_switched && distribution.has_peer_switched(index) {
+                        protocol.handle_connection(index);
+                    }
+                }
                 None => match Message::decode(&protocol.runtime.environment.mesh, &bytes) {
                     Err(DecodeError::OtherManifest) => {}
                     message => protocol.handle_message(index, message.ok()),
                 },
             },
             LinkEvent::Connected(index) => {
-                protocol.set_responsive(index, true);
-                protocol
-                    .runtime
-                    .transport
-                    .forwarder
-                    .links
-                    .handle_connection(&mut protocol.runtime.environment, index);
+                protocol.handle_connection(index);
                 distribution.handle_connection(index);
             }
             LinkEvent::Responsive(index) => protocol.set_responsive(index, true),

@@ -183,6 +183,11 @@ impl Distribution {
         }
     }
 
+    /// Returns whether `peer` has reported the running manifest or a later one.
+    pub fn has_peer_switched(&self, peer: usize) -> bool {
+        self.peers[peer].running_version >= self.running.get_header().version
+    }
+
     /// Starts on `header`, abandoning an older update.
     fn start_update(&mut self, now: Instant, header: ManifestHeader, sender: Option<usize>) {
         let phase = Phase::Downloading(Box::new(Download::new(&header, self.peers.len())));

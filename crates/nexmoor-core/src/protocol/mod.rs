@@ -62,6 +62,12 @@ impl Protocol {
         }
     }
 
+    /// Sends this device's state to the neighbor at `index`, which may have restarted.
+    pub fn handle_connection(&mut self, index: usize) {
+        self.set_responsive(index, true);
+        self.runtime.transport.forwarder.links.handle_connection(&mut self.runtime.environment, index);
+    }
+
     /// Handles a message from the neighbor at `index`. `None` stands for bytes that do not decode.
     pub fn handle_message(&mut self, index: usize, message: Option<Message>) {
         let Runtime { environment, transport, .. } = &mut self.runtime;

@@ -139,6 +139,7 @@ async fn a_different_manifest_of_the_same_version_is_diagnosed() {
     }
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
     mesh.update_manifest("plan", &agents, 3).await;
+    agents[1].submit_moisture(0.5).await;
     agents[1].wait_for_status(|status| status.problems.is_empty()).await;
 }
 
@@ -182,23 +183,24 @@ async fn devices_that_lose_the_new_manifest_do_not_vote_under_the_old_one() {
 
 #[tokio::test]
 async fn a_new_epoch_continues_without_a_quorum() {
-    let mesh = TestMesh::new(5);
+    let mesh = TestMesh::new(6);
     let mut agents = mesh.install_devices();
-    for (agent, moisture) in agents.iter().zip([0.25, 0.75, 1.0, 1.0, 1.0]) {
+    for (agent, moisture) in agents.iter().zip([0.25, 0.5, 0.75, 1.0, 1.0, 1.0]) {
         agent.submit_moisture(moisture).await;
     }
-    agents.truncate(2);
+    agents.truncate(3);
     mesh.run_checked("plan . --out other --new-epoch", 1, "need an earlier plan");
     mesh.run_checked(
         "plan . --out plan --new-epoch --lost 9",
         1,
         "the lost device \"9\" is not in nodes.csv",
     );
-    mesh.run_checked("plan . --out plan --new-epoch --lost 0 1 2 3 4", 1, "every device lost");
-    mesh.run_checked("plan . --out plan --new-epoch --lost 2 3 4", 0, "New epoch");
+    mesh.run_checked("plan . --out plan --new-epoch --lost 0 1 2 3 4 5", 1, "every device lost");
+    mesh.run_checked("plan . --out plan --new-epoch --lost 2 3 4 5", 1, "common neighbor");
+    mesh.run_checked("plan . --out plan --new-epoch --lost 3 4 5", 0, "New epoch");
     mesh.update_manifest("plan", &agents, 2).await;
     let suspension =
-        format!("suspend 2 3 4 --key plan/daily.key --timeout-s 60 --agent {}", agents[0].address);
-    mesh.run_checked(&suspension, 0, "suspended devices: 2, 3, 4");
-    assert_settled(&agents[1].wait_for_fresh_answer().await, 0.5, 2);
+        format!("suspend 3 4 5 --key plan/daily.key --timeout-s 60 --agent {}", agents[0].address);
+    mesh.run_checked(&suspension, 0, "suspended devices: 3, 4, 5");
+    assert_settled(&agents[1].wait_for_fresh_answer().await, 0.5, 3);
 }

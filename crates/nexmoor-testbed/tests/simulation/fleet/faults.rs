@@ -1,6 +1,8 @@
 //! Transfers under crashes, loss, failing disks and corrupt neighbors.
 
 use nexmoor_core::manifest::InputField;
+use nexmoor_testbed::random::create_generator;
+use rand::Rng;
 
 use super::*;
 use crate::support::get_seeds;
@@ -199,4 +201,49 @@ fn endless_requests_get_a_bounded_number_of_chunks() {
     let chunk_count = simulation.get_agent(NodeId(1)).unwrap().get_update_status().unwrap().chunk_count;
     let served_count = served_chunks.try_iter().filter(|(_, is_chunk)| *is_chunk).count() as u32;
     assert!(served_count <= 4 * 3 * chunk_count, "{served_count} replies for {chunk_count} chunks");
+}
+
+#[test]
+fn random_crashes_during_a_series_of_changes_lose_no_acknowledged_input() {
+    for seed in get_seeds(0..6) {
+        let mut generator = create_generator(seed, "fleet changes", 0);
+        let scenario = if seed % 2 == 0 { create_dense_scenario() } else { create_small_scenario(7) };
+        let device_count = scenario.deployment.devices.len() as u32;
+        let mut simulation = start_simulation(&scenario, seed);
+        let mut inputs: Vec<f64> = (0..device_count).map(f64::from).collect();
+        let mut version = 1;
+        for step in 0..60 {
+            simulation.run_for(generator.random_range(0.1..6.0));
+            let device = generator.random_range(0..device_count);
+            if simulation.get_agent(NodeId(device)).is_none() {
+                continue;
+            }
+            match generator.random_range(0..12) {
+                0 => version = submit_update(&mut simulation, &scenario.deployment, device),
+                1..4 => {
+                    add_fault(&mut simulation, FaultKind::Crash, device, generator.random_range(0.1..70.0))
+                }
+                _ => {
+                    inputs[device as usize] = f64::from(30 + step);
+                    simulation.submit_input(NodeId(device), &[inputs[device as usize]]).unwrap();
+                }
+            }
+        }
+        simulation.run_for(71.0);
+        println!("replay with NEXMOOR_TEST_SEEDS={seed}..{}", seed + 1);
+        wait_for_value(&mut simulation, version, inputs.iter().sum::<f64>() / f64::from(device_count), 90.0);
+        list_binding_rounds(&simulation);
+        // Each device's inputs ascend, so a read must have at least every value that was acknowledged before it.
+        let history = simulation.get_history();
+        for (first, second) in
+            history.iter().flat_map(|first| history.iter().map(move |second| (first, second)))
+        {
+            if let (HistoryEvent::Input(input), HistoryEvent::ReplicaRead(read)) = (first, second)
+                && input.node == read.node
+                && input.ack_s.is_some_and(|ack_s| ack_s < read.time_s)
+            {
+                assert!(read.input.as_ref() >= Some(&input.input), "{read:?} lacks {input:?}");
+            }
+        }
+    }
 }

@@ -93,7 +93,13 @@ fn a_majority_of_added_devices_cannot_start_without_the_old_council() {
     assert_eq!(simulation.get_manifest_version(NodeId(5)), 3);
     simulation.submit_manifest(NodeId(0), 3).unwrap().unwrap();
     wait_for_value(&mut simulation, 3, 5.5, 150.0);
-    check_settled_values(&simulation, 3, 5.5);
+    for answer in list_answers(&simulation).filter(|answer| get_version(answer) == 3) {
+        // An added device's input is only stored until a round reaches it.
+        let present = (3..10).filter(|index| !answer.absent.contains(&NodeId(*index)));
+        let inputs: Vec<f64> = [10, 1, 2].into_iter().chain(present).map(f64::from).collect();
+        let expected_value = inputs.iter().sum::<f64>() / inputs.len() as f64;
+        assert!((answer.value.as_ref().unwrap()[0] - expected_value).abs() < 1e-9, "{answer:?}");
+    }
     list_binding_rounds(&simulation);
 }
 
