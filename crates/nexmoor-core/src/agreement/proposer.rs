@@ -65,10 +65,12 @@ impl Proposer {
         }
     }
 
-    /// Returns the decision once the council has made it.
-    pub fn poll_decision(&mut self, runtime: &mut Runtime) -> Option<Certified<Ballot>> {
+    /// Returns the decision once the council has made it. A refused proposer is silent until it `has_turn`, since the
+    /// views of many at once would interrupt each other without end.
+    pub fn poll_decision(&mut self, runtime: &mut Runtime, has_turn: bool) -> Option<Certified<Ballot>> {
         let (configuration, justification) = (runtime.get_configuration(), self.candidate.as_ref()?);
         self.refusals.retain(|_, view| *view >= self.min_view);
+        (has_turn || self.refusals.is_empty()).then_some(())?;
         let mut has_timed_out = |topic| {
             runtime
                 .transport
@@ -86,7 +88,13 @@ impl Proposer {
         {
             let delay = runtime.environment.timing.get_local_timeout() * (1 << self.backoff.1.min(2));
             self.backoff = (runtime.environment.now + delay, self.backoff.1 + 1);
-            self.min_view = (*view).min(self.min_view.saturating_add(MAX_VIEW_STEP / 2)).saturating_add(1);
+            // A view that more members report than may be corrupt has been reached.
+            let mut views = alloc::vec::Vec::from_iter(self.refusals.values().copied());
+            views.sort_unstable();
+            let reached = views.into_iter().nth_back(configuration.council.get_fault_tolerance());
+            self.min_view = (*view)
+                .min(reached.unwrap_or(self.min_view).saturating_add(MAX_VIEW_STEP / 2))
+                .saturating_add(1);
             self.refusals.clear();
             let factor = (1 << self.lost_view_count.min(MAX_DOUBLING_COUNT)) - 1;
             let max_delay = runtime.environment.timing.get_local_timeout() * factor;

@@ -2,7 +2,7 @@
 //!
 //! Whichever replica is asked leads, and several may lead at once. No safety property rests on this module.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -31,17 +31,21 @@ pub(crate) struct Leader {
     has_conflict: bool,
     /// The devices that wait for a receipt, each with whether it has brought a new input.
     clients: BTreeMap<NodeId, bool>,
-    /// Those of the outstanding write.
-    batch: BTreeMap<NodeId, bool>,
+    /// Those of the outstanding write, each also with its entry.
+    batch: BTreeMap<NodeId, (bool, Entry)>,
     next_batch: Instant,
     /// For each replica, the devices whose entries it has been sent on request, and when they will have arrived.
-    repairs: BTreeMap<NodeId, (alloc::collections::BTreeSet<NodeId>, Instant)>,
+    repairs: BTreeMap<NodeId, (BTreeSet<NodeId>, Instant)>,
     /// The round and the time of the latest receipt of each device.
     receipts: BTreeMap<NodeId, (crate::Round, Instant)>,
     /// The outstanding read, with whether the term was established when it was computed.
     read: Option<(Summary, bool)>,
     /// The topics of the requests on the whole table that were outstanding in the previous pass.
     table_topics: Vec<Topic>,
+    /// The table that they name. It takes only the entries that this leader sends.
+    pinned: Option<Table>,
+    /// Each replica and device for which a newer entry has changed `pinned`. One such entry covers the replica's pin.
+    conflicts: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl Leader {
@@ -57,6 +61,8 @@ impl Leader {
             receipts: BTreeMap::new(),
             read: None,
             table_topics: Vec::new(),
+            pinned: None,
+            conflicts: BTreeSet::new(),
         }
     }
 
@@ -113,15 +119,31 @@ impl Leader {
         true
     }
 
-    /// Takes the newer entries that another replica has returned.
-    pub fn handle_newer_records(&mut self, runtime: &Runtime, records: &[Arc<Signed<Record>>]) {
+    /// Returns whether a request on the whole table is outstanding, for which new records wait.
+    fn is_table_held(&self, runtime: &mut Runtime) -> bool {
+        self.table_topics.iter().any(|topic| {
+            let slot = runtime.transport.get_slot(*topic);
+            slot.is_some_and(|slot| !slot.is_finished() && slot.get_timeout_count() < HOLD_TIMEOUT_COUNT)
+        })
+    }
+
+    /// Takes the newer entries that `replica` has returned.
+    pub fn handle_newer_records(
+        &mut self,
+        runtime: &mut Runtime,
+        replica: NodeId,
+        records: &[Arc<Signed<Record>>],
+    ) {
+        let is_holding = self.is_table_held(runtime);
         for (signed, entry) in records
             .iter()
             .filter_map(|signed| Some((signed, verify_record(&runtime.environment, self.region, signed)?)))
         {
-            if runtime.get_member_state().table.is_extended_by(signed.content.node, &entry) {
-                self.incoming.merge_entry(signed.content.node, &entry);
-                self.has_conflict = true;
+            let node = signed.content.node;
+            if self.pinned.as_ref().unwrap_or(&runtime.get_member_state().table).is_extended_by(node, &entry)
+            {
+                self.incoming.merge_entry(node, &entry);
+                self.has_conflict |= self.conflicts.insert((replica, node)) || !is_holding;
             }
         }
     }
@@ -134,7 +156,7 @@ impl Leader {
         nodes: &[NodeId],
         hashes: &[[u8; 4]],
     ) {
-        let table = &runtime.get_member_state().table;
+        let table = self.pinned.as_ref().unwrap_or(&runtime.get_member_state().table);
         let is_different =
             |(node, hash): &(&NodeId, &[u8; 4])| hash_entry(table, header.statement, **node) != **hash;
         let different: Vec<NodeId> =
@@ -168,9 +190,12 @@ impl Leader {
         });
         let entries = runtime.get_member_state().table.select_entries(&Table::default(), &nodes);
         let threshold = Threshold::for_computing_quorum(&term.committee);
-        sign_entries(runtime, self.region, &entries, &nodes, false)
-            .iter()
-            .for_each(|item| runtime.send_to_signers(&threshold, item));
+        let items = sign_entries(runtime, self.region, &entries, &nodes, false);
+        if let Some(pinned) = &mut self.pinned {
+            nodes.iter().for_each(|node| pinned.merge_entry(*node, entries.get_entry(*node)));
+            items.iter().for_each(|item| runtime.send_reply(runtime.environment.node, item));
+        }
+        items.iter().for_each(|item| runtime.send_to_signers(&threshold, item));
     }
 
     fn start_batch(&mut self, runtime: &mut Runtime) {
@@ -180,13 +205,21 @@ impl Leader {
             self.incoming.get_entry(*node).get_latest_record().is_none()
                 && is_complete(&runtime.environment.mesh, table, *node, unestablished)
         };
-        self.batch = self.clients.extract_if(.., is_ready).take(7 * CHUNK_SIZE).collect();
+        let ready = self.clients.extract_if(.., is_ready).take(7 * CHUNK_SIZE);
+        self.batch = ready.map(|(node, is_new)| (node, (is_new, table.get_entry(node).clone()))).collect();
         if !self.batch.is_empty() {
             self.next_batch = runtime.environment.now + runtime.environment.timing.get_batch_interval();
         }
     }
 
     fn advance_write(&mut self, runtime: &mut Runtime, term: &Term) {
+        // An entry that has changed waits for the next batch, so that it cannot hold up the others again.
+        let table = &runtime.get_member_state().table;
+        for (node, (is_new, _)) in
+            self.batch.extract_if(.., |node, (_, entry)| table.get_entry(*node) != entry)
+        {
+            *self.clients.entry(node).or_default() |= is_new;
+        }
         let (region, round, nodes) =
             (self.region, runtime.get_next_round(), Vec::from_iter(self.batch.keys().copied()));
         if nodes.is_empty() {
@@ -194,7 +227,7 @@ impl Leader {
         }
         let receipt = build_receipt(&runtime.get_member_state().table, round, &nodes);
         let build_request = || {
-            let has_new_input = self.batch.values().any(|is_new| *is_new);
+            let has_new_input = self.batch.values().any(|(is_new, _)| *is_new);
             let request =
                 TableRequest::Write { round, nodes: nodes.iter().copied().collect(), has_new_input };
             (RequestBody::Table(region, request), Vec::new())
@@ -211,11 +244,17 @@ impl Leader {
         }
     }
 
+    fn pin_table(&mut self, runtime: &Runtime) -> &Table {
+        let (table, nodes) =
+            (&runtime.get_member_state().table, runtime.environment.mesh.get_zone_nodes(self.region));
+        self.pinned.get_or_insert_with(|| table.select_entries(&Table::default(), nodes))
+    }
+
     /// Has every earlier term certify that the table holds all its inputs, and then the current term that it holds the table.
     fn advance_handover(&mut self, runtime: &mut Runtime, terms: &[Term]) {
         let (mesh, region) = (runtime.environment.mesh.clone(), self.region);
         let Some(first_round) = get_unestablished_round(runtime, region) else { return };
-        let table = runtime.get_member_state().table.compute_digest(mesh.get_zone_nodes(region));
+        let table = self.pin_table(runtime).compute_digest(mesh.get_zone_nodes(region));
         let mut poll_term = |runtime: &mut Runtime, term: &Term, earlier: Vec<_>| {
             let handover = Handover { region, first_round, signing_term: term.get_id(), table };
             let (topic, request) =
@@ -248,26 +287,17 @@ impl Leader {
         term: &Term,
         collection: &Collection,
     ) -> Option<Certified<Summary>> {
-        let (environment, table, region) =
-            (&runtime.environment, &runtime.get_member_state().table, self.region);
-        let (digest, unestablished) = (
-            table.compute_digest(environment.mesh.get_zone_nodes(region)),
-            get_unestablished_round(runtime, region),
-        );
-        let (read_s, max_age) =
-            (environment.get_mesh_time().as_secs(), environment.timing.get_round_timeout());
-        self.read.take_if(|(summary, was_established)| {
-            summary.table != digest
-                || *was_established != unestablished.is_none()
-                || summary.read_s.abs_diff(read_s) > max_age.as_secs()
-        });
-        let compute = || {
-            (
-                compute_summary(environment, (region, table), unestablished, collection, read_s),
-                unestablished.is_none(),
-            )
+        let (environment, region, previous) = (&runtime.environment, self.region, self.read.take());
+        let (table, unestablished) = (self.pin_table(runtime), get_unestablished_round(runtime, region));
+        let digest = table.compute_digest(environment.mesh.get_zone_nodes(region));
+        let compute =
+            |read_s| compute_summary(environment, (region, table), unestablished, collection, read_s);
+        let summary = match previous {
+            Some((summary, _)) if summary.table == digest => summary,
+            Some((summary, _)) => compute(summary.read_s),
+            None => compute(environment.get_mesh_time().as_secs()),
         };
-        let (summary, _) = self.read.get_or_insert_with(compute);
+        let (summary, _) = self.read.insert((summary, unestablished.is_none()));
         self.table_topics.push(Topic::Read(region));
         runtime.poll_certificate(
             Topic::Read(region),
@@ -299,26 +329,29 @@ impl Leader {
     ) -> Option<Certified<Summary>> {
         let configuration = runtime.get_configuration();
         let terms = configuration.get_terms(&runtime.environment.mesh, self.region);
-        let mut is_outstanding = |topic| {
-            runtime
-                .transport
-                .get_slot(topic)
-                .is_some_and(|slot| !slot.is_finished() && slot.get_timeout_count() < HOLD_TIMEOUT_COUNT)
-        };
+        let is_holding = self.is_table_held(runtime);
         let topics = core::mem::take(&mut self.table_topics);
-        let is_holding = topics.iter().any(|topic| is_outstanding(*topic));
         // A certificate that has just been completed must be taken before the table changes.
         let is_completing = !topics.is_empty()
             && topics.iter().all(|topic| {
                 runtime.transport.get_slot(*topic).is_some_and(|slot| slot.get_certificate().is_some())
             });
-        self.read.take_if(|(summary, _)| Some(&summary.collection) != collection);
+        let (is_established, environment) = (self.is_established(runtime), &runtime.environment);
+        self.read.take_if(|(summary, was_established)| {
+            let age_s = summary.read_s.abs_diff(environment.get_mesh_time().as_secs());
+            Some(&summary.collection) != collection
+                || *was_established != is_established
+                || age_s > environment.timing.get_round_timeout().as_secs()
+        });
+        let is_new_read = collection.is_some() && self.read.is_none();
+        if is_new_read || topics.is_empty() {
+            (self.pinned, self.conflicts) = Default::default();
+        }
         self.advance_write(runtime, &terms[0]);
         let is_batch_due = self.batch.is_empty()
             && !self.clients.is_empty()
             && runtime.environment.poll_deadline(self.next_batch);
-        let is_forced = (collection.is_some() && self.read.is_none())
-            || (!is_completing && core::mem::take(&mut self.has_conflict));
+        let is_forced = is_new_read || (!is_completing && core::mem::take(&mut self.has_conflict));
         if is_forced
             || (!is_holding
                 && !is_completing

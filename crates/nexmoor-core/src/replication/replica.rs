@@ -2,6 +2,9 @@
 //!
 //! The entries that a leader sends are staged apart from those of other leaders, and join the table only together with
 //! a vote. So a corrupt member cannot keep the replicas from agreeing by sending each a different record.
+//!
+//! A read or a handover has to contain only what the replica held when it was first asked. It is judged against that
+//! pinned table, so a device that keeps writing through other leaders cannot keep the replicas from agreeing either.
 
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::sync::Arc;
@@ -102,10 +105,51 @@ struct Snapshot {
     time: Instant,
 }
 
+/// What a request names.
+#[derive(Clone, Copy)]
+enum Scope<'a> {
+    Write(&'a [NodeId]),
+    /// The whole table. The hash covers everything in the request but the table.
+    Read(Digest),
+    /// The whole table, for the term that begins with this round.
+    Handover(Round),
+}
+
+/// The table when one leader's latest read or handover began, with all that this leader has sent.
+#[derive(Default)]
+struct Pin {
+    table: Table,
+    /// That read, and the arrival of its first request.
+    read: (Digest, Instant),
+    handover: Round,
+}
+
+impl Pin {
+    /// Returns the table that a request for `scope` has to contain. The first one of a read or handover pins `current`.
+    fn select_table<'a>(
+        &'a mut self,
+        scope: Scope<'_>,
+        arrival: Instant,
+        current: &'a Table,
+        nodes: &[NodeId],
+    ) -> &'a Table {
+        match scope {
+            Scope::Read(id) if id == self.read.0 => return &self.table,
+            Scope::Handover(round) if round == self.handover => return &self.table,
+            Scope::Read(id) if arrival >= self.read.1 => self.read = (id, arrival),
+            Scope::Handover(round) => self.handover = round,
+            Scope::Read(_) | Scope::Write(_) => return current,
+        }
+        self.table = current.select_entries(&Table::default(), nodes);
+        &self.table
+    }
+}
+
 /// What one leader has sent.
 #[derive(Default)]
 struct Staging {
     entries: Table,
+    pin: Pin,
     last_arrival: Instant,
     /// The arrival of its latest request of each kind: for some entries, and for all.
     last_requests: [Instant; 2],
@@ -116,15 +160,13 @@ struct Staging {
 pub(crate) struct Replica {
     region: ZoneId,
     leaders: BTreeMap<NodeId, Staging>,
-    /// The leader whose request needs the whole table to stay as it is, and until when the others wait for it.
-    reservation: Option<(NodeId, Instant)>,
     /// When this replica last signed for a new input.
     last_input_time: Instant,
 }
 
 impl Replica {
     pub fn new(region: ZoneId, now: Instant) -> Self {
-        Self { region, leaders: BTreeMap::new(), reservation: None, last_input_time: now }
+        Self { region, leaders: BTreeMap::new(), last_input_time: now }
     }
 
     /// Returns when `leader` last asked for a vote.
@@ -176,7 +218,7 @@ impl Replica {
             sent.merge_entry(signed.content.node, &entry);
             staging.entries.merge_entry(signed.content.node, &entry);
         }
-        let table = &runtime.get_member_state().table;
+        let table = runtime.get_member_state().table.select_entries(&staging.entries, nodes);
         let newer: Vec<NodeId> =
             nodes.iter().copied().filter(|node| sent.is_extended_by(*node, table.get_entry(*node))).collect();
         let entries = table.select_entries(&sent, &newer);
@@ -185,39 +227,31 @@ impl Replica {
             .for_each(|item| runtime.send_reply(leader, item));
     }
 
-    /// Votes if the entries of `nodes` give the statement that the leader expects, and otherwise shows it an inventory.
+    /// Votes if the entries of `scope` give the statement that the leader expects, and otherwise shows it an inventory.
     /// Returns those entries after a vote.
     fn vote_on_entries(
         &mut self,
         runtime: &mut Runtime,
         header: &mut RequestHeader,
-        nodes: Option<&[NodeId]>,
+        scope: Scope<'_>,
         compute_statement: impl FnOnce(&Runtime, &Table) -> Option<Digest>,
     ) -> Option<Table> {
         let (mesh, timing) = (runtime.environment.mesh.clone(), runtime.environment.timing);
-        self.reservation.take_if(|(_, end)| *end <= runtime.environment.now);
-        if let Some((_, end)) = self.reservation.filter(|(leader, _)| *leader != header.author) {
-            runtime.environment.poll_deadline(end);
-            return None;
-        }
-        let (kind, delay) = (
-            usize::from(nodes.is_none()),
-            if header.is_repetition || nodes.is_none() {
-                timing.get_timeout(0) / 2
-            } else {
-                timing.get_local_timeout()
-            },
-        );
-        if nodes.is_none() {
-            self.reservation.get_or_insert((header.author, header.arrival + timing.get_local_timeout() / 2));
-        }
-        let (nodes, staging) = (
-            nodes.unwrap_or(mesh.get_zone_nodes(self.region)),
-            self.leaders.entry(header.author).or_default(),
-        );
+        let (staging, table) =
+            (self.leaders.entry(header.author).or_default(), &runtime.get_member_state().table);
+        let (kind, nodes) =
+            if let Scope::Write(nodes) = scope { (0, nodes) } else { (1, mesh.get_zone_nodes(self.region)) };
+        let delay = if header.is_repetition || kind == 1 {
+            timing.get_timeout(0) / 2
+        } else {
+            timing.get_local_timeout()
+        };
         staging.last_requests[kind] = staging.last_requests[kind].max(header.arrival);
         header.is_reported |= header.arrival < staging.last_requests[kind];
-        let entries = runtime.get_member_state().table.select_entries(&staging.entries, nodes);
+        let entries = staging
+            .pin
+            .select_table(scope, header.arrival, table, nodes)
+            .select_entries(&staging.entries, nodes);
         let Some(statement) =
             compute_statement(runtime, &entries).filter(|statement| *statement == header.statement)
         else {
@@ -239,6 +273,7 @@ impl Replica {
         let staged = staging.entries.take_entries(|node| nodes.contains(&node));
         for node in staged.list_nodes() {
             runtime.store.modify_state().member.table.merge_entry(node, staged.get_entry(node));
+            staging.pin.table.merge_entry(node, staged.get_entry(node));
         }
         runtime.send_durable_vote(header.author, statement);
         Some(entries)
@@ -273,7 +308,7 @@ impl Replica {
             let are_complete = nodes.iter().all(|node| is_complete(&mesh, entries, *node, unestablished));
             are_complete.then(|| build_receipt(entries, round, nodes).get_digest(&mesh))
         };
-        self.vote_on_entries(runtime, header, Some(nodes), compute_statement)
+        self.vote_on_entries(runtime, header, Scope::Write(nodes), compute_statement)
             .map_or(Verdict::Deferred, |_| Verdict::Done)
     }
 
@@ -314,12 +349,13 @@ impl Replica {
                     .get_digest(&mesh),
             )
         };
-        let Some(entries) = self.vote_on_entries(runtime, header, None, compute_statement) else {
+        let id = Digest::compute("read", &(collection, read_s, get_unestablished_round(runtime, region)));
+        let Some(entries) = self.vote_on_entries(runtime, header, Scope::Read(id), compute_statement) else {
             return Verdict::Deferred;
         };
-        let (digest, snapshots) = (
+        let (digest, Staging { snapshots, pin, .. }) = (
             entries.compute_digest(mesh.get_zone_nodes(region)),
-            &mut self.leaders.entry(header.author).or_default().snapshots,
+            self.leaders.entry(header.author).or_default(),
         );
         if snapshots.iter().all(|snapshot| (snapshot.digest, snapshot.round) != (digest, collection.round)) {
             snapshots.truncate(SNAPSHOTS_PER_LEADER - 1);
@@ -328,7 +364,7 @@ impl Replica {
                 digest,
                 table: Arc::new(entries),
                 round: collection.round,
-                time: header.arrival,
+                time: header.arrival.min(pin.read.1),
             });
         }
         Verdict::Done
@@ -367,7 +403,7 @@ impl Replica {
             (is_covered && (!is_current || terms[1..].iter().all(is_handed_over_by)))
                 .then(|| handover.get_digest(&mesh))
         };
-        self.vote_on_entries(runtime, header, None, compute_statement)
+        self.vote_on_entries(runtime, header, Scope::Handover(handover.first_round), compute_statement)
             .map_or(Verdict::Deferred, |_| Verdict::Done)
     }
 

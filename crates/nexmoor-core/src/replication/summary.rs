@@ -84,6 +84,10 @@ pub(crate) fn compute_summary(
 ) -> Summary {
     let (mesh, nodes) = (&*environment.mesh, environment.mesh.get_zone_nodes(region));
     let [mut suspended, mut excluded, mut missing, mut absent, mut abstaining] = [const { Vec::new() }; 5];
+    let is_incomplete = |node: &NodeId| {
+        let passed_over = collection.incomplete.as_ref().filter(|(_, nodes)| nodes.contains(*node));
+        !is_complete(mesh, table, *node, unestablished.max(passed_over.map(|(round, _)| *round)))
+    };
     for node in nodes.iter().copied() {
         let entry = table.get_entry(node);
         let is_present = is_present(entry, collection);
@@ -91,9 +95,7 @@ pub(crate) fn compute_summary(
             suspended.push(node);
         } else if is_excluded(mesh, table, collection, region, node) {
             excluded.push(node);
-        } else if !is_complete(mesh, table, node, unestablished)
-            || (!is_present && mesh.get_policy().input_replicas == 0)
-        {
+        } else if is_incomplete(&node) || (!is_present && mesh.get_policy().input_replicas == 0) {
             missing.push(node);
         } else if !is_present {
             absent.push(node);
@@ -127,6 +129,7 @@ pub(crate) fn compute_summary(
         table: table.compute_digest(nodes),
         read_s,
         missing: missing.into_iter().collect(),
+        incomplete: nodes.iter().copied().filter(is_incomplete).collect(),
         abstaining: abstaining.into_iter().collect(),
         surveys: (0..environment.stages.len()).map(compute_survey).collect(),
         membership: Membership {

@@ -125,6 +125,9 @@ pub struct Proposal {
     pub roll_call_round: Round,
     /// The cycles that have had a binding round, this one included.
     pub used_cycles: UsedCycles,
+    /// The latest round with a basis, if it passed over devices whose entries may lack an acknowledged input, and those
+    /// devices. No handover follows, so only a record for that round or a later one completes such an entry.
+    pub incomplete: Option<(Round, NodeSet)>,
     /// The values that the round uses.
     pub operator_values: OperatorValues,
 }

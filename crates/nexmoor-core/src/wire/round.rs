@@ -23,6 +23,8 @@ pub struct Collection {
     pub nonce: Option<Nonce>,
     /// The devices that the operator has suspended.
     pub suspended: NodeSet,
+    /// [`Proposal::incomplete`](super::Proposal::incomplete) of the previous decision.
+    pub incomplete: Option<(Round, NodeSet)>,
 }
 
 /// How the devices of a zone take part in a round. The first three sets are disjoint.
@@ -63,6 +65,8 @@ pub struct Summary {
     pub membership: Membership,
     /// The devices whose inputs could be read neither from them nor from their replicas.
     pub missing: NodeSet,
+    /// The devices whose entries may lack an acknowledged input. Each is missing, suspended or excluded.
+    pub incomplete: NodeSet,
     /// The devices with [`Presence::is_abstaining`](super::Presence::is_abstaining).
     pub abstaining: NodeSet,
     /// The pre-aggregations over the region.

@@ -26,6 +26,8 @@ struct Request {
     last_request: Instant,
     is_reading: bool,
     summary: Option<Certified<Summary>>,
+    /// Whether the term had taken over all inputs when `summary` was read.
+    was_established: bool,
 }
 
 pub(super) struct Collector {
@@ -118,6 +120,7 @@ impl Collector {
                 last_request: now,
                 is_reading: false,
                 summary: None,
+                was_established: false,
             }
         });
         let first = runtime
@@ -218,9 +221,8 @@ impl Collector {
                 .iter()
                 .chain(summary.membership.absent.iter())
                 .any(|node| !request.awaited.contains(&node));
-            let has_taken_over = !summary.missing.is_empty()
-                && runtime.environment.mesh.get_policy().input_replicas > 0
-                && leader.is_established(runtime);
+            let has_taken_over =
+                !summary.incomplete.is_empty() && !request.was_established && leader.is_established(runtime);
             if has_taken_over || (has_returned && leader.has_changed(runtime, summary.table)) {
                 (request.summary, request.is_reading) = (None, false);
             }
@@ -239,6 +241,7 @@ impl Collector {
         let summary = leader.advance_requests(runtime, collection, is_idle || is_open);
         if let Some(summary) = summary {
             runtime.send_item(Audience::Each, &request.requesters, &Item::Summary(summary.to_certificate()));
+            request.was_established = leader.is_established(runtime);
             (self.silent, request.summary) = (request.awaited.clone(), Some(summary));
             runtime.environment.request_pass();
         }

@@ -209,7 +209,7 @@ impl RegionRole {
         match request {
             _ if !terms.any(|term| term.committee.contains(header.author)) => return Verdict::Deferred,
             TableRequest::Entries { records, is_reply: true, .. } => {
-                self.leader.handle_newer_records(runtime, records)
+                self.leader.handle_newer_records(runtime, header.author, records)
             }
             TableRequest::Entries { nodes, records, .. } => {
                 self.replica.handle_entries(runtime, header.author, &list_nodes(nodes), records)

@@ -181,6 +181,7 @@ impl RoundReplay {
     fn is_basis_reproduced(&self) -> bool {
         let (header, regions) = (self.get_header(), self.recomputed.regions.iter());
         let collection = Collection {
+            incomplete: None,
             round: header.round,
             binding_cycle: header.binding_cycle,
             roll_call_round: self.get_proposal().roll_call_round,

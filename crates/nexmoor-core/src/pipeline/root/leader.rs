@@ -172,6 +172,7 @@ impl RootLeader {
             roll_call_round,
             nonce,
             suspended: successor.operator_values.suspension.1,
+            incomplete: successor.incomplete,
         })
     }
 
@@ -363,6 +364,7 @@ impl RootLeader {
         self.update_round(runtime);
         let (configuration, timing) = (runtime.get_configuration(), runtime.environment.timing);
         let proposers = configuration.list_proposers();
+        let mut may_propose = false;
         if let Some(rank) = runtime.find_rank(&proposers) {
             let collection = self.poll_collection(runtime, computations);
             self.attempt.needed_since =
@@ -410,9 +412,10 @@ impl RootLeader {
                 && (has_turn(runtime, since, Duration::ZERO) || self.attempt.draft.is_some())
             {
                 self.advance_draft(runtime, member, computations, collection);
+                may_propose = true;
             }
         }
-        if let Some(decision) = self.attempt.proposer.poll_decision(runtime) {
+        if let Some(decision) = self.attempt.proposer.poll_decision(runtime, may_propose) {
             runtime.send_item(
                 Audience::Committee,
                 &[&configuration.council.members[..], &proposers].concat(),

@@ -87,6 +87,7 @@ impl RootMember {
             && self.summaries.iter().all(|(other, held)| (*other, held.region) != (prefix, *region))
             && membership.is_within(mesh)
             && missing.is_within(mesh)
+            && certificate.content.incomplete.is_within(mesh)
             && abstaining.is_within(mesh)
             && let Some(term) = configuration.find_term(mesh, *region, round)
             && let Some(summary) =
@@ -224,7 +225,9 @@ impl RootMember {
         let statement = conclusion.get_digest(&runtime.environment.mesh);
         if computation.find_phase(id).is_some_and(|(_, phase)| phase.query.iteration.is_none()) {
             runtime.send_vote(header.author, statement);
-        } else if self.reserve_conclusion(runtime, computation, id, statement) {
+        } else if computation.configuration.list_proposers().contains(&header.author)
+            && self.reserve_conclusion(runtime, computation, id, statement)
+        {
             runtime.send_durable_vote(header.author, statement);
         }
         Verdict::Done

@@ -132,6 +132,7 @@ pub(super) fn build_round(
         .map(|summary| (&summary.region, &summary.collection))
         .eq(mesh.get_regions().iter().map(|region| (region, collection)))
         && collection.round == successor.round
+        && collection.incomplete == successor.incomplete
         && collection.suspended == successor.operator_values.suspension.1
         && collection.roll_call_round
             == if needs_roll_call { collection.round } else { successor.roll_call_round }
@@ -176,7 +177,9 @@ pub(super) fn build_round(
         surveys: finish_surveys(environment, &header, summaries.iter().map(|summary| &***summary)),
         root_index,
     };
+    let incomplete = unite_sets(summaries, |summary| &summary.incomplete);
     let proposal = Proposal {
+        incomplete: (!incomplete.is_empty()).then_some((collection.round, incomplete)),
         basis: Some(basis.get_digest(mesh)),
         binding_cycle: collection.binding_cycle,
         basis_round: collection.round,

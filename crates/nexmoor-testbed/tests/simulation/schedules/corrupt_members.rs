@@ -2,8 +2,8 @@
 
 use std::sync::{Arc, OnceLock};
 
-use nexmoor_core::NodeId;
-use nexmoor_core::wire::{Item, Justification, RequestBody};
+use nexmoor_core::wire::{Item, Justification, Presence, Record, RequestBody};
+use nexmoor_core::{NodeId, Version};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::injector::Injector;
@@ -85,4 +85,30 @@ fn a_proposer_that_keeps_opening_views_does_not_stop_the_decision() {
     drop_items(&mut simulation, |_| false);
     injector.restore_filter(&mut simulation);
     assert_total_despite(&mut simulation, (&proposers[..6], 11.0), (1.0, 2.0 * SETTLE_S), open_view);
+}
+
+#[test]
+fn a_device_that_keeps_sending_each_replica_another_record_stops_neither_writes_nor_reads() {
+    let (mut simulation, members) = start_settled_mesh(&create_scenario());
+    let (honest, corrupt) = (&members[..6], members[6]);
+    let injector = Injector::install_filter(&mut simulation, corrupt);
+    let incarnation = simulation.get_status(corrupt).unwrap().incarnation;
+    simulation.take_history();
+    assert_total_despite(&mut simulation, (honest, 11.0), (0.2, SETTLE_S), |simulation, index| {
+        if index == 10 {
+            simulation.submit_input(members[1], &[5.0]).unwrap();
+        }
+        let presence =
+            Some(Presence { round: get_next_round(simulation, members[0]), ..Presence::default() });
+        let sign_record = |target: &NodeId| {
+            let version =
+                Version { incarnation: incarnation + ((index + 1) << 40), sequence: target.0.into() };
+            let record =
+                Record { node: corrupt, version, known_answer: None, input: None, presence, original: None };
+            (*target, Item::Record { record: injector.sign_value(simulation, record), needs_receipt: true })
+        };
+        let items: Vec<_> = honest.iter().map(sign_record).collect();
+        injector.send_items(simulation, items);
+    });
+    assert!(simulation.get_history().iter().any(super::is_acknowledgment));
 }

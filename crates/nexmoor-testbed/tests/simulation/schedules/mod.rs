@@ -65,13 +65,15 @@ fn drop_items(simulation: &mut Simulation, predicate: impl Fn(&Item) -> bool + S
     }
 }
 
+fn is_acknowledgment(event: &HistoryEvent) -> bool {
+    matches!(event, HistoryEvent::Input(input) if input.ack_s.is_some())
+}
+
 /// Submits `value` at `node`, and runs until it is acknowledged.
 #[track_caller]
 fn acknowledge_input(simulation: &mut Simulation, node: NodeId, value: f64) {
     let start_index = simulation.get_history().len();
     simulation.submit_input(node, &[value]).unwrap();
-    let is_acknowledgment =
-        |event: &HistoryEvent| matches!(event, HistoryEvent::Input(input) if input.ack_s.is_some());
     assert!(
         simulation
             .wait_until(SETTLE_S, |mesh| mesh.get_history()[start_index..].iter().any(is_acknowledgment))
