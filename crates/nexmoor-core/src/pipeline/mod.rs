@@ -14,6 +14,6 @@ mod root;
 pub(crate) use self::computation::Computations;
 pub(crate) use self::device::{Freshness, Labels, Outcomes};
 pub(crate) use self::hosting::Hosting;
-pub(crate) use self::region::{CommitStore, RegionRole};
+pub(crate) use self::region::{CommitStore, RegionRole, find_collection};
 pub use self::replay::{DeviceResult, ReplayError, RoundReplay};
 pub(crate) use self::root::{RootLeader, RootMember};

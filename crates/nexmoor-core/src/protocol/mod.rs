@@ -115,6 +115,9 @@ impl Protocol {
 
     /// Queues an item. A request's signature is verified here, once.
     fn accept_arrival(&mut self, arrival: Arrival) {
+        if self.roles.redirect_collection(&mut self.runtime, &arrival) {
+            return;
+        }
         if self.runtime.store.get_state().has_left_manifest() {
             return;
         }

@@ -152,6 +152,15 @@ impl Roles {
         }
     }
 
+    /// Returns whether `arrival` asks for a collection, and has been passed to an earlier replica.
+    pub fn redirect_collection(&mut self, runtime: &mut Runtime, arrival: &Arrival) -> bool {
+        crate::pipeline::find_collection(&arrival.item).is_some()
+            && self.regions.len() == 1
+            && self.regions.values_mut().all(|role| {
+                role.has_active_leader(runtime) && role.redirect_item(runtime, arrival, arrival.source)
+            })
+    }
+
     pub fn handle_item(&mut self, runtime: &mut Runtime, arrival: &Arrival) -> Verdict {
         self.follow_configuration(runtime);
         let (mesh, computations) = (runtime.environment.mesh.clone(), &mut self.computations);

@@ -7,13 +7,13 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::replica::{
-    CHUNK_SIZE, build_receipt, get_unestablished_round, hash_entry, sign_entries, verify_record,
+    CHUNK_SIZE, Purpose, build_receipt, get_unestablished_round, hash_entry, sign_entries, verify_record,
 };
 use super::summary::{compute_summary, is_complete};
 use super::{Entry, Table};
 use crate::crypto::Digest;
 use crate::manifest::Term;
-use crate::runtime::{RequestHeader, Runtime};
+use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::{Audience, Topic};
 use crate::wire::{
     Certified, Collection, Handover, Item, Record, RequestBody, Signed, Summary, TableRequest, Threshold,
@@ -34,8 +34,9 @@ pub(crate) struct Leader {
     /// Those of the outstanding write, each also with its entry.
     batch: BTreeMap<NodeId, (bool, Entry)>,
     next_batch: Instant,
-    /// For each replica, the devices whose entries it has been sent on request, and when they will have arrived.
-    repairs: BTreeMap<NodeId, (BTreeSet<NodeId>, Instant)>,
+    /// For each replica, the devices whose entries it has been sent, and when they will have arrived.
+    transfers: BTreeMap<NodeId, Vec<(Vec<NodeId>, Instant)>>,
+    next_repair: Instant,
     /// The round and the time of the latest receipt of each device.
     receipts: BTreeMap<NodeId, (crate::Round, Instant)>,
     /// The outstanding read, with whether the term was established when it was computed.
@@ -57,7 +58,8 @@ impl Leader {
             clients: BTreeMap::new(),
             batch: BTreeMap::new(),
             next_batch: Instant(0),
-            repairs: BTreeMap::new(),
+            transfers: BTreeMap::new(),
+            next_repair: Instant(0),
             receipts: BTreeMap::new(),
             read: None,
             table_topics: Vec::new(),
@@ -148,32 +150,50 @@ impl Leader {
         }
     }
 
-    /// Sends a replica the entries in which its inventory differs.
+    /// Sends a replica the entries in which its inventory differs. Replicas tend to differ alike, so large repairs take
+    /// turns, and the first brings in the entries that are newer.
     pub fn handle_inventory(
         &mut self,
         runtime: &mut Runtime,
         header: &RequestHeader,
         nodes: &[NodeId],
         hashes: &[[u8; 4]],
-    ) {
-        let table = self.pinned.as_ref().unwrap_or(&runtime.get_member_state().table);
+    ) -> Verdict {
+        if !runtime.environment.poll_deadline(self.next_repair) {
+            return Verdict::Deferred;
+        }
+        let table = &runtime.get_member_state().table;
         let is_different =
             |(node, hash): &(&NodeId, &[u8; 4])| hash_entry(table, header.statement, **node) != **hash;
         let different: Vec<NodeId> =
             nodes.iter().zip(hashes).filter(is_different).map(|(node, _)| *node).collect();
-        // The entries that an earlier inventory asked for may still be on their way.
-        let (now, timing) = (runtime.environment.now, runtime.environment.timing);
-        let (sent, end) = self.repairs.entry(header.author).or_default();
-        sent.retain(|_| now < *end);
-        let is_equal = different.is_empty();
-        let different: Vec<NodeId> = different.into_iter().filter(|node| sent.insert(*node)).collect();
-        if !different.is_empty() {
-            *end = now + timing.get_timeout(sent.len() as u32 / 2);
-        }
-        let entries = table.select_entries(&Table::default(), &different);
-        let mut items = sign_entries(runtime, self.region, &entries, &different, false);
-        items.extend(self.find_handover(runtime).filter(|_| is_equal));
+        let unsent = self.record_transfer(runtime, header.author, &different);
+        let entries = table.select_entries(&Table::default(), &unsent);
+        let mut items = sign_entries(runtime, self.region, &entries, &unsent, Purpose::Repair);
+        items.extend(self.find_handover(runtime).filter(|_| different.is_empty()));
         items.iter().for_each(|item| runtime.send_reply(header.author, item));
+        let timing = runtime.environment.timing;
+        self.next_repair = runtime.environment.now
+            + timing.add_contention(timing.get_hop_time(2 * (unsent.len() / CHUNK_SIZE) as u32));
+        Verdict::Done
+    }
+
+    /// Notes that the entries of `nodes` are on their way to `member`, and returns those that were not already.
+    fn record_transfer(&mut self, runtime: &Runtime, member: NodeId, nodes: &[NodeId]) -> Vec<NodeId> {
+        let (now, transfers) = (runtime.environment.now, self.transfers.entry(member).or_default());
+        transfers.retain(|(_, end)| now < *end);
+        let unsent: Vec<NodeId> = nodes
+            .iter()
+            .copied()
+            .filter(|node| transfers.iter().all(|(sent, _)| !sent.contains(node)))
+            .collect();
+        let queued_count = transfers.iter().map(|(sent, _)| sent.len()).sum::<usize>() + unsent.len();
+        let timing = runtime.environment.timing;
+        transfers.push((
+            unsent.clone(),
+            now + timing.add_contention(timing.get_hop_time(queued_count as u32 / 2)),
+        ));
+        unsent
     }
 
     fn find_handover(&self, runtime: &Runtime) -> Option<Item> {
@@ -190,7 +210,10 @@ impl Leader {
         });
         let entries = runtime.get_member_state().table.select_entries(&Table::default(), &nodes);
         let threshold = Threshold::for_computing_quorum(&term.committee);
-        let items = sign_entries(runtime, self.region, &entries, &nodes, false);
+        for signer in runtime.transport.select_signers(&runtime.environment, &threshold, 0) {
+            self.record_transfer(runtime, signer, &nodes);
+        }
+        let items = sign_entries(runtime, self.region, &entries, &nodes, Purpose::Write);
         if let Some(pinned) = &mut self.pinned {
             nodes.iter().for_each(|node| pinned.merge_entry(*node, entries.get_entry(*node)));
             items.iter().for_each(|item| runtime.send_reply(runtime.environment.node, item));

@@ -68,17 +68,29 @@ pub(super) fn hash_entry(table: &Table, salt: Digest, node: NodeId) -> [u8; 4] {
     Digest::compute("inventory", &(salt, table.get_entry(node).compute_digest(node))).to_prefix()
 }
 
+/// Why entries are sent. Only a repair asks for the receiver's newer ones.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Purpose {
+    Write,
+    Repair,
+    Reply,
+}
+
 /// Returns the entries of `nodes` in `table` as messages.
 pub(super) fn sign_entries(
     runtime: &mut Runtime,
     region: ZoneId,
     table: &Table,
     nodes: &[NodeId],
-    is_reply: bool,
+    purpose: Purpose,
 ) -> Vec<Item> {
     let sign_chunk = |nodes: &[NodeId]| {
         let records = nodes.iter().flat_map(|node| table.get_entry(*node).list_records()).collect();
-        let request = TableRequest::Entries { nodes: nodes.iter().copied().collect(), records, is_reply };
+        let request = TableRequest::Entries {
+            nodes: nodes.iter().copied().filter(|_| purpose == Purpose::Repair).collect(),
+            records,
+            is_reply: purpose == Purpose::Reply,
+        };
         runtime.sign_request(Digest::default(), RequestBody::Table(region, request))
     };
     nodes.chunks(CHUNK_SIZE).map(sign_chunk).collect()
@@ -222,7 +234,7 @@ impl Replica {
         let newer: Vec<NodeId> =
             nodes.iter().copied().filter(|node| sent.is_extended_by(*node, table.get_entry(*node))).collect();
         let entries = table.select_entries(&sent, &newer);
-        sign_entries(runtime, self.region, &entries, &newer, true)
+        sign_entries(runtime, self.region, &entries, &newer, Purpose::Reply)
             .iter()
             .for_each(|item| runtime.send_reply(leader, item));
     }

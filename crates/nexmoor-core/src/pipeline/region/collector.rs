@@ -37,6 +37,8 @@ pub(super) struct Collector {
     silent: BTreeSet<NodeId>,
     /// The round, and the devices that it waits for.
     missing: (Round, NodeSet),
+    /// This device's position among the reachable replicas.
+    rank: u32,
     /// The recipients of the next notice, and its earliest time.
     notified: (BTreeSet<NodeId>, Instant),
 }
@@ -53,6 +55,7 @@ impl Collector {
             request: None,
             silent: BTreeSet::new(),
             missing: Default::default(),
+            rank: 0,
             notified: Default::default(),
         }
     }
@@ -190,8 +193,9 @@ impl Collector {
         }
         // A later replica stands in only while the root keeps asking it.
         let (now, timeout) = (runtime.environment.now, runtime.environment.timing.get_phase_timeout() * 2);
+        let is_demoted = core::mem::replace(&mut self.rank, rank) == 0;
         self.request.take_if(|request| {
-            rank > 0 && request.summary.is_none() && now >= request.last_request + timeout
+            rank > 0 && request.summary.is_none() && (is_demoted || now >= request.last_request + timeout)
         });
         let Some(request) = &mut self.request else {
             return drop(leader.advance_requests(runtime, None, is_idle));

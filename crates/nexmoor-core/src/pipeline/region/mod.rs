@@ -38,6 +38,12 @@ pub(crate) struct RegionRole {
     redirections: BTreeMap<(NodeId, bool), (u64, Instant)>,
 }
 
+/// Returns the collection that `item` asks a replica to lead.
+pub(crate) fn find_collection(item: &crate::wire::Item) -> Option<&crate::wire::Collection> {
+    let crate::wire::Item::Request(signed) = item else { return None };
+    if let RequestBody::Collect { collection, .. } = &signed.content.body { Some(collection) } else { None }
+}
+
 impl RegionRole {
     pub fn new(runtime: &Runtime, region: ZoneId) -> Self {
         Self {
@@ -68,6 +74,14 @@ impl RegionRole {
         members.find(|member| runtime.transport.is_reachable(&runtime.environment, *member))
     }
 
+    /// Returns whether the first reachable replica has recently asked this one for a vote.
+    pub fn has_active_leader(&self, runtime: &Runtime) -> bool {
+        let time = self.find_first_replica(runtime).and_then(|leader| self.replica.find_last_request(leader));
+        time.is_some_and(|time| {
+            runtime.environment.now < time + runtime.environment.timing.get_round_timeout()
+        })
+    }
+
     /// Passes an item of `node` to an earlier replica, unless that has been tried for a while. A device also turns away
     /// from a leader that is only congested, and a second leader would double the traffic.
     pub fn redirect_item(&mut self, runtime: &mut Runtime, arrival: &Arrival, node: NodeId) -> bool {
@@ -79,16 +93,16 @@ impl RegionRole {
         };
         let (key, digest) = (
             (node, matches!(arrival.item, crate::wire::Item::Record { .. })),
-            Digest::compute("redirection", &arrival.item).to_short(),
+            find_collection(&arrival.item).map_or_else(
+                || Digest::compute("redirection", &arrival.item).to_short(),
+                |collection| collection.round.0,
+            ),
         );
+        let is_active = self.has_active_leader(runtime);
         let first = self.redirections.entry(key).or_insert((digest, now));
         if first.0 != digest {
             *first = (digest, now);
         }
-        let is_active = self
-            .replica
-            .find_last_request(leader)
-            .is_some_and(|time| now < time + timing.get_round_timeout());
         let timeout = if is_active { timing.get_round_timeout() } else { timing.get_phase_timeout() };
         let is_redirected = now < first.1 + timeout && !self.collector.is_collecting(runtime);
         if is_redirected {
@@ -215,7 +229,7 @@ impl RegionRole {
                 self.replica.handle_entries(runtime, header.author, &list_nodes(nodes), records)
             }
             TableRequest::Inventory { nodes, hashes } => {
-                self.leader.handle_inventory(runtime, header, &list_nodes(nodes), hashes)
+                return self.leader.handle_inventory(runtime, header, &list_nodes(nodes), hashes);
             }
             TableRequest::Write { round, nodes, has_new_input } => {
                 return self.replica.handle_write(

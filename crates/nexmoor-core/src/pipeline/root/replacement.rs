@@ -49,6 +49,9 @@ impl Replacement {
             |item| Publication::new(Audience::Each, members, item),
         );
         if slot.is_finished() {
+            // A committee that answers is more often slow than abstaining.
+            let delay = runtime.environment.timing.get_round_timeout() * 3 * self.failed.is_empty().into();
+            (delay.is_zero() || runtime.environment.poll_deadline(*deadline + delay)).then_some(())?;
             return Some((
                 proposal.clone(),
                 RequestBody::Reconfigure { lost: lost.to_vec(), failed: self.failed.clone() },
