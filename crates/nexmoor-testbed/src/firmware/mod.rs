@@ -3,18 +3,22 @@
 //! The filter holds the device's signing key and sees only that device's outgoing messages. Nothing tells any
 //! other agent that the device is corrupt. To repair a device, replace the filter with [`SoundFirmware`].
 
+mod floods;
+mod forgeries;
+mod parts;
 mod signer;
 mod tree;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use nexmoor_core::agent::OutboundFilter;
 use nexmoor_core::crypto::{DeviceKeys, Digest};
 use nexmoor_core::wire::{Envelope, Item, Message};
-use nexmoor_core::{Instant, Mesh, NodeId};
+use nexmoor_core::{Instant, Mesh, NodeId, Round};
 use rand::Rng;
 
+use self::parts::{get_hosted_payload, get_own_iterate, get_own_vote, get_round};
 use self::signer::Signer;
 use self::tree::alter_reals;
 pub use self::tree::mutate_value;
@@ -38,6 +42,13 @@ pub struct Firmware {
     mode: FirmwareMode,
     signer: Signer,
     generator: Generator,
+    /// The latest round of any outgoing message.
+    round: Round,
+    /// The phases of `round` that have ended as far as its outgoing messages show, and whether it has iterated.
+    finished_phases: BTreeSet<Digest>,
+    has_iterated: bool,
+    /// The encoded route from a neighbor to a target.
+    routes: BTreeMap<[NodeId; 2], Vec<u8>>,
     stuck_value: Option<f64>,
     recorded_messages: BTreeMap<NodeId, VecDeque<(Instant, Message)>>,
 }
@@ -53,6 +64,10 @@ impl Firmware {
         Self {
             mode,
             generator: create_generator(seed, "firmware", node.0.into()),
+            round: mesh.get_base_round(),
+            finished_phases: BTreeSet::new(),
+            has_iterated: false,
+            routes: BTreeMap::new(),
             signer: Signer { mesh, node, key: keys.to_signing_key(), accomplices: Vec::new() },
             stuck_value: None,
             recorded_messages: BTreeMap::new(),
@@ -66,11 +81,31 @@ impl Firmware {
         }
     }
 
+    fn track_progress(&mut self, message: &mut Message) {
+        if let Some(round) = get_round(message).filter(|round| *round > self.round) {
+            (self.round, self.has_iterated) = (round, false);
+            self.finished_phases.clear();
+        }
+        self.has_iterated |= get_hosted_payload(message, self.signer.node).is_some();
+        let Message::Routed(Envelope { item, .. }) = message else { return };
+        self.finished_phases.extend(match item {
+            Item::Basis(basis, _) => Some(basis.header.inputs),
+            Item::Conclusion(conclusion, _) => Some(conclusion.content.phase),
+            _ => None,
+        });
+    }
+
+    fn alter_hosted_rows(&self, mut message: Message, alter: impl FnMut(f64) -> f64) -> Vec<Message> {
+        if let Some(payload) = get_hosted_payload(&mut message, self.signer.node) {
+            alter_reals(payload, alter);
+            self.signer.sign_message(&mut message);
+        }
+        vec![message]
+    }
+
     /// A vote holds only a signature, so altered reals show as a signature on another digest.
     fn alter_vote(signer: &Signer, message: &mut Message, alter: &mut dyn FnMut(f64) -> f64) {
-        if let Message::Routed(Envelope { item: Item::Vote(vote), .. }) = message
-            && vote.signer == signer.node
-        {
+        if let Some(vote) = get_own_vote(message, signer.node) {
             vote.signature = nexmoor_core::crypto::sign_digest(
                 &signer.key,
                 Digest::compute("altered statement", &(vote.statement, alter(1.0))),
@@ -124,7 +159,8 @@ impl Firmware {
 }
 
 impl OutboundFilter for Firmware {
-    fn filter_message(&mut self, now: Instant, neighbor: NodeId, message: Message) -> Vec<Message> {
+    fn filter_message(&mut self, now: Instant, neighbor: NodeId, mut message: Message) -> Vec<Message> {
+        self.track_progress(&mut message);
         let signer = &self.signer;
         match self.mode {
             FirmwareMode::Nan => Self::garble_message(signer, message, |_| f64::NAN),
@@ -152,7 +188,45 @@ impl OutboundFilter for Firmware {
                 Message::Routed(envelope) if !envelope.trail.is_empty() => Vec::new(),
                 _ => vec![message],
             },
-            _ => todo!("port this firmware mode"),
+            FirmwareMode::Sleeper { sweep_count }
+                if self.has_iterated || self.finished_phases.len() >= sweep_count =>
+            {
+                Self::garble_message(signer, message, |real| 2.0 * real)
+            }
+            FirmwareMode::Sleeper { .. } => vec![message],
+            FirmwareMode::NanHost => self.alter_hosted_rows(message, |_| f64::NAN),
+            FirmwareMode::OscillatingHost { relative_amplitude } => {
+                let is_high = get_own_iterate(&mut message, signer.node)
+                    .is_none_or(|iterate| iterate.version.sequence.is_multiple_of(2));
+                let offset = if is_high { relative_amplitude } else { -relative_amplitude };
+                self.alter_hosted_rows(message, |real| real * (1.0 + offset))
+            }
+            FirmwareMode::EquivocatingHost { relative_spread } => {
+                let route = if let Message::Routed(envelope) = &message { &envelope.route[..] } else { &[] };
+                let offset = relative_spread * derive_offset(&(neighbor, route));
+                self.alter_hosted_rows(message, |real| real * (1.0 + offset))
+            }
+            FirmwareMode::Collude { relative_bias } => self.forge_certificates(message, relative_bias),
+            FirmwareMode::FalseWitness => self.forge_votes(message),
+            FirmwareMode::FalseAccusation => vec![self.accuse_neighbors(message)],
+            FirmwareMode::FalseInput { relative_bias } => vec![self.falsify_input(message, relative_bias)],
+            FirmwareMode::TwoRecords { relative_bias } => {
+                self.sign_two_records(neighbor, message, relative_bias)
+            }
+            FirmwareMode::HugeRound => self.add_future_rounds(neighbor, message),
+            FirmwareMode::HugeVersion => vec![self.raise_versions(message)],
+            FirmwareMode::InterestFlood { message_count } => {
+                self.add_flood(neighbor, message, message_count, Self::create_interest)
+            }
+            FirmwareMode::ItemFlood { message_count } => {
+                self.add_flood(neighbor, message, message_count, Self::create_signed_item)
+            }
+            FirmwareMode::PubsubFlood { message_count } => {
+                self.add_flood(neighbor, message, message_count, Self::create_publication)
+            }
+            FirmwareMode::StartFlood => self.add_flood(neighbor, message, 1, Self::create_start_request),
+            FirmwareMode::Misroute => vec![self.falsify_route(neighbor, message)],
+            FirmwareMode::Mutate { probability } => self.add_mutant(message, probability),
         }
     }
 }

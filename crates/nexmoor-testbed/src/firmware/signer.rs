@@ -2,9 +2,15 @@
 
 use std::sync::Arc;
 
-use nexmoor_core::crypto::SigningKey;
-use nexmoor_core::wire::{Envelope, Item, Message, Signable, Signed};
+use nexmoor_core::crypto::{Digest, SigningKey, sign_digest};
+use nexmoor_core::wire::{
+    Certificate, Envelope, Item, Message, Request, RequestBody, Signable, Signed, Statement,
+};
 use nexmoor_core::{Mesh, NodeId};
+use serde::de::DeserializeOwned;
+
+use super::parts::list_own_records;
+use super::tree::alter_reals;
 
 pub(super) struct Signer {
     pub mesh: Arc<Mesh>,
@@ -14,22 +20,48 @@ pub(super) struct Signer {
 }
 
 impl Signer {
-    fn renew_signature<T: Signable + Clone>(&self, signed: &mut Arc<Signed<T>>) {
+    pub fn sign_value<T: Signable>(&self, content: T) -> Signed<T> {
+        Signed::sign(&self.mesh, &self.key, content)
+    }
+
+    pub fn sign_request(&self, statement: Digest, body: RequestBody) -> Item {
+        Item::Request(self.sign_value(Request { author: self.node, statement, body }).into())
+    }
+
+    fn renew_signature<T: Signable>(&self, signed: &mut Signed<T>) {
         if signed.content.get_signer() == self.node {
-            *signed = Arc::new(Signed::sign(&self.mesh, &self.key, signed.content.clone()));
+            signed.signature = sign_digest(&self.key, signed.content.get_digest(&self.mesh));
         }
     }
 
     /// Renews every signature in `message` that is this device's own.
     pub fn sign_message(&self, message: &mut Message) {
+        list_own_records(message, self.node).into_iter().for_each(|record| self.renew_signature(record));
         match message {
-            Message::Routed(Envelope { item: Item::Record { record, .. }, .. }) => {
-                self.renew_signature(record)
-            }
-            Message::Routed(Envelope { item: Item::Request(request), .. }) => self.renew_signature(request),
-            Message::Routed(Envelope { item: Item::Commit(commit), .. }) => self.renew_signature(commit),
-            Message::Routed(Envelope { item: Item::Iterate(iterate), .. }) => self.renew_signature(iterate),
+            Message::LinkReport(report, _) => self.renew_signature(Arc::make_mut(report)),
+            Message::Routed(Envelope { item, .. }) => match item {
+                Item::Request(request) => self.renew_signature(Arc::make_mut(request)),
+                Item::Commit(commit) => self.renew_signature(Arc::make_mut(commit)),
+                Item::Iterate(iterate) => self.renew_signature(Arc::make_mut(iterate)),
+                Item::Pubsub(pubsub) => self.renew_signature(Arc::make_mut(pubsub)),
+                Item::Confirmation(confirmation) => self.renew_signature(confirmation),
+                _ => {}
+            },
             _ => {}
         }
+    }
+
+    /// Multiplies the reals of `certificate` by `factor`, and signs it with this device's and its accomplices' keys.
+    pub fn forge_certificate<T: Statement + Clone + DeserializeOwned>(
+        &self,
+        certificate: &mut Arc<Certificate<T>>,
+        factor: f64,
+    ) {
+        let Certificate { content, signatures } = Arc::make_mut(certificate);
+        alter_reals(content, |real| real * factor);
+        let digest = content.get_digest(&self.mesh);
+        let keys = self.accomplices.iter().map(|(node, key)| (*node, key)).chain([(self.node, &self.key)]);
+        *signatures = keys.map(|(node, key)| (node, sign_digest(key, digest))).collect();
+        signatures.sort_by_key(|(node, _)| *node);
     }
 }
