@@ -60,7 +60,7 @@ impl Placement<'_> {
         nodes.into_iter().map(|node| (node, search.trace_path(node))).collect()
     }
 
-    /// Adds members up to `size`. It first reaches as many farms as a quorum needs, and then takes the devices that
+    /// Adds members up to `size`. It first reaches as many farms as the committee needs, and then takes the devices that
     /// add the least to the leader's multicast tree, since every record crosses each of its links.
     fn add_members(&self, shape: &Shape, members: &mut Vec<NodeId>, size: usize) {
         let candidates = self.list_candidates(*members.first().unwrap_or(&shape.anchor));
@@ -77,8 +77,8 @@ impl Placement<'_> {
                 } else {
                     2 * (path.len() - shared_count) + 3 * sibling_count + path.len()
                 };
-                let is_farm_repeated = 3 * farms.len() * shape.domain_limit < 2 * shape.size
-                    && farms.contains(self.get_farm(*node));
+                let is_farm_repeated =
+                    farms.len() * shape.domain_limit < shape.size && farms.contains(self.get_farm(*node));
                 (self.list_violations(shape, members, *node), is_farm_repeated, tree_cost)
             };
             let best = candidates.iter().filter(|(node, _)| !members.contains(node)).min_by_key(get_rank);
@@ -119,13 +119,6 @@ impl Placement<'_> {
                 self.add_members(shape, &mut members, size);
             }
         }
-        // The first members carry the traffic, so a replacement takes its turn with the others of its farm.
-        let order = members.clone();
-        members.sort_by_key(|member| {
-            order
-                .iter()
-                .position(|other| shape.region.is_none() || self.get_farm(*other) == self.get_farm(*member))
-        });
         // A failed member is better than a smaller quorum, which would tolerate fewer corrupt members.
         let failed = previous.iter().copied().filter(|node| (self.is_failed)(*node));
         members.extend(failed.take(shape.size.saturating_sub(members.len())));

@@ -14,6 +14,7 @@ use super::{Entry, Table};
 use crate::crypto::Digest;
 use crate::manifest::Term;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::time::Duration;
 use crate::transport::{Audience, Topic};
 use crate::wire::{
     Certified, Collection, Handover, Item, Record, RequestBody, Signed, Summary, TableRequest, Threshold,
@@ -167,7 +168,16 @@ impl Leader {
             |(node, hash): &(&NodeId, &[u8; 4])| hash_entry(table, header.statement, **node) != **hash;
         let different: Vec<NodeId> =
             nodes.iter().zip(hashes).filter(is_different).map(|(node, _)| *node).collect();
-        let unsent = self.record_transfer(runtime, header.author, &different);
+        // A replica that no request waits for catches up as the devices renew their records.
+        if different.len() > 2 * CHUNK_SIZE && !runtime.transport.is_awaiting(header.statement) {
+            return Verdict::Done;
+        }
+        let unsent = self.record_transfer(
+            runtime,
+            header.author,
+            &different,
+            runtime.environment.timing.get_local_timeout(),
+        );
         let entries = table.select_entries(&Table::default(), &unsent);
         let mut items = sign_entries(runtime, self.region, &entries, &unsent, Purpose::Repair);
         items.extend(self.find_handover(runtime).filter(|_| different.is_empty()));
@@ -179,7 +189,13 @@ impl Leader {
     }
 
     /// Notes that the entries of `nodes` are on their way to `member`, and returns those that were not already.
-    fn record_transfer(&mut self, runtime: &Runtime, member: NodeId, nodes: &[NodeId]) -> Vec<NodeId> {
+    fn record_transfer(
+        &mut self,
+        runtime: &Runtime,
+        member: NodeId,
+        nodes: &[NodeId],
+        margin: Duration,
+    ) -> Vec<NodeId> {
         let (now, transfers) = (runtime.environment.now, self.transfers.entry(member).or_default());
         transfers.retain(|(_, end)| now < *end);
         let unsent: Vec<NodeId> = nodes
@@ -191,7 +207,7 @@ impl Leader {
         let timing = runtime.environment.timing;
         transfers.push((
             unsent.clone(),
-            now + timing.add_contention(timing.get_hop_time(queued_count as u32 / 2)),
+            now + margin + timing.add_contention(timing.get_hop_time(queued_count as u32)),
         ));
         unsent
     }
@@ -209,16 +225,20 @@ impl Leader {
             runtime.store.modify_state().member.table.merge_entry(*node, flushed.get_entry(*node))
         });
         let entries = runtime.get_member_state().table.select_entries(&Table::default(), &nodes);
-        let threshold = Threshold::for_computing_quorum(&term.committee);
-        for signer in runtime.transport.select_signers(&runtime.environment, &threshold, 0) {
-            self.record_transfer(runtime, signer, &nodes);
-        }
+        let others: Vec<NodeId> = term
+            .committee
+            .members
+            .iter()
+            .copied()
+            .filter(|member| *member != runtime.environment.node)
+            .collect();
+        others.iter().for_each(|member| _ = self.record_transfer(runtime, *member, &nodes, Duration::ZERO));
         let items = sign_entries(runtime, self.region, &entries, &nodes, Purpose::Write);
         if let Some(pinned) = &mut self.pinned {
             nodes.iter().for_each(|node| pinned.merge_entry(*node, entries.get_entry(*node)));
             items.iter().for_each(|item| runtime.send_reply(runtime.environment.node, item));
         }
-        items.iter().for_each(|item| runtime.send_to_signers(&threshold, item));
+        items.iter().for_each(|item| runtime.send_item(Audience::Committee, &others, item));
     }
 
     fn start_batch(&mut self, runtime: &mut Runtime) {

@@ -254,7 +254,7 @@ impl Replica {
         let (kind, nodes) =
             if let Scope::Write(nodes) = scope { (0, nodes) } else { (1, mesh.get_zone_nodes(self.region)) };
         let delay = if header.is_repetition || kind == 1 {
-            timing.get_timeout(0) / 2
+            timing.get_timeout(0) / 2 + timing.get_batch_interval() / 2
         } else {
             timing.get_local_timeout()
         };

@@ -171,6 +171,11 @@ impl Transport {
         slot
     }
 
+    /// Returns whether the publication with `id` still needs answers.
+    pub fn is_awaiting(&self, id: Digest) -> bool {
+        self.slots.values().any(|slot| slot.id == id && !slot.is_finished())
+    }
+
     pub fn get_slot(&mut self, topic: Topic) -> Option<&mut Slot> {
         self.slots.get_mut(&topic)
     }

@@ -45,9 +45,7 @@ impl Topic {
     /// Returns [`Publication::spare_count`] for a request whose signers must first be sent much data.
     pub fn get_spare_count(self) -> Option<usize> {
         match self {
-            Self::Write(_) | Self::Read(_) | Self::Handover(..) | Self::Endorse | Self::Conclude(..) => {
-                Some(0)
-            }
+            Self::Endorse | Self::Conclude(..) => Some(0),
             _ => None,
         }
     }

@@ -22,7 +22,7 @@ const REPLY_KB: f64 = 1.0;
 const MAX_REPLY_KB: f64 = 12.0;
 const ROUND_KB: f64 = 2.0;
 /// A device whose load is this many kilobytes costs as much as this many hops. The cost grows with the cube.
-const REFERENCE_LOAD: (f64, f64) = (100.0, 3.0);
+const REFERENCE_LOAD: (f64, f64) = (100.0, 6.0);
 const PASS_COUNT: usize = 4;
 
 struct Candidate {
@@ -63,9 +63,7 @@ fn find_paths(
 }
 
 fn find_member_paths(mesh: &Mesh, committee: &Committee) -> Vec<(u64, Vec<NodeId>)> {
-    find_paths(mesh, committee.members[0], committee.quorum.into(), |node| {
-        committee.members[..committee.quorum.into()].contains(&node)
-    })
+    find_paths(mesh, committee.members[0], committee.members.len(), |node| committee.contains(node))
 }
 
 /// Charges both ends of each link on `paths` with `get_load` of the number of paths that use it.
