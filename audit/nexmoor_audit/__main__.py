@@ -7,49 +7,64 @@ import shutil
 import sys
 import tempfile
 from collections import Counter
-from dataclasses import replace
+from collections.abc import Collection
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from .analysis import Analysis
 from .checks import CHECKS
 from .clients import Clients
-from .deployment import generate_deployment
-from .episodes import FIRMWARE_MODES, PLAIN_FAULTS, WITNESS_FAULTS
+from .deployment import DEFAULT_SCHEDULE_S, SHORT_SCHEDULE_S, generate_deployment
+from .episodes import COMMITTEE_FAULTS, FIRMWARE_MODES, PLAIN_FAULTS
 from .fleet import FLEET_CHANGES, SPARE_DEVICE_COUNT, FleetSchedule
 from .meshes import FirmwareMesh, PlainMesh
 from .mutations import list_undetected_mutations
 from .record import Record
 
-#: For each phase: its default device count, its faults, and how many of them one run draws.
-PHASES: dict[str, tuple[int, list[str], int]] = {
-    "plain": (24, [*PLAIN_FAULTS], len(PLAIN_FAULTS)),
-    "strict": (24, [*PLAIN_FAULTS], 5),
-    "firmware": (24, [*FIRMWARE_MODES], 5),
-    "fleet": (36, [*FLEET_CHANGES], len(FLEET_CHANGES)),
-    "regions_jacobi": (48, [*WITNESS_FAULTS], len(WITNESS_FAULTS)),
-    "regions_direct": (48, [*WITNESS_FAULTS], len(WITNESS_FAULTS)),
+
+@dataclass(frozen=True)
+class Phase:
+    """One mesh. Every setting that is not named here has its default."""
+
+    device_count: int
+    faults: Collection[str]
+    #: How many of the faults one run draws.
+    fault_count: int
+    schedule_s: tuple[int, int] = SHORT_SCHEDULE_S
+    solver_method: str = "auto"
+    has_small_regions: bool = False
+
+
+PHASES = {
+    "plain": Phase(24, PLAIN_FAULTS, len(PLAIN_FAULTS)),
+    "default_schedule": Phase(24, PLAIN_FAULTS, 8, DEFAULT_SCHEDULE_S),
+    "firmware": Phase(24, FIRMWARE_MODES, 5),
+    "fleet": Phase(36, FLEET_CHANGES, len(FLEET_CHANGES)),
+    "committees": Phase(48, COMMITTEE_FAULTS, len(COMMITTEE_FAULTS), has_small_regions=True),
+    "jacobi": Phase(24, [*PLAIN_FAULTS, *COMMITTEE_FAULTS], 6, solver_method="jacobi"),
 }
 MAX_PRINTED_VIOLATIONS = 5
 
 
 def choose_faults(arguments: argparse.Namespace, phase: str, generator: random.Random) -> list[str]:
-    _, available, fault_count = PHASES[phase]
+    available = list(PHASES[phase].faults)
     if arguments.fault:
         return [fault for fault in arguments.fault if fault in available]
     if arguments.short:
-        return ["empty_disk", "partition"] if "partition" in available else available[:2]
-    return generator.sample(available, fault_count)
+        return ["empty_disk", "partition", "suspension"] if "partition" in available else available[:2]
+    return generator.sample(available, PHASES[phase].fault_count)
 
 
 def run_phase(arguments: argparse.Namespace, phase: str, directory: Path) -> Analysis:
     generator = random.Random(f"{arguments.seed} {phase}")
-    device_count = arguments.devices or PHASES[phase][0]
-    deployment = generate_deployment(generator, device_count, waits_indefinitely=phase == "strict")
-    plan = deployment.plans[0]
+    settings = PHASES[phase]
+    device_count = arguments.devices or settings.device_count
+    deployment = generate_deployment(generator, device_count, settings.schedule_s)
+    plan = replace(deployment.plans[0], solver_method=settings.solver_method)
     if phase == "fleet":
         plan = replace(plan, members=plan.members[:-SPARE_DEVICE_COUNT])
-    elif phase.startswith("regions_"):
-        plan = replace(plan, solver_method=phase.removeprefix("regions_"), region_limit=device_count // 2)
+    if settings.has_small_regions:
+        plan = replace(plan, region_limit=device_count // 2)
     deployment.plans[0], record = plan, Record()
     print(f"seed {arguments.seed}, {phase}: {device_count} devices, method {plan.solver_method}")
     mesh_type = FirmwareMesh if phase == "firmware" else PlainMesh
@@ -65,6 +80,7 @@ def run_phase(arguments: argparse.Namespace, phase: str, directory: Path) -> Ana
                 schedule.run_fleet_episode(mesh, fault)
             else:
                 schedule.run_plain_episode(mesh, fault)
+        schedule.run_fault_free_cycle()
         clients.stop_clients()
     finally:
         mesh.stop_agents()
@@ -78,7 +94,7 @@ def report_violations(analysis: Analysis) -> int:
         "  replies:",
         ", ".join(f"{kind} {status}: {count}" for (kind, status), count in sorted(statuses.items())),
     )
-    checked_count = sum(item.answer_id in analysis.serials for item in analysis.settled)
+    checked_count = sum(item.round_number in analysis.serials for item in analysis.settled)
     print(
         f"  {checked_count} of {len(analysis.settled)} settled answers checked, of {len(analysis.serials)} rounds"
     )
@@ -96,10 +112,10 @@ def run_audit() -> int:
     default_binary = Path(__file__).resolve().parents[2] / "target" / "release" / "nexmoor"
     parser.add_argument("--binary", type=Path, default=default_binary, help="the nexmoor executable")
     parser.add_argument("--seed", type=int, default=1, help="decides the mesh, the load and the faults")
-    parser.add_argument("--devices", type=int, choices=range(10, 61), metavar="10..60")
-    parser.add_argument("--short", action="store_true", help="two faults of the plain phase")
+    parser.add_argument("--devices", type=int, choices=range(10, 301), metavar="10..300")
+    parser.add_argument("--short", action="store_true", help="three faults of the plain phase")
     parser.add_argument("--phase", action="append", choices=PHASES, help="run only this phase; repeatable")
-    faults = [*PLAIN_FAULTS, *FIRMWARE_MODES, *FLEET_CHANGES, *WITNESS_FAULTS]
+    faults = [*PLAIN_FAULTS, *FIRMWARE_MODES, *FLEET_CHANGES, *COMMITTEE_FAULTS]
     parser.add_argument("--fault", action="append", choices=faults, help="repeatable")
     arguments = parser.parse_args()
     if not arguments.binary.is_file():

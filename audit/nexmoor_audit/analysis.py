@@ -4,27 +4,26 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
 from .deployment import ROUNDS_PER_VERSION, STAGES, Deployment
 from .record import Episode, Exchange, Record
 
 RECOVERY_TIMEOUT_S = 30.0
-#: A disk that is lost this soon after an acknowledgment may hold the only copy.
-COPY_TIME_S = 2.0
 
 
 @dataclass
 class Observation:
-    """One answer in a reply. `is_current` is false for `last_settled`."""
+    """One answer in a reply. `is_current` is false for `last_settled` and for the routes of the binding round."""
 
     exchange: Exchange
     answer: dict[str, Any]
     is_current: bool
 
     @property
-    def answer_id(self) -> tuple[int, str]:
-        return self.answer["round"], self.answer["records_digest"]
+    def round_number(self) -> int:
+        return int(self.answer["round"])
 
     def format_context(self) -> str:
         exchange, answer = self.exchange, self.answer
@@ -34,7 +33,7 @@ class Observation:
 def list_observations(exchange: Exchange) -> Iterator[Observation]:
     if exchange.status == 200:
         for answer in [exchange.reply] if exchange.kind in ("wait", "stream") else exchange.reply["answers"]:
-            yield Observation(exchange, answer, is_current=True)
+            yield Observation(exchange, answer, is_current=exchange.kind != "binding")
             if answer["last_settled"]:
                 yield Observation(exchange, answer["last_settled"], is_current=False)
 
@@ -49,15 +48,45 @@ class Analysis:
         self.quotas = {quota.request["body"]["value"]: quota for quota in record.list_exchanges("quota")}
         self.observations = [
             observation
-            for exchange in record.list_exchanges("status", "answers", "wait", "stream")
+            for exchange in record.list_exchanges("status", "answers", "binding", "wait", "stream")
             if exchange.start_s >= start_s and not self.was_corrupt(exchange.device, exchange.end_s)
             for observation in list_observations(exchange)
         ]
         self.settled = [item for item in self.observations if item.answer["label"] == "settled"]
-        sums = {
-            item.answer_id: item.answer["value"] for item in self.settled if item.answer["stage"] == "serials"
-        }
-        self.serials = {answer_id: deployment.decode_serials(value) for answer_id, value in sums.items()}
+        sums = [item for item in self.settled if item.answer["stage"] == "serials"]
+        sums.sort(key=lambda item: (item.round_number, -item.exchange.end_s))
+        #: The first settled answer of the stage `serials` in each round, ascending.
+        self.rounds = {item.round_number: item for item in sums}
+        self.serials = {number: self.decode_serials(item) for number, item in self.rounds.items()}
+
+    def decode_serials(self, item: Observation) -> list[int]:
+        """Returns each device's latest serial with the code in `item`: 0 for no code, and -1 for an unknown one.
+
+        A round that used an older input with the same code fails the check of its values.
+        """
+
+        def find_serial(device: int, code: int) -> int:
+            for serial, write in reversed(self.inputs[device].items()):
+                if (
+                    write.start_s < item.exchange.end_s
+                    and self.deployment.compute_code(device, serial) == code
+                ):
+                    return serial
+            return -1
+
+        codes = self.deployment.decode_codes(item.answer["value"])
+        return [code and find_serial(device, code) for device, code in enumerate(codes)]
+
+    def get_cycle_start_s(self, cycle: int) -> float:
+        return cycle * self.deployment.schedule_s[0] - self.record.unix_offset_s
+
+    def get_window_end_s(self, cycle: int) -> float:
+        return self.get_cycle_start_s(cycle) + self.deployment.schedule_s[1]
+
+    def list_dropped_devices(self, answer: dict[str, Any]) -> set[int]:
+        """Returns the devices whose inputs `answer` may omit. Absent ones are not among them."""
+        nonmembers = self.deployment.list_nonmembers(self.deployment.get_plan(answer["round"]))
+        return {*answer["excluded"], *answer["suspended"], *nonmembers}
 
     def was_corrupt(self, device: int, time_s: float) -> bool:
         return any(
@@ -71,34 +100,35 @@ class Analysis:
             episode.kind == "corrupt" and device in episode.devices for episode in self.record.episodes
         )
 
-    def compute_round_starts(self) -> dict[int, float]:
-        """Returns, for each settled round, a time at which it had provably not begun."""
-        polls: dict[int, list[Exchange]] = defaultdict(list)
-        for exchange in self.record.list_exchanges("status"):
-            if exchange.status == 200 or exchange.reply.get("is_refused"):
-                polls[exchange.device].append(exchange)
-        starts = {}
-        for round_number in {item.answer["round"] for item in self.settled}:
-            bounds = [
-                next(
-                    (
-                        exchanges[index - 1].start_s if index else 0
-                        for index, exchange in enumerate(exchanges)
-                        if exchange.reply.get("round", 0) >= round_number
-                    ),
-                    math.inf,
-                )
-                for device, exchanges in polls.items()
-                if device in self.deployment.get_plan(round_number).members
-            ]
-            starts[round_number] = min((bound for bound in bounds if bound < math.inf), default=0)
-        return starts
+    @cached_property
+    def undecided_times(self) -> dict[int, float]:
+        """For each settled round, a time at which no agent knew the decision of the round before it."""
+        times = dict.fromkeys(self.rounds, math.inf)
+        previous: dict[int, tuple[float, int]] = defaultdict(lambda: (0, -1))
+        for poll in (poll for poll in self.record.list_exchanges("status") if poll.status == 200):
+            time_s, known_round = previous[poll.device]
+            for number in times if poll.reply["round"] > known_round else ():
+                if known_round < number - 1 <= poll.reply["round"]:
+                    times[number] = min(times[number], time_s)
+            previous[poll.device] = (poll.start_s, max(known_round, poll.reply["round"]))
+        return {number: time_s if time_s < math.inf else 0 for number, time_s in times.items()}
 
-    def is_durable(self, write: Exchange) -> bool:
-        return not any(
-            write.device in episode.wiped_devices
-            for episode in self.record.episodes
-            if episode.start_s - COPY_TIME_S < write.end_s and write.start_s < episode.start_s + 0.5
+    def get_round_start_s(self, number: int) -> float:
+        """Returns the latest time at which the round had not begun, by the polls, its answer or the schedule."""
+        answer = self.rounds[number].answer
+        window_end_s = (
+            0 if answer["binding_cycle"] is None else self.get_window_end_s(answer["binding_cycle"])
+        )
+        stated_s: float = answer["inputs_fixed_unix_s"] - self.record.unix_offset_s
+        return max(self.undecided_times[number], stated_s, window_end_s)
+
+    def is_durable(self, write: Exchange, time_s: float) -> bool:
+        """A 200 survives everything, and a 202 everything but a loss of its disk before `time_s`."""
+        return write.status == 200 or not any(
+            outage.kind == "lost_disk"
+            and outage.device == write.device
+            and write.start_s < outage.start_s < time_s
+            for outage in self.record.outages
         )
 
     def find_lost_input(self, device: int, serial: int, time_s: float, statuses: set[int]) -> Exchange | None:
@@ -109,7 +139,7 @@ class Analysis:
                 # Concurrent clients append out of order only by the duration of one request.
                 if write.start_s < used.start_s - 1:
                     break
-            elif write.status in statuses and write.end_s < time_s and self.is_durable(write):
+            elif write.status in statuses and write.end_s < time_s and self.is_durable(write, time_s):
                 return write
         return None
 
@@ -118,12 +148,10 @@ class Analysis:
         version = used.request["body"]["version"] if used else 0
         for write in self.quotas.values():
             is_required = write.status == 200 and write.end_s < time_s
-            # Only without an absence_timeout does a 200 precede the copies at other devices.
             if (
                 is_required
                 and write.request["body"]["version"] > version
                 and not self.was_corrupt(write.device, write.end_s)
-                and (not self.deployment.waits_indefinitely or self.is_durable(write))
             ):
                 return write
         return None
@@ -131,7 +159,7 @@ class Analysis:
     def list_stale_subscriptions(self, episode: Episode) -> list[tuple[int, int]]:
         """Returns each (subscriber, publisher) that got no value published after `episode` in time."""
         members = set(self.deployment.plans[episode.manifest_version - 1].members)
-        members -= set(episode.devices if episode.kind == "corrupt" else ())
+        members -= set(episode.failed_devices)
         publications = self.record.list_exchanges("publish")
         values = {item.request["body"] for item in publications if item.start_s > episode.end_s}
         stale, current = set(), set()
@@ -143,25 +171,54 @@ class Analysis:
                     current.add(pair)
         return sorted(stale - current)
 
+    def has_all_writes(self, number: int, episode: Episode) -> bool:
+        """Returns whether the round counts every write that was stored or acknowledged during `episode`."""
+        answer, failed = self.rounds[number].answer, set(episode.failed_devices)
+        required = set(self.deployment.get_plan(number).members) - (
+            set() if episode.kind == "outage" else failed
+        )
+        return (
+            number // ROUNDS_PER_VERSION + 1 == episode.manifest_version
+            and set(answer["suspended"]) == (failed if episode.kind == "suspension" else set())
+            and not self.find_lost_quota(answer, episode.end_s)
+            and not any(
+                self.find_lost_input(device, serial, episode.end_s, {200} if device in failed else {200, 202})
+                for device, serial in enumerate(self.serials[number])
+                if device in required
+            )
+        )
+
     def list_unrecovered(self, episode: Episode) -> list[int]:
-        """Returns the devices that did not settle every stage on all stored writes in time after `episode`."""
-        corrupt = set(episode.devices if episode.kind == "corrupt" else ())
-        exposed = {neighbor for device in corrupt for neighbor in self.deployment.neighbors[device]}
-        members = self.deployment.plans[episode.manifest_version - 1].members
-        is_complete: dict[tuple[int, str], bool] = {}
+        """Returns the devices that did not acknowledge their input and settle on all writes in time after `episode`."""
+
+        def is_in_time(exchange: Exchange) -> bool:
+            return episode.end_s <= exchange.start_s <= episode.end_s + RECOVERY_TIMEOUT_S
+
+        complete_rounds = {number for number in self.rounds if self.has_all_writes(number, episode)}
         stages: dict[int, set[str]] = defaultdict(set)
         for item in self.settled:
-            is_in_time = episode.end_s <= item.exchange.start_s <= episode.end_s + RECOVERY_TIMEOUT_S
-            is_in_time &= item.answer["round"] // ROUNDS_PER_VERSION + 1 == episode.manifest_version
-            if not (is_in_time and item.is_current and item.answer_id in self.serials):
-                continue
-            if item.answer_id not in is_complete:
-                is_complete[item.answer_id] = not self.find_lost_quota(item.answer, episode.end_s) and all(
-                    serial and not self.find_lost_input(device, serial, episode.end_s, {200, 202})
-                    for device, serial in enumerate(self.serials[item.answer_id])
-                    if device in members and device not in corrupt
-                )
-            if is_complete[item.answer_id]:
+            if item.is_current and item.round_number in complete_rounds and is_in_time(item.exchange):
                 stages[item.exchange.device].add(item.answer["stage"])
-        required = set(members) - corrupt - exposed
-        return sorted(device for device in required if len(stages[device]) < len(STAGES))
+        recovered = {
+            poll.device
+            for poll in self.record.list_exchanges("status")
+            if poll.status == 200 and is_in_time(poll) and len(stages[poll.device]) == len(STAGES)
+            if poll.reply["stored_version"] == poll.reply["acknowledged_version"]
+        }
+        required = set(self.deployment.plans[episode.manifest_version - 1].members) - set(
+            episode.failed_devices
+        )
+        for device in episode.devices if episode.kind == "corrupt" else ():
+            required -= set(self.deployment.neighbors[device])
+        return sorted(required - recovered)
+
+    def list_devices_without_binding(self, cycle: int) -> list[int]:
+        """Returns the devices that did not offer the last stage of the binding round of `cycle` in time."""
+        offering = {
+            item.exchange.device
+            for item in self.settled
+            if (item.exchange.kind, item.answer["stage"], item.answer["binding_cycle"])
+            == ("binding", STAGES[-1], cycle)
+            if item.exchange.start_s <= self.get_window_end_s(cycle) + RECOVERY_TIMEOUT_S
+        }
+        return sorted(set(self.deployment.members) - offering)

@@ -6,20 +6,29 @@ import itertools
 import json
 import random
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from .deployment import PERIOD_S, STAGES, Deployment
+from .deployment import STAGES, Deployment
 from .meshes import FirmwareMesh, PlainMesh
 from .record import Exchange, Record
 
 REQUEST_TIMEOUT_S = 40
 BUSY_CLIENT_COUNT = 8
 INVALID_VALUES: list[dict[str, Any]] = [{"moisture": 31}, {"min_m3": 9999}, {"priority": "1"}, {"unknown": 1}]
+#: No check reads these, and they would make up most of a record's memory.
+UNRECORDED_FIELDS = {"explanation", "remedy", "neighbors", "input"}
+#: Above this many devices, each one's clients slow down in proportion.
+FULL_RATE_DEVICE_COUNT = 40
 Step = Callable[[int, random.Random], float]
+
+
+def trim_object(fields: dict[str, Any]) -> dict[str, Any]:
+    return {sys.intern(name): value for name, value in fields.items() if name not in UNRECORDED_FIELDS}
 
 
 class Clients:
@@ -31,7 +40,7 @@ class Clients:
         self.is_loading = False
         #: Devices that get no submission, so that a later input cannot hide the loss of an earlier one.
         self.idle_devices: set[int] = set()
-        self.busy_devices = self.generator.sample(deployment.members, 2)
+        self.interval_factor = max(len(deployment.devices) / FULL_RATE_DEVICE_COUNT, 1)
         self.publishers = self.generator.sample(deployment.members, 2)
         self.subscribers = self.generator.sample(deployment.members, 5)
         self.serials = [itertools.count(1) for _ in deployment.devices]
@@ -49,7 +58,7 @@ class Clients:
             method, path = route.split()
             connection.request(method, path, body, {"Content-Type": "application/json"})
             response = connection.getresponse()
-            exchange.reply, exchange.status = json.load(response), response.status
+            exchange.reply, exchange.status = json.load(response, object_hook=trim_object), response.status
         except TimeoutError:
             return exchange
         except (OSError, http.client.HTTPException) as error:
@@ -59,7 +68,10 @@ class Clients:
         exchange.end_s = time.monotonic()
         return exchange
 
-    def submit_input(self, device: int, generator: random.Random, is_valid: bool = True) -> None:
+    def submit_input(
+        self, device: int, generator: random.Random, is_valid: bool = True, waits: bool = True
+    ) -> None:
+        """Unless the client `waits` for the acknowledgment, the reply follows the local write."""
         serial, minimum = next(self.serials[device]), generator.choice([0, generator.uniform(0, 1)])
         body = self.deployment.encode_serial(device, serial) | {
             "moisture": generator.choice([0, 1, *(generator.uniform(0.1, 0.5) for _ in range(8))]),
@@ -69,7 +81,7 @@ class Clients:
         }
         body |= {} if is_valid else generator.choice(INVALID_VALUES)
         request = {"body": body, "serial": serial, "is_valid": is_valid}
-        self.send_request("input", device, "POST /v1/input", request)
+        self.send_request("input", device, "POST /v1/input" + ("" if waits else "?timeout_s=0"), request)
 
     def submit_quota(self, device: int, generator: random.Random) -> None:
         quota = generator.uniform(1, 6) * len(self.deployment.devices)
@@ -79,23 +91,40 @@ class Clients:
         body = json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
         self.send_request("quota", device, "POST /v1/parameters", {"body": body})
 
+    def set_suspended(self, agent: int, devices: list[int], is_suspended: bool) -> None:
+        """Runs the operator's command, and records it with status 200 if it succeeds."""
+        command = [str(self.binary), "suspend" if is_suspended else "resume", *map(str, devices)]
+        command += ["--key", str(self.mesh.operator_key), "--agent", self.mesh.api_addresses[agent]]
+        exchange = Exchange(
+            "suspension", agent, {"devices": sorted(devices) if is_suspended else []}, time.monotonic()
+        )
+        self.record.exchanges.append(exchange)
+        exchange.status = {0: 200, 3: 202}.get(
+            subprocess.run(command, check=False, stdout=subprocess.DEVNULL).returncode
+        )
+        exchange.end_s = time.monotonic()
+
     def is_writable(self, device: int) -> bool:
         return self.is_loading and device not in self.idle_devices
 
     def poll_status(self, device: int, generator: random.Random) -> float:
         self.send_request("status", device, "GET /v1/status", {})
-        return generator.uniform(0.2, 0.4)
+        if generator.random() < 0.5:
+            self.send_request("binding", device, "GET /v1/binding", {})
+        return generator.uniform(0.2, 0.4) * self.interval_factor
 
     def submit_occasionally(self, device: int, generator: random.Random) -> float:
         if self.is_writable(device):
-            self.submit_input(device, generator, is_valid=generator.random() < 0.85)
+            self.submit_input(
+                device, generator, is_valid=generator.random() < 0.85, waits=generator.random() < 0.7
+            )
             self.send_request("answers", device, "GET /v1/answers", {})
-        return generator.expovariate(1 / 4)
+        return generator.expovariate(1 / 4) * self.interval_factor
 
     def submit_burst(self, device: int, generator: random.Random) -> float:
         for _ in range(generator.randrange(1, 20)):
             if self.is_writable(device):
-                self.submit_input(device, generator)
+                self.submit_input(device, generator, waits=generator.random() < 0.2)
         return generator.expovariate(1)
 
     def change_quota(self, _: int, generator: random.Random) -> float:
@@ -143,22 +172,20 @@ class Clients:
         self.record.exchanges.append(Exchange("stream", device, {}, start_s, time.monotonic()))
         return 0.3
 
-    def wait_for_stage(self, device: int, stage: str) -> bool:
-        """Returns true once `stage` is running at `device`, or false after two periods."""
-        deadline_s = time.monotonic() + 2 * PERIOD_S
-        while time.monotonic() < deadline_s:
-            answers = self.send_request("answers", device, "GET /v1/answers", {}).reply.get("answers", [])
-            if any(answer["stage"] == stage and answer["reason"] == "in_progress" for answer in answers):
-                return True
-            time.sleep(0.02)
-        return False
+    def list_committees(self, role: str) -> list[tuple[int, ...]]:
+        """Returns the members of each current committee with `role`, as the agents report them."""
+        replies = {
+            poll.device: poll.reply for poll in self.record.list_exchanges("status") if poll.status == 200
+        }
+        committees = (committee for reply in replies.values() for committee in reply["committees"])
+        return sorted({tuple(committee["members"]) for committee in committees if committee["role"] == role})
 
     def start_clients(self) -> None:
         devices = self.deployment.devices
         plan: list[tuple[Step, list[int]]] = [
             (self.poll_status, list(devices)),
             (self.submit_occasionally, list(devices)),
-            (self.submit_burst, self.busy_devices * BUSY_CLIENT_COUNT),
+            (self.submit_burst, self.deployment.busy_devices * BUSY_CLIENT_COUNT),
             (self.change_quota, [0]),
             (self.wait_for_answer, [0] * 16),
             (self.publish_value, self.publishers),

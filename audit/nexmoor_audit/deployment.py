@@ -1,7 +1,7 @@
 """A seeded mesh, aquifer and workflow, and the files that describe them to `nexmoor plan`.
 
-The workflow is the irrigation workflow plus the stage `serials`. Each input carries its serial number in its
-device's own bits of a summed field, so a settled sum names the exact input that each device contributed.
+The workflow is the irrigation workflow plus the stage `serials`. Each input carries a code of its serial number in its
+device's own bits of a summed field, so a settled sum names the input that each device contributed.
 """
 
 import math
@@ -10,12 +10,15 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-SERIAL_BITS = 16
-DEVICES_PER_FIELD = 3
+FIELD_BITS = 50
+CODE_BITS = 5
+BUSY_DEVICE_COUNT = 2
 STAGES = ("serials", "mean_moisture", "allocation", "groundwater")
-PERIOD_S = 8.0
-QUORUM = 0.7
-ABSENCE_TIMEOUT_S = 3.0
+#: The period and the input window. The short schedule puts a binding round into most faults.
+DEFAULT_SCHEDULE_S = (300, 20)
+SHORT_SCHEDULE_S = (30, 3)
+DEFAULT_REGION_SIZE = 400
+QUORUM = 2 / 3
 ROUNDS_PER_VERSION = 10**9
 PHYSICAL_LIMITS = {"moisture": (0, 1), "priority": (0.001, 1000), "min_m3": (0, 10000), "max_m3": (0, 10000)}
 
@@ -27,9 +30,9 @@ class Plan:
     #: The devices of this version, in the order of nodes.csv.
     members: list[int]
     recharge: list[float]
-    solver_method: str
+    solver_method: str = "auto"
     #: The most devices in a region.
-    region_limit: int
+    region_limit: int = DEFAULT_REGION_SIZE
     ramp_width: float = 0.2
     #: By how many positions the order of the input fields is rotated.
     field_rotation: int = 0
@@ -44,7 +47,9 @@ class Deployment:
     neighbors: list[list[int]]
     matrix: list[list[float]]
     plans: list[Plan]
-    waits_indefinitely: bool
+    #: The devices whose clients submit bursts.
+    busy_devices: list[int]
+    schedule_s: tuple[int, int]
 
     @property
     def members(self) -> list[int]:
@@ -61,18 +66,33 @@ class Deployment:
     def devices(self) -> range:
         return range(len(self.neighbors))
 
+    def locate_code(self, device: int) -> tuple[int, int, int]:
+        """Returns the field index, the shift and the mask of the code of `device`."""
+        if device in self.busy_devices:
+            bit_count = FIELD_BITS // BUSY_DEVICE_COUNT
+            return 0, bit_count * self.busy_devices.index(device), (1 << bit_count) - 1
+        field_index, shift = divmod(device * CODE_BITS, FIELD_BITS)
+        return field_index + 1, shift, (1 << CODE_BITS) - 1
+
     def list_serial_fields(self) -> list[str]:
-        return [f"serial_{index}" for index in range(math.ceil(len(self.devices) / DEVICES_PER_FIELD))]
+        return [
+            f"serial_{index}" for index in range(1 + math.ceil(len(self.devices) * CODE_BITS / FIELD_BITS))
+        ]
+
+    def compute_code(self, device: int, serial: int) -> int:
+        """Codes repeat, and 0 stands for no input."""
+        return serial % self.locate_code(device)[2] + 1
 
     def encode_serial(self, device: int, serial: int) -> dict[str, float]:
-        field_index, slot = divmod(device, DEVICES_PER_FIELD)
+        field_index, shift, _ = self.locate_code(device)
         fields = dict.fromkeys(self.list_serial_fields(), 0.0)
-        return fields | {f"serial_{field_index}": float(serial << SERIAL_BITS * slot)}
+        return fields | {f"serial_{field_index}": float(self.compute_code(device, serial) << shift)}
 
-    def decode_serials(self, sums: Sequence[float]) -> list[int]:
-        """Returns the serial that each device contributed, or 0 for none."""
-        indexes = (divmod(device, DEVICES_PER_FIELD) for device in self.devices)
-        return [(int(sums[index]) >> SERIAL_BITS * slot) % (1 << SERIAL_BITS) for index, slot in indexes]
+    def decode_codes(self, sums: Sequence[float]) -> list[int]:
+        """Returns the code that each device contributed."""
+        return [
+            int(sums[index]) >> shift & mask for index, shift, mask in map(self.locate_code, self.devices)
+        ]
 
     def list_reachable(self, origin: int, removed: Collection[int] = ()) -> list[int]:
         """Returns the devices connected to `origin` without `removed`, in breadth-first order."""
@@ -116,21 +136,17 @@ class Deployment:
             (directory / name).write_text("\n".join(lines) + "\n")
 
     def format_workflow(self) -> str:
-        serial_limits = dict.fromkeys(self.list_serial_fields(), (0, 1 << SERIAL_BITS * DEVICES_PER_FIELD))
+        serial_limits = dict.fromkeys(self.list_serial_fields(), (0, 1 << FIELD_BITS))
         plan, limits = self.plans[-1], list((PHYSICAL_LIMITS | serial_limits).items())
         inputs = "".join(
             f'[[input]]\nname = "{name}"\nminimum = {minimum}\nmaximum = {maximum}\n'
             + ('at_most = "max_m3"\n' if name == "min_m3" else "")
             for name, (minimum, maximum) in limits[plan.field_rotation :] + limits[: plan.field_rotation]
         )
+        # The planner divides region_size by the number of fields, which the serials inflate.
         return f"""
-period = "{PERIOD_S:.0f}s"
-input_window = "1s"
-min_round_interval = "1s"
-rounds_per_device = 20
-absence_timeout = "{"never" if self.waits_indefinitely else f"{ABSENCE_TIMEOUT_S:.0f}s"}"
-quorum = {QUORUM}
-cell_size = 5
+period = "{self.schedule_s[0]}s"
+input_window = "{self.schedule_s[1]}s"
 region_size = {math.ceil(plan.region_limit * len(limits) / 4)}
 {inputs}
 [[parameter]]
@@ -166,7 +182,9 @@ method = "{plan.solver_method}"
 """
 
 
-def generate_deployment(generator: random.Random, device_count: int, waits_indefinitely: bool) -> Deployment:
+def generate_deployment(
+    generator: random.Random, device_count: int, schedule_s: tuple[int, int]
+) -> Deployment:
     """Returns a grid with random diagonals, and a nonsymmetric aquifer that also couples distant rows."""
     width = math.isqrt(device_count)
     neighbors: list[list[int]] = [[] for _ in range(device_count)]
@@ -183,10 +201,6 @@ def generate_deployment(generator: random.Random, device_count: int, waits_indef
         for other in sorted({*neighbors[device], *distant} - {device}):
             row[other] = -generator.uniform(0.2, 2)
         row[device] = -sum(row) * generator.uniform(1.2, 1.5)
-    plan = Plan(
-        members=list(range(device_count)),
-        recharge=[generator.uniform(0, 8) for _ in range(device_count)],
-        solver_method=generator.choice(["auto", "jacobi", "direct"]),
-        region_limit=generator.choice([0, device_count // 2, device_count, device_count]),
-    )
-    return Deployment(neighbors, matrix, [plan], waits_indefinitely)
+    plan = Plan(list(range(device_count)), [generator.uniform(0, 8) for _ in range(device_count)])
+    busy_devices = generator.sample(range(device_count // 2), BUSY_DEVICE_COUNT)
+    return Deployment(neighbors, matrix, [plan], busy_devices, schedule_s)

@@ -4,7 +4,7 @@ import json
 import random
 import signal
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from typing import Any
 
 from .analysis import RECOVERY_TIMEOUT_S, Analysis
@@ -13,21 +13,33 @@ from .meshes import FirmwareMesh, PlainMesh
 from .record import Episode
 from .relay import Conditions
 
-DISK_FAULTS = ("old_disk", "empty_disk", "damaged_disk")
+#: For each disk fault, the most devices that the assumptions allow in one committee.
+DISK_FAULTS = {"old_disk": 2, "empty_disk": 3, "damaged_disk": 2}
+#: The mesh must settle while these faults last.
+LASTING_FAULTS = ("outage", "suspension")
 PLAIN_FAULTS = (
     *("crash", "pause", "partition", "even_partition", "one_way_partition", "long_partition"),
-    *("noise", "crash_loop", "power_loss", *DISK_FAULTS, "long_crash", "shutdown", "full_disk"),
+    *(
+        "noise",
+        "crash_loop",
+        "power_loss",
+        *DISK_FAULTS,
+        "long_crash",
+        "shutdown",
+        "full_disk",
+        *LASTING_FAULTS,
+    ),
 )
-#: For each fault of witnesses: the process fault, the sites that it strikes, and its witness count in each.
-WITNESS_FAULTS = {
-    "witness_crash": ("crash", "every_region", 2),
-    "witness_crash_loop": ("crash_loop", "every_region", 2),
-    "witness_pause": ("pause", "every_region", 2),
-    "witness_empty_disk": ("empty_disk", "every_region", 1),
-    "witness_old_disk": ("old_disk", "every_region", 1),
-    "site_crash": ("crash", "one_region", 5),
-    "site_long_crash": ("long_crash", "one_region", 4),
-    "root_crash": ("crash", "root", 3),
+#: For each fault of a committee: the process fault, the committee's role, and the number of its members.
+COMMITTEE_FAULTS = {
+    "replica_crash_loop": ("crash_loop", "replicas", 3),
+    "replica_pause": ("pause", "replicas", 3),
+    "replica_empty_disk": ("empty_disk", "replicas", 3),
+    "replica_old_disk": ("old_disk", "replicas", 2),
+    "region_crash": ("long_crash", "replicas", 9),
+    "root_crash": ("crash", "root", 7),
+    "council_crash": ("crash", "council", 8),
+    "council_empty_disk": ("empty_disk", "council", 3),
 }
 FIRMWARE_MODES: dict[str, dict[str, Any]] = {
     **{mode: {} for mode in ("nan", "stuck", "silent", "false_witness", "false_accusation", "nan_host")},
@@ -52,7 +64,7 @@ class Schedule:
             for device in self.deployment.members:
                 mesh.start_agent(device)
         for device in self.deployment.members:
-            self.clients.submit_input(device, self.generator)
+            self.clients.submit_input(device, self.generator, waits=False)
         self.clients.submit_quota(0, self.generator)
         self.clients.start_clients()
         self.end_episode(episode)
@@ -82,20 +94,32 @@ class Schedule:
             if not (analysis.list_unrecovered(episode) or analysis.list_stale_subscriptions(episode)):
                 return
 
+    def run_fault_free_cycle(self) -> None:
+        """Applies load until every device offers the binding round of the next input window."""
+        period_s, window_s = self.deployment.schedule_s
+        cycle = int((time.time() - window_s) // period_s) + 1
+        window_end_s = cycle * period_s + window_s - self.record.unix_offset_s
+        self.record.fault_free_cycles.append(cycle)
+        while time.monotonic() < window_end_s + RECOVERY_TIMEOUT_S:
+            self.apply_load(1, 1)
+            if not Analysis(self.deployment, self.record, window_end_s).list_devices_without_binding(cycle):
+                break
+        print(f"  binding round under load: waited {time.monotonic() - window_end_s:.1f} s", flush=True)
+
     def apply_load(self, minimum_s: float, maximum_s: float) -> None:
         self.clients.is_loading = True
         time.sleep(self.generator.uniform(minimum_s, maximum_s))
 
-    def choose_faulty_devices(
-        self, count: int, min_distance: int, candidates: Sequence[int] = ()
-    ) -> list[int]:
+    def choose_faulty_devices(self, count: int, min_distance: int) -> list[int]:
         """Returns up to `count` devices at least `min_distance` hops apart, whose loss disconnects nobody."""
-        if not candidates:
-            preferred = self.generator.choice(self.clients.publishers + self.clients.busy_devices)
-            members = self.deployment.members
-            candidates = [preferred, *self.generator.sample(members, len(members))]
+        members, preferred = (
+            self.deployment.members,
+            self.generator.choice(self.clients.publishers + self.deployment.busy_devices),
+        )
         faulty_devices: list[int] = []
-        for device in (device for device in candidates if device in self.deployment.members):
+        for device in sorted(
+            self.generator.sample(members, len(members)), key=lambda device: device != preferred
+        ):
             nearby = {device}
             for _ in range(min_distance - 1):
                 nearby |= {other for member in nearby for other in self.deployment.neighbors[member]}
@@ -107,18 +131,25 @@ class Schedule:
 
     def run_plain_episode(self, mesh: PlainMesh, kind: str) -> None:
         self.apply_load(1.5, 3)
-        if kind.endswith("partition"):
+        if kind in LASTING_FAULTS:
+            episode = self.run_lasting_fault(mesh, kind)
+        elif kind.endswith("partition"):
             episode = self.run_partition(mesh, kind)
         elif kind == "noise":
             episode = self.begin_episode(kind, self.deployment.devices)
             mesh.relay.set_conditions(Conditions(loss=0.4, damage_probability=0.2))
             self.apply_load(6, 8)
             mesh.relay.set_conditions(Conditions())
+        elif kind in COMMITTEE_FAULTS:
+            process_fault, role, member_count = COMMITTEE_FAULTS[kind]
+            # The first members lead, and sign most certificates.
+            members = self.generator.choice(self.clients.list_committees(role))[:member_count]
+            episode = self.run_process_fault(mesh, process_fault, list(members), f"in the {role}")
+        elif kind == "power_loss":
+            episode = self.run_process_fault(mesh, kind, self.deployment.members)
         else:
-            episode = (
-                self.run_witness_fault(mesh, kind)
-                if kind in WITNESS_FAULTS
-                else self.run_process_fault(mesh, kind)
+            episode = self.run_process_fault(
+                mesh, kind, self.choose_faulty_devices(DISK_FAULTS.get(kind, 4), 1)
             )
         if kind != "noise":
             self.apply_load(0, 1.5)
@@ -128,55 +159,49 @@ class Schedule:
         devices = self.deployment.devices
         size = len(devices) // 2 if kind == "even_partition" else self.generator.randint(1, len(devices) // 5)
         side = self.deployment.list_reachable(self.generator.choice(devices))[:size]
-        episode = self.begin_episode(kind, side)
         outgoing = {(inner, outer) for inner in side for outer in devices if outer not in side}
         directions = [outgoing, {(outer, inner) for inner, outer in outgoing}]
         is_one_way = kind == "one_way_partition"
         links = self.generator.choice(directions) if is_one_way else outgoing | directions[1]
         mesh.relay.set_conditions(Conditions(blocked_links=frozenset(links)))
-        # The device cannot know yet that it is cut off, so only the missing copies prevent a 200.
+        episode = self.begin_episode(kind, side)
+        # The device cannot know yet that it is cut off, so only the missing quorum prevents a 200.
         self.clients.submit_quota(side[0], self.generator)
         self.apply_load(*((22, 24) if kind == "long_partition" else (7, 10)))
-        episode.disconnection_end_s = time.monotonic()
+        episode.disconnection_end_s = 0 if is_one_way else time.monotonic()
         mesh.relay.set_conditions(Conditions())
         return episode
 
-    def run_witness_fault(self, mesh: PlainMesh, name: str) -> Episode:
-        kind, target, witness_count = WITNESS_FAULTS[name]
-        regions = mesh.plan_report["region_witnesses"]
-        if len(regions) < 2:
-            raise RuntimeError(
-                f"the plan has {len(regions)} regions; expected at least 2, so raise --devices"
-            )
-        sites = {
-            "every_region": regions,
-            "one_region": [self.generator.choice(regions)],
-            "root": [mesh.plan_report["root_witnesses"]],
-        }[target]
-        witnesses = [
-            device for site in sites for device in self.generator.sample(site, min(witness_count, len(site)))
-        ]
-        stage = self.generator.choice(["mean_moisture", "allocation", "groundwater", "groundwater"])
-        return self.run_process_fault(mesh, kind, witnesses, stage)
+    def run_lasting_fault(self, mesh: PlainMesh, kind: str) -> Episode:
+        """Requires recovery while two devices are dead or suspended, and returns the episode that ends that."""
+        devices = self.choose_faulty_devices(2, min_distance=1)
+        dead_devices = devices if kind == "outage" else devices[:1]
+        agent = next(device for device in self.deployment.members if device not in devices)
+        episode = self.begin_episode(kind, devices)
+        episode.failed_devices = devices
+        for device in dead_devices:
+            self.clients.submit_input(device, self.generator)
+            mesh.kill_agent(device)
+        if kind == "suspension":
+            self.clients.set_suspended(agent, devices, is_suspended=True)
+        self.apply_load(2, 4)
+        self.end_episode(episode)
+        self.clients.idle_devices = set(devices)
+        episode = self.begin_episode("return", devices, f"from {kind}")
+        if kind == "suspension":
+            self.clients.set_suspended(agent, devices, is_suspended=False)
+            self.apply_load(2, 4)
+        for device in dead_devices:
+            mesh.start_agent(device)
+        return episode
 
     def run_process_fault(
-        self, mesh: PlainMesh, kind: str, witnesses: Sequence[int] = (), stage: str | None = None
+        self, mesh: PlainMesh, kind: str, faulty_devices: list[int], detail: str = ""
     ) -> Episode:
-        """Strikes `witnesses` while `stage` is running, or otherwise up to four devices at any time."""
-        # Neighbors hold the copies of an input, so adjacent devices do not lose their disks together.
-        faulty_devices = self.choose_faulty_devices(
-            len(witnesses) or 4, 2 if kind in DISK_FAULTS else 1, witnesses
-        )
-        faulty_devices = list(self.deployment.devices) if kind == "power_loss" else faulty_devices
         self.clients.idle_devices = set(self.generator.sample(faulty_devices, len(faulty_devices) * 3 // 4))
-        if kind in DISK_FAULTS:
-            self.apply_load(2, 2.5)
-        elif kind == "long_crash":
+        if kind in (*DISK_FAULTS, "long_crash"):
             self.clients.submit_quota(faulty_devices[0], self.generator)
-        is_running = stage and self.clients.wait_for_stage(faulty_devices[0], stage)
-        detail = f"of witnesses {'in' if is_running else 'outside'} {stage}" if stage else ""
         episode = self.begin_episode(kind, faulty_devices, detail)
-        episode.wiped_devices = faulty_devices if kind in DISK_FAULTS else []
         if kind in ("pause", "full_disk"):
             for is_faulty in (True, False):
                 for device in faulty_devices:
@@ -185,8 +210,8 @@ class Schedule:
             return episode
         for _ in range(6 if kind == "crash_loop" else 1):
             for device in faulty_devices:
-                if kind not in DISK_FAULTS and not stage:
-                    self.clients.submit_input(device, self.generator)
+                # A 200 has to survive the loss of the disk, and a 202 the crash.
+                self.clients.submit_input(device, self.generator, waits=kind in DISK_FAULTS)
                 mesh.kill_agent(device, signal.SIGTERM if kind == "shutdown" else signal.SIGKILL)
                 if kind in DISK_FAULTS:
                     mesh.replace_disk(device, kind, self.generator)
@@ -203,6 +228,7 @@ class Schedule:
         faulty_devices = self.choose_faulty_devices(2, min_distance=3)
         self.apply_load(0.5, 1.5)
         episode = self.begin_episode("corrupt", faulty_devices, mode)
+        episode.failed_devices = faulty_devices
         for device in faulty_devices:
             mesh.inject_fault(
                 "corrupt", device, "--firmware", json.dumps({"mode": mode} | FIRMWARE_MODES[mode])

@@ -7,7 +7,6 @@ import time
 from dataclasses import replace
 from pathlib import Path
 
-from .analysis import COPY_TIME_S
 from .episodes import Schedule
 from .meshes import PlainMesh
 
@@ -25,11 +24,10 @@ class FleetSchedule(Schedule):
         crashed, changed = faulty_devices[:2], faulty_devices[2:]
         self.clients.idle_devices = set(self.generator.sample(old_members, len(old_members) // 2))
         self.clients.idle_devices |= set(changed)
-        self.apply_load(COPY_TIME_S, COPY_TIME_S + 0.5)
+        self.clients.submit_input(changed[0], self.generator)
         episode = self.begin_episode("fleet_change", faulty_devices, kind)
         entry_device = crashed[0]
         if kind == "offline":
-            episode.wiped_devices = changed[:1]
             for device in changed:
                 mesh.kill_agent(device)
             mesh.replace_disk(changed[0], "empty_disk", self.generator)
@@ -84,17 +82,19 @@ class FleetSchedule(Schedule):
                 plan,
                 members=generator.sample(plan.members, len(plan.members)),
                 recharge=[generator.uniform(0, 8) for _ in plan.recharge],
-                solver_method="direct" if plan.solver_method == "jacobi" else "jacobi",
-                region_limit=generator.choice([0, len(plan.members) // 2, len(plan.members) // 2]),
+                solver_method="direct" if plan.solver_method == "block_jacobi" else "block_jacobi",
+                region_limit=generator.choice(
+                    [len(plan.members), len(plan.members) // 2, len(plan.members) // 2]
+                ),
                 ramp_width=generator.uniform(0.1, 0.4),
                 field_rotation=plan.field_rotation + 1,
             )
         self.deployment.plans.append(plan)
-        mesh.plan_report = mesh.run_planner(*options)
+        mesh.run_planner(*options)
         for device in installed:
             mesh.install_device(device)
             mesh.start_agent(device)
-            self.clients.submit_input(device, generator)
+            self.clients.submit_input(device, generator, waits=False)
 
     def submit_manifest(self, mesh: PlainMesh, device: int, path: Path) -> float:
         """Returns the seconds until the switch."""

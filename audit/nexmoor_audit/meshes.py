@@ -27,9 +27,9 @@ class PlainMesh:
     ) -> None:
         self.binary, self.directory, self.deployment, self.record = binary, directory, deployment, record
         # An address of its own keeps an agent's ports from being reused while it is stopped.
-        hosts = [f"127.0.1.{device + 1}" for device in deployment.devices]
+        hosts = [f"127.0.{device // 250 + 1}.{device % 250 + 1}" for device in deployment.devices]
         self.relay = Relay(hosts, seed)
-        self.plan_report = self.run_planner()
+        self.run_planner()
         for device in deployment.devices:
             record.begin_outage("stopped", device)
         for device in deployment.members:
@@ -38,18 +38,19 @@ class PlainMesh:
         self.api_addresses = [f"{host}:0" for host in hosts]
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 
-    def run_planner(self, *options: str) -> dict[str, Any]:
-        """Plans the newest version of the deployment, and returns the planner's report."""
+    def run_planner(self, *options: str) -> None:
+        """Plans the newest version of the deployment."""
         self.deployment.write_files(self.directory / "input", self.relay.ports)
         command = [str(self.binary), "plan", str(self.directory / "input"), "--json", *options]
         command += ["--out", str(self.directory / "plan")]
-        return dict(json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout))
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
     def install_device(self, device: int) -> None:
         """Gives `device` its directory of the newest plan, and an empty data directory."""
         source = self.directory / "plan" / "devices" / str(device)
         shutil.copytree(source, self.directory / "field" / str(device), dirs_exist_ok=True)
         shutil.rmtree(self.get_data_directory(device), ignore_errors=True)
+        self.record.begin_outage("lost_disk", device)
 
     def get_data_directory(self, device: int) -> Path:
         return self.directory / "data" / str(device)
@@ -97,6 +98,7 @@ class PlainMesh:
     def replace_disk(self, device: int, condition: str, generator: random.Random) -> None:
         """Makes the data directory of a stopped agent an `old_disk`, `empty_disk` or `damaged_disk`."""
         data_directory = self.get_data_directory(device)
+        self.record.begin_outage("lost_disk", device)
         if condition != "damaged_disk":
             shutil.rmtree(data_directory)
             if condition == "old_disk":

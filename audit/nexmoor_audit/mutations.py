@@ -1,12 +1,14 @@
 """Shows on every run that each check can fail: a mutation plants one violation in a copy of the real record."""
 
+import itertools
+import math
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any
 
-from . import checks
 from .analysis import Analysis
-from .record import Episode, Exchange, Outage, Record
+from .checks import Check, answers, operation, pubsub, writes
+from .record import Episode, Exchange, Record
 
 
 def edit_answers(
@@ -15,19 +17,17 @@ def edit_answers(
     """Returns the record with the fields that `edit` returns replaced in the settled answers of `stage`, or all."""
 
     def edit_answer(answer: dict[str, Any]) -> dict[str, Any]:
-        return (
-            answer | edit(answer)
-            if stage in (None, answer["stage"]) and answer["label"] == "settled"
-            else answer
-        )
+        is_edited = stage in (None, answer["stage"]) and answer["label"] == "settled"
+        return answer | {"last_settled": None} | (edit(answer) if is_edited else {})
 
-    return edit_exchanges(
-        analysis,
-        "status",
-        lambda item: replace(
-            item, reply=item.reply | {"answers": [*map(edit_answer, item.reply["answers"])]}
-        ),
-    )
+    exchanges = [
+        replace(item, reply=item.reply | {"answers": [*map(edit_answer, item.reply["answers"])]})
+        if "answers" in item.reply
+        else item
+        for item in analysis.record.exchanges
+        if item.kind not in ("wait", "stream")
+    ]
+    return replace(analysis.record, exchanges=exchanges)
 
 
 def edit_exchanges(analysis: Analysis, kind: str, edit: Callable[[Exchange], Exchange]) -> Record:
@@ -46,53 +46,74 @@ def add_lost_writes(analysis: Analysis, kind: str, build_request: Callable[[int]
     return replace(analysis.record, exchanges=sorted(exchanges, key=lambda exchange: exchange.start_s))
 
 
-def list_mutations(analysis: Analysis) -> Iterator[tuple[str, checks.Check, Record]]:
+def list_mutations(analysis: Analysis) -> Iterator[tuple[str, Check, Record]]:
     record = analysis.record
     for stage in ("mean_moisture", "allocation", "groundwater"):
         biased = edit_answers(analysis, stage, lambda answer: {"value": answer["value"] * (1 + 2e-6)})
-        yield f"{stage} is off by 2e-6", checks.check_values, biased
+        yield f"{stage} is off by 2e-6", answers.check_values, biased
     lost_input = add_lost_writes(analysis, "input", lambda index: {"serial": -index})
-    yield "an input is lost", checks.check_acknowledged_writes, lost_input
-    yield "an agent ignores its own input", checks.check_own_input, lost_input
+    yield "an input is lost", writes.check_acknowledged_writes, lost_input
+    yield "an agent ignores its own input", writes.check_own_input, lost_input
     lost_quota = add_lost_writes(
         analysis, "quota", lambda index: {"body": {"version": 1 << 60, "value": -index}}
     )
-    yield "a quota is lost", checks.check_acknowledged_writes, lost_quota
+    yield "a quota is lost", writes.check_acknowledged_writes, lost_quota
     partial = edit_answers(analysis, "allocation", lambda _: {"label": "partial", "reason": "in_progress"})
-    yield "a stage does not wait", checks.check_labels, partial
-    yield "a stage never settles", checks.check_recovery, partial
+    yield "a stage does not wait", answers.check_labels, partial
+    yield "a stage never settles", operation.check_recovery, partial
     excluded = edit_answers(analysis, "serials", lambda _: {"excluded": [*analysis.deployment.devices]})
-    yield "honest devices are excluded", checks.check_omitted_devices, excluded
-    absent = edit_answers(analysis, None, lambda _: {"absent": [*analysis.deployment.devices]})
-    absent.exchanges, absent.episodes = absent.list_exchanges("status", "input"), record.episodes[:1]
-    restart_s = record.episodes[0].start_s + 1e-6
-    absent.outages = [Outage("stopped", device, 0, restart_s) for device in analysis.deployment.devices]
-    yield "a device acknowledges and is absent", checks.check_restarted_devices, absent
-    partition = Episode(
-        "partition",
-        analysis.deployment.plans[0].members[:1],
-        0,
-        disconnection_end_s=record.episodes[-1].recovery_end_s,
+    yield "honest devices are excluded", answers.check_membership, excluded
+    suspended = edit_answers(analysis, None, lambda _: {"suspended": [*analysis.deployment.devices]})
+    yield "devices are suspended without an order", writes.check_suspensions, suspended
+    absent = edit_answers(
+        analysis,
+        "serials",
+        lambda answer: {"value": [0, *answer["value"][1:]], "absent": analysis.deployment.busy_devices},
     )
-    yield "both sides settle", checks.check_partitions, replace(record, episodes=[partition])
+    yield "an absent device is not counted", writes.check_acknowledged_writes, absent
+    counter = itertools.count()
+    changing = edit_answers(analysis, "allocation", lambda answer: {"value": answer["value"] + next(counter)})
+    yield "a round settles twice", answers.check_finality, changing
+    yield "the allocations exceed the quota", answers.check_binding_allocations, changing
+    reversed_rounds = edit_answers(
+        analysis, None, lambda answer: {"round": max(analysis.rounds) - answer["round"]}
+    )
+    yield "rounds go back", answers.check_round_order, reversed_rounds
+    yield "a counted input is lost", writes.check_counted_inputs, reversed_rounds
+    all_binding = edit_answers(
+        analysis,
+        None,
+        lambda answer: {"binding_cycle": answer["binding_cycle"] or record.fault_free_cycles[0]},
+    )
+    yield "every round is binding", answers.check_binding_rounds, all_binding
+    backdated = edit_answers(
+        analysis, None, lambda answer: {"inputs_fixed_unix_s": answer["inputs_fixed_unix_s"] - 60}
+    )
+    yield "the inputs' time is backdated", writes.check_stated_times, backdated
+    isolated_device = analysis.deployment.busy_devices[0]
+    partitioned = replace(
+        record, episodes=[Episode("partition", [isolated_device], 0, disconnection_end_s=math.inf)]
+    )
+    yield "both sides settle", answers.check_partitions, partitioned
+    yield "an isolated device acknowledges", writes.check_isolated_receipts, partitioned
     accepted = edit_exchanges(
         analysis, "input", lambda item: replace(item, request=item.request | {"is_valid": False})
     )
-    yield "an invalid input is accepted", checks.check_receipts, accepted
-    yield "a refused input counts", checks.check_values, accepted
-    yield "versions decrease", checks.check_versions, replace(record, exchanges=record.exchanges[::-1])
+    yield "an invalid input is accepted", writes.check_receipts, accepted
+    yield "a refused input counts", answers.check_values, accepted
+    yield "versions decrease", pubsub.check_versions, replace(record, exchanges=record.exchanges[::-1])
     stuck = edit_exchanges(analysis, "subscribe", lambda item: replace(item, reply=item.reply | {"value": 0}))
-    yield "a subscription is stuck", checks.check_subscriptions, stuck
+    yield "a subscription is stuck", pubsub.check_subscriptions, stuck
     unanswered = edit_exchanges(analysis, "publish", lambda item: replace(item, status=None))
-    yield "an agent does not reply", checks.check_availability, unanswered
+    yield "an agent does not reply", operation.check_availability, unanswered
     queued = edit_exchanges(
         analysis, "status", lambda item: replace(item, reply=item.reply | {"pending_bytes": 1 << 21})
     )
-    yield "values are queued", checks.check_memory, queued
+    yield "values are queued", operation.check_memory, queued
     mixed = edit_exchanges(
         analysis, "status", lambda item: replace(item, reply=item.reply | {"manifest_version": 99})
     )
-    yield "an answer belongs to another manifest", checks.check_manifests, mixed
+    yield "an answer belongs to another manifest", operation.check_manifests, mixed
 
 
 def list_undetected_mutations(analysis: Analysis) -> Iterator[str]:

@@ -31,22 +31,17 @@ class Episode:
     end_s: float = math.inf
     recovery_end_s: float = math.inf
     detail: str = ""
-    #: The devices whose disks were lost or damaged.
-    wiped_devices: list[int] = field(default_factory=list)
     #: The version of the manifest that the devices must run to count as recovered.
     manifest_version: int = 1
-    #: For a partition, when the links came back. The load goes on until `end_s`.
+    #: For a two-way partition, when the links came back. The load goes on until `end_s`.
     disconnection_end_s: float = 0.0
-
-    @property
-    def fault_end_s(self) -> float:
-        """Firmware stays corrupt during the wait for recovery."""
-        return self.recovery_end_s if self.kind == "corrupt" else self.end_s
+    #: The devices that stay dead, corrupt or suspended during the wait for recovery.
+    failed_devices: list[int] = field(default_factory=list)
 
 
 @dataclass
 class Outage:
-    """A time in which the agent of `device` was `stopped`, `paused` or had a `full_disk`."""
+    """A time in which the agent of `device` was `stopped`, `paused` or had a `full_disk`, or the time of a `lost_disk`."""
 
     kind: str
     device: int
@@ -61,6 +56,10 @@ class Record:
     outages: list[Outage] = field(default_factory=list)
     #: A message for each process that ended otherwise than documented.
     process_errors: list[str] = field(default_factory=list)
+    #: The cycles that began after the last fault, and so must have a binding round.
+    fault_free_cycles: list[int] = field(default_factory=list)
+    #: The Unix time at monotonic time 0.
+    unix_offset_s: float = field(default_factory=lambda: time.time() - time.monotonic())
 
     def begin_outage(self, kind: str, device: int) -> None:
         self.outages.append(Outage(kind, device, time.monotonic()))

@@ -1,0 +1,31 @@
+"""The checks of a record. Each yields a message for each violation."""
+
+from collections.abc import Callable, Iterator
+
+from ..analysis import Analysis
+from . import answers, operation, pubsub, writes
+
+Check = Callable[[Analysis], Iterator[str]]
+CHECKS: list[Check] = [
+    answers.check_values,
+    answers.check_labels,
+    answers.check_finality,
+    answers.check_round_order,
+    answers.check_binding_rounds,
+    answers.check_binding_allocations,
+    answers.check_membership,
+    answers.check_partitions,
+    writes.check_acknowledged_writes,
+    writes.check_counted_inputs,
+    writes.check_stated_times,
+    writes.check_suspensions,
+    writes.check_own_input,
+    writes.check_isolated_receipts,
+    writes.check_receipts,
+    pubsub.check_subscriptions,
+    pubsub.check_versions,
+    operation.check_recovery,
+    operation.check_availability,
+    operation.check_memory,
+    operation.check_manifests,
+]

@@ -1,0 +1,119 @@
+"""Promise 1: what a 200 and a 202 mean, for inputs, quotas and suspensions."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
+
+from ..analysis import Analysis
+from ..record import Exchange
+
+#: `inputs_fixed_unix_s` is rounded down to whole seconds.
+ROUNDING_S = 1
+
+
+def check_acknowledged_writes(analysis: Analysis) -> Iterator[str]:
+    """A round counts each write that got a 200 before it began or before a fresh wait, absent devices included."""
+    cases = [(item, analysis.get_round_start_s(number)) for number, item in analysis.rounds.items()]
+    cases += [
+        (item, item.exchange.start_s) for item in analysis.settled if item.exchange.request.get("is_fresh")
+    ]
+    for item, time_s in cases:
+        omitted = analysis.list_dropped_devices(item.answer)
+        for device, serial in enumerate(analysis.serials.get(item.round_number, [])):
+            if device not in omitted and (lost := analysis.find_lost_input(device, serial, time_s, {200})):
+                yield (
+                    f"{item.format_context()}: uses serial {serial} of device {device}, although serial "
+                    f"{lost.request['serial']} was acknowledged at {lost.end_s:.2f} s, before {time_s:.2f} s"
+                )
+        if lost := analysis.find_lost_quota(item.answer, time_s):
+            yield f"{item.format_context()}: lacks the quota that device {lost.device} took at {lost.end_s:.2f} s"
+
+
+def check_counted_inputs(analysis: Analysis) -> Iterator[str]:
+    """An input that a settled round has counted is as safe as an acknowledged one."""
+    counted: dict[int, Exchange] = {}
+    for number, item in analysis.rounds.items():
+        first_serials = analysis.deployment.get_plan(number).first_serials
+        for device in set(analysis.deployment.devices) - analysis.list_dropped_devices(item.answer):
+            write, earlier = (
+                analysis.inputs[device].get(analysis.serials[number][device]),
+                counted.get(device),
+            )
+            if earlier and earlier.request["serial"] < first_serials.get(device, 0):
+                earlier = None
+            if earlier and (not write or write.end_s < earlier.start_s):
+                yield f"{item.format_context()}: lacks the counted serial {earlier.request['serial']} of device {device}"
+            elif write:
+                counted[device] = write
+
+
+def check_stated_times(analysis: Analysis) -> Iterator[str]:
+    """An answer says when its inputs were fixed: after the previous decision, and before it settled."""
+    for number, item in analysis.rounds.items():
+        time_s = item.answer["inputs_fixed_unix_s"] - analysis.record.unix_offset_s
+        if not analysis.undecided_times[number] - ROUNDING_S <= time_s <= item.exchange.end_s:
+            yield f"{item.format_context()}: its inputs cannot have been fixed at {time_s:.2f} s"
+
+
+def check_suspensions(analysis: Analysis) -> Iterator[str]:
+    """A round suspends exactly the devices of the list that was acknowledged when it began, or of a later one."""
+    orders = analysis.record.list_exchanges("suspension")
+    for number, item in analysis.rounds.items():
+        admissible: list[list[int]] = [[]]
+        for order in (order for order in orders if order.start_s < item.exchange.end_s):
+            if order.status == 200 and order.end_s < analysis.get_round_start_s(number):
+                admissible.clear()
+            admissible.append(order.request["devices"])
+        if sorted(item.answer["suspended"]) not in admissible:
+            yield f"{item.format_context()}: suspends {item.answer['suspended']}; expected one of {admissible}"
+
+
+def check_own_input(analysis: Analysis) -> Iterator[str]:
+    """An agent that holds an input newer than its answer does not label that answer settled."""
+    for item in analysis.settled:
+        device = item.exchange.device
+        if (
+            item.is_current
+            and item.round_number in analysis.serials
+            and device not in item.answer["suspended"]
+        ):
+            serial = analysis.serials[item.round_number][device]
+            if lost := analysis.find_lost_input(device, serial, item.exchange.start_s, {200, 202}):
+                yield f"{item.format_context()}: uses its own serial {serial}, not {lost.request['serial']}"
+
+
+def check_isolated_receipts(analysis: Analysis) -> Iterator[str]:
+    """No write gets a 200 on a side that holds no quorum of any committee that was ever responsible for it."""
+    committees: dict[int | None, set[tuple[frozenset[int], int]]] = defaultdict(set)
+    for poll in (poll for poll in analysis.record.list_exchanges("status") if poll.status == 200):
+        councils = [
+            (None, committee) for committee in poll.reply["committees"] if committee["role"] == "council"
+        ]
+        for key, committee in [(poll.device, poll.reply["replicas"]), *councils]:
+            committees[key].add((frozenset(committee["members"]), committee["quorum"]))
+    writes = analysis.record.list_exchanges("input", "quota")
+    for episode, write in itertools.product(analysis.record.episodes, writes):
+        if (
+            write.status == 200
+            and episode.start_s < write.start_s <= write.end_s < episode.disconnection_end_s
+        ):
+            side = set(episode.devices)
+            side = side if write.device in side else set(analysis.deployment.devices) - side
+            responsible = committees[write.device if write.kind == "input" else None]
+            if all(len(members & side) < quorum for members, quorum in responsible):
+                yield f"{write.kind} at device {write.device}, {write.end_s:.2f} s: status 200 without a quorum"
+
+
+def check_receipts(analysis: Analysis) -> Iterator[str]:
+    """Invalid writes get a 422, and valid ones a 200 or a 202."""
+    for write in analysis.record.list_exchanges("input", "quota"):
+        expected = {200, 202}
+        if analysis.record.overlaps_outage(write, "full_disk"):
+            expected.add(507)
+        # A quota with a higher version can overtake this one.
+        expected |= {409} if write.kind == "quota" else set()
+        expected = expected if write.request.get("is_valid", True) else {422}
+        if analysis.record.overlaps_outage(write, "stopped"):
+            expected.add(503)
+        if write.status is not None and write.status not in expected:
+            yield f"{write.kind} at device {write.device}, {write.end_s:.2f} s: status {write.status}, not {expected}"
