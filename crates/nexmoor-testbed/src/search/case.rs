@@ -1,10 +1,10 @@
-//! Derives a small mesh, a policy, a workload and a fault schedule from a seed.
+//! Derives a mesh, a policy, a workload and a fault schedule from a seed.
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use nexmoor_core::NodeId;
-use nexmoor_plan::{DEFAULT_RADIO_PROFILE, LayoutSettings, PlanError, RADIO_PROFILES};
+use nexmoor_plan::{DEFAULT_RADIO_PROFILE, KeySource, LayoutSettings, PlanError, RADIO_PROFILES, build_plan};
 use rand::Rng;
 
 use super::schedule::build_schedule;
@@ -15,10 +15,19 @@ use crate::scenario::Scenario;
 
 /// Promise 4's time to settle, on the default radio.
 const PROMISED_SETTLE_S: f64 = 30.0;
-/// The same on other radios and while firmware stays corrupt, for which no time is promised.
+/// The same on other radios, with `jacobi` and while firmware stays corrupt, for which no time is promised.
 const RELAXED_SETTLE_S: f64 = 150.0;
 /// Evidence counts in its round and the next, so a repaired device counts again this many cycles later.
 const READMISSION_CYCLE_COUNT: f64 = 2.0;
+
+/// The range of a case's device count.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum MeshSize {
+    /// 1 to 60 devices.
+    Small,
+    /// 100 to 400 devices.
+    Large,
+}
 
 /// A client's call outside the scenario's input windows.
 #[derive(Clone, Debug, PartialEq)]
@@ -63,15 +72,22 @@ pub(super) fn choose_item<T: Clone>(generator: &mut Generator, items: &[T]) -> T
     items[generator.random_range(0..items.len())].clone()
 }
 
-fn sample_options(generator: &mut Generator, seed: u64) -> GenerateOptions {
+fn sample_options(generator: &mut Generator, seed: u64, size: MeshSize) -> GenerateOptions {
     use Topology::*;
-    let topology = choose_item(generator, &[Farms, Farms, Farms, Grid, Chain, Dense, Uneven, Robust]);
+    let (topologies, region_sizes): (&[_], &[_]) = match size {
+        MeshSize::Small => {
+            (&[Farms, Farms, Farms, Grid, Chain, Dense, Uneven, Robust], &["0", "6", "16", "340"])
+        }
+        MeshSize::Large => (&[Farms, Farms, Farms, Grid, Uneven], &["60", "120", "340"]),
+    };
+    let topology = choose_item(generator, topologies);
     // Small meshes are cheap and have the fewest spare devices, so they get most of the seeds.
     let sizes = match generator.random_range(0..100) {
-        0..15 => 1..=4,
-        15..70 => 4..=8,
-        70..94 => 7..=14,
-        94..99 => 14..=26,
+        _ if size == MeshSize::Large => 100..=400,
+        0..10 => 1..=4,
+        10..50 => 4..=8,
+        50..85 => 7..=14,
+        85..97 => 14..=26,
         _ => 26..=60,
     };
     let node_count = generator.random_range(sizes);
@@ -83,10 +99,11 @@ fn sample_options(generator: &mut Generator, seed: u64) -> GenerateOptions {
     let kind = choose_item(generator, &[Kind::Calm, Kind::Calm, Kind::Calm, Kind::Steady]);
     // Jacobi is not expected to meet the deadline on a stiff aquifer or on the grid's.
     let is_stiff = kind == Kind::Steady || topology == Grid;
-    let methods: &[_] = if is_stiff { &["auto", "direct"] } else { &["auto", "direct", "jacobi"] };
+    let methods: &[_] =
+        if is_stiff { &["auto", "direct"] } else { &["auto", "direct", "block_jacobi", "jacobi"] };
     let settings: [(_, &[_]); 7] = [
         ("groundwater.method", methods),
-        ("absence_timeout", &["10s", "20s", "20s", "60s", "5m", "never"]),
+        ("absence_timeout", &["10s", "60s", "never", "never", "never", "never"]),
         ("quorum", &["0.67", "0.67", "0.75", "0.9"]),
         (
             "weak_nodes",
@@ -99,10 +116,12 @@ fn sample_options(generator: &mut Generator, seed: u64) -> GenerateOptions {
             ],
         ),
         ("witness_count", &["2", "3", "3", "3", "3", "4"]),
-        ("region_size", &["0", "6", "16", "340"]),
+        ("region_size", region_sizes),
         ("min_round_interval", &["1s", "2s", "2s", "5s"]),
     ];
-    let overrides = settings.map(|(key, values)| (key.into(), choose_item(generator, values).into())).into();
+    let mut overrides =
+        Vec::from(settings.map(|(key, values)| (key.into(), choose_item(generator, values).into())));
+    overrides.extend(generator.random_bool(0.1).then(|| ("input_replicas".into(), "0".into())));
     let radio_profile = if generator.random_bool(0.75) {
         DEFAULT_RADIO_PROFILE
     } else {
@@ -125,9 +144,9 @@ fn sample_options(generator: &mut Generator, seed: u64) -> GenerateOptions {
 
 impl Case {
     /// Returns the case of `seed`.
-    pub fn generate(seed: u64) -> Result<Self, PlanError> {
+    pub fn generate(seed: u64, size: MeshSize) -> Result<Self, PlanError> {
         let generator = &mut create_generator(seed, "search", 0);
-        let options = sample_options(generator, seed);
+        let options = sample_options(generator, seed, size);
         let mut scenario = generate_scenario(&options)?;
         scenario.deployment.layout = LayoutSettings {
             cell_size: choose_item(generator, &[2, 3, 4, 6, 12]),
@@ -138,7 +157,9 @@ impl Case {
         // Half of the schedules surround a later scheduled round, so that disks have state to lose.
         let start_s = if generator.random_bool(0.5) { 0.5 } else { period_s - 5.0 };
         quiet_s += start_s;
-        let calls = build_schedule(generator, &mut scenario, start_s..quiet_s);
+        let plan =
+            build_plan(&scenario.deployment, &nexmoor_processors::build_registry(), KeySource::Seeded(seed))?;
+        let calls = build_schedule(generator, &mut scenario, &plan.mesh, start_s..quiet_s);
         let fault_ends_s = scenario
             .faults
             .iter()
@@ -160,14 +181,19 @@ impl Case {
         let is_corrupt = faults.clone().any(|fault| fault.kind.is_corrupt_firmware());
         let policy = &self.scenario.deployment.workflow.policy;
         let (period_s, window_s) = (policy.period.as_secs_f64(), policy.input_window.as_secs_f64());
-        // The absence timeout runs from the first round that misses a device, at the latest the next scheduled one.
+        // Without replicas, the absence timeout runs from the first round that misses a device.
         let get_absence_s = |fault: &Fault| {
             let round_s = ((fault.at_s - window_s) / period_s).ceil() * period_s + window_s;
-            Some((round_s - self.quiet_s).max(0.0) + policy.absence_timeout?.as_secs_f64())
+            Some(
+                (round_s - self.quiet_s).max(0.0)
+                    + policy.absence_timeout.filter(|_| policy.input_replicas == 0)?.as_secs_f64(),
+            )
         };
         let losses = faults.filter(|fault| fault.kind.is_outage() || fault.kind.is_corrupt_firmware());
         let absence_s = losses.filter_map(get_absence_s).fold(0.0, f64::max);
-        let is_promised = self.options.radio_profile == DEFAULT_RADIO_PROFILE && !is_corrupt;
+        let is_promised = self.options.radio_profile == DEFAULT_RADIO_PROFILE
+            && !is_corrupt
+            && self.options.overrides.iter().all(|(_, value)| value != "jacobi");
         absence_s + if is_promised { PROMISED_SETTLE_S } else { RELAXED_SETTLE_S }
     }
 

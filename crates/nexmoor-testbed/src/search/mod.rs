@@ -1,11 +1,11 @@
-//! The fault search: each seed is a small random mesh under a random schedule of faults.
+//! The fault search: each seed is a random mesh under a random schedule of faults.
 //!
 //! A run is judged by the history checker, by the simulator's monitors, and by whether the mesh settles in time
 //! both when the faults have stopped and in a later cycle. See `journal/fault-search.md`.
 
+mod assumptions;
 mod case;
 mod recovery;
-mod safety;
 mod schedule;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -13,9 +13,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use nexmoor_plan::PlanError;
 use serde::Serialize;
 
-pub use self::case::{Call, Case, Request};
+pub use self::assumptions::are_faults_tolerated;
+pub use self::case::{Call, Case, MeshSize, Request};
 use self::recovery::Recovery;
-use crate::check::Rule;
+use crate::check::{CheckOptions, Rule, check_history};
 use crate::simulator::{Simulation, SimulationOptions};
 
 /// The time before the first test of whether the mesh has settled. It doubles with each further test.
@@ -98,7 +99,7 @@ impl Case {
         let mut wait_s = FIRST_WAIT_S;
         loop {
             simulation.run_until(start_s + wait_s);
-            let recovery = Recovery::new(self, simulation.get_mesh(), simulation.get_history(), start_s);
+            let recovery = Recovery::new(self, simulation, start_s);
             let result = recovery.map(|recovery| recovery.measure_time()).transpose();
             if result.is_ok() || wait_s >= self.get_settle_limit_s() {
                 return result.map_err(|message| Failure::new(kind, message));
@@ -115,7 +116,17 @@ impl Case {
         if let Some(violation) = simulation.get_violations().first() {
             return Err(Failure::new(FailureKind::Monitor, violation));
         }
-        self.check_safety(simulation.get_history())?;
+        let options = CheckOptions {
+            is_safety_only: true,
+            requires_inputs: false,
+            requires_traffic: false,
+            ..CheckOptions::default()
+        };
+        let report = check_history(&self.scenario, simulation.get_history(), &options)
+            .map_err(|error| Failure::new(FailureKind::Error, error))?;
+        if let Some(violation) = report.violations.first() {
+            return Err(Failure::new(FailureKind::History(violation.rule), &violation.message));
+        }
         recovery_s
     }
 
@@ -141,6 +152,6 @@ impl Case {
 }
 
 /// Generates, runs and judges the case of `seed`, as [`Case::check_promises`] does.
-pub fn check_seed(seed: u64) -> Result<Option<f64>, Failure> {
-    Case::generate(seed)?.check_promises()
+pub fn check_seed(seed: u64, size: MeshSize) -> Result<Option<f64>, Failure> {
+    Case::generate(seed, size)?.check_promises()
 }

@@ -1,15 +1,18 @@
 //! Checks promise 4: once the mesh is quiet, every connected honest device settles in time, on a round that
-//! counts all of them with their acknowledged inputs.
+//! counts all of them with their acknowledged inputs. The last cycle must count all inputs, and have a binding round.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use nexmoor_core::manifest::WeakNodePolicy;
 use nexmoor_core::robustness::find_robust_nodes;
 use nexmoor_core::{Mesh, NodeId, Reason, Round};
 
 use super::Case;
+use super::assumptions::{collect_nodes, has_quorums};
 use crate::check::STAGE_NAMES;
+use crate::fault::FaultKind;
 use crate::history::{AnswerEvent, HistoryEvent, InputEvent};
+use crate::simulator::Simulation;
 use crate::workload::find_main_mesh;
 
 /// One requirement that the mesh settles, from `start_s` on.
@@ -25,29 +28,41 @@ pub(super) struct Recovery<'a> {
 }
 
 impl<'a> Recovery<'a> {
-    /// Returns `None` if the permanent faults leave no connected set that the policy allows to settle.
-    pub fn new(case: &'a Case, mesh: &'a Mesh, history: &'a [HistoryEvent], start_s: f64) -> Option<Self> {
+    /// Returns `None` if the connected honest devices lack a quorum that a round needs. A lost disk does not count
+    /// toward a committee's quorum, since it votes again only after such a quorum has decided.
+    pub fn new(case: &'a Case, simulation: &'a Simulation, start_s: f64) -> Option<Self> {
+        let (mesh, history) = (simulation.get_mesh(), simulation.get_history());
         let evidence_start_s = if start_s > case.quiet_s { start_s } else { 0.0 };
         let (members, policy) = (find_main_mesh(&case.scenario, start_s, start_s), mesh.get_policy());
-        let quorum = if policy.absence_timeout.is_some() { policy.quorum } else { 1.0 };
-        (members.len() as f64 >= quorum * mesh.get_node_count() as f64 - 1e-9).then_some(Self {
-            case,
-            mesh,
-            history,
-            start_s,
-            members,
-            evidence_start_s,
-        })
+        let quorum =
+            if policy.input_replicas > 0 || policy.absence_timeout.is_some() { policy.quorum } else { 1.0 };
+        let wiped_nodes = collect_nodes(&case.scenario.faults, |kind| {
+            matches!(kind, FaultKind::WipeDisk | FaultKind::DamagedDisk)
+        });
+        let voters: Vec<_> = members.iter().copied().filter(|node| !wiped_nodes.contains(node)).collect();
+        let status = members
+            .iter()
+            .filter_map(|node| simulation.get_status(*node))
+            .max_by_key(|status| status.round)?;
+        (members.len() as f64 >= quorum * mesh.get_node_count() as f64 - 1e-9
+            && has_quorums(mesh, &status.configuration, &voters))
+        .then_some(Self { case, mesh, history, start_s, members, evidence_start_s })
+    }
+
+    fn is_last_cycle(&self) -> bool {
+        self.start_s > self.case.quiet_s
     }
 
     fn is_suspect(&self, node: NodeId) -> bool {
-        self.case.has_fault(node, |fault| {
-            fault.kind.is_corrupt_firmware() && fault.until_s > self.evidence_start_s
+        self.case.scenario.faults.iter().any(|fault| {
+            fault.kind.is_corrupt_firmware()
+                && fault.until_s > self.evidence_start_s
+                && fault.nodes.contains(&node)
         })
     }
 
-    /// Returns, for each round, the members whose record holds their last durable input or a later one.
-    fn find_current_records(&self) -> HashMap<Round, Vec<NodeId>> {
+    /// Returns, for each round, the members whose record holds their last acknowledged input or a later one.
+    fn find_current_records(&self) -> HashMap<Round, HashSet<NodeId>> {
         let mut inputs = vec![Vec::new(); self.mesh.get_node_count()];
         for event in self.history {
             if let HistoryEvent::Input(input) = event
@@ -58,20 +73,23 @@ impl<'a> Recovery<'a> {
         }
         let get_admissible = |mut inputs: Vec<&'a InputEvent>| {
             inputs.sort_by(|first, second| first.submit_s.total_cmp(&second.submit_s));
-            inputs
-                .iter()
-                .rposition(|input| input.ack_s.is_some_and(|ack_s| self.case.is_durable(input.node, ack_s)))
-                .map(|index| inputs.split_off(index))
+            inputs.iter().rposition(|input| input.ack_s.is_some()).map(|index| inputs.split_off(index))
         };
         let admissible: Vec<_> = inputs.into_iter().map(get_admissible).collect();
-        let mut records = HashMap::<_, Vec<_>>::new();
+        let mut records = HashMap::<_, HashSet<_>>::new();
         for event in self.history {
-            if let HistoryEvent::Seal(seal) = event
+            if let HistoryEvent::Seal(seal) | HistoryEvent::ReplicaRead(seal) = event
+                && (!self.is_last_cycle()
+                    || self
+                        .case
+                        .last_inputs
+                        .get(&seal.node)
+                        .is_none_or(|input| Some(input) == seal.input.as_ref()))
                 && admissible[seal.node.to_index()]
                     .as_ref()
                     .is_none_or(|inputs| inputs.iter().any(|input| Some(&input.input) == seal.input.as_ref()))
             {
-                records.entry(seal.round).or_default().push(seal.node);
+                records.entry(seal.round).or_default().insert(seal.node);
             }
         }
         records
@@ -80,15 +98,13 @@ impl<'a> Recovery<'a> {
     /// Returns whether the `weak_nodes` policy may keep `node` partial.
     fn may_be_weak(&self, node: NodeId, robust_flags: &[bool]) -> bool {
         let neighbors = self.mesh.get_neighbors(node);
-        let live_count = neighbors.iter().filter(|neighbor| self.members.contains(&neighbor.node)).count();
         match self.mesh.get_policy().weak_nodes {
             WeakNodePolicy::SettleIfVerified => false,
             WeakNodePolicy::AlwaysPartial => {
                 !robust_flags[node.to_index()] || self.mesh.get_nodes().any(|node| self.is_suspect(node))
             }
             WeakNodePolicy::PartialIfExposed => {
-                live_count < neighbors.len().min(3)
-                    || neighbors.iter().any(|neighbor| self.is_suspect(neighbor.node))
+                neighbors.iter().any(|neighbor| self.is_suspect(neighbor.node))
             }
         }
     }
@@ -100,8 +116,9 @@ impl<'a> Recovery<'a> {
         let removed: Vec<_> = self.mesh.get_nodes().filter(|node| !members.contains(node)).collect();
         let (records, robust_flags) = (self.find_current_records(), find_robust_nodes(self.mesh, &removed));
         let find_uncounted = |answer: &AnswerEvent| {
-            let current = records.get(&answer.round).map_or(&[][..], Vec::as_slice);
-            members.iter().find(|node| !current.contains(node) || answer.absent.contains(node))
+            members
+                .iter()
+                .find(|node| records.get(&answer.round).is_none_or(|current| !current.contains(node)))
         };
         let mut answers = vec![Vec::new(); self.mesh.get_node_count()];
         for event in self.history {
@@ -124,6 +141,14 @@ impl<'a> Recovery<'a> {
                 is_ended && find_uncounted(answer).is_none()
             };
             let answers = &answers[node.to_index()];
+            let cycle = (self.start_s / self.case.scenario.get_cycle_duration_s()) as usize;
+            if self.is_last_cycle() && answers.iter().all(|answer| answer.binding_cycle != Some(cycle)) {
+                let last = answers.last().map(|answer| (answer.round.0, answer.reason));
+                return Err(format!(
+                    "device {} has no binding answer in cycle {cycle}: last answer {last:?}",
+                    node.0
+                ));
+            }
             let (earlier, later) =
                 answers.split_at(answers.partition_point(|answer| answer.time_s <= self.start_s));
             let standing = (0..STAGE_NAMES.len())

@@ -6,17 +6,17 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use nexmoor_core::NodeId;
+use nexmoor_core::{Mesh, NodeId};
 use rand::Rng;
 use rand::seq::index::sample;
 
+use super::assumptions::are_faults_tolerated;
 use super::case::{Call, Request, choose_item};
 use crate::fault::{Fault, FaultKind, FirmwareMode};
 use crate::random::{Generator, sample_exponential};
 use crate::scenario::Scenario;
 
-/// A false input within limits is outside promise 5, so the two records differ by less than the tolerance.
-const FIRMWARE_MODES: [FirmwareMode; 26] = {
+const FIRMWARE_MODES: [FirmwareMode; 28] = {
     use FirmwareMode::*;
     [
         Nan,
@@ -33,7 +33,9 @@ const FIRMWARE_MODES: [FirmwareMode; 26] = {
         Collude { relative_bias: 1e-3 },
         FalseWitness,
         FalseAccusation,
-        TwoRecords { relative_bias: 1e-15 },
+        TwoRecords { relative_bias: -0.5 },
+        FalseInput { relative_bias: -0.5 },
+        PubsubFlood { message_count: 1 },
         HugeRound,
         HugeVersion,
         InterestFlood { message_count: 3 },
@@ -51,6 +53,7 @@ const FIRMWARE_MODES: [FirmwareMode; 26] = {
 struct Builder<'a> {
     generator: &'a mut Generator,
     scenario: &'a mut Scenario,
+    mesh: &'a Mesh,
     interval_s: Range<f64>,
     /// The times at which a round probably starts.
     anchors_s: Vec<f64>,
@@ -63,6 +66,7 @@ struct Builder<'a> {
 pub(super) fn build_schedule(
     generator: &mut Generator,
     scenario: &mut Scenario,
+    mesh: &Mesh,
     interval_s: Range<f64>,
 ) -> Vec<Call> {
     let firmware_faults = scenario.faults.extract_if(.., |fault| fault.kind.is_corrupt_firmware());
@@ -73,13 +77,14 @@ pub(super) fn build_schedule(
     let mut anchors_s: Vec<_> = starts_s.take_while(|start_s| *start_s < interval_s.end).collect();
     anchors_s.retain(|start_s| *start_s >= interval_s.start);
     anchors_s.push(interval_s.start);
-    let mut builder = Builder { generator, scenario, interval_s, anchors_s, last_node: 0, calls: Vec::new() };
+    let mut builder =
+        Builder { generator, scenario, mesh, interval_s, anchors_s, last_node: 0, calls: Vec::new() };
     if !corrupt_nodes.is_empty() {
         let kind = FaultKind::CorruptFirmware(choose_item(builder.generator, &FIRMWARE_MODES));
         let (at_s, until_s) = builder.sample_interval();
         let until_s = choose_item(builder.generator, &[until_s, builder.interval_s.end, Fault::NEVER_S]);
         let at_s = choose_item(builder.generator, &[0.0, at_s]);
-        builder.scenario.faults.push(Fault::new(kind, corrupt_nodes, at_s, until_s));
+        builder.add_tolerated_fault(Fault::new(kind, corrupt_nodes, at_s, until_s));
     }
     for _ in 0..builder.generator.random_range(1..=12) {
         if builder.generator.random_bool(0.3) { builder.add_calls() } else { builder.add_faults() }
@@ -90,6 +95,19 @@ pub(super) fn build_schedule(
 }
 
 impl Builder<'_> {
+    /// Adds `fault` for as many of its devices as the committees tolerate.
+    fn add_tolerated_fault(&mut self, mut fault: Fault) {
+        let (nodes, index) = (std::mem::take(&mut fault.nodes), self.scenario.faults.len());
+        self.scenario.faults.push(fault);
+        for node in &nodes {
+            self.scenario.faults[index].nodes.push(*node);
+            if !are_faults_tolerated(self.mesh, &self.scenario.faults) {
+                self.scenario.faults[index].nodes.pop();
+            }
+        }
+        self.scenario.faults.pop_if(|fault| fault.nodes.is_empty() && !nodes.is_empty());
+    }
+
     fn sample_time(&mut self) -> f64 {
         let mean_delay_s = choose_item(self.generator, &[0.01, 0.3, 1.0, 3.0]);
         let time_s =
@@ -108,10 +126,18 @@ impl Builder<'_> {
         (at_s, until_s)
     }
 
-    /// Faults interact mostly on one device, so the previous one is often chosen again.
+    /// Prefers committee members, and the previous device, since faults interact mostly on one device.
     fn sample_node(&mut self) -> u32 {
         if self.generator.random_bool(0.7) {
-            self.last_node = self.generator.random_range(0..self.scenario.get_node_count() as u32);
+            let configuration = self.mesh.get_first_configuration();
+            let groups = [
+                self.mesh.get_nodes().collect(),
+                configuration.council.members.clone(),
+                configuration.list_proposers(),
+                choose_item(self.generator, &configuration.regions).remove(0).committee.members,
+            ];
+            let nodes = choose_item(self.generator, &groups);
+            self.last_node = choose_item(self.generator, &nodes).0;
         }
         self.last_node
     }
@@ -187,7 +213,7 @@ impl Builder<'_> {
                 choose_item(self.generator, &kinds)
             }
         };
-        self.scenario.faults.push(Fault::new(kind, nodes, at_s, until_s));
+        self.add_tolerated_fault(Fault::new(kind, nodes, at_s, until_s));
         // A mesh that loses every disk is a new mesh: nothing is left that knows its rounds, quota or inputs.
         let losses = self.scenario.faults.iter().filter(|Fault { kind, until_s, .. }| {
             kind.is_disk_loss() || *kind == FailingWrites || (*kind == Crash && *until_s == Fault::NEVER_S)

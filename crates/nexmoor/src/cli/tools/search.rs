@@ -7,7 +7,7 @@ use std::time::Instant;
 use std::{io, thread};
 
 use indicatif::{ProgressBar, ProgressStyle};
-use nexmoor_testbed::search::{Case, Failure, check_seed};
+use nexmoor_testbed::search::{Case, Failure, MeshSize, check_seed};
 use serde::Serialize;
 
 use super::{Context, Outcome};
@@ -23,6 +23,9 @@ pub(super) struct Arguments {
     /// For each failure, also print a minimal schedule that still causes it
     #[arg(long)]
     minimize: bool,
+    /// Use meshes of 100 to 400 devices instead of 1 to 60
+    #[arg(long)]
+    large: bool,
 }
 
 #[derive(Serialize)]
@@ -49,7 +52,8 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let (start, Arguments { seeds, threads, minimize }) = (Instant::now(), arguments);
+    let (start, Arguments { seeds, threads, minimize, large }) = (Instant::now(), arguments);
+    let size = if large { MeshSize::Large } else { MeshSize::Small };
     let seed_count = seeds.end - seeds.start;
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len} seeds, {eta} left")?;
     let progress = ProgressBar::new(seed_count).with_style(style);
@@ -61,12 +65,12 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
                 return Ok(());
             }
             let seed = seeds.start + index;
-            if let Err(failure) = check_seed(seed) {
+            if let Err(failure) = check_seed(seed, size) {
                 failure_count.fetch_add(1, Ordering::Relaxed);
-                let case = minimize.then(|| Case::generate(seed).ok()).flatten();
+                let case = minimize.then(|| Case::generate(seed, size).ok()).flatten();
                 let minimal_schedule = case.map(|case| case.minimize_schedule(failure.kind).to_string());
                 let report = FailureReport { seed, failure, minimal_schedule };
-                progress.suspend(|| context.print_result(&report, || format_failure(&report)))?;
+                progress.suspend(|| context.print_result(&report, || format_failure(&report, size)))?;
             }
             progress.inc(1);
         }
@@ -86,10 +90,14 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     Ok(if failure_count == 0 { Outcome::Success } else { Outcome::Unmet })
 }
 
-fn format_failure(FailureReport { seed, failure, minimal_schedule }: &FailureReport) -> String {
+fn format_failure(
+    FailureReport { seed, failure, minimal_schedule }: &FailureReport,
+    size: MeshSize,
+) -> String {
     format!(
-        "seed {seed}: {failure}\n  replay: nexmoor search --seeds {seed}..{} --minimize\n{}",
+        "seed {seed}: {failure}\n  replay: nexmoor search --seeds {seed}..{} --minimize{}\n{}",
         seed + 1,
+        if size == MeshSize::Large { " --large" } else { "" },
         minimal_schedule.as_deref().unwrap_or_default()
     )
 }

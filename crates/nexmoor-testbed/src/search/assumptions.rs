@@ -1,0 +1,38 @@
+//! The assumptions under which the promises hold. Schedules stay within those of safety.
+
+use std::collections::BTreeSet;
+
+use nexmoor_core::manifest::{Committee, Configuration};
+use nexmoor_core::wire::Threshold;
+use nexmoor_core::{Mesh, NodeId};
+
+use crate::fault::{Fault, FaultKind};
+
+pub(super) fn collect_nodes(faults: &[Fault], predicate: impl Fn(&FaultKind) -> bool) -> BTreeSet<NodeId> {
+    faults.iter().filter(|fault| predicate(&fault.kind)).flat_map(|fault| &fault.nodes).copied().collect()
+}
+
+/// Returns whether no planned committee has more corrupt and rolled-back members than it tolerates.
+pub fn are_faults_tolerated(mesh: &Mesh, faults: &[Fault]) -> bool {
+    let corrupt_nodes = collect_nodes(faults, FaultKind::is_corrupt_firmware);
+    let faulty_nodes =
+        &corrupt_nodes | &collect_nodes(faults, |kind| matches!(kind, FaultKind::StaleDisk { .. }));
+    let Configuration { council, roots, regions } = &**mesh.get_first_configuration();
+    regions.iter().map(|terms| &terms[0].committee).chain(roots).chain([council]).all(|committee| {
+        let count_members =
+            |nodes: &BTreeSet<NodeId>| nodes.iter().filter(|node| committee.contains(**node)).count();
+        count_members(&faulty_nodes) <= committee.get_fault_tolerance()
+            && count_members(&corrupt_nodes) < mesh.get_policy().witness_count.into()
+    })
+}
+
+/// Returns whether `voters` hold a quorum of the council, of a root committee and of each region's replicas.
+pub(super) fn has_quorums(mesh: &Mesh, configuration: &Configuration, voters: &[NodeId]) -> bool {
+    let has_quorum = |committee: &Committee| {
+        let signers: Vec<_> = voters.iter().copied().filter(|node| committee.contains(*node)).collect();
+        Threshold::for_computing_quorum(committee).is_met(mesh, &signers)
+    };
+    has_quorum(&configuration.council)
+        && configuration.roots.iter().any(has_quorum)
+        && configuration.regions.iter().all(|terms| has_quorum(&terms[0].committee))
+}
