@@ -38,6 +38,8 @@ pub(crate) struct Leader {
     /// For each replica, the devices whose entries it has been sent, and when they will have arrived.
     transfers: BTreeMap<NodeId, Vec<(Vec<NodeId>, Instant)>>,
     next_repair: Instant,
+    /// The entries that were sent since the last completed request, and how many of them precede the outstanding write.
+    unconfirmed: (Vec<Item>, usize),
     /// The round and the time of the latest receipt of each device.
     receipts: BTreeMap<NodeId, (crate::Round, Instant)>,
     /// The outstanding read, with whether the term was established when it was computed.
@@ -61,6 +63,7 @@ impl Leader {
             next_batch: Instant(0),
             transfers: BTreeMap::new(),
             next_repair: Instant(0),
+            unconfirmed: Default::default(),
             receipts: BTreeMap::new(),
             read: None,
             table_topics: Vec::new(),
@@ -82,6 +85,30 @@ impl Leader {
                 .table
                 .compute_digest(runtime.environment.mesh.get_zone_nodes(self.region))
                 != digest
+    }
+
+    /// Returns whether enough replicas are reachable to certify a read.
+    pub fn has_quorum(&self, runtime: &Runtime) -> bool {
+        let (environment, configuration) = (&runtime.environment, runtime.get_configuration());
+        let committee = &configuration.get_terms(&environment.mesh, self.region)[0].committee;
+        committee
+            .members
+            .iter()
+            .filter(|member| runtime.transport.is_reachable(environment, **member))
+            .count()
+            >= committee.quorum.into()
+    }
+
+    /// Passes the records of the waiting devices to `successor`, an earlier replica that has become reachable.
+    pub fn hand_over_clients(&mut self, runtime: &mut Runtime, successor: NodeId) {
+        for node in
+            core::mem::take(&mut self.clients).into_keys().chain(core::mem::take(&mut self.batch).into_keys())
+        {
+            self.get_entry(runtime, node).list_records().for_each(|record| {
+                runtime.send_reply(successor, &Item::Record { record, needs_receipt: true })
+            });
+        }
+        (self.incoming, self.unconfirmed) = Default::default();
     }
 
     pub fn is_established(&self, runtime: &Runtime) -> bool {
@@ -137,7 +164,13 @@ impl Leader {
         replica: NodeId,
         records: &[Arc<Signed<Record>>],
     ) {
-        let is_holding = self.is_table_held(runtime);
+        // Records that are sent while the replicas are cut off would each have to be repaired.
+        let is_holding = self.is_table_held(runtime)
+            || (!self.has_quorum(runtime) && !self.batch.is_empty())
+            || runtime
+                .transport
+                .get_slot(Topic::Write(self.region))
+                .is_some_and(|slot| !slot.is_finished() && slot.get_timeout_count() > 0);
         for (signed, entry) in records
             .iter()
             .filter_map(|signed| Some((signed, verify_record(&runtime.environment, self.region, signed)?)))
@@ -239,6 +272,9 @@ impl Leader {
             items.iter().for_each(|item| runtime.send_reply(runtime.environment.node, item));
         }
         items.iter().for_each(|item| runtime.send_item(Audience::Committee, &others, item));
+        let capacity = 2 * runtime.environment.mesh.get_zone_nodes(self.region).len().div_ceil(CHUNK_SIZE);
+        self.unconfirmed.0.extend(items);
+        self.unconfirmed.0.drain(..self.unconfirmed.0.len().saturating_sub(capacity));
     }
 
     fn start_batch(&mut self, runtime: &mut Runtime) {
@@ -250,6 +286,7 @@ impl Leader {
         };
         let ready = self.clients.extract_if(.., is_ready).take(7 * CHUNK_SIZE);
         self.batch = ready.map(|(node, is_new)| (node, (is_new, table.get_entry(node).clone()))).collect();
+        self.unconfirmed.1 = self.unconfirmed.0.len();
         if !self.batch.is_empty() {
             self.next_batch = runtime.environment.now + runtime.environment.timing.get_batch_interval();
         }
@@ -273,7 +310,7 @@ impl Leader {
             let has_new_input = self.batch.values().any(|(is_new, _)| *is_new);
             let request =
                 TableRequest::Write { round, nodes: nodes.iter().copied().collect(), has_new_input };
-            (RequestBody::Table(region, request), Vec::new())
+            (RequestBody::Table(region, request), self.unconfirmed.0.clone())
         };
         if let Some(receipt) = runtime.poll_certificate(
             Topic::Write(region),
@@ -284,6 +321,7 @@ impl Leader {
             runtime.send_item(Audience::Each, &nodes, &Item::WriteReceipt(receipt.to_certificate()));
             self.receipts.extend(nodes.iter().map(|node| (*node, (round, runtime.environment.now))));
             self.batch.clear();
+            self.unconfirmed.0.drain(..self.unconfirmed.1.min(self.unconfirmed.0.len()));
         }
     }
 

@@ -35,11 +35,17 @@ pub(crate) struct LinkState {
     unreachable: OnceCell<NodeSet>,
     /// Increases whenever `failed_links` changes.
     revision: u64,
+    /// When a link last left `failed_links`.
+    recovery_time: Instant,
 }
 
 impl LinkState {
     pub fn get_revision(&self) -> u64 {
         self.revision
+    }
+
+    pub fn get_recovery_time(&self) -> Instant {
+        self.recovery_time
     }
 
     pub fn is_failed(&self, link_index: u32) -> bool {
@@ -79,6 +85,9 @@ impl LinkState {
         };
         let failed_links = masks.chain([(environment.node, self.own_failed)]).flat_map(list_links).collect();
         if failed_links != self.failed_links {
+            if !self.failed_links.is_subset(&failed_links) {
+                self.recovery_time = environment.now;
+            }
             (self.failed_links, self.unreachable) = (failed_links, OnceCell::new());
             self.revision += 1;
         }

@@ -236,6 +236,15 @@ impl Transport {
 
     /// Sends what `slot` has for a new value, for a timeout, or for recipients that have become reachable.
     fn advance_slot(&mut self, environment: &mut Environment, slot: &mut Slot) {
+        // When links return, the few requests between members drop their backoff. Devices are too many for that.
+        let recovery_time = self.forwarder.links.get_recovery_time();
+        if let Some(deadline) =
+            slot.deadline.as_mut().filter(|deadline| **deadline != Instant::NEVER && !slot.is_confirmed)
+            && matches!(slot.publication.items.last(), Some(Item::Request(_)))
+            && recovery_time > slot.first_timeout.0
+        {
+            *deadline = (*deadline).min(slot.first_timeout.1);
+        }
         let is_due = slot.is_due(environment.now);
         let revision = Some(self.forwarder.links.get_revision());
         if is_due || core::mem::replace(&mut slot.link_revision, revision) != revision {

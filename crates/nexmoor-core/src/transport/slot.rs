@@ -24,6 +24,8 @@ pub(crate) struct Slot {
     /// The revision of the link state for which `targets` were selected.
     pub(super) link_revision: Option<u64>,
     pub(super) deadline: Option<Instant>,
+    /// When the value was last sent, and its deadline without backoff.
+    pub(super) first_timeout: (Instant, Instant),
     pub(super) timeout_count: u32,
     /// Whether a recipient has confirmed the arrival since the last timeout.
     pub is_confirmed: bool,
@@ -52,6 +54,7 @@ impl Slot {
             route,
             link_revision: None,
             deadline: None,
+            first_timeout: (Instant::NEVER, Instant::NEVER),
             timeout_count: 0,
             is_confirmed: false,
             votes: Vec::new(),
@@ -112,8 +115,9 @@ impl Slot {
         let (timing, byte_count) = (environment.timing, encode_value(&(items, prerequisites)).len() as u32);
         let airtime =
             timing.add_contention(environment.mesh.get_manifest().radio.get_airtime(3 * byte_count));
-        let timeout = (timing.get_timeout(3 * route.get_height()) + airtime + *response_time)
-            * (1 << (self.timeout_count / 2).min(MAX_DOUBLING_COUNT));
+        let base_timeout = timing.get_timeout(3 * route.get_height()) + airtime + *response_time;
+        let timeout = base_timeout * (1 << (self.timeout_count / 2).min(MAX_DOUBLING_COUNT));
+        self.first_timeout = (environment.now, environment.now + base_timeout);
         self.deadline = Some(environment.now + timeout + environment.generate_jitter(timeout / 4));
         self.route = Some(route);
     }

@@ -25,6 +25,7 @@ struct Request {
     /// When the root last asked.
     last_request: Instant,
     is_reading: bool,
+    has_quorum: bool,
     summary: Option<Certified<Summary>>,
     /// Whether the term had taken over all inputs when `summary` was read.
     was_established: bool,
@@ -122,6 +123,7 @@ impl Collector {
                 last_arrival: now,
                 last_request: now,
                 is_reading: false,
+                has_quorum: true,
                 summary: None,
                 was_established: false,
             }
@@ -180,7 +182,7 @@ impl Collector {
         runtime: &mut Runtime,
         leader: &mut Leader,
         is_idle: bool,
-        rank: u32,
+        (rank, first): (u32, Option<NodeId>),
     ) {
         if !self.notified.0.is_empty() && runtime.environment.poll_deadline(self.notified.1) {
             let next =
@@ -194,6 +196,9 @@ impl Collector {
         // A later replica stands in only while the root keeps asking it.
         let (now, timeout) = (runtime.environment.now, runtime.environment.timing.get_phase_timeout() * 2);
         let is_demoted = core::mem::replace(&mut self.rank, rank) == 0;
+        if let Some(first) = first.filter(|_| is_demoted && rank > 0) {
+            leader.hand_over_clients(runtime, first);
+        }
         self.request.take_if(|request| {
             rank > 0 && request.summary.is_none() && (is_demoted || now >= request.last_request + timeout)
         });
@@ -231,6 +236,13 @@ impl Collector {
                 (request.summary, request.is_reading) = (None, false);
             }
         }
+        // A read from before an outage would miss the inputs that the outage has held up.
+        if core::mem::replace(&mut request.has_quorum, leader.has_quorum(runtime)) < request.has_quorum
+            && request.summary.is_none()
+        {
+            (request.is_reading, request.earliest_read, request.last_arrival) =
+                (false, request.earliest_read.max(now), now);
+        }
         if is_open && !request.is_reading && runtime.environment.poll_deadline(request.earliest_read) {
             let is_expected = |node: &NodeId| {
                 !self.silent.contains(node)
@@ -238,7 +250,10 @@ impl Collector {
                     && runtime.transport.is_reachable(&runtime.environment, *node)
             };
             request.is_reading = !request.awaited.iter().any(is_expected)
-                || runtime.environment.poll_deadline(request.last_arrival + request.transit_time * 2);
+                || runtime.environment.poll_deadline(
+                    (request.last_arrival + request.transit_time * 3 / 2)
+                        .min(request.earliest_read + request.transit_time * 3),
+                );
         }
         let collection =
             Some(&request.collection).filter(|_| is_open && request.is_reading && request.summary.is_none());

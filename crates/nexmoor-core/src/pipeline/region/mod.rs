@@ -363,7 +363,8 @@ impl RegionRole {
         let is_idle = rank == 0
             && !self.leader.is_established(runtime)
             && idle_time.is_none_or(|time| runtime.environment.poll_deadline(time));
-        self.collector.advance_collection(runtime, &mut self.leader, is_idle, rank);
+        let first = self.find_first_replica(runtime);
+        self.collector.advance_collection(runtime, &mut self.leader, is_idle, (rank, first));
         self.demand.poll_demand(runtime, computations, self.replica.get_last_input_time(), rank)
     }
 }

@@ -376,8 +376,11 @@ impl RootLeader {
                 self.attempt.needed_since.filter(|_| self.attempt.request.is_some() && !is_proposed);
             let is_leader = rank == 0
                 || asked_since.is_some_and(|since| {
-                    runtime.environment.poll_interval_count(since, timing.get_phase_timeout()).div_ceil(3)
-                        == 1
+                    runtime
+                        .environment
+                        .poll_interval_count(since, timing.get_phase_timeout())
+                        .wrapping_sub(rank)
+                        < 2
                 });
             let has_turn = |runtime: &mut Runtime, since: Instant, extra_time: Duration| {
                 is_leader
