@@ -8,7 +8,8 @@ the testbed's clients and the valve example carry that. Figures are from release
 | option | result |
 | --- | --- |
 | a round's timeout, without a cap | It grows with the mesh's radius, and clients of 0.1.0 give up after 35 s. They would report "no reply" for a stored value. |
-| the same, capped at 25 s | Chosen. |
+| the same, capped at 25 s | That is about 3 s on four devices with a fast radio, and a parameter just after a manifest switch got a 202 in 3 of 5 test runs. |
+| the same, from 10 to 25 s | Chosen. 10 s is also the target for an acknowledgment. |
 | a separate `wait=false` beside `timeout_s` | Dropped: `timeout_s=0` already says it. That path arms no acknowledgment timer, since tokio rounds a deadline up to its 1 ms tick. |
 
 64 clients at one agent of three, `submit_load HOST:PORT 64 4 MODE`, default radio profile:

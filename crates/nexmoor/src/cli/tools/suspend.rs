@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use nexmoor_agent::types::{DeviceReport, SubmissionReport};
@@ -13,6 +14,10 @@ use super::connection::{AcknowledgmentArguments, ConnectionArguments};
 use super::set_parameter::{compute_next_version, get_unix_time_ms};
 use super::{Context, Outcome};
 use crate::cli::answer::format_devices;
+
+/// How long to wait for an agent that has just started or switched its manifest.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
 pub(super) enum Change {
@@ -71,7 +76,12 @@ pub(super) fn run_command(
     let key = read_operator_key(&arguments.key)?;
     let summary = arguments.connection.call_agent(async |client| {
         let devices = client.get_mesh().await?.devices;
-        let (selected, status) = (select_devices(&arguments, &devices)?, client.get_status().await?);
+        let (selected, mut status) = (select_devices(&arguments, &devices)?, client.get_status().await?);
+        let start = Instant::now();
+        while status.is_catching_up && !arguments.force && start.elapsed() < CATCH_UP_TIMEOUT {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            status = client.get_status().await?;
+        }
         ensure!(
             status.is_in_contact || arguments.force,
             "device {} is out of contact, so its list of suspended devices may be out of date, and signing it \
