@@ -62,6 +62,12 @@ impl Protocol {
         }
     }
 
+    /// Sends this device's state to the neighbor at `index`, which may have restarted.
+    pub fn handle_connection(&mut self, index: usize) {
+        self.set_responsive(index, true);
+        self.runtime.transport.forwarder.links.handle_connection(&mut self.runtime.environment, index);
+    }
+
     /// Handles a message from the neighbor at `index`. `None` stands for bytes that do not decode.
     pub fn handle_message(&mut self, index: usize, message: Option<Message>) {
         let Runtime { environment, transport, .. } = &mut self.runtime;
@@ -109,14 +115,25 @@ impl Protocol {
 
     /// Queues an item. A request's signature is verified here, once.
     fn accept_arrival(&mut self, arrival: Arrival) {
+        if self.roles.redirect_collection(&mut self.runtime, &arrival) {
+            return;
+        }
         if self.runtime.store.get_state().has_left_manifest() {
             return;
         }
         let environment = &mut self.runtime.environment;
         if !matches!(&arrival.item, Item::Request(signed) if arrival.source != environment.node && !environment.verify_value(signed))
         {
-            self.inbox.push_arrival(environment.now, arrival);
             environment.request_pass();
+            let round = match &arrival.item {
+                Item::Request(signed) => signed.content.body.get_round(),
+                Item::Summary(summary) => Some(summary.content.collection.round),
+                _ => None,
+            };
+            if round.is_some_and(|round| round > self.runtime.get_next_round()) {
+                self.runtime.send_reply(arrival.source, &Item::FetchDecision);
+            }
+            self.inbox.push_arrival(self.runtime.environment.now, arrival);
         }
     }
 
@@ -140,6 +157,7 @@ impl Protocol {
                 pending.is_reported = header.is_reported;
                 return verdict;
             }
+            Item::FetchDecision => runtime.send_decisions(arrival.source),
             Item::Vote(vote) => runtime.transport.handle_vote(
                 &runtime.environment,
                 vote,

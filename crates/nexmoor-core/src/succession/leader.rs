@@ -74,7 +74,7 @@ impl SuccessionLeader {
         let mut signatures = Vec::new();
         for (term, fence) in &fences {
             let (topic, committee) = (Topic::Fence(fence.signing_term), &term.committee);
-            let build_request = |_: &_| (RequestBody::Succeed(draft.clone()), Vec::new());
+            let build_request = || (RequestBody::Succeed(draft.clone()), Vec::new());
             if let Some(certified) =
                 runtime.poll_certificate(topic, Threshold::for_quorum(committee), fence, build_request)
             {
@@ -119,7 +119,7 @@ impl SuccessionLeader {
         {
             self.proposer.set_candidate(justification);
         }
-        if let Some(decision) = self.proposer.poll_decision(runtime) {
+        if let Some(decision) = self.proposer.poll_decision(runtime, [0, turn].contains(&rank)) {
             let recipients = [&configuration.council.members[..], &proposers].concat();
             runtime.send_item(Audience::Committee, &recipients, &Item::Decision(decision.to_certificate()));
         }

@@ -12,7 +12,8 @@ use crate::{Instant, NodeId, Round, ZoneId};
 
 struct Request {
     collection: Collection,
-    requester: NodeId,
+    /// The earliest of the proposers that have asked, and the latest to ask.
+    requesters: [NodeId; 2],
     /// The devices that are not present yet.
     awaited: BTreeSet<NodeId>,
     /// The time from the farthest device to this one.
@@ -25,6 +26,8 @@ struct Request {
     last_request: Instant,
     is_reading: bool,
     summary: Option<Certified<Summary>>,
+    /// Whether the term had taken over all inputs when `summary` was read.
+    was_established: bool,
 }
 
 pub(super) struct Collector {
@@ -34,6 +37,10 @@ pub(super) struct Collector {
     silent: BTreeSet<NodeId>,
     /// The round, and the devices that it waits for.
     missing: (Round, NodeSet),
+    /// This device's position among the reachable replicas.
+    rank: u32,
+    /// The recipients of the next notice, and its earliest time.
+    notified: (BTreeSet<NodeId>, Instant),
 }
 
 /// Returns whether the device of `entry` is present, or has proved its fault.
@@ -43,7 +50,19 @@ fn has_answered(mesh: &crate::Mesh, entry: &crate::Entry, collection: &Collectio
 
 impl Collector {
     pub fn new(region: ZoneId) -> Self {
-        Self { region, request: None, silent: BTreeSet::new(), missing: Default::default() }
+        Self {
+            region,
+            request: None,
+            silent: BTreeSet::new(),
+            missing: Default::default(),
+            rank: 0,
+            notified: Default::default(),
+        }
+    }
+
+    /// Adds `node` to the recipients of the next notice.
+    pub fn queue_notice(&mut self, node: NodeId) {
+        self.notified.0.insert(node);
     }
 
     pub fn is_collecting(&self, runtime: &Runtime) -> bool {
@@ -51,7 +70,7 @@ impl Collector {
     }
 
     /// Returns the devices that the next round waits for, as a signed notice.
-    pub fn sign_notice(&self, runtime: &mut Runtime) -> Item {
+    fn sign_notice(&self, runtime: &mut Runtime) -> Item {
         let round = runtime.get_next_round();
         let missing = if self.missing.0 == round { self.missing.1.clone() } else { NodeSet::default() };
         runtime.sign_request(Digest::default(), RequestBody::Notice { round, missing })
@@ -75,7 +94,7 @@ impl Collector {
         let is_busy = |request: &Request| {
             request.collection != *collection
                 && (request.collection.round, request.summary.is_none()) == (collection.round, true)
-                && request.requester != header.author
+                && !request.requesters.contains(&header.author)
                 && now < request.last_arrival + timing.get_phase_timeout()
         };
         let time = runtime.environment.get_mesh_time();
@@ -91,7 +110,7 @@ impl Collector {
             let transit_time = runtime.transport.estimate_transit_time(&runtime.environment, nodes);
             Request {
                 collection: collection.clone(),
-                requester: header.author,
+                requesters: [header.author; 2],
                 awaited: nodes
                     .iter()
                     .copied()
@@ -104,10 +123,19 @@ impl Collector {
                 last_request: now,
                 is_reading: false,
                 summary: None,
+                was_established: false,
             }
         });
-        (request.requester, request.last_request) = (header.author, now);
-        request.summary.take_if(|summary| leader.has_changed(runtime, summary.table));
+        let first = runtime
+            .get_configuration()
+            .list_proposers()
+            .into_iter()
+            .find(|proposer| [request.requesters[0], header.author].contains(proposer));
+        (request.requesters, request.last_request) = ([first.unwrap_or(header.author), header.author], now);
+        request.summary.take_if(|summary| {
+            time.as_secs().abs_diff(summary.read_s) >= timing.get_phase_timeout().as_secs()
+                && leader.has_changed(runtime, summary.table)
+        });
         match &request.summary {
             Some(summary) => runtime.send_reply(header.author, &Item::Summary(summary.to_certificate())),
             None => runtime.send_confirmation(header.author, header.statement, false),
@@ -154,10 +182,20 @@ impl Collector {
         is_idle: bool,
         rank: u32,
     ) {
+        if !self.notified.0.is_empty() && runtime.environment.poll_deadline(self.notified.1) {
+            let next =
+                (BTreeSet::new(), runtime.environment.now + runtime.environment.timing.get_batch_interval());
+            let (nodes, notice) = (
+                alloc::vec::Vec::from_iter(core::mem::replace(&mut self.notified, next).0),
+                self.sign_notice(runtime),
+            );
+            runtime.send_item(Audience::Each, &nodes, &notice);
+        }
         // A later replica stands in only while the root keeps asking it.
         let (now, timeout) = (runtime.environment.now, runtime.environment.timing.get_phase_timeout() * 2);
+        let is_demoted = core::mem::replace(&mut self.rank, rank) == 0;
         self.request.take_if(|request| {
-            rank > 0 && request.summary.is_none() && now >= request.last_request + timeout
+            rank > 0 && request.summary.is_none() && (is_demoted || now >= request.last_request + timeout)
         });
         let Some(request) = &mut self.request else {
             return drop(leader.advance_requests(runtime, None, is_idle));
@@ -171,7 +209,7 @@ impl Collector {
                 Topic::Poll(self.region),
                 id,
                 || RequestBody::Poll { round, nonce },
-                |item, _| Publication {
+                |item| Publication {
                     response_time,
                     ..Publication::new(Audience::Each, request.awaited.iter().copied().collect(), item)
                 },
@@ -187,9 +225,8 @@ impl Collector {
                 .iter()
                 .chain(summary.membership.absent.iter())
                 .any(|node| !request.awaited.contains(&node));
-            let has_taken_over = !summary.missing.is_empty()
-                && runtime.environment.mesh.get_policy().input_replicas > 0
-                && leader.is_established(runtime);
+            let has_taken_over =
+                !summary.incomplete.is_empty() && !request.was_established && leader.is_established(runtime);
             if has_taken_over || (has_returned && leader.has_changed(runtime, summary.table)) {
                 (request.summary, request.is_reading) = (None, false);
             }
@@ -207,7 +244,8 @@ impl Collector {
             Some(&request.collection).filter(|_| is_open && request.is_reading && request.summary.is_none());
         let summary = leader.advance_requests(runtime, collection, is_idle || is_open);
         if let Some(summary) = summary {
-            runtime.send_reply(request.requester, &Item::Summary(summary.to_certificate()));
+            runtime.send_item(Audience::Each, &request.requesters, &Item::Summary(summary.to_certificate()));
+            request.was_established = leader.is_established(runtime);
             (self.silent, request.summary) = (request.awaited.clone(), Some(summary));
             runtime.environment.request_pass();
         }
