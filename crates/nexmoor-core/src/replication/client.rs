@@ -282,6 +282,10 @@ impl Client {
             core::mem::replace(&mut self.answered_roll_call, roll_call) != roll_call && roll_call.is_some();
         let get_answer =
             |presence: Option<Presence>| presence.map(|presence| (presence.round, presence.roll_call));
+        // The read does not wait for a record that was lost, so one that is overdue is repeated now.
+        if let Some(slot) = runtime.transport.get_slot(Topic::Record).filter(|_| is_new_roll_call) {
+            slot.hasten_repetition(runtime.environment.now);
+        }
         let is_outdated = self.records.front().is_none_or(|(signed, _)| {
             let Record { input: signed_input, presence: signed_presence, .. } = &signed.content;
             let has_changed = get_replicated_part(signed_input.as_ref(), *signed_presence)

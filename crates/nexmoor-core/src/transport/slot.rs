@@ -87,6 +87,14 @@ impl Slot {
         recipients.retain(|recipient| *recipient != node && *audience != Audience::Any);
     }
 
+    /// Repeats the value now if most of its timeout has passed.
+    pub fn hasten_repetition(&mut self, now: Instant) {
+        let (sent, end) = self.first_timeout;
+        if self.deadline.is_some() && now >= sent + (end - sent) * 2 / 3 {
+            self.deadline = Some(now);
+        }
+    }
+
     /// Stops the repetitions of this value, without withdrawing what is still unsent.
     pub fn cancel_repetitions(&mut self) {
         self.deadline = Some(Instant::NEVER);

@@ -14,7 +14,7 @@ const LANDMARK_COUNT: usize = 6;
 /// A candidate anchor lies at most this many hops off the way from its region to the root.
 const CORRIDOR_HOP_COUNT: f64 = 10.0;
 /// How many candidates get a committee, and how many of the most compact ones then get a load estimate.
-const CANDIDATE_COUNTS: [usize; 2] = [80, 48];
+const CANDIDATE_COUNTS: [usize; 2] = [128, 48];
 /// The kilobytes that a relay receives or sends in a cycle: for one record, for one device's receipt and outcome, for
 /// those of any number of devices together, and for one region's part in a round.
 const RECORD_KB: f64 = 0.12;
@@ -121,7 +121,8 @@ fn list_candidates(
         anchors.map(|anchor| Committee::select_replicas(mesh, region, *anchor)).collect();
     committees.sort_by_cached_key(|committee| {
         (
-            find_member_paths(mesh, committee).iter().map(|(distance, _)| distance).sum::<u64>(),
+            find_member_paths(mesh, committee).iter().map(|(distance, _)| distance).sum::<u64>()
+                + 2 * root_distances[committee.members[0].to_index()],
             committee.members[0],
         )
     });

@@ -251,7 +251,8 @@ impl Collector {
             };
             request.is_reading = !request.awaited.iter().any(is_expected)
                 || runtime.environment.poll_deadline(
-                    (request.last_arrival + request.transit_time * 3 / 2)
+                    (request.last_arrival + request.transit_time * if nonce.is_some() { 3 } else { 2 } / 2)
+                        .max(request.earliest_read + request.transit_time / 2)
                         .min(request.earliest_read + request.transit_time * 3),
                 );
         }
