@@ -9,11 +9,10 @@ use anyhow::{Context, bail};
 use nexmoor_core::NodeId;
 use nexmoor_plan::Deployment;
 use nexmoor_testbed::radio::{Channel, Stations};
-use nexmoor_testbed::simulator::WARM_UP_S;
 use nexmoor_testbed::time::{Microseconds, to_microseconds, to_seconds};
 
-/// The ns-3 time of the simulator's time 0.
-const TIME_OFFSET: Microseconds = WARM_UP_S as Microseconds * 1_000_000;
+/// The ns-3 time of the simulator's time 0. It exceeds any warm-up, as ns-3 has no negative times.
+const TIME_OFFSET: Microseconds = 86_400_000_000;
 
 struct Frame {
     sender: NodeId,

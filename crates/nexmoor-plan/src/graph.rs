@@ -99,7 +99,7 @@ impl Graph {
     /// Returns each node's distance from `source`, or `u64::MAX` if there is no path.
     pub(crate) fn compute_distances(&self, source: usize) -> Vec<u64> {
         let mut search = Search::new(self);
-        search.visit_nearest(source, None).for_each(drop);
+        search.visit_nearest(source).for_each(drop);
         search.distances
     }
 }
@@ -135,7 +135,6 @@ pub(crate) struct Search<'a> {
     graph: &'a Graph,
     distances: Vec<u64>,
     predecessors: Vec<usize>,
-    is_target: Vec<bool>,
     reached: Vec<usize>,
     queue: BinaryHeap<Reverse<(u64, usize)>>,
 }
@@ -147,7 +146,6 @@ impl<'a> Search<'a> {
             graph,
             distances: vec![u64::MAX; node_count],
             predecessors: vec![0; node_count],
-            is_target: vec![false; node_count],
             reached: Vec::new(),
             queue: BinaryHeap::new(),
         }
@@ -167,13 +165,11 @@ impl<'a> Search<'a> {
         self.reach_node(source, source, 0);
     }
 
-    fn visit_next(&mut self, blocked: Option<usize>) -> Option<(usize, u64)> {
+    fn visit_next(&mut self) -> Option<(usize, u64)> {
         loop {
             let Reverse((distance, node)) = self.queue.pop()?;
             if distance == self.distances[node] {
-                for &(other, weight) in
-                    self.graph.get_edges(node).iter().filter(|edge| Some(edge.0) != blocked)
-                {
+                for &(other, weight) in self.graph.get_edges(node) {
                     self.reach_node(other, node, distance + weight);
                 }
                 return Some((node, distance));
@@ -181,39 +177,10 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Yields nodes with their distances from `source`, nearest first, without passing through `blocked`.
-    pub(crate) fn visit_nearest(
-        &mut self,
-        source: usize,
-        blocked: Option<usize>,
-    ) -> impl Iterator<Item = (usize, u64)> {
+    /// Yields nodes with their distances from `source`, nearest first.
+    pub(crate) fn visit_nearest(&mut self, source: usize) -> impl Iterator<Item = (usize, u64)> {
         self.start_search(source);
-        std::iter::from_fn(move || self.visit_next(blocked))
-    }
-
-    /// Returns the distance from `source` to each of `targets`, visiting at most `max_visit_count` nodes. A target
-    /// that was not reached gets a lower bound, or `u64::MAX` if there is no path.
-    pub(crate) fn measure_distances(
-        &mut self,
-        source: usize,
-        blocked: Option<usize>,
-        targets: &[usize],
-        max_visit_count: usize,
-    ) -> Vec<u64> {
-        let mut remaining_count =
-            targets.iter().filter(|target| !std::mem::replace(&mut self.is_target[**target], true)).count();
-        self.start_search(source);
-        let mut bound = u64::MAX;
-        for visit_count in 1.. {
-            let Some((node, distance)) = self.visit_next(blocked) else { break };
-            remaining_count -= usize::from(self.is_target[node]);
-            if remaining_count == 0 || visit_count >= max_visit_count {
-                bound = distance;
-                break;
-            }
-        }
-        targets.iter().for_each(|target| self.is_target[*target] = false);
-        targets.iter().map(|target| self.distances[*target].min(bound)).collect()
+        std::iter::from_fn(move || self.visit_next())
     }
 
     /// Returns the shortest path from a visited `node` back to the last search's source, without the source.

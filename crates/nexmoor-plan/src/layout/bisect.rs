@@ -179,7 +179,7 @@ pub(super) fn bisect_graph(graph: &Graph, weights: &[u64], first_fraction: f64, 
     let mut search = Search::new(&hop_graph);
     let grow_side = |start: &usize| {
         let (mut is_first, mut first_weight) = (vec![false; weights.len()], 0);
-        for (node, _) in search.visit_nearest(*start, None).take(weights.len() - 1) {
+        for (node, _) in search.visit_nearest(*start).take(weights.len() - 1) {
             is_first[node] = true;
             first_weight += weights[node];
             if first_weight as f64 >= target_weight {

@@ -102,6 +102,19 @@ fn evaluate_committee(
     Candidate { anchor, delay: delay_us as f64 / hop_us, loads }
 }
 
+/// Returns the slowest region's delay in hops, and the kilobytes that each device receives and sends in a cycle.
+pub(crate) fn evaluate_configuration(mesh: &Mesh, hop_us: f64) -> (f64, Vec<f64>) {
+    let configuration = mesh.get_first_configuration();
+    let (mut delay, mut loads) = (0.0_f64, vec![0.0; mesh.get_node_count()]);
+    for (region, terms) in mesh.get_regions().iter().zip(&configuration.regions) {
+        let candidate =
+            evaluate_committee(mesh, *region, &terms[0].committee, configuration.roots[0].members[0], hop_us);
+        delay = delay.max(candidate.delay);
+        candidate.loads.iter().for_each(|(node, load)| loads[node.to_index()] += load);
+    }
+    (delay, loads)
+}
+
 fn list_candidates(
     mesh: &Mesh,
     region: ZoneId,

@@ -6,9 +6,7 @@ mod prediction;
 mod suggestions;
 mod text;
 
-use std::collections::BTreeSet;
-
-use nexmoor_core::ZoneId;
+use nexmoor_core::manifest::Committee;
 use nexmoor_core::robustness::find_robust_nodes;
 use serde::Serialize;
 
@@ -34,10 +32,12 @@ pub struct Report<Name = String> {
     pub cell_count: usize,
     /// The number of zones on the longest path from a cell to the root.
     pub level_count: usize,
-    /// The witnesses of the root zone.
+    /// The members of the first root committee.
     pub root_witnesses: Vec<Name>,
-    /// The witnesses of each region.
+    /// The replicas of each region.
     pub region_witnesses: Vec<Vec<Name>>,
+    /// What each kind of committee tolerates.
+    pub committees: Vec<CommitteeReport>,
     /// The devices that lie in no provably 3-robust region.
     pub weak_devices: Vec<Name>,
     /// The weak devices with fewer than 3 neighbors.
@@ -52,6 +52,36 @@ pub struct Report<Name = String> {
     pub stages: Vec<StageReport>,
     /// Problems that do not prevent planning.
     pub warnings: Vec<String>,
+}
+
+/// The weakest committee of one kind.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct CommitteeReport {
+    /// `replicas`, `root` or `council`.
+    pub kind: &'static str,
+    /// The number of its members.
+    pub member_count: usize,
+    /// How many members may be corrupt or on a rolled-back disk without a wrong answer or a lost input.
+    pub max_corrupt_count: usize,
+    /// How many members may be unavailable without stopping it.
+    pub max_unavailable_count: usize,
+}
+
+impl CommitteeReport {
+    fn from_weakest<'a>(
+        kind: &'static str,
+        committees: impl IntoIterator<Item = &'a Committee>,
+    ) -> Option<Self> {
+        let weakest = committees
+            .into_iter()
+            .min_by_key(|committee| (committee.get_fault_tolerance(), committee.get_spare_count()))?;
+        Some(Self {
+            kind,
+            member_count: weakest.members.len(),
+            max_corrupt_count: weakest.get_fault_tolerance(),
+            max_unavailable_count: weakest.get_spare_count(),
+        })
+    }
 }
 
 /// A device whose failure disconnects the mesh.
@@ -139,10 +169,15 @@ impl<Name> Report<Name> {
         warnings
             .extend(stages.iter().filter_map(|stage| stage.iterations.as_ref()?.format_warning(&stage.name)));
         let count_levels = |node| mesh.get_path_to_root(mesh.get_cell(node)).count();
-        let regions: BTreeSet<_> =
-            mesh.get_nodes().filter_map(|node| mesh.get_region(mesh.get_cell(node))).collect();
-        let list_witnesses =
-            |zone| mesh.get_zone(zone).site.iter().map(|node| get_name(node.to_index())).collect();
+        let configuration = mesh.get_first_configuration();
+        let replicas = configuration.regions.iter().map(|terms| &terms[0].committee);
+        let list_members =
+            |committee: &Committee| committee.members.iter().map(|node| get_name(node.to_index())).collect();
+        let committees = [
+            CommitteeReport::from_weakest("replicas", replicas.clone()),
+            CommitteeReport::from_weakest("root", &configuration.roots),
+            CommitteeReport::from_weakest("council", [&configuration.council]),
+        ];
         Self {
             manifest_version: manifest.version,
             manifest_bytes: plan.signed_manifest.get_bytes().len(),
@@ -150,8 +185,9 @@ impl<Name> Report<Name> {
             link_count: manifest.links.len(),
             cell_count: manifest.zones.iter().filter(|zone| zone.children.is_empty()).count(),
             level_count: mesh.get_nodes().map(count_levels).max().unwrap_or(0),
-            root_witnesses: list_witnesses(ZoneId::ROOT),
-            region_witnesses: regions.into_iter().map(list_witnesses).collect(),
+            root_witnesses: list_members(&configuration.roots[0]),
+            region_witnesses: replicas.map(list_members).collect(),
+            committees: committees.into_iter().flatten().collect(),
             weak_devices: nodes.clone().filter(|node| !is_robust[*node]).map(get_name).collect(),
             low_degree_devices: nodes.filter(|node| graph.get_edges(*node).len() < 3).map(get_name).collect(),
             cut_vertices: (cut_nodes.into_iter())

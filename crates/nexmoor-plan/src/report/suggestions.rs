@@ -73,7 +73,7 @@ struct Routes {
 impl Routes {
     fn compute(graph: &Graph, root: usize, temperature_us: f64) -> Self {
         let mut search = Search::new(graph);
-        let visits: Vec<_> = search.visit_nearest(root, None).collect();
+        let visits: Vec<_> = search.visit_nearest(root).collect();
         let radius_us = compute_soft_maximum(visits.iter().map(|visit| visit.1 as f64), temperature_us);
         let (mut distances, mut shares) = (vec![0; visits.len()], vec![0.0; visits.len()]);
         for (node, distance) in visits.into_iter().rev() {

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Prediction, Report, SuggestedLink};
+use super::{CommitteeReport, Prediction, Report, SuggestedLink};
 
 const MAX_LISTED_COUNT: usize = 10;
 
@@ -23,10 +23,7 @@ impl<Name: Display> Display for Prediction<Name> {
         let describe = |bytes: u64, duty_cycle: f64| {
             format!("{:.1} kB per round, duty cycle {:.2}%", bytes as f64 / 1e3, 100.0 * duty_cycle)
         };
-        writeln!(
-            formatter,
-            "Prediction, with one sweep per stage, iterations between neighbors, and no failures:"
-        )?;
+        writeln!(formatter, "Prediction, with iterations between neighbors and no failures:")?;
         writeln!(
             formatter,
             "  time: {round_s:.1} s per round, {sweep_s:.1} s per sweep, mesh radius {radius_s:.1} s"
@@ -68,6 +65,16 @@ impl<Name: Display> Display for Report<Name> {
         for stage in self.stages.iter().filter(|stage| !stage.notes.is_empty()) {
             writeln!(formatter, "\nStage {} ({}):", stage.name, stage.processor)?;
             stage.notes.iter().try_for_each(|note| writeln!(formatter, "  {note}"))?;
+        }
+        writeln!(formatter, "\nCommittees:")?;
+        for CommitteeReport { kind, member_count, max_corrupt_count, max_unavailable_count } in
+            &self.committees
+        {
+            writeln!(
+                formatter,
+                "  {kind}: of {member_count} members, {max_corrupt_count} may be corrupt or on a rolled-back disk, and \
+                 {max_unavailable_count} may be unavailable"
+            )?;
         }
         writeln!(formatter, "\nWeak devices: {} of {device_count}", self.weak_devices.len())?;
         if !self.weak_devices.is_empty() {

@@ -37,16 +37,25 @@ fn the_suggested_link_closes_an_open_ring() {
 }
 
 #[test]
-fn witnesses_are_listed_once_for_each_region() {
-    let build_report = |region_size| {
-        let mut deployment = Deployment::from_edges(200, build_chain(200), Workflow::default());
+fn committees_are_listed_with_what_they_tolerate() {
+    let build_report = |node_count, region_size| {
+        let mut deployment = Deployment::from_edges(node_count, build_chain(node_count), Workflow::default());
         deployment.workflow.policy.region_size = region_size;
         Report::build(&plan_deployment(&deployment), String::from)
     };
-    let (without_regions, single_region) = (build_report(0), build_report(200));
-    assert_eq!((without_regions.root_witnesses.len(), without_regions.region_witnesses.len()), (5, 0));
-    assert_eq!(single_region.region_witnesses, [single_region.root_witnesses]);
-    assert!(build_report(100).region_witnesses.len() >= 2);
+    let list_tolerances = |report: &Report| -> Vec<_> {
+        let committees = report.committees.iter();
+        committees
+            .map(|entry| {
+                (entry.kind, entry.member_count, entry.max_corrupt_count, entry.max_unavailable_count)
+            })
+            .collect()
+    };
+    let report = build_report(200, 100);
+    assert_eq!(list_tolerances(&report), [("replicas", 9, 2, 3), ("root", 7, 2, 2), ("council", 16, 5, 5)]);
+    assert!(report.root_witnesses.len() == 7 && report.region_witnesses.len() >= 2);
+    assert!(report.to_string().contains("council: of 16 members, 5 may be corrupt"), "{report}");
+    assert_eq!(list_tolerances(&build_report(3, 100))[0], ("replicas", 3, 0, 1));
 }
 
 #[test]

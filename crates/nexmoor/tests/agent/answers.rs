@@ -23,6 +23,25 @@ async fn a_fresh_answer_reflects_inputs_acknowledged_at_other_agents() {
 }
 
 #[tokio::test]
+async fn status_and_metrics_show_each_link() {
+    let mesh = TestMesh::with_settings(2, &[("bits_per_second", "500000")]);
+    let agents = mesh.start_agents();
+    let status = agents[0]
+        .wait_for_status(|status| status.neighbors[0].is_responsive && status.neighbors[0].backoff_ms == 0.0)
+        .await;
+    let neighbor = &status.neighbors[0];
+    assert_eq!((neighbor.bits_per_second, neighbor.reduced_frame_bytes), (Some(500_000), None));
+    assert!(neighbor.loss < 0.5 && !status.is_airtime_exhausted, "{status:?}");
+    let metrics = agents[0].send_request("GET /metrics", "", "").body;
+    for name in ["loss_ratio", "rate_bits_per_second", "backoff_seconds", "frames_reduced"] {
+        assert!(
+            metrics.contains(&format!("nexmoor_neighbor_{name}{{neighbor=\"{}\"}} ", neighbor.device)),
+            "{metrics}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_wait_never_returns_a_round_that_lacks_the_latest_input() {
     for device_count in 1..=3 {
         let mesh = TestMesh::with_settings(device_count, &[("min_round_interval", "1ms")]);
