@@ -8,6 +8,8 @@ use crate::time::Duration;
 
 /// Covers delays that do not scale with the radio: stalls, disk writes and process scheduling.
 const SLACK: Duration = Duration::from_secs(1);
+/// The bytes that can wait at a busy relay for each device of a region, where frames collide.
+const BACKLOG_BYTES_PER_DEVICE: u32 = 250;
 
 /// The timeouts of one mesh.
 #[derive(Clone, Copy)]
@@ -17,6 +19,8 @@ pub(crate) struct Timing {
     region_size: u32,
     /// How many times longer a hop takes while its neighborhood is busy.
     contention_factor: u32,
+    /// How long a message can wait in the queues of busy relays. Repeating it sooner only lengthens them.
+    queueing_delay: Duration,
 }
 
 impl Mesh {
@@ -28,16 +32,14 @@ impl Mesh {
 
 impl Timing {
     pub fn new(mesh: &Mesh) -> Self {
-        let contention_factor = match mesh.get_manifest().radio.medium {
-            Medium::Ideal => 1,
-            Medium::Hopping => 2,
-            Medium::Shared => 8,
+        let (radio, region_size) = (mesh.get_manifest().radio, (mesh.get_node_count() / mesh.get_regions().len()) as u32);
+        let backlog_time = radio.estimate_relay_time(region_size * BACKLOG_BYTES_PER_DEVICE);
+        let (contention_factor, queueing_delay) = match radio.medium {
+            Medium::Ideal => (1, Duration::ZERO),
+            Medium::Hopping => (2, backlog_time),
+            Medium::Shared => (3, backlog_time),
         };
-        Self {
-            extent: mesh.get_extent(),
-            region_size: (mesh.get_node_count() / mesh.get_regions().len()) as u32,
-            contention_factor,
-        }
+        Self { extent: mesh.get_extent(), region_size, contention_factor, queueing_delay }
     }
 
     /// Returns the usual time of `hop_count` hops on an idle radio.
@@ -52,7 +54,7 @@ impl Timing {
 
     /// Returns how long to wait for something that takes up to `hop_count` hops.
     pub fn get_timeout(&self, hop_count: u32) -> Duration {
-        SLACK.saturating_add(self.add_contention(self.get_hop_time(hop_count)))
+        (SLACK + self.queueing_delay).saturating_add(self.add_contention(self.get_hop_time(hop_count)))
     }
 
     /// Returns how long to wait for an exchange with a neighbor or within a committee.
@@ -62,7 +64,7 @@ impl Timing {
 
     /// Returns how long a replica gathers requests that share one certificate.
     pub fn get_batch_interval(&self) -> Duration {
-        self.add_contention(self.get_hop_time((self.region_size / 4).clamp(1, 32)))
+        self.add_contention(self.get_hop_time((self.region_size / 4).clamp(1, 32))) + self.queueing_delay / 4
     }
 
     /// Returns a generous time for one phase: from the root to the regions and back.
