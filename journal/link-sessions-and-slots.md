@@ -33,7 +33,8 @@ candidate session, which the first frame in it promotes, and a token bucket limi
 ## Failure detection
 
 The detector counts unanswered probes after the first 750 ms of a silence, until loss explains the series with a probability
-below 1e-6. That takes about 1.4 s at 20% loss. Counting probes instead of time means that a paused process raises no alarm.
+below 1e-6. That took about 1.4 s at 20% loss, and takes 2.2 s with the random spacing of
+[link-congestion.md](link-congestion.md). Counting probes instead of time means that a paused process raises no alarm.
 
 - The first version used 1e-5, and raised 2 false alarms in 760,000 chain messages. It also raised the alarm before its last
   probe could have been answered. With both corrected there were none in the same runs.

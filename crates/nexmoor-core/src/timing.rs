@@ -32,7 +32,8 @@ impl Mesh {
 
 impl Timing {
     pub fn new(mesh: &Mesh) -> Self {
-        let (radio, region_size) = (mesh.get_manifest().radio, (mesh.get_node_count() / mesh.get_regions().len()) as u32);
+        let (radio, region_size) =
+            (mesh.get_manifest().radio, (mesh.get_node_count() / mesh.get_regions().len()) as u32);
         let backlog_time = radio.estimate_relay_time(region_size * BACKLOG_BYTES_PER_DEVICE);
         let (contention_factor, queueing_delay) = match radio.medium {
             Medium::Ideal => (1, Duration::ZERO),
