@@ -87,9 +87,7 @@ impl RadioSettings {
             "frame_overhead_bytes" => self.frame_overhead_bytes = Some(convert_bounded(value, 0..=1000)?),
             "medium" => self.medium = Some(convert_value(value)?),
             "mac_retry_count" => self.mac_retry_count = convert_bounded(value, 0..=31)?,
-            "duty_cycle" => {
-                self.duty_cycle = Some(convert_bounded(value, 1e-4..=1.0)?).filter(|share| *share < 1.0)
-            }
+            "duty_cycle" => self.duty_cycle = Some(convert_bounded(value, 1e-4..=1.0)?),
             _ => return Err(format!("unknown key; expected one of {}", Self::KEYS.join(", "))),
         }
         Ok(())

@@ -47,10 +47,15 @@ impl Liveness {
     /// Returns the random part of a probe interval. It grows with the device's load, so that probes and handshakes
     /// cannot sustain the congestion that caused them.
     pub fn draw_pause(&self, now: Instant, is_session_confirmed: bool, pacer: &mut Pacer) -> Duration {
+        let silence = now - self.silence_start.unwrap_or(now);
+        if is_session_confirmed && silence < STALL_ALLOWANCE && !pacer.contention.is_detected() {
+            // Frequent probes cost nothing here, and let data resume right after a stall.
+            return Duration::ZERO;
+        }
         // Handshakes precede the round trips that reveal contention, so they assume it and back off exponentially.
         let (load, backoff) = match is_session_confirmed {
             true => (pacer.contention.get_colliding_load(now), Duration::ZERO),
-            false => (pacer.contention.get_load(now), now - self.silence_start.unwrap_or(now)),
+            false => (pacer.contention.get_load(now), silence),
         };
         let range = PROBE_PAUSE_RANGE + pacer.compute_retry_time(MIN_FRAME_BYTES) / 2;
         let range = range.mul_f32(1.0 + PROBE_PAUSE_PER_LOAD * load) + backoff.min(MAX_HANDSHAKE_BACKOFF);

@@ -6,6 +6,9 @@ mod workloads;
 
 use nexmoor_core::link;
 use nexmoor_core::manifest::{Medium, Radio};
+use nexmoor_testbed::check::{CheckOptions, check_history};
+use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
+use nexmoor_testbed::simulator::Simulation;
 
 use self::mesh::LinkMesh;
 use self::workloads::Workload;
@@ -16,6 +19,20 @@ const SHARED: Radio = Radio { medium: Medium::Shared, ..IDEAL };
 const RETRYING: Radio = Radio { mac_retry_count: 7, frame_overhead_bytes: 90, ..HOPPING };
 const SHORT_FRAMES: Radio = Radio { medium: Medium::Shared, ..Radio::new(Some(250_000), 63) };
 const RADIOS: [Radio; 5] = [IDEAL, HOPPING, SHARED, RETRYING, SHORT_FRAMES];
+
+#[test]
+fn agents_settle_on_every_medium() {
+    for (seed, radio) in (1..).zip(RADIOS) {
+        let options = GenerateOptions { cycle_count: 1, ..GenerateOptions::new(Kind::Valley, 60, seed) };
+        let mut scenario = generate_scenario(&options).unwrap();
+        scenario.deployment.radio = radio;
+        let mut simulation = Simulation::new(&scenario, seed).unwrap();
+        simulation.run_to_end();
+        let options = CheckOptions { deadline_s: 60.0, median_kb: 80.0, ..CheckOptions::default() };
+        let report = check_history(&scenario, &simulation.take_history(), &options).unwrap();
+        assert!(report.is_passed(), "{radio:?}\n{report}");
+    }
+}
 
 #[test]
 fn links_deliver_on_a_medium_that_was_declared_ideal() {
