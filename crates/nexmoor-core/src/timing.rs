@@ -9,7 +9,7 @@ use crate::time::Duration;
 /// Covers delays that do not scale with the radio: stalls, disk writes and process scheduling.
 const SLACK: Duration = Duration::from_secs(1);
 /// The bytes that can wait at a busy relay for each device of a region, where frames collide.
-const BACKLOG_BYTES_PER_DEVICE: u32 = 250;
+const BACKLOG_BYTES_PER_DEVICE: u32 = 300;
 
 /// The timeouts of one mesh.
 #[derive(Clone, Copy)]
@@ -65,7 +65,7 @@ impl Timing {
 
     /// Returns how long a replica gathers requests that share one certificate.
     pub fn get_batch_interval(&self) -> Duration {
-        self.add_contention(self.get_hop_time((self.region_size / 4).clamp(1, 32))) + self.queueing_delay / 4
+        self.add_contention(self.get_hop_time((self.region_size / 4).clamp(1, 32))) + self.queueing_delay / 6
     }
 
     /// Returns a generous time for one phase: from the root to the regions and back.
