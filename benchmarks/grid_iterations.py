@@ -58,7 +58,7 @@ def main() -> None:
     parser.add_argument("programs", type=Path, nargs="+")
     parser.add_argument("--stage", choices=STAGES, action="append")
     parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--cycle-s", type=float, default=20)
+    parser.add_argument("--cycle-s", type=float, default=36)
     parser.add_argument("--base-port", type=int, default=21000)
     arguments = parser.parse_args()
     scenario = Scenario(

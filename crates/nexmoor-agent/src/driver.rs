@@ -27,6 +27,7 @@ use crate::{Direction, Frame, Hooks, ServerError};
 const MAX_SLEEP: Duration = Duration::from_secs(30);
 /// After this many passes in a row with an expired timeout, the loop sleeps, so a faulty timer cannot occupy a core.
 const MAX_DUE_PASS_COUNT: u32 = 100;
+const MAX_DATAGRAMS_PER_PASS: u32 = 64;
 const THROTTLED_SLEEP: Duration = Duration::from_millis(1);
 const WALL_CLOCK_TOLERANCE: Duration = Duration::from_millis(5);
 
@@ -146,10 +147,22 @@ impl Driver {
                 false => (timeout - now).min(MAX_SLEEP),
             };
             if poller.wait_for_data(self.links.get_socket()?, sleep)? {
-                match self.links.receive_frame(&mut buffer) {
-                    Some((neighbor, byte_count)) => self.handle_datagram(neighbor, &buffer[..byte_count]),
-                    None => self.counters.ignored_datagrams += 1,
+                self.receive_datagrams(&mut buffer);
+            }
+        }
+    }
+
+    /// Handles the queued datagrams before any output, so that a busy agent acts on the freshest values and its
+    /// acknowledgments share frames.
+    fn receive_datagrams(&mut self, buffer: &mut [u8]) {
+        let now = self.get_now();
+        for _ in 0..MAX_DATAGRAMS_PER_PASS {
+            match self.links.receive_frame(buffer) {
+                Ok(Some((neighbor, byte_count))) => {
+                    self.handle_datagram(now, neighbor, &buffer[..byte_count])
                 }
+                Ok(None) => self.counters.ignored_datagrams += 1,
+                Err(_) => return,
             }
         }
     }
@@ -200,13 +213,10 @@ impl Driver {
         }
     }
 
-    fn handle_datagram(&mut self, neighbor: NodeId, bytes: &[u8]) {
+    fn handle_datagram(&mut self, now: Instant, neighbor: NodeId, bytes: &[u8]) {
         self.counters.received_frames += 1;
         self.counters.received_bytes += bytes.len() as u64;
-        self.filter_frame(
-            self.get_now(),
-            Frame { direction: Direction::Inbound, neighbor, bytes: bytes.to_vec() },
-        );
+        self.filter_frame(now, Frame { direction: Direction::Inbound, neighbor, bytes: bytes.to_vec() });
     }
 
     fn filter_frame(&mut self, now: Instant, frame: Frame) {

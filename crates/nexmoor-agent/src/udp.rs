@@ -169,12 +169,13 @@ impl UdpLinks {
         is_sent
     }
 
-    /// Returns the sender and length of the next datagram, or `None` unless there is one from a neighbor.
-    pub fn receive_frame(&self, buffer: &mut [u8]) -> Option<(NodeId, usize)> {
-        let (byte_count, source) = self.socket.as_ref()?.recv_from(buffer).ok()?;
+    /// Returns the sender and length of the next datagram, or `None` if no neighbor sent it. Fails if none is queued.
+    pub fn receive_frame(&self, buffer: &mut [u8]) -> std::io::Result<Option<(NodeId, usize)>> {
+        let (byte_count, source) =
+            self.socket.as_ref().ok_or(std::io::ErrorKind::NotConnected)?.recv_from(buffer)?;
         let is_source = |address: SocketAddr| address.ip() == source.ip() && address.port() == source.port();
-        let (node, _) = self.neighbors.iter().find(|(_, address)| address.borrow().is_some_and(is_source))?;
-        Some((*node, byte_count))
+        let neighbor = self.neighbors.iter().find(|(_, address)| address.borrow().is_some_and(is_source));
+        Ok(neighbor.map(|(node, _)| (*node, byte_count)))
     }
 }
 
@@ -186,7 +187,7 @@ mod tests {
     fn wait_for_frame(links: &UdpLinks) -> Option<(NodeId, usize)> {
         let socket = links.get_socket().unwrap();
         assert!(Poller::new().unwrap().wait_for_data(socket, Duration::from_secs(60)).unwrap());
-        links.receive_frame(&mut [0; 16])
+        links.receive_frame(&mut [0; 16]).unwrap()
     }
 
     async fn exchange_frame(bind_address: &str, host: &str) {

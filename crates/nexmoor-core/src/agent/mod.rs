@@ -95,12 +95,20 @@ impl Agent {
 
     fn handle_link_events(&mut self, now: Instant) {
         let Some(first) = self.slots.links.poll_event() else { return };
+        // An expired timer waits for `handle_timeout`, so that it acts on all the frames that were queued.
+        let deadline = self.protocol.runtime.environment.next_deadline;
+        if deadline <= now {
+            self.protocol.runtime.environment.next_deadline = Instant::NEVER;
+        }
         self.run_protocol(now, |agent| {
             agent.handle_link_event(now, first);
             while let Some(event) = agent.slots.links.poll_event() {
                 agent.handle_link_event(now, event);
             }
         });
+        if deadline <= now {
+            self.protocol.runtime.environment.request_pass();
+        }
     }
 
     /// Passes every later outbound message through `filter`.

@@ -71,8 +71,8 @@ impl Protocol {
     /// Handles a message from the neighbor at `index`. `None` stands for bytes that do not decode.
     pub fn handle_message(&mut self, index: usize, message: Option<Message>) {
         let Runtime { environment, transport, .. } = &mut self.runtime;
-        // Relaying changes no state, so it needs no pass.
-        if !matches!(message, Some(Message::Routed(_) | Message::Hello(_))) {
+        // Relaying changes no state, so it needs no pass. An iterate needs one only when its unit may update.
+        if !matches!(message, Some(Message::Routed(_) | Message::Hello(_) | Message::Iterate(_))) {
             environment.request_pass();
         }
         let mut is_valid = true;
@@ -95,6 +95,8 @@ impl Protocol {
                 if iterate.publisher == environment.mesh.get_neighbors(environment.node)[index].node =>
             {
                 self.participant.hosting.handle_iterate(environment.now, &iterate, false);
+                environment
+                    .poll_deadline(self.participant.hosting.find_update_time(environment.now, &iterate));
             }
             Some(Message::Routed(envelope)) if is_forged(environment, &envelope) => is_valid = false,
             Some(Message::Routed(envelope))

@@ -45,8 +45,14 @@ pub(crate) fn get_counted_values<'a>(
     reading.values.as_deref().filter(|values| !is_dropped && validate_input(mesh, node, values).is_ok())
 }
 
-/// Exclusion takes a proof under the device's own signature, or two neighbors that accuse it now.
-fn is_excluded(mesh: &Mesh, table: &Table, collection: &Collection, region: ZoneId, node: NodeId) -> bool {
+/// Returns the number of present neighbors in `region` that accuse `node`.
+fn count_accusers(
+    mesh: &Mesh,
+    table: &Table,
+    collection: &Collection,
+    region: ZoneId,
+    node: NodeId,
+) -> usize {
     let accuses = |accuser: NodeId| {
         let (entry, index) = (table.get_entry(accuser), mesh.find_neighbor_index(accuser, node)?);
         Some(
@@ -55,9 +61,7 @@ fn is_excluded(mesh: &Mesh, table: &Table, collection: &Collection, region: Zone
                 && mesh.is_in_zone(accuser, region),
         )
     };
-    table.get_entry(node).get_latest_record().is_some_and(|record| record.proves_fault(mesh))
-        || mesh.get_neighbors(node).iter().filter(|neighbor| accuses(neighbor.node) == Some(true)).count()
-            >= 2
+    mesh.get_neighbors(node).iter().filter(|neighbor| accuses(neighbor.node) == Some(true)).count()
 }
 
 /// Merges the terms of the pre-aggregation of one stage.
@@ -91,13 +95,17 @@ pub(crate) fn compute_summary(
     for node in nodes.iter().copied() {
         let entry = table.get_entry(node);
         let is_present = is_present(entry, collection);
+        let accuser_count = count_accusers(mesh, table, collection, region, node);
         if collection.suspended.contains(node) {
             suspended.push(node);
-        } else if is_excluded(mesh, table, collection, region, node) {
+        } else if accuser_count >= 2
+            || entry.get_latest_record().is_some_and(|record| record.proves_fault(mesh))
+        {
             excluded.push(node);
         } else if is_incomplete(&node) || (!is_present && mesh.get_policy().input_replicas == 0) {
             missing.push(node);
-        } else if !is_present {
+        } else if !is_present || (accuser_count, mesh.get_neighbors(node).len()) == (1, 1) {
+            // A device whose only neighbor accuses it has no link left. Its input still counts.
             absent.push(node);
         } else if entry
             .get_presence()

@@ -46,6 +46,13 @@ impl Hosting {
         self.state.inbox.insert_value(now, iterate, is_routed);
     }
 
+    /// Returns when the receiving unit of `iterate` may update. That is after `now`, so that the values which are queued
+    /// behind this one share the update.
+    pub fn find_update_time(&self, now: Instant, iterate: &Iterate) -> Instant {
+        let unit = self.hosted.units.get(&(iterate.stage_index.into(), iterate.units[1]));
+        unit.map_or(Instant::NEVER, |unit| unit.next_update.max(Instant(now.0 + 1)))
+    }
+
     /// Notes that a replica of `region` asks for the commits of the phase `header.statement`.
     pub fn handle_fetch(
         &mut self,

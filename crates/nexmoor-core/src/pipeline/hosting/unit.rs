@@ -74,7 +74,7 @@ pub(super) struct Unit {
     commit: Option<SentCommit>,
     /// The latest value for each peer, or under `None` for all.
     published: BTreeMap<Option<u32>, Payload>,
-    next_update: Instant,
+    pub next_update: Instant,
     is_update_pending: bool,
     seen_serial: u64,
     start: Instant,

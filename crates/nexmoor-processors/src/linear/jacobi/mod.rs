@@ -186,7 +186,7 @@ impl Processor for Jacobi {
         state.rows.relax_rows(silence_bound);
         let bound = state.rows.get_bound();
         // Withholding changes below the contraction cannot stall the iteration. 1 / gain is a proven lower bound on that.
-        let min_change = 0.9 * if inbox.attempt_index == 0 { self.plan.contraction } else { 1.0 / gain };
+        let min_change = 0.9 * if inbox.attempt_index < 2 { self.plan.contraction } else { 1.0 / gain };
         Ok(Progress {
             value: state.rows.get_own_iterates().iter().map(|iterate| iterate.value).collect(),
             distance: RESIDUAL_PER_BOUND * gain * bound,
@@ -227,7 +227,8 @@ impl Processor for Jacobi {
             get_max_magnitude(inputs.map(|(element, diagonal)| element.value / diagonal)),
             get_max_magnitude(candidate.value.iter().copied()),
             get_max_magnitude(answer.iter().copied()),
-            answer.iter().map(|value| -value.abs()).fold(f64::MIN, f64::max),
+            // A missing commit counts as zeros, which say nothing about the floor.
+            answer.iter().filter(|value| **value != 0.0).map(|value| -value.abs()).fold(f64::MIN, f64::max),
         ];
         Ok(Residual { sums: Vec::new(), maximums })
     }
