@@ -169,11 +169,11 @@ fn learns_a_delay_that_differs_from_the_expected_one() {
         (0..8).for_each(|_| exchange_messages(&mut network));
         assert!(network.nodes[0].links.get_round_trip_time(0).abs_diff(delay * 2) < delay / 2);
         // The timeout accepts that the tail of the jitter exceeds it, but never the delay itself.
-        (network.nodes[0].sent_bytes, network.jitter) = (0, 0.0);
+        (network.capture, network.jitter) = (Some(Vec::new()), 0.0);
         for _ in 0..20 {
             network.send_message(0, 0, 0, Normal, &[0; 100]);
             network.run_until_idle();
         }
-        assert_eq!(network.nodes[0].sent_bytes, 20 * (24 + 18 + 102));
+        assert_eq!(network.capture.unwrap().iter().filter(|(sender, _)| *sender == 0).count(), 20);
     }
 }
