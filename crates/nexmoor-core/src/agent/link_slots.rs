@@ -50,7 +50,8 @@ fn get_priority(message: &Message) -> Priority {
                         TableRequest::Entries { .. }
                             | TableRequest::Write { .. }
                             | TableRequest::Inventory { .. }
-                    )
+                    ) | RequestBody::Prepare { .. }
+                        | RequestBody::Commit(_)
                 ) =>
             {
                 Priority::Urgent

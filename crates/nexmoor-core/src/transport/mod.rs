@@ -309,6 +309,7 @@ impl Transport {
             is_published
         });
         self.slots = slots;
+        let mut routed = Vec::new();
         for Outgoing { item, targets, is_for_committee, is_repetition } in core::mem::take(&mut self.outgoing)
         {
             if targets.contains(&environment.node) {
@@ -320,6 +321,11 @@ impl Transport {
                 });
             }
             let route = self.plan_route(environment, &targets, is_for_committee, is_repetition);
+            routed.push((route, item, is_repetition));
+        }
+        // Each item delays the next by its airtime, so the one with the longest way goes first.
+        routed.sort_by_cached_key(|(route, ..)| core::cmp::Reverse(route.get_height()));
+        for (route, item, is_repetition) in routed {
             self.forwarder.send_item(environment, &route, item, is_repetition);
         }
     }
