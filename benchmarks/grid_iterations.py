@@ -62,7 +62,13 @@ def main() -> None:
     parser.add_argument("--base-port", type=int, default=21000)
     arguments = parser.parse_args()
     scenario = Scenario(
-        "ideal", 256, 1, topology="grid", radio="unlimited", cycle_s=arguments.cycle_s, input_window_s=INPUT_WINDOW_S
+        "ideal",
+        256,
+        1,
+        topology="grid",
+        radio="unlimited",
+        cycle_s=arguments.cycle_s,
+        input_window_s=INPUT_WINDOW_S,
     )
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = Path(temporary_directory) / "grid"

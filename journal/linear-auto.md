@@ -81,3 +81,15 @@ Then `storm` on 1,000 processes took 31.2 and 34.7 s after the last fault with J
 also holds after an outage, when the earlier sweeps take two to four times as long. They now count three times. That separates by the size of the mesh, as a larger
 margin did not: all twelve meshes of 1,000 devices that I planned use `direct`, and all five of 250 use Jacobi. In the simulator the worst `storm` cycle of five seeds is
 27.5 s against 30.2 s, and the mean 13.2 against 13.5 s, so the gain is small. The figures for 1,000 processes come from seeds that I had not seen.
+
+## After Jacobi moved to the devices
+
+Everything above describes what is now `block_jacobi`, which `auto` no longer uses. The model follows the committees' leaders. [Jacobi on every device](jacobi.md) waits for each of them,
+so the attempt that has to fit is one that times out, not one that merely fails its check. On `valley`, predicted / measured seconds for the whole round, on meshes that the constants were not fitted to:
+
+| devices | `direct` | `jacobi` |
+| --- | --- | --- |
+| 1,000 | 17.1 / 14.3 | 38.4 / 36.1 |
+| 4,000 | 30.7 / not run | 54.0 / 60.0 |
+
+Even without a fault Jacobi misses 30 s at 1,000 devices, and at 250 it has no time for one, so the default deadline gives `direct`.
