@@ -1,32 +1,28 @@
 //! Every firmware mode against the irrigation workflow: no wrong settled answer, no honest device excluded,
 //! every required device settled, bounded traffic, and the device readmitted once it is repaired.
 
-use std::collections::BTreeSet;
-
 use nexmoor_core::NodeId;
 use nexmoor_testbed::check::{CheckOptions, Report, check_history};
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Placement, generate_scenario};
-use nexmoor_testbed::history::{AnswerEvent, HistoryEvent};
+use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
+use crate::resilience::list_settled_answers;
 use crate::support::get_seeds;
 
 const CYCLE_DURATION_S: f64 = 90.0;
 /// The firmware is corrupt in cycles 0 and 1. Evidence lasts into cycle 2, and cycle 3 must be clean.
 const REPAIR_S: f64 = 2.0 * CYCLE_DURATION_S;
-const ABSENCE_TIMEOUT_S: f64 = 15.0;
 const CYCLE_COUNT: usize = 4;
 /// What an honest device may send in a cycle. A full radio sends 1,690 kB.
 const MAX_SENT_KB: f64 = 400.0;
-/// What an honest device may send for each round that it is made to run.
-const MAX_ROUND_SENT_KB: f64 = 130.0;
 
-/// Returns a mesh whose corrupt devices are central, where they are witnesses, hosts and relays.
+/// Returns a mesh whose corrupt devices are central, where they are committee members, hosts and relays.
 pub fn create_scenario(mode: &FirmwareMode, placement: Placement, seed: u64) -> (Scenario, Vec<NodeId>) {
-    let method = if seed % 2 == 1 { "jacobi" } else { "direct" };
-    let overrides = [("groundwater.method", method), ("absence_timeout", &format!("{ABSENCE_TIMEOUT_S}s"))];
+    let method = if seed % 2 == 1 { "block_jacobi" } else { "direct" };
+    let overrides = [("groundwater.method", method)];
     let options = GenerateOptions {
         cycle_count: CYCLE_COUNT,
         cycle_duration_s: CYCLE_DURATION_S,
@@ -50,13 +46,6 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Vec<HistoryEvent> {
     simulation.take_history()
 }
 
-fn get_settled_answers(history: &[HistoryEvent]) -> impl Iterator<Item = &AnswerEvent> {
-    history.iter().filter_map(|event| match event {
-        HistoryEvent::Answer(answer) if answer.is_settled() => Some(answer),
-        _ => None,
-    })
-}
-
 /// A repaired device only stores its inputs until it is readmitted, so acknowledgments are checked separately.
 fn check_run(scenario: &Scenario, history: &[HistoryEvent]) -> Report {
     check_history(scenario, history, &CheckOptions { requires_inputs: false, ..CheckOptions::default() })
@@ -77,10 +66,10 @@ fn assert_outcome_within(
     let context = format!("replay with NEXMOOR_TEST_SEEDS={seed}..{}\n{report}", seed + 1);
     assert!(report.is_passed(), "{context}");
     let Fault { nodes: corrupt_nodes, kind, .. } = scenario.faults.last().unwrap();
-    // A device that the latest census excludes cannot promise that its input will count.
+    // A device that the latest round excludes cannot promise that its input will count.
     let last_start_s = REPAIR_S + CYCLE_DURATION_S;
     let last_excluded =
-        &get_settled_answers(history).filter(|answer| answer.time_s < last_start_s).last().unwrap().excluded;
+        &list_settled_answers(history).filter(|answer| answer.time_s < last_start_s).last().unwrap().excluded;
     let unacknowledged = history.iter().find(|event| {
         let HistoryEvent::Input(input) = event else { return false };
         let is_readmitted = input.submit_s >= last_start_s && !last_excluded.contains(&input.node);
@@ -100,7 +89,7 @@ fn assert_outcome_within(
         is_limited && traffic.sent_bytes as f64 >= 1e3 * get_max_sent_kb(traffic.cycle)
     });
     assert_eq!(excessive, None, "{context}");
-    let last_answer = get_settled_answers(history).last().unwrap();
+    let last_answer = list_settled_answers(history).last().unwrap();
     assert!(last_answer.excluded.is_empty() && last_answer.absent.is_empty(), "{last_answer:?}; {context}");
     assert_eq!(report.cycles[CYCLE_COUNT - 1].settled_count, scenario.get_node_count(), "{context}");
 }
@@ -111,7 +100,7 @@ fn assert_mode(mode: FirmwareMode, placement: Placement, is_excluded: bool) {
         let (scenario, corrupt_nodes) = create_scenario(&mode, placement, seed);
         let history = run_scenario(&scenario, seed);
         assert_outcome(&scenario, &history, seed);
-        let answers = get_settled_answers(&history)
+        let answers = list_settled_answers(&history)
             .filter(|answer| answer.time_s < REPAIR_S && !corrupt_nodes.contains(&answer.node));
         let answer = answers.last().unwrap();
         assert!(
@@ -150,6 +139,8 @@ test_modes! {
     tolerates_huge_rounds: HugeRound, Central, false;
     tolerates_huge_versions: HugeVersion, Central, false;
     tolerates_interest_floods: InterestFlood { message_count: 20 }, Central, false;
+    tolerates_start_floods: StartFlood, Central, false;
+    tolerates_two_records: TwoRecords { relative_bias: -0.5 }, Central, false;
     tolerates_item_floods: ItemFlood { message_count: 5 }, Central, false;
     tolerates_an_oscillating_host: OscillatingHost { relative_amplitude: 0.01 }, Central, false;
     tolerates_a_nan_host: NanHost, Central, false;
@@ -157,39 +148,6 @@ test_modes! {
     tolerates_a_device_that_behaves_until_the_last_stage: Sleeper { sweep_count: 2 }, Central, false;
     tolerates_a_relay_that_drops_routed_messages: DropRouted, Central, false;
     tolerates_a_relay_that_misroutes: Misroute, Central, false;
-}
-
-/// The policy grants each device `rounds_per_device` rounds, so the traffic limit needs a policy that grants few.
-#[test]
-fn tolerates_start_floods() {
-    for seed in get_seeds(1..3) {
-        let (mut scenario, _) = create_scenario(&FirmwareMode::StartFlood, Placement::Central, seed);
-        scenario.deployment.workflow.policy.rounds_per_device = 2;
-        assert_outcome(&scenario, &run_scenario(&scenario, seed), seed);
-    }
-}
-
-#[test]
-fn start_floods_cost_only_the_rounds_that_the_default_policy_grants() {
-    for seed in get_seeds(1..3) {
-        let (scenario, nodes) = create_scenario(&FirmwareMode::StartFlood, Placement::Central, seed);
-        let history = run_scenario(&scenario, seed);
-        let count_rounds = |cycle: usize| {
-            let rounds = history.iter().filter_map(|event| match event {
-                HistoryEvent::Seal(seal) if (seal.time_s / CYCLE_DURATION_S) as usize == cycle => {
-                    Some(seal.round)
-                }
-                _ => None,
-            });
-            rounds.collect::<BTreeSet<_>>().len()
-        };
-        let granted_count =
-            1 + nodes.len() * usize::from(scenario.deployment.workflow.policy.rounds_per_device);
-        assert!((0..CYCLE_COUNT).all(|cycle| count_rounds(cycle) <= granted_count), "seed {seed}");
-        assert_outcome_within(&scenario, &history, seed, |cycle| {
-            MAX_SENT_KB.max(MAX_ROUND_SENT_KB * count_rounds(cycle) as f64)
-        });
-    }
 }
 
 /// Publications may fill the airtime that rounds leave, as an honest busy tag does, so traffic has no limit here.
@@ -203,38 +161,19 @@ fn pubsub_floods_stop_no_round() {
     }
 }
 
-/// Rewrites `history` as if the clients of `nodes` had submitted the false inputs.
-fn falsify_inputs(history: &mut [HistoryEvent], nodes: &[NodeId], factor: f64) {
-    for event in history {
-        match event {
-            HistoryEvent::Input(event) if nodes.contains(&event.node) && event.submit_s < REPAIR_S => {
-                event.input[0] *= factor
-            }
-            HistoryEvent::Seal(event) if nodes.contains(&event.node) && event.time_s < REPAIR_S => {
-                event.input.iter_mut().for_each(|input| input[0] *= factor);
-            }
-            _ => {}
-        }
-    }
-}
-
 #[test]
 fn a_false_input_within_limits_changes_only_that_contribution() {
     for seed in get_seeds(1..2) {
         let (scenario, nodes) =
             create_scenario(&FirmwareMode::FalseInput { relative_bias: -0.5 }, Placement::Central, seed);
-        let mut history = run_scenario(&scenario, seed);
-        assert!(
-            !check_run(&scenario, &history).violations.is_empty(),
-            "seed {seed}: the false input had no effect"
-        );
-        falsify_inputs(&mut history, &nodes, 0.5);
+        let history = run_scenario(&scenario, seed);
+        let is_false_input = |event: &HistoryEvent| {
+            let HistoryEvent::ReplicaRead(read) = event else { return false };
+            let mut readings = scenario.readings.iter().filter(|reading| reading.node == read.node);
+            nodes.contains(&read.node)
+                && readings.any(|reading| read.input.as_ref().is_some_and(|input| input[0] == reading.values[0] / 2.0))
+        };
+        assert!(history.iter().any(is_false_input), "seed {seed}: no round read a false input");
         assert_outcome(&scenario, &history, seed);
     }
-}
-
-/// The records differ by less than the tolerance, so an answer that rests on either one passes the check.
-#[test]
-fn tolerates_two_records_for_one_round() {
-    assert_mode(FirmwareMode::TwoRecords { relative_bias: 1e-15 }, Placement::Central, false);
 }

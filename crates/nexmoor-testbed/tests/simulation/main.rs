@@ -7,6 +7,7 @@ mod medium;
 mod mutation;
 mod pubsub;
 mod radio;
+mod resilience;
 mod schedules;
 mod simulator;
 mod support;

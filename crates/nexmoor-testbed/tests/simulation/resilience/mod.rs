@@ -1,47 +1,85 @@
-//! Missing devices, restarts and the fault search. Every input starts at 1, so the total names who is counted.
+//! Scripted faults against the contract. See `journal/defences.md`. Every input starts at 1.
 
-mod hosts;
+mod certificates;
+mod committees;
+mod inputs;
+mod labels;
 mod missing_devices;
-mod parameters;
 mod restarts;
 mod rounds;
-mod routes;
 mod search;
 
+use std::time::Duration;
+
 use nexmoor_core::{Answer, NodeId};
-use nexmoor_testbed::history::HistoryEvent;
+use nexmoor_plan::{Deployment, parse_workflow};
+use nexmoor_testbed::history::{AnswerEvent, HistoryEvent};
+use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
-use crate::defences::{TOTAL, create_scenario, list_ring_links, start_settled_mesh};
+use crate::schedules::{SETTLE_S, get_total};
+use crate::support::MEAN_WORKFLOW;
 
-/// Promise 4's time to settle.
-const SETTLE_S: f64 = 30.0;
+const MEAN: usize = 0;
+const SHARE: usize = 1;
+const PERIOD_S: f64 = 300.0;
+const WINDOW_S: f64 = 5.0;
 
-fn start_ring(node_count: u32) -> Simulation {
-    start_settled_mesh(&create_scenario(node_count, list_ring_links(node_count)))
+/// The default quota does not bind, so a device's share is its own input.
+const SHARE_STAGE: &str = r#"
+[[parameter]]
+name = "quota"
+minimum = 0
+default = 1e9
+
+[[stage]]
+name = "share"
+processor = "allocation"
+upstream = ["mean"]
+quota = "quota"
+maximum = "level"
+"#;
+
+/// Returns the links of a ring in which each device also links to the next but one.
+fn list_ring_links(node_count: u32) -> impl Iterator<Item = (u32, u32)> {
+    (0..node_count).flat_map(move |index| [1, 2].map(|step| (index, (index + step) % node_count)))
+}
+
+fn create_scenario(node_count: u32, links: impl IntoIterator<Item = (u32, u32)>) -> Scenario {
+    let mut workflow = parse_workflow(&format!("{MEAN_WORKFLOW}{SHARE_STAGE}")).unwrap();
+    (workflow.policy.period, workflow.policy.input_window) =
+        (Duration::from_secs_f64(PERIOD_S), Duration::from_secs_f64(WINDOW_S));
+    Scenario::new(Deployment::from_edges(node_count, links, workflow)).add_readings(0, |_| vec![1.0])
+}
+
+fn create_ring(node_count: u32) -> Scenario {
+    create_scenario(node_count, list_ring_links(node_count))
+}
+
+/// Runs `scenario` until 30 s.
+fn start_settled_mesh(scenario: &Scenario) -> Simulation {
+    let mut simulation = Simulation::new(scenario, 1).unwrap();
+    simulation.run_until(30.0);
+    assert!(simulation.is_mesh_settled());
+    simulation
 }
 
 fn get_answer(simulation: &Simulation, node: u32, stage_index: usize) -> &Answer {
     &simulation.get_agent(NodeId(node)).unwrap().get_answers()[stage_index]
 }
 
-/// Submits an input, and returns whether it was acknowledged within `timeout_s`.
-fn submit_input(simulation: &mut Simulation, node: u32, value: f64, timeout_s: f64) -> bool {
-    let event_count = simulation.get_history().len();
-    simulation.submit_input(NodeId(node), &[value]).unwrap();
-    simulation.run_for(timeout_s);
-    let mut events = simulation.get_history()[event_count..].iter();
-    events.any(|event| matches!(event, HistoryEvent::Input(input) if input.ack_s.is_some()))
+pub fn list_settled_answers(history: &[HistoryEvent]) -> impl Iterator<Item = &AnswerEvent> {
+    history.iter().filter_map(|event| match event {
+        HistoryEvent::Answer(answer) if answer.is_settled() => Some(answer),
+        _ => None,
+    })
 }
 
-/// Asserts that every device of `nodes` settles on the total `expected` within `timeout_s`.
+/// Asserts that every device of `nodes` settles on inputs whose sum is `expected`, within the promised time.
 #[track_caller]
-fn assert_total(simulation: &mut Simulation, nodes: std::ops::Range<u32>, expected: f64, timeout_s: f64) {
-    let get_totals = |simulation: &Simulation| -> Vec<_> {
-        nodes.clone().map(|node| Some(simulation.get_settled_value(NodeId(node), TOTAL)?[0])).collect()
-    };
-    let is_expected = |total: &Option<f64>| total.is_some_and(|total| (total - expected).abs() < 1e-6);
+fn assert_total(simulation: &mut Simulation, nodes: std::ops::Range<u32>, expected: f64) {
+    let get_totals = |mesh: &Simulation| Vec::from_iter(nodes.clone().map(|node| get_total(mesh, NodeId(node))));
     let has_settled =
-        simulation.wait_until(timeout_s, |simulation| get_totals(simulation).iter().all(is_expected));
+        simulation.wait_until(SETTLE_S, |mesh| get_totals(mesh).iter().all(|total| *total == Some(expected)));
     assert!(has_settled, "the totals are {:?}; expected {expected}", get_totals(simulation));
 }

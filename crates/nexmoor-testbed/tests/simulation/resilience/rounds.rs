@@ -1,115 +1,105 @@
-//! Faults cause no more rounds than they must, and a round that is needed does start.
+//! A round has one result, a cycle has one binding round, and a device never returns to an earlier round.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use nexmoor_core::wire::{Envelope, Item, Message};
-use nexmoor_core::{NodeId, Reason, Round, ZoneId};
-use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
+use nexmoor_core::NodeId;
+use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::simulator::Simulation;
 
-use super::{SETTLE_S, assert_total, get_answer, start_ring, submit_input};
-use crate::defences::{
-    MEAN, TOTAL, create_scenario, edit_messages, inject_fault, list_ring_links, start_settled_mesh,
+use super::{
+    MEAN, PERIOD_S, SHARE, WINDOW_S, assert_total, create_ring, get_answer, list_settled_answers, start_settled_mesh,
 };
+use crate::schedules::{SETTLE_S, acknowledge_input, isolate_nodes};
 
-fn get_round(simulation: &Simulation) -> Round {
-    get_answer(simulation, 0, TOTAL).round
-}
-
-#[test]
-fn a_request_that_the_firmware_dropped_is_repeated() {
-    let mut simulation = start_ring(8);
-    inject_fault(&mut simulation, FaultKind::CorruptFirmware(FirmwareMode::Silent), &[3], 5.0);
-    assert!(submit_input(&mut simulation, 3, 5.0, 5.0));
-    assert_total(&mut simulation, 0..8, 12.0, SETTLE_S);
-}
-
-#[test]
-fn a_returned_request_that_the_firmware_dropped_is_repeated() {
-    let mut simulation = start_settled_mesh(&create_scenario(2, [(0, 1)]));
-    inject_fault(&mut simulation, FaultKind::CorruptFirmware(FirmwareMode::Silent), &[1], 5.0);
-    assert!(submit_input(&mut simulation, 0, 5.0, 5.0));
-    assert_total(&mut simulation, 0..2, 6.0, SETTLE_S);
-}
-
-#[test]
-fn a_hello_that_the_firmware_dropped_is_repeated() {
-    let mut simulation = start_settled_mesh(&create_scenario(2, [(0, 1)]));
-    inject_fault(&mut simulation, FaultKind::CorruptFirmware(FirmwareMode::Silent), &[1], 20.0);
-    inject_fault(&mut simulation, FaultKind::Crash, &[0], 1.0);
-    simulation.run_for(20.0);
-    assert_eq!(get_answer(&simulation, 0, MEAN).reason, Some(Reason::CatchingUp));
-    assert_total(&mut simulation, 0..2, 2.0, SETTLE_S);
-}
-
-#[test]
-fn restarted_root_witnesses_let_a_late_device_complete_their_round() {
-    let mut simulation = start_ring(12);
-    let site: Vec<_> = simulation.get_mesh().get_zone(ZoneId::ROOT).site.iter().map(|node| node.0).collect();
-    let mut others = (0..12).filter(|node| !site.contains(node));
-    let (requester, late_node) = (others.next().unwrap(), others.next().unwrap());
-    let round = get_round(&simulation).get_next();
-    let is_incomplete =
-        |mesh: &Simulation| get_answer(mesh, site[0], MEAN).reason == Some(Reason::MissingDevices);
-    inject_fault(&mut simulation, FaultKind::Pause, &[late_node], 12.0);
-    assert!(submit_input(&mut simulation, requester, 2.0, 10.0) && is_incomplete(&simulation));
-    inject_fault(&mut simulation, FaultKind::Crash, &site[..2], 0.5);
-    simulation.run_for(1.9);
-    assert!(is_incomplete(&simulation));
-    assert_total(&mut simulation, 0..12, 13.0, SETTLE_S);
-    assert_eq!(get_round(&simulation), round);
-}
-
-/// Only the witnesses hold the input of device 13, and their replies to its first fetch are lost.
-#[test]
-fn a_device_that_lost_its_input_asks_its_witnesses_before_it_signs() {
-    let mut simulation =
-        start_settled_mesh(&create_scenario(14, list_ring_links(12).chain([(0, 12), (12, 13)])));
-    let round = get_round(&simulation);
-    edit_messages(&mut simulation, 0..12, |message| {
-        if let Message::Routed(envelope) = message
-            && matches!(envelope.item, Item::Record(_))
-            && envelope.attempt == 0
-            && envelope.destination.is_none()
-        {
-            envelope.targets.clear();
+fn assert_one_mean_per_round(simulation: &Simulation, honest_nodes: std::ops::Range<u32>) {
+    let mut results = BTreeMap::new();
+    for answer in list_settled_answers(simulation.get_history()) {
+        if answer.stage_index == MEAN && honest_nodes.contains(&answer.node.0) {
+            let result = (&answer.value, &answer.absent, &answer.excluded);
+            assert_eq!(*results.entry(answer.round).or_insert(result), result);
         }
-    });
-    inject_fault(&mut simulation, FaultKind::WipeDisk, &[12, 13], 1.0);
-    simulation.run_for(2.0);
-    assert!(submit_input(&mut simulation, 6, 2.0, 0.1));
-    assert_total(&mut simulation, 0..14, 15.0, SETTLE_S);
-    assert_eq!(get_round(&simulation), round.get_next());
+    }
+}
+
+/// Returns each device's settled share in the binding round of `cycle`, and asserts that there is one such round.
+fn collect_binding_shares(simulation: &Simulation, cycle: usize) -> BTreeMap<NodeId, f64> {
+    let answers = list_settled_answers(simulation.get_history());
+    let answers: Vec<_> =
+        answers.filter(|answer| (answer.binding_cycle, answer.stage_index) == (Some(cycle), SHARE)).collect();
+    assert!(answers.iter().all(|answer| answer.round == answers[0].round), "cycle {cycle} has two binding rounds");
+    answers.iter().map(|answer| (answer.node, answer.value.as_ref().unwrap()[0])).collect()
 }
 
 #[test]
-fn a_device_behind_a_corrupt_relay_stops_requesting_rounds() {
-    let mut simulation =
-        start_settled_mesh(&create_scenario(22, list_ring_links(20).chain([(0, 20), (20, 21)])));
-    let round = get_round(&simulation);
-    inject_fault(&mut simulation, FaultKind::CorruptFirmware(FirmwareMode::Nan), &[20], 1000.0);
-    assert!(submit_input(&mut simulation, 5, 2.0, 600.0));
-    assert!(simulation.is_settled(NodeId(10)));
-    assert!(get_round(&simulation).0 <= round.0 + 3, "{:?} after {round:?}", get_round(&simulation));
+fn a_returning_device_does_not_change_a_settled_round() {
+    let mut simulation = start_settled_mesh(&create_ring(10));
+    isolate_nodes(&mut simulation, &[NodeId(9)], 60.0);
+    simulation.submit_input(NodeId(9), &[50.0]).unwrap();
+    acknowledge_input(&mut simulation, NodeId(0), 2.0);
+    assert_total(&mut simulation, 0..9, 11.0);
+    assert_eq!(get_answer(&simulation, 0, MEAN).absent, [NodeId(9)]);
+    simulation.run_until(90.0);
+    assert_total(&mut simulation, 0..10, 60.0);
+    assert_one_mean_per_round(&simulation, 0..10);
 }
 
-/// The relay passes the record of device 21 on, and garbles only aggregates.
 #[test]
-fn a_device_that_hears_only_garbage_requests_no_round_and_gets_the_roots_after_the_repair() {
-    let mut simulation =
-        start_settled_mesh(&create_scenario(22, list_ring_links(20).chain([(0, 20), (20, 21)])));
-    let round = get_round(&simulation).get_next();
-    edit_messages(&mut simulation, [20], |message| {
-        if let Message::Root(signed) | Message::Routed(Envelope { item: Item::Aggregate(signed), .. }) =
-            message
-        {
-            Arc::make_mut(signed).aggregate.rank += 1;
-        }
-    });
-    assert!(submit_input(&mut simulation, 5, 2.0, 60.0));
-    assert_eq!(get_answer(&simulation, 21, MEAN).reason, Some(Reason::InProgress));
-    assert_eq!(get_round(&simulation), round);
-    edit_messages(&mut simulation, [20], |_| {});
-    assert!(simulation.wait_until(SETTLE_S, |mesh| get_answer(mesh, 21, MEAN).contributor_count == 22));
-    assert_eq!(get_round(&simulation), round);
+fn two_records_of_one_device_give_one_result() {
+    for corrupt_node in [0, 9] {
+        let kind = FaultKind::CorruptFirmware(FirmwareMode::TwoRecords { relative_bias: 49.0 });
+        let scenario = create_ring(10).add_fault(kind, [corrupt_node], 0.0, Fault::NEVER_S);
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        simulation.run_until(WINDOW_S + SETTLE_S);
+        assert!((1..9).all(|node| collect_binding_shares(&simulation, 0).contains_key(&NodeId(node))));
+        assert_one_mean_per_round(&simulation, 1..9);
+    }
+}
+
+#[test]
+fn late_inputs_do_not_change_the_binding_shares() {
+    let mut simulation = start_settled_mesh(&create_ring(10));
+    simulation.submit_parameter(NodeId(0), "quota", 8.0).unwrap();
+    simulation.run_until(PERIOD_S + WINDOW_S + 5.0);
+    for node in [3, 7] {
+        simulation.submit_input(NodeId(node), &[6.0]).unwrap();
+    }
+    assert_total(&mut simulation, 0..10, 20.0);
+    simulation.run_for(SETTLE_S);
+    let shares = collect_binding_shares(&simulation, 1);
+    assert!(shares.len() == 10 && shares.values().all(|share| (share - 0.8).abs() < 1e-6), "{shares:?}");
+}
+
+#[test]
+fn a_device_on_an_old_disk_does_not_settle_the_earlier_round_of_a_minority() {
+    let stale_disk = FaultKind::StaleDisk { snapshot_at_s: 29.0 };
+    let mut simulation = start_settled_mesh(&create_ring(10).add_fault(stale_disk, [6], 100.0, 101.0));
+    isolate_nodes(&mut simulation, &[7, 8, 9].map(NodeId), 70.5);
+    acknowledge_input(&mut simulation, NodeId(0), 2.0);
+    assert_total(&mut simulation, 0..7, 11.0);
+    simulation.run_until(100.0);
+    isolate_nodes(&mut simulation, &[6, 7, 8, 9].map(NodeId), 100.0);
+    simulation.run_until(200.0);
+    assert_total(&mut simulation, 0..10, 11.0);
+    let answers = list_settled_answers(simulation.get_history()).filter(|answer| answer.node == NodeId(6));
+    assert!(answers.is_sorted_by_key(|answer| answer.round));
+}
+
+#[test]
+fn one_wrong_clock_adds_no_round_and_delays_none() {
+    for (node, offset_s) in [0, 3, 5].into_iter().flat_map(|node| [25.0, -25.0, 1e6].map(|offset_s| (node, offset_s))) {
+        let scenario = create_ring(10).add_fault(FaultKind::ClockJump { offset_s }, [node], 40.0, Fault::NEVER_S);
+        let mut simulation = start_settled_mesh(&scenario);
+        let round = get_answer(&simulation, 0, MEAN).round;
+        simulation.run_until(PERIOD_S + WINDOW_S + SETTLE_S);
+        assert_eq!(collect_binding_shares(&simulation, 1).len(), 10, "node {node}, offset_s {offset_s}");
+        assert_eq!(get_answer(&simulation, 0, MEAN).round, round.get_next(), "node {node}, offset_s {offset_s}");
+    }
+}
+
+#[test]
+fn clocks_that_all_jump_ahead_and_back_leave_the_next_cycle_usable() {
+    let scenario = create_ring(10).add_fault(FaultKind::ClockJump { offset_s: 1e6 }, 0..10, 40.0, 100.0);
+    let mut simulation = start_settled_mesh(&scenario);
+    simulation.run_until(PERIOD_S + WINDOW_S + SETTLE_S);
+    assert_eq!(collect_binding_shares(&simulation, 1).len(), 10);
 }

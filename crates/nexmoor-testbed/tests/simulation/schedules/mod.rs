@@ -18,7 +18,7 @@ use nexmoor_testbed::simulator::Simulation;
 
 const NODE_COUNT: u32 = 7;
 /// The time to settle in promise 4.
-const SETTLE_S: f64 = 30.0;
+pub const SETTLE_S: f64 = 30.0;
 
 /// Returns a scenario with cycles of 60 s and an input window of 5 s.
 fn create_scenario() -> Scenario {
@@ -35,12 +35,12 @@ fn start_settled_mesh(scenario: &Scenario) -> (Simulation, Vec<NodeId>) {
     (simulation, members)
 }
 
-fn inject_fault(simulation: &mut Simulation, kind: FaultKind, nodes: &[NodeId], duration_s: f64) {
+pub fn inject_fault(simulation: &mut Simulation, kind: FaultKind, nodes: &[NodeId], duration_s: f64) {
     let (now_s, nodes) = (simulation.get_time_s(), nodes.iter().map(|node| node.0));
     simulation.inject_fault(&Fault::new(kind, nodes, now_s, now_s + duration_s)).unwrap();
 }
 
-fn isolate_nodes(simulation: &mut Simulation, nodes: &[NodeId], duration_s: f64) {
+pub fn isolate_nodes(simulation: &mut Simulation, nodes: &[NodeId], duration_s: f64) {
     let others = simulation.get_mesh().get_nodes().filter(|node| !nodes.contains(node)).collect();
     let partition = FaultKind::Partition { sides: vec![nodes.to_vec(), others], one_way: false };
     inject_fault(simulation, partition, &[], duration_s);
@@ -56,7 +56,7 @@ impl OutboundFilter for DropFilter {
 }
 
 /// Makes every running agent drop the outgoing items for which `predicate` holds.
-fn drop_items(simulation: &mut Simulation, predicate: impl Fn(&Item) -> bool + Send + Sync + 'static) {
+pub fn drop_items(simulation: &mut Simulation, predicate: impl Fn(&Item) -> bool + Send + Sync + 'static) {
     let predicate = Arc::new(predicate);
     for node in simulation.get_mesh().get_nodes() {
         simulation.update_agent(node, |agent, _| {
@@ -65,13 +65,13 @@ fn drop_items(simulation: &mut Simulation, predicate: impl Fn(&Item) -> bool + S
     }
 }
 
-fn is_acknowledgment(event: &HistoryEvent) -> bool {
+pub fn is_acknowledgment(event: &HistoryEvent) -> bool {
     matches!(event, HistoryEvent::Input(input) if input.ack_s.is_some())
 }
 
 /// Submits `value` at `node`, and runs until it is acknowledged.
 #[track_caller]
-fn acknowledge_input(simulation: &mut Simulation, node: NodeId, value: f64) {
+pub fn acknowledge_input(simulation: &mut Simulation, node: NodeId, value: f64) {
     let start_index = simulation.get_history().len();
     simulation.submit_input(node, &[value]).unwrap();
     assert!(
@@ -81,7 +81,7 @@ fn acknowledge_input(simulation: &mut Simulation, node: NodeId, value: f64) {
 }
 
 /// Returns the sum of the inputs in the settled answer of `node`.
-fn get_total(simulation: &Simulation, node: NodeId) -> Option<f64> {
+pub fn get_total(simulation: &Simulation, node: NodeId) -> Option<f64> {
     let contributor_count = simulation.get_agent(node)?.get_answers()[0].contributor_count;
     Some((simulation.get_settled_value(node, 0)?[0] * f64::from(contributor_count)).round())
 }
@@ -92,7 +92,7 @@ fn get_next_round(simulation: &Simulation, node: NodeId) -> Round {
 
 /// Returns the total of a round that begins after this call.
 #[track_caller]
-fn run_fresh_round(simulation: &mut Simulation, node: NodeId) -> f64 {
+pub fn run_fresh_round(simulation: &mut Simulation, node: NodeId) -> f64 {
     let token = simulation.update_agent(node, |agent, now| agent.request_fresh_round(now)).unwrap();
     assert!(simulation.wait_until(SETTLE_S, |mesh| {
         mesh.get_agent(node).unwrap().get_fresh_round(token).is_some() && mesh.is_settled(node)
