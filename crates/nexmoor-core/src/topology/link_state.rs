@@ -166,6 +166,22 @@ impl LinkState {
         }
     }
 
+    /// Returns each report that `trail` contradicts toward its author. A newer version then comes back on that path,
+    /// even if the relay that brought the held one has died.
+    pub fn refresh_reports(&mut self, environment: &mut Environment, trail: &[u8]) {
+        let Some(sender_index) = trail.last().filter(|_| !self.failed_links.is_empty()) else { return };
+        let path = super::decode_trail(&environment.mesh, environment.node, trail).unwrap_or_default();
+        for [node, peer] in path.windows(2).flat_map(|ends| [[ends[0], ends[1]], [ends[1], ends[0]]]) {
+            if let Some(held) = self.reports.get_mut(&node).filter(|_| node != environment.node)
+                && let Some(index) = environment.mesh.find_neighbor_index(node, peer)
+                && held.signed.content.failed >> index & 1 == 1
+            {
+                held.subscribers &= !(1 << sender_index);
+                self.pass_report_back(environment, node, trail);
+            }
+        }
+    }
+
     /// Handles a report from the neighbor at `index`, and returns whether an honest device could have sent it.
     pub fn handle_report(
         &mut self,

@@ -66,6 +66,9 @@ impl Forwarder {
         }
         let route =
             Route::decode(&environment.mesh, environment.node, &envelope.route).ok_or(MalformedEnvelope)?;
+        if envelope.is_repetition {
+            self.links.refresh_reports(environment, &envelope.trail);
+        }
         let path = route
             .is_root_target()
             .then(|| decode_trail(&environment.mesh, environment.node, &envelope.trail));

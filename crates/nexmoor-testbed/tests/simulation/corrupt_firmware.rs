@@ -171,7 +171,9 @@ fn a_false_input_within_limits_changes_only_that_contribution() {
             let HistoryEvent::ReplicaRead(read) = event else { return false };
             let mut readings = scenario.readings.iter().filter(|reading| reading.node == read.node);
             nodes.contains(&read.node)
-                && readings.any(|reading| read.input.as_ref().is_some_and(|input| input[0] == reading.values[0] / 2.0))
+                && readings.any(|reading| {
+                    read.input.as_ref().is_some_and(|input| input[0] == reading.values[0] / 2.0)
+                })
         };
         assert!(history.iter().any(is_false_input), "seed {seed}: no round read a false input");
         assert_outcome(&scenario, &history, seed);

@@ -98,7 +98,7 @@ fn the_summary_reports_a_settled_cycle() {
     let summary = CycleSummary::compute(&scenario, simulation.get_mesh(), 1, 0, simulation.get_history());
     assert_eq!((summary.honest_count, summary.stages[0].settled_count), (6, 6));
     assert!(summary.flood_ratio > Some(0.0) && summary.sent_bytes.unwrap().p50 > 0.0, "{summary:?}");
-    assert!(simulation.take_message_counts()["Routed Record"].byte_count > 64);
+    assert!(simulation.take_message_counts()["Record"].byte_count > 64);
 }
 
 #[test]

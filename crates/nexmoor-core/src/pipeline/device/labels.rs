@@ -91,8 +91,14 @@ impl Labels {
         let is_unused = |(index, own): (usize, &Option<(u64, f64)>)| {
             own.is_some_and(|(_, value)| header.parameters.get(index) != Some(&Some(value)))
         };
+        // Corrupt firmware may have signed other values under the stored version.
+        let own_values = device.reading.as_ref().and_then(|reading| reading.values.as_ref());
         let is_read = device.is_reading_versioned
-            && view.input.as_ref().is_some_and(|input| input.version >= device.input_version);
+            && view.input.as_ref().is_some_and(|input| {
+                let is_same =
+                    own_values.zip(input.reading.values.as_ref()).is_none_or(|(own, read)| own == read);
+                input.version > device.input_version || (input.version == device.input_version && is_same)
+            });
         (device.reading.is_some() && !is_read)
             || values.parameters.iter().enumerate().any(is_unused)
             || values.suspension.0.0 > header.suspension_version

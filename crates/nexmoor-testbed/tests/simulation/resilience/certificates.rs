@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use nexmoor_core::NodeId;
 use nexmoor_core::crypto::{Digest, SoftwareVerifier, sign_digest};
 use nexmoor_core::wire::{Certificate, Certified, Endorsement, Statement, Threshold};
-use nexmoor_core::NodeId;
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::simulator::Simulation;
 
@@ -14,12 +14,17 @@ use super::{MEAN, create_ring, create_scenario, list_ring_links, list_settled_an
 fn a_certificate_needs_distinct_members_with_a_common_neighbor_and_one_content() {
     let simulation = Simulation::new(&create_ring(20), 1).unwrap();
     let (mesh, keys) = (simulation.get_mesh(), &simulation.get_plan().device_keys);
-    let threshold = Threshold { members: [0, 1, 2, 7, 14].map(NodeId).into(), count: 3, needs_common_neighbor: true };
+    let threshold =
+        Threshold { members: [0, 1, 2, 7, 14].map(NodeId).into(), count: 3, needs_common_neighbor: true };
     let signed = Endorsement { proposal: Digest::default(), basis: None };
     let is_valid = |signers: &[u32], basis| {
-        let sign_vote = |node: &u32| (NodeId(*node), sign_digest(&keys[*node as usize].to_signing_key(), signed.get_digest(mesh)));
-        let certificate =
-            Certificate { content: Endorsement { basis, ..signed }, signatures: signers.iter().map(sign_vote).collect() };
+        let sign_vote = |node: &u32| {
+            (NodeId(*node), sign_digest(&keys[*node as usize].to_signing_key(), signed.get_digest(mesh)))
+        };
+        let certificate = Certificate {
+            content: Endorsement { basis, ..signed },
+            signatures: signers.iter().map(sign_vote).collect(),
+        };
         Certified::verify(mesh, &SoftwareVerifier, &threshold, &Arc::new(certificate)).is_some()
     };
     assert!(is_valid(&[0, 1, 2], None) && !is_valid(&[0, 1, 2], Some(Digest::default())));
@@ -33,7 +38,8 @@ fn a_certificate_needs_distinct_members_with_a_common_neighbor_and_one_content()
 fn colluding_devices_outside_a_committee_cannot_certify_a_mean() {
     let firmware = FaultKind::CorruptFirmware(FirmwareMode::Collude { relative_bias: 0.5 });
     let scenario = create_scenario(24, list_ring_links(20).chain((19..23).map(|node| (node, node + 1))));
-    let mut simulation = Simulation::new(&scenario.add_fault(firmware, 20..23, 0.0, Fault::NEVER_S), 1).unwrap();
+    let mut simulation =
+        Simulation::new(&scenario.add_fault(firmware, 20..23, 0.0, Fault::NEVER_S), 1).unwrap();
     let replicas = &simulation.get_mesh().get_first_configuration().regions[0][0].committee;
     assert!(!(20..23).all(|node| replicas.contains(NodeId(node))));
     simulation.run_until(60.0);

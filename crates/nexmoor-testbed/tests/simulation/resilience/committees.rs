@@ -23,14 +23,23 @@ fn assert_recovery(is_suspended: bool, select_nodes: impl Fn(&Mesh) -> Vec<NodeI
     let mut scenario = generate_scenario(&options).unwrap();
     let nodes = select_nodes(Simulation::new(&scenario, 1).unwrap().get_mesh());
     let window_s = scenario.get_input_window_s();
-    let faults = [(FaultKind::Crash, window_s + 1.0)].into_iter().chain(is_suspended.then_some((FaultKind::Suspend, 200.0)));
+    let faults = [(FaultKind::Crash, window_s + 1.0)]
+        .into_iter()
+        .chain(is_suspended.then_some((FaultKind::Suspend, 200.0)));
     for (kind, offset_s) in faults {
-        scenario = scenario.add_fault(kind, nodes.iter().map(|node| node.0), PERIOD_S + offset_s, Fault::NEVER_S);
+        scenario =
+            scenario.add_fault(kind, nodes.iter().map(|node| node.0), PERIOD_S + offset_s, Fault::NEVER_S);
     }
-    let (mut simulation, end_s) = (Simulation::new(&scenario, 1).unwrap(), 2.0 * PERIOD_S + window_s + SETTLE_S);
+    let (mut simulation, end_s) =
+        (Simulation::new(&scenario, 1).unwrap(), 2.0 * PERIOD_S + window_s + SETTLE_S);
     simulation.run_until(end_s);
     simulation.abandon_submissions();
-    let options = CheckOptions { is_safety_only: true, requires_inputs: false, requires_traffic: false, ..CheckOptions::default() };
+    let options = CheckOptions {
+        is_safety_only: true,
+        requires_inputs: false,
+        requires_traffic: false,
+        ..CheckOptions::default()
+    };
     let report = check_history(&scenario, simulation.get_history(), &options).unwrap();
     assert!(report.is_passed(), "{report}");
     let settled: BTreeSet<_> = list_settled_answers(simulation.get_history())

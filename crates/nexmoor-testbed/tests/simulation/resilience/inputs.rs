@@ -6,7 +6,9 @@ use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{MEAN, SHARE, assert_total, create_ring, get_answer, list_ring_links, start_settled_mesh};
-use crate::schedules::{SETTLE_S, acknowledge_input, inject_fault, is_acknowledgment, isolate_nodes, run_fresh_round};
+use crate::schedules::{
+    SETTLE_S, acknowledge_input, inject_fault, is_acknowledgment, isolate_nodes, run_fresh_round,
+};
 
 fn has_acknowledged_parameter(simulation: &Simulation) -> bool {
     let mut events = simulation.get_history().iter();
@@ -78,7 +80,8 @@ fn a_wipe_at_the_acknowledgment_of_the_second_of_two_quick_inputs_keeps_it() {
         simulation.submit_input(NodeId(3), &[value]).unwrap();
         simulation.run_for(0.05);
     }
-    let count_acknowledgments = |mesh: &Simulation| mesh.get_history().iter().filter(|event| is_acknowledgment(event)).count();
+    let count_acknowledgments =
+        |mesh: &Simulation| mesh.get_history().iter().filter(|event| is_acknowledgment(event)).count();
     assert!(simulation.wait_until(SETTLE_S, |mesh| count_acknowledgments(mesh) == 2));
     inject_fault(&mut simulation, FaultKind::WipeDisk, &[NodeId(3)], 1.0);
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 14.0);

@@ -25,7 +25,11 @@ fn a_weak_device_is_labeled_by_the_policy() {
         let mut simulation = Simulation::new(&scenario, 1).unwrap();
         simulation.run_until(30.0);
         assert_eq!(get_answer(&simulation, 12, MEAN).reason, expected, "{policy:?}");
-        assert_eq!(get_answer(&simulation, 12, SHARE).reason, expected.map(|_| WaitingForUpstream), "{policy:?}");
+        assert_eq!(
+            get_answer(&simulation, 12, SHARE).reason,
+            expected.map(|_| WaitingForUpstream),
+            "{policy:?}"
+        );
     }
 }
 
@@ -39,4 +43,3 @@ fn a_round_on_unchanged_inputs_settles_everywhere() {
         assert!(simulation.is_mesh_settled());
     }
 }
-

@@ -78,7 +78,8 @@ pub fn list_settled_answers(history: &[HistoryEvent]) -> impl Iterator<Item = &A
 /// Asserts that every device of `nodes` settles on inputs whose sum is `expected`, within the promised time.
 #[track_caller]
 fn assert_total(simulation: &mut Simulation, nodes: std::ops::Range<u32>, expected: f64) {
-    let get_totals = |mesh: &Simulation| Vec::from_iter(nodes.clone().map(|node| get_total(mesh, NodeId(node))));
+    let get_totals =
+        |mesh: &Simulation| Vec::from_iter(nodes.clone().map(|node| get_total(mesh, NodeId(node))));
     let has_settled =
         simulation.wait_until(SETTLE_S, |mesh| get_totals(mesh).iter().all(|total| *total == Some(expected)));
     assert!(has_settled, "the totals are {:?}; expected {expected}", get_totals(simulation));

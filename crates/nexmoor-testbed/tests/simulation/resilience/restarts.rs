@@ -68,7 +68,8 @@ fn a_crash_loop_gets_no_device_excluded() {
 #[test]
 fn a_mesh_of_any_size_survives_a_loss_of_power_at_each_step_of_a_round() {
     for node_count in [1, 2, 3, 12] {
-        let mut simulation = start_settled_mesh(&create_scenario(node_count, (1..node_count).map(|node| (node - 1, node))));
+        let mut simulation =
+            start_settled_mesh(&create_scenario(node_count, (1..node_count).map(|node| (node - 1, node))));
         let nodes: Vec<_> = simulation.get_mesh().get_nodes().collect();
         for value in (0..10).map(f64::from) {
             acknowledge_input(&mut simulation, NodeId(0), value);
@@ -84,7 +85,12 @@ fn a_mesh_of_any_size_survives_a_loss_of_power_at_each_step_of_a_round() {
 fn every_disk_can_be_wiped_in_turn() {
     let mut simulation = start_settled_mesh(&create_ring(9));
     for first in [0, 3, 6] {
-        inject_fault(&mut simulation, FaultKind::WipeDisk, &[0, 1, 2].map(|index| NodeId(first + index)), 1.0);
+        inject_fault(
+            &mut simulation,
+            FaultKind::WipeDisk,
+            &[0, 1, 2].map(|index| NodeId(first + index)),
+            1.0,
+        );
         simulation.run_for(1.0 + SETTLE_S);
     }
     acknowledge_input(&mut simulation, NodeId(0), 2.0);
@@ -95,7 +101,8 @@ fn every_disk_can_be_wiped_in_turn() {
 fn members_with_empty_disks_do_not_complete_a_quorum() {
     let mut simulation = start_settled_mesh(&create_ring(9));
     isolate_nodes(&mut simulation, &[0, 1, 2].map(NodeId), 40.0);
-    acknowledge_input(&mut simulation, NodeId(7), 5.0);
+    simulation.submit_input(NodeId(7), &[5.0]).unwrap();
+    assert_total(&mut simulation, 3..9, 13.0);
     simulation.run_until(69.0);
     inject_fault(&mut simulation, FaultKind::WipeDisk, &[3, 4, 5].map(NodeId), 1.0);
     isolate_nodes(&mut simulation, &[6, 7, 8].map(NodeId), 90.0);

@@ -7,7 +7,8 @@ use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{
-    MEAN, PERIOD_S, SHARE, WINDOW_S, assert_total, create_ring, get_answer, list_settled_answers, start_settled_mesh,
+    MEAN, PERIOD_S, SHARE, WINDOW_S, assert_total, create_ring, get_answer, list_settled_answers,
+    start_settled_mesh,
 };
 use crate::schedules::{SETTLE_S, acknowledge_input, isolate_nodes};
 
@@ -26,7 +27,10 @@ fn collect_binding_shares(simulation: &Simulation, cycle: usize) -> BTreeMap<Nod
     let answers = list_settled_answers(simulation.get_history());
     let answers: Vec<_> =
         answers.filter(|answer| (answer.binding_cycle, answer.stage_index) == (Some(cycle), SHARE)).collect();
-    assert!(answers.iter().all(|answer| answer.round == answers[0].round), "cycle {cycle} has two binding rounds");
+    assert!(
+        answers.iter().all(|answer| answer.round == answers[0].round),
+        "cycle {cycle} has two binding rounds"
+    );
     answers.iter().map(|answer| (answer.node, answer.value.as_ref().unwrap()[0])).collect()
 }
 
@@ -86,13 +90,20 @@ fn a_device_on_an_old_disk_does_not_settle_the_earlier_round_of_a_minority() {
 
 #[test]
 fn one_wrong_clock_adds_no_round_and_delays_none() {
-    for (node, offset_s) in [0, 3, 5].into_iter().flat_map(|node| [25.0, -25.0, 1e6].map(|offset_s| (node, offset_s))) {
-        let scenario = create_ring(10).add_fault(FaultKind::ClockJump { offset_s }, [node], 40.0, Fault::NEVER_S);
+    for (node, offset_s) in
+        [0, 3, 5].into_iter().flat_map(|node| [25.0, -25.0, 1e6].map(|offset_s| (node, offset_s)))
+    {
+        let scenario =
+            create_ring(10).add_fault(FaultKind::ClockJump { offset_s }, [node], 40.0, Fault::NEVER_S);
         let mut simulation = start_settled_mesh(&scenario);
         let round = get_answer(&simulation, 0, MEAN).round;
         simulation.run_until(PERIOD_S + WINDOW_S + SETTLE_S);
         assert_eq!(collect_binding_shares(&simulation, 1).len(), 10, "node {node}, offset_s {offset_s}");
-        assert_eq!(get_answer(&simulation, 0, MEAN).round, round.get_next(), "node {node}, offset_s {offset_s}");
+        assert_eq!(
+            get_answer(&simulation, 0, MEAN).round,
+            round.get_next(),
+            "node {node}, offset_s {offset_s}"
+        );
     }
 }
 
