@@ -21,6 +21,8 @@ const MAX_TREE_COUNT: usize = 4;
 struct KnownPath {
     nodes: Vec<NodeId>,
     expiry: Instant,
+    /// Whether an envelope has come along it.
+    is_learned: bool,
 }
 
 #[derive(Default)]
@@ -62,13 +64,17 @@ impl Router {
         reached.into_iter().map(|(node, _)| search.trace_path(node)).collect()
     }
 
-    fn store_path(&mut self, environment: &Environment, nodes: Vec<NodeId>) {
+    fn store_path(&mut self, environment: &Environment, nodes: Vec<NodeId>, is_learned: bool) {
         if let Some(target) =
             nodes.last().filter(|target| self.paths.len() < MAX_PATH_COUNT || self.paths.contains_key(target))
         {
             self.paths.insert(
                 *target,
-                KnownPath { expiry: environment.now + environment.mesh.get_policy().period / 2, nodes },
+                KnownPath {
+                    expiry: environment.now + environment.mesh.get_policy().period / 2,
+                    nodes,
+                    is_learned,
+                },
             );
         }
     }
@@ -76,7 +82,7 @@ impl Router {
     /// Records the reverse of the path on which an envelope has arrived.
     pub fn learn_path(&mut self, environment: &Environment, path: Vec<NodeId>) {
         path.iter().for_each(|node| _ = self.penalties.remove(node));
-        self.store_path(environment, path);
+        self.store_path(environment, path, true);
     }
 
     /// Returns the union of the best paths to `targets`, which gives each the least delay.
@@ -87,7 +93,10 @@ impl Router {
                 .iter()
                 .any(|neighbor| neighbor.node == pair[1] && !links.is_failed(neighbor.link_index))
         };
-        for target in targets {
+        // A later path joins the tree where it meets it, so the paths that are known to work come first.
+        let mut targets = targets.to_vec();
+        targets.sort_by_key(|target| self.paths.get(target).is_none_or(|path| !path.is_learned));
+        for target in &targets {
             match self
                 .paths
                 .get(target)
@@ -99,7 +108,7 @@ impl Router {
         }
         for path in self.find_paths(environment, links, &unknown, &[]) {
             route.add_path(mesh, &path);
-            self.store_path(environment, path);
+            self.store_path(environment, path, false);
         }
         route
     }

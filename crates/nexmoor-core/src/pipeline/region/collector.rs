@@ -244,6 +244,7 @@ impl Collector {
                 (false, request.earliest_read.max(now), now);
         }
         if is_open && !request.is_reading && runtime.environment.poll_deadline(request.earliest_read) {
+            let is_scheduled = request.collection.binding_cycle.is_some() && nonce.is_none();
             let is_expected = |node: &NodeId| {
                 !self.silent.contains(node)
                     && !request.collection.suspended.contains(*node)
@@ -253,7 +254,10 @@ impl Collector {
                 || runtime.environment.poll_deadline(
                     (request.last_arrival + request.transit_time * if nonce.is_some() { 3 } else { 2 } / 2)
                         .max(request.earliest_read + request.transit_time / 2)
-                        .min(request.earliest_read + request.transit_time * 3),
+                        .min(
+                            request.earliest_read
+                                + request.transit_time * 3 / if is_scheduled { 2 } else { 1 },
+                        ),
                 );
         }
         let collection =
