@@ -20,6 +20,12 @@ struct Link {
     signers: Committee,
 }
 
+impl Link {
+    fn changes_council(&self) -> bool {
+        self.decision.content.proposal.configuration.iter().any(|next| next.council != self.signers)
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Chain {
     /// Decisions with a configuration, ascending.
@@ -64,9 +70,11 @@ impl Chain {
         found.map_or(mesh.get_first_configuration(), |(_, configuration)| configuration)
     }
 
-    /// Returns the next configuration that a device can verify whose own was decided in `round`.
+    /// Returns the next configuration that a device needs whose own was decided in `round`: one that changes the
+    /// council, or else the latest.
     pub fn find_successor(&self, round: Round) -> Option<&Arc<Certificate<Ballot>>> {
-        self.links.iter().map(|link| &link.decision).find(|decision| decision.content.proposal.round > round)
+        let mut later = self.links.iter().filter(|link| link.decision.content.proposal.round > round);
+        later.clone().find(|link| link.changes_council()).or(later.next_back()).map(|link| &link.decision)
     }
 
     /// Returns the decisions with a configuration, ascending.
@@ -108,9 +116,7 @@ impl Chain {
         let first_needed = self.links.iter().rposition(|link| link.signers == *first_council);
         self.links.drain(..first_needed.unwrap_or(0));
         let previous = self.links.pop();
-        self.links.retain(|link| {
-            link.decision.content.proposal.configuration.iter().any(|next| next.council != link.signers)
-        });
+        self.links.retain(Link::changes_council);
         self.links
             .extend(previous.into_iter().chain([Link { decision: decision.to_certificate(), signers }]));
         self.latest = None;
