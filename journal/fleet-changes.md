@@ -59,31 +59,36 @@ Every device computes the same delay from the running manifest and the changed c
 4,000-device transfer that took 96 s. They are now 6 and 18; too long a delay costs only waiting. A device that is late, having been off, switches as soon as two
 neighbors, or all responsive ones, run the new manifest.
 
-## The first round
+## What a switch must carry
 
-A switch restarts the state machine, so the whole mesh restarts within seconds. From the first switch until every device has settled:
+The first version of the replicated protocol reset a device's committee state at a switch. That lost the acknowledged inputs of devices that were off, allowed a binding
+round under each manifest, left the old side running, and made wiped members look new. [The protocol](../docs/protocol.md#manifest-changes) has the replacement.
 
-| before the first round | 1,000 devices | 4,000 devices |
+| question | options | choice |
 | --- | --- | --- |
-| no wait | 40 s, two rounds | 219 s, two rounds |
-| no device enters it for 30 hop times | 32 s, two rounds | |
-| no device requests it for 30 hop times | 23 s | 56 s, two rounds |
-| no device requests it for half a sweep time and 20 hop times | 30 s | 81 s |
-| no device requests it for half a sweep time and 200 hop times | 27 s | 42 s |
+| Where does the old state come from? | The new manifest maps old ids to new ones; or each device stores keys beside its state. | The device. The planner's previous manifest may never have run, and after a theft the operator does not know the running one. |
+| How is the last configuration proved? | By old certificates, which need every old key; or by a union that each signer checks against its own state. | The union. More councils, terms or cycles cost only liveness, so nobody verifies a claim, and stale members, locks and superseded manifests are one case. |
+| Which old committees hand over to a region? | All, which is quadratic and lets one lost committee block every region; or those that held one of its devices. | Those. It takes each device's key prefix and region, about 11 bytes a device, so only council members store that. |
+| How are added devices kept from starting anew? | A special first council; or a further committee that must sign. | The endorsers. A later plan inherits them, since after two plans in a row the added devices look like old ones. |
+| Which number does the succession have? | The first round's, or the one before it. | The one before. Otherwise every added device would abstain as a wiped one. |
 
-Holding back entry was a wrong guess; a certificate still takes a device into the round, and one that has just restarted may not sign for a running round. The
-81 s were a surprise, as an ordinary unscheduled round takes 24 s there. The census was certified after 12 s and then needed 65 s to cross the mesh. It lists
-each device that restarted in the last 200 hop times, with a nonce, and that was nearly all of them. Meshes of more than 500 devices now wait that time out.
-The threshold is an estimate, about 1 kB of census. On 20 devices the long wait pushed the switch past 15 s.
+## The time of a switch
 
-What is left is the wait and one round. Skipping the wait needs a proof that a device has never signed under the new manifest, which an old disk defeats.
+From the first switch until every device has settled, each row on top of the one before. The old protocol, which carried no input of an absent device, took 21 s at 1,000 devices.
 
-## Absent devices
+| variant | 100 devices | 1,000 devices |
+| --- | --- | --- |
+| Every device starts as after a boot: an attestation and a receipt for each. | 44 s | 68 s |
+| Records wait a local timeout, so that the handover sees a still table. Not kept. | 39 s | 62 s |
+| No such wait; a running process keeps its attestation, incarnation and receipt. | 23 s | 43 s |
 
-Without a carry-over, any dead device would stop the mesh for another `absence_timeout` after each update. The risk in carrying absences over is a device that
-returns just before the switch, acknowledges an input, and is still downloading when the new manifest settles without it. So a device that knows of a newer
-manifest acknowledges only after two accepted censuses in a row have counted it, and inherited absences lapse after one absence timeout
-(`protocol/handover.rs`). An added device inherits no absence, since it may already have acknowledged an input.
+The last row also has other changes of the protocol from the same hour. Of its 43 s, the succession takes 14, its flood 8, and the roll call and the round the rest.
+
+On a ring of 20 with 20% loss, new handshakes took 7 to 13 s, and the switch 13 to 19 s; one seed of six had not settled after 36 s. With the link sessions kept, 30 seeds took 12 to 16 s.
+I expected a gain from storing the map of regions at proposers too, which saves one refusal, and measured none.
+
+The tests found three faults outside the succession. A leader dropped the replies of former replicas, so a handover that needed one never ended. A repeated read got its
+cached certificate in an endless loop. A lagging neighbor was sent the last configuration but one, and waited 29 s for the last.
 
 ## Known limits
 
@@ -91,3 +96,6 @@ manifest acknowledges only after two accepted censuses in a row have counted it,
 - A device serves only the newest manifest that it has heard of. If the one device that holds it fails early, the update waits for that device or for another
   `update-manifest`. By then the delay may be over, and the mesh is split for the length of the transfer.
 - The agent keeps the signed manifest in memory to serve it: 716 kB at 4,000 devices.
+- After a round timeout, signers accept terms that they do not know. A corrupt leader can then add one that never hands over, which makes absent devices `missing`.
+- A parameter that a revoked key signs between `rotate-key` and the manifest's arrival is acknowledged and then dropped. No device can tell it from a thief's.
+- A device that restarts into the new manifest cannot fetch the old manifest's binding answer for the rest of that cycle.

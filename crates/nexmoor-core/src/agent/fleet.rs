@@ -125,11 +125,7 @@ impl Agent {
         successor.run_protocol(now, |agent| {
             let Protocol { runtime, participant, .. } = &mut agent.protocol;
             runtime.store.inherit_tickets(store);
-            participant.inherit_state(
-                &self.protocol.participant,
-                &store.get_state().device,
-                runtime.get_device_state(),
-            );
+            participant.inherit_state(runtime, &self.protocol.participant, &store.get_state().device);
         });
         successor.protocol.pubsub.publisher.inherit_values(&mut self.protocol.pubsub.publisher);
         successor.protocol.archive = core::mem::take(&mut self.protocol.archive);

@@ -94,6 +94,11 @@ impl BootAttestation {
         self.round
     }
 
+    /// A council of an earlier manifest attests only before the succession, so no round of this manifest had begun.
+    pub fn inherit_state(&mut self, runtime: &Runtime, predecessor: &Self) {
+        self.round = predecessor.round.map(|_| runtime.environment.mesh.get_base_round().get_next());
+    }
+
     fn accept_round(&mut self, runtime: &mut Runtime, round: Round) {
         (self.round, runtime.known_round) = (Some(round), runtime.known_round.max(round));
         if runtime.get_member_state().complete_from.is_none() {

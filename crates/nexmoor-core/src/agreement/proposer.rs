@@ -10,21 +10,15 @@ use crate::transport::Topic;
 use crate::wire::{Ballot, Certificate, Certified, Justification, RequestBody, Threshold};
 use crate::{Instant, NodeId};
 
-/// The random delay before a further view doubles with each lost view, up to this many times.
-const MAX_DOUBLING_COUNT: u32 = 4;
-
 #[derive(Default)]
 pub(crate) struct Proposer {
     /// The proposer uses the first view of its own from this one on.
     min_view: u64,
     candidate: Option<Justification>,
     /// The earliest time of the next view change, and the number of those so far.
-    backoff: (crate::Instant, u32),
+    backoff: (Instant, u32),
     /// The view of each member that has refused the current one.
     refusals: BTreeMap<NodeId, u64>,
-    lost_view_count: u32,
-    /// When the next view begins. Competing proposers would otherwise interrupt each other without end.
-    next_view_time: Instant,
 }
 
 impl Proposer {
@@ -96,12 +90,7 @@ impl Proposer {
                 .min(reached.unwrap_or(self.min_view).saturating_add(MAX_VIEW_STEP / 2))
                 .saturating_add(1);
             self.refusals.clear();
-            let factor = (1 << self.lost_view_count.min(MAX_DOUBLING_COUNT)) - 1;
-            let max_delay = runtime.environment.timing.get_local_timeout() * factor;
-            self.next_view_time = runtime.environment.now + runtime.environment.generate_jitter(max_delay);
-            self.lost_view_count = self.lost_view_count.saturating_add(1);
         }
-        runtime.environment.poll_deadline(self.next_view_time).then_some(())?;
         let proposers = configuration.list_proposers();
         let is_own =
             |view: &u64| proposers[(view % proposers.len() as u64) as usize] == runtime.environment.node;

@@ -22,7 +22,9 @@ pub(crate) struct Participant {
     pub labels: Labels,
     pub freshness: Freshness,
     /// When this device first contacts its replicas. In a mass start, nearby devices then share their multicasts.
-    start_time: Instant,
+    start_time: Option<Instant>,
+    /// The time until then, from the start or from the succession.
+    start_delay: Duration,
     /// The cycle whose input window had already ended at the start. A round in it polls this device if it needs to.
     missed_cycle: Option<u64>,
     /// The round and the nonce of the latest poll.
@@ -37,12 +39,8 @@ pub(crate) struct Participant {
 
 impl Participant {
     pub fn new(runtime: &mut Runtime) -> Self {
-        let (now, timing, mesh, node) = (
-            runtime.environment.now,
-            runtime.environment.timing,
-            runtime.environment.mesh.clone(),
-            runtime.environment.node,
-        );
+        let (timing, mesh, node) =
+            (runtime.environment.timing, runtime.environment.mesh.clone(), runtime.environment.node);
         let nodes = mesh.get_zone_nodes(mesh.get_node_region(node));
         let position = nodes.iter().position(|other| *other == node).unwrap_or(0);
         Self {
@@ -52,8 +50,8 @@ impl Participant {
             hosting: Hosting::default(),
             labels: Labels::default(),
             freshness: Freshness::default(),
-            start_time: now
-                + timing.get_batch_interval() / 4
+            start_time: None,
+            start_delay: timing.get_batch_interval() / 4
                 + timing.get_batch_interval() * 2 * position as u32 / nodes.len() as u32,
             missed_cycle: runtime.environment.get_due_cycle(),
             poll: None,
@@ -65,7 +63,10 @@ impl Participant {
 
     /// Continues from the participant of the previous manifest, whose device had the state `previous`. A submission
     /// that the new manifest refuses is never acknowledged.
-    pub fn inherit_state(&mut self, predecessor: &Self, previous: &DeviceState, current: &DeviceState) {
+    pub fn inherit_state(&mut self, runtime: &Runtime, predecessor: &Self, previous: &DeviceState) {
+        let current = runtime.get_device_state();
+        self.attestation.inherit_state(runtime, &predecessor.attestation);
+        self.hosting.inherit_version(&predecessor.hosting);
         self.client.inherit_state(&predecessor.client, previous.has_values() == current.has_values());
         self.unacknowledged_order =
             predecessor.unacknowledged_order.filter(|_| previous.orders == current.orders);
@@ -171,7 +172,10 @@ impl Participant {
     ) {
         self.poll.take_if(|(round, _)| *round < runtime.get_known_round());
         let (due_cycle, requested_nonce) = (self.poll_schedule(runtime), self.poll_requested_nonce(runtime));
-        if !runtime.is_awaiting_succession() && runtime.environment.poll_deadline(self.start_time) {
+        let start_time = runtime.environment.now + self.start_delay;
+        if !runtime.is_awaiting_succession()
+            && runtime.environment.poll_deadline(*self.start_time.get_or_insert(start_time))
+        {
             self.attestation.advance_request(runtime);
             let accused = runtime
                 .transport

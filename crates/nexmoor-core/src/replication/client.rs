@@ -25,8 +25,6 @@ pub(crate) struct Client {
     is_confirmed: bool,
     /// Whether a stored reading without a version is known to be the device's latest, whatever the replicas hold.
     is_reading_current: bool,
-    /// Whether this process had an incarnation confirmed under an earlier manifest, so that it knows its latest input.
-    was_confirmed: bool,
     /// The ticket of the stored reading, if it was submitted in this boot.
     ticket: Option<Ticket>,
     /// The latest records of this incarnation, newest first, each with the ticket of its input.
@@ -57,7 +55,6 @@ impl Client {
             version: Version::default(),
             is_confirmed: false,
             is_reading_current: false,
-            was_confirmed: false,
             ticket: None,
             records: VecDeque::new(),
             replicated: None,
@@ -80,7 +77,10 @@ impl Client {
 
     /// Continues from the client of the previous manifest, which ran in the same process.
     pub fn inherit_state(&mut self, predecessor: &Self, is_reading_kept: bool) {
-        self.was_confirmed = predecessor.is_confirmed || predecessor.was_confirmed;
+        if predecessor.is_confirmed {
+            (self.version, self.is_confirmed, self.replicated) =
+                (predecessor.version, true, predecessor.replicated.clone());
+        }
         self.ticket = predecessor.ticket.filter(|_| is_reading_kept);
         self.is_reading_current = predecessor.is_reading_current;
     }
@@ -276,8 +276,7 @@ impl Client {
             }
             return;
         }
-        let is_input_latest = self.is_confirmed || (self.was_confirmed && !is_unversioned);
-        let presence = is_input_latest.then_some(presence);
+        let presence = self.is_confirmed.then_some(presence);
         let is_new_roll_call =
             core::mem::replace(&mut self.answered_roll_call, roll_call) != roll_call && roll_call.is_some();
         let get_answer =
@@ -296,7 +295,8 @@ impl Client {
                     && (signed_presence.is_none()
                         || presence.is_some_and(|presence| presence.roll_call.is_some())));
             let is_unanswered = is_asked && get_answer(*signed_presence) != get_answer(presence);
-            is_input_latest && (is_unanswered || (has_changed && (is_new_roll_call || !self.needs_receipt())))
+            self.is_confirmed
+                && (is_unanswered || (has_changed && (is_new_roll_call || !self.needs_receipt())))
         });
         if is_outdated {
             self.sign_record(runtime, input, presence);

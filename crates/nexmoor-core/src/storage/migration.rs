@@ -47,6 +47,9 @@ fn collect_carried_state(member: &MemberState, index: &ManifestIndex) -> Carried
     current.inspect(|current| add_configuration(current, has_started));
     locked.and_then(|locked| locked.configuration.as_ref()).inspect(|next| add_configuration(next, true));
     for proposal in decided.into_iter().chain(locked) {
+        let is_incomplete =
+            |node: &&NodeId| proposal.incomplete.iter().any(|(_, nodes)| nodes.contains(**node));
+        succession.incomplete.extend(index.devices.keys().filter(is_incomplete));
         succession.used_cycles = succession.used_cycles.merge_cycles(&proposal.used_cycles);
         succession.operator_values = succession.operator_values.merge_values(&proposal.operator_values);
     }
@@ -117,6 +120,8 @@ impl Migration<'_> {
         let (Self { index, mesh, .. }, earlier) = (self, &carried.succession);
         let mut succession =
             Succession { terms: self.convert_terms(&earlier.terms), ..Succession::default() };
+        let incomplete = earlier.incomplete.iter().filter(|_| index.has_all_devices);
+        succession.incomplete.extend(incomplete.filter_map(|node| self.nodes.get(node)));
         if mesh.get_manifest().lineage.epoch.is_some_and(|epoch| index.version < epoch.first_version) {
             return CarriedState { succession, is_complete: carried.is_complete, has_unfenced_council: true };
         }

@@ -119,7 +119,7 @@ impl SuccessionLeader {
         {
             self.proposer.set_candidate(justification);
         }
-        if let Some(decision) = self.proposer.poll_decision(runtime, [0, turn].contains(&rank)) {
+        if let Some(decision) = self.proposer.poll_decision(runtime, true) {
             let recipients = [&configuration.council.members[..], &proposers].concat();
             runtime.send_item(Audience::Committee, &recipients, &Item::Decision(decision.to_certificate()));
         }

@@ -63,7 +63,7 @@ impl SuccessionSigner {
         // Few members know a configuration that was decided just before the switch, so unknown terms may be needed.
         own.used_cycles.covers(&future_cycles)
             && (own.terms.is_empty()
-                || own.terms == succession.terms
+                || (&own.terms, &own.incomplete) == (&succession.terms, &succession.incomplete)
                 || environment.poll_deadline(self.start_time + environment.timing.get_round_timeout()))
     }
 

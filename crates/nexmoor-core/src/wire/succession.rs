@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{OperatorValues, Proposal, Statement, UsedCycles};
 use crate::crypto::Digest;
 use crate::manifest::{Configuration, Term};
-use crate::{Mesh, ZoneId};
+use crate::{Mesh, NodeId, ZoneId};
 
 /// The state of earlier manifests, in the ids and cycles of the running one. Adding to it never costs safety.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub struct Succession {
     pub councils: BTreeSet<Term>,
     /// The terms that may hold an acknowledged input of a device in each region.
     pub terms: BTreeSet<(ZoneId, Term)>,
+    /// The devices whose entries in those terms may lack an acknowledged input.
+    pub incomplete: BTreeSet<NodeId>,
     /// The cycles that may have had a binding round.
     pub used_cycles: UsedCycles,
     /// The operator's values.
@@ -24,17 +26,19 @@ pub struct Succession {
 }
 
 impl Succession {
-    /// Returns whether every council, term and cycle of `other` is included.
+    /// Returns whether all of `other` is included, apart from its operator values.
     pub(crate) fn covers(&self, other: &Self) -> bool {
         self.councils.is_superset(&other.councils)
             && self.terms.is_superset(&other.terms)
+            && self.incomplete.is_superset(&other.incomplete)
             && self.used_cycles.covers(&other.used_cycles)
     }
 
-    /// Adds the councils, terms and cycles of `other`.
+    /// Adds all of `other`, apart from its operator values.
     pub(crate) fn merge_succession(&mut self, other: &Self) {
         self.councils.extend(other.councils.iter().cloned());
         self.terms.extend(other.terms.iter().cloned());
+        self.incomplete.extend(&other.incomplete);
         self.used_cycles = self.used_cycles.merge_cycles(&other.used_cycles);
     }
 
@@ -46,7 +50,7 @@ impl Succession {
                 && term.committee.quorum > 0
                 && members.is_sorted_by(|a, b| a < b)
                 && members.iter().all(|member| mesh.has_node(*member))
-        })
+        }) && self.incomplete.iter().all(|node| mesh.has_node(*node))
     }
 
     /// Returns the first entry of the log of `mesh`.
@@ -60,6 +64,8 @@ impl Succession {
             round: mesh.get_base_round(),
             configuration: Some(Arc::new(configuration)),
             configuration_round: mesh.get_base_round(),
+            incomplete: (!self.incomplete.is_empty())
+                .then(|| (mesh.get_base_round().get_next(), self.incomplete.iter().copied().collect())),
             used_cycles: self.used_cycles.clone(),
             operator_values: self.operator_values.clone(),
             ..Proposal::clone(mesh.get_initial_proposal())

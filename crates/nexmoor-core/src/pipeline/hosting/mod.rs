@@ -41,6 +41,11 @@ pub(crate) struct Hosting {
 }
 
 impl Hosting {
+    /// Continues the versions of the previous manifest's iterates, since the incarnation stays.
+    pub fn inherit_version(&mut self, predecessor: &Self) {
+        self.state.version = predecessor.state.version;
+    }
+
     /// Stores an authenticated value.
     pub fn handle_iterate(&mut self, now: Instant, iterate: &Iterate, is_routed: bool) {
         self.state.inbox.insert_value(now, iterate, is_routed);

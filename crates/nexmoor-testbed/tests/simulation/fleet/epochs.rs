@@ -15,7 +15,8 @@ fn start_epoch(simulation: &mut Simulation, deployment: &Deployment, lost: Range
 
 fn suspend_devices(simulation: &mut Simulation, devices: Range<u32>) {
     let names = devices.map(|index| index.to_string()).collect();
-    let suspension = SignedSuspension::sign(&simulation.get_plan().operator_key, 1, names);
+    let suspension =
+        SignedSuspension::sign(&simulation.get_plan().operator_key, simulation.get_time_s() as u64, names);
     simulation
         .update_agent(NodeId(0), |agent, now| agent.submit_suspension(now, suspension))
         .unwrap()
@@ -61,6 +62,13 @@ fn inputs_that_no_survivor_is_known_to_hold_are_missing_until_their_devices_are_
     suspend_devices(&mut simulation, 3..9);
     wait_for_value(&mut simulation, 2, 1.0, 90.0);
     assert!(check_settled_values(&simulation, 2, 1.0)[0] > 175.0);
+
+    // A later manifest must not take the new replicas' empty entries for the devices' inputs.
+    submit_update(&mut simulation, &scenario.deployment, 0);
+    wait_for_value(&mut simulation, 3, 1.0, 90.0);
+    suspend_devices(&mut simulation, 4..9);
+    simulation.run_for(90.0);
+    assert_eq!(simulation.get_agent(NodeId(0)).unwrap().get_answers()[0].missing, [NodeId(3)]);
 }
 
 #[test]
