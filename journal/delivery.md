@@ -1,5 +1,7 @@
 # Delivery: when to repeat an item, and when to escalate
 
+This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+
 ## Problem
 
 A sender must get its record or aggregate to a site although relays die, drop or garble, and it cannot tell one lost item from an outage.

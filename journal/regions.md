@@ -1,5 +1,7 @@
 # Regions: later sweeps stay near the root
 
+This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+
 ## Problem
 
 With routed sweeps, `valley` at 4,000 devices took 28.6 s with `direct`, against a flood limit of 3.2 s. A trace of the

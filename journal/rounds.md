@@ -1,5 +1,7 @@
 # Rounds, restarts and absence
 
+This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+
 ## Starting a round without a start certificate
 
 A start certificate of its own would cost a vote exchange in every cell before any record could leave, about 0.5 s on the

@@ -1,5 +1,7 @@
 # Probing routes before the round
 
+This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+
 ## Problem
 
 On about one `valley` seed in six at 4,000 devices, the first cycle was 3 to 4 s slower than the later ones, and so was the worst cycle of all. Each

@@ -1,5 +1,7 @@
 # Routing aggregates between sites
 
+This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+
 ## Problem
 
 A sweep must bring every zone's aggregate to three witnesses of its parent, although 2% of the relays garble what

@@ -1,5 +1,7 @@
 # Sites: where the witnesses of each zone are
 
+This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+
 ## Problem
 
 Aggregates travel from site to site up to the root, whose result is then flooded. The limit for the way up is the mesh's radius plus each

@@ -1,5 +1,7 @@
 # The way down: regions evaluate their cells
 
+This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+
 ## Problem
 
 After the direct solver's last root was certified, the slowest of 4,000 devices needed 6.3 s more on `valley` and 9.1 s

@@ -1,0 +1,34 @@
+# Routes, repetitions and overload
+
+## Routing
+
+| option | verdict |
+| --- | --- |
+| Flood every link's state | An estimated 36 kB for each device at a start with 5% dead links, and more in a cycle in which 3% of the devices die. |
+| Distance vectors toward the committees | A corrupt relay can attract traffic, and members and tags need any-to-any routes as well. |
+| **Source routes, with signed reports passed back along the traffic that met a failure** | Chosen. A relay forwards without a search, and a report crosses each link once. |
+
+A challenge in each cycle finds dead, silent, late and garbling neighbors for about 100 B of messages a device. A relay that passes it and still drops is avoided by random penalties on the relays of
+an unanswered route. Blaming the next hop by staggered timeouts would locate it, but would blame honest relays under congestion.
+
+## Every collapse was a feedback loop
+
+The design worked at the first attempt on 60 devices, and collapsed at 300. A trace of every message by kind, sender and time found each loop. Figures are bytes handed to the links.
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| 12 leaders for 4 regions | Two timeouts sent a device to the next replica, which then led, and voided the first leader's votes. | A replica passes records to the first reachable one, and leads only after a long wait. |
+| 316 kB of receipts from one leader | Each repeated 130 B record got its stored 880 B receipt again. | It joins the next batch. |
+| replies starved | Repetitions had a higher priority than the receipts that would have ended them. | Repetitions go last. |
+| three rounds in each cycle of `valley` | No reply reaches a corrupt device, so it asked every replica in turn, and one without the outcome asked for a round. | Neighbors relay only its first record. |
+| 13 MB in 60 s of `storm` at 1,000 devices | 960 devices fetched an overdue outcome, and each got the previous round's by unicast. | A fetch states what it holds, and replies share a multicast. |
+| 20 MB of entries | Eight replicas each asked for, and each returned, the same difference, again after every change. | One repair at a time, and only while a request waits. That left 3 to 5 MB. |
+| 2.6 MB of decisions | Every repeated request carried the last decision. | A lagging member asks for it. |
+| 15 MB of attestations at a mass start | Devices started at random times, so each batch went to the whole region. | They start in the order of their cells: 12 MB. I had expected a third. |
+
+Wrong guesses: sending records at the link's coalescing priority changed nothing that the seeds' noise did not hide, and removing the second copy of large critical items cost 7 s over two rounds.
+
+## Still open
+
+`storm` at 1,000 devices recovers, but takes from 31 s to over a minute after the last fault, with about 1 MB at the busiest device. Hundreds of devices repeat their records while their
+region lacks a quorum, the first round after the outage misses some inputs and replaces the members that were absent, and the second then waits for the handover.
