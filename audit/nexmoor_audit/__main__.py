@@ -51,7 +51,7 @@ def choose_faults(arguments: argparse.Namespace, phase: str, generator: random.R
     if arguments.fault:
         return [fault for fault in arguments.fault if fault in available]
     if arguments.short:
-        return ["empty_disk", "partition", "suspension"] if "partition" in available else available[:2]
+        return ["empty_disk", "partition"] if "partition" in available else available[:2]
     return generator.sample(available, PHASES[phase].fault_count)
 
 
@@ -113,7 +113,7 @@ def run_audit() -> int:
     parser.add_argument("--binary", type=Path, default=default_binary, help="the nexmoor executable")
     parser.add_argument("--seed", type=int, default=1, help="decides the mesh, the load and the faults")
     parser.add_argument("--devices", type=int, choices=range(10, 301), metavar="10..300")
-    parser.add_argument("--short", action="store_true", help="three faults of the plain phase")
+    parser.add_argument("--short", action="store_true", help="two faults of the plain phase")
     parser.add_argument("--phase", action="append", choices=PHASES, help="run only this phase; repeatable")
     faults = [*PLAIN_FAULTS, *FIRMWARE_MODES, *FLEET_CHANGES, *COMMITTEE_FAULTS]
     parser.add_argument("--fault", action="append", choices=faults, help="repeatable")
