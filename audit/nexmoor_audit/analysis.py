@@ -105,8 +105,12 @@ class Analysis:
         """For each settled round, a time at which no agent knew the decision of the round before it."""
         times = dict.fromkeys(self.rounds, math.inf)
         previous: dict[int, tuple[float, int]] = defaultdict(lambda: (0, -1))
-        for poll in (poll for poll in self.record.list_exchanges("status") if poll.status == 200):
+        for poll in self.record.list_exchanges("status"):
             time_s, known_round = previous[poll.device]
+            if known_round < 0 and poll.reply.get("is_refused"):
+                previous[poll.device] = (poll.start_s, known_round)
+            if poll.status != 200:
+                continue
             for number in times if poll.reply["round"] > known_round else ():
                 if known_round < number - 1 <= poll.reply["round"]:
                     times[number] = min(times[number], time_s)
