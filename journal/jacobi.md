@@ -59,6 +59,7 @@ and gain under 2. The warm start of the next cycle then gives 30.3 s and 33 kB.
 - **A covert leaf.** Its record passes, its only neighbor cuts it off, and one accusation excludes nobody. It was present and unreachable, and the round took 85 to 105 s. Such a device is now absent.
 - **Waiting for the timeout.** One silent device blocks every bound within about 15 hops. A unit now commits once it has had no update for a stall timeout.
 - **Zeros for a missing commit.** They made the floor of the relative error look like 0, so the second attempt iterated to 5e-13.
+- **Slower updates on `hopping`.** Two meshes of 100 devices took 65 and 60 s. Updating half as often gave 63 and 68 s, and a fifth as often 74 s, with the same bytes.
 - **Stalling on a rejected value**, which I dropped on paper. It would turn garbage into silence, the most expensive fault. A rejected value passes on its bound.
 
 ## What is still slow

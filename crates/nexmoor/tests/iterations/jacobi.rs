@@ -134,3 +134,13 @@ fn the_rows_of_a_biased_device_that_passes_every_self_test_move() {
     let answer = assert_solved(&scenario, &mut start_with_bias(&scenario, 1, corrupt), observer, "jacobi");
     assert!(answer.excluded.is_empty() && answer.absent.is_empty(), "{answer:?}");
 }
+
+#[test]
+fn another_replica_fetches_the_commits_when_the_leader_fails() {
+    let scenario = generate_valley("jacobi", "30s", 1);
+    let mesh = Simulation::new(&scenario, 1).unwrap().get_mesh().clone();
+    let replicas = &mesh.get_first_configuration().regions[0][0].committee.members;
+    let crash_s = find_iteration_start(&scenario, replicas[0].0) + 4.0;
+    let scenario = scenario.add_fault(FaultKind::Crash, [replicas[0].0], crash_s, Fault::NEVER_S);
+    assert_solved(&scenario, &mut Simulation::new(&scenario, 1).unwrap(), replicas[1].0, "jacobi");
+}
