@@ -1,4 +1,4 @@
-//! Measures, in the simulator, when each cycle settles and when it is recorded through the most remote device.
+//! Measures, in the simulator, when each cycle settles and when it is recorded through the most remote honest device.
 //!
 //! Usage: `measure_recording SCENARIO [RECORDER_START_S]`. A start after the scenario's end gives the baseline.
 
@@ -8,8 +8,10 @@ mod simulated_agent;
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use nexmoor_core::NodeId;
 use nexmoor_core::manifest::PathSearch;
 use nexmoor_ledger::{Ledger, Recorder, RecorderEvent, verify_ledger};
+use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
@@ -25,7 +27,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     )?;
     let (mesh, directory) = (simulation.get_mesh().clone(), tempfile::tempdir()?);
     let center = mesh.get_first_configuration().roots[0].members[0];
-    let (node, _) = PathSearch::from_source(&mesh, center).last().ok_or("the mesh is empty")?;
+    let is_honest = |(node, _): &(NodeId, u64)| {
+        !scenario
+            .faults
+            .iter()
+            .any(|fault| matches!(fault.kind, FaultKind::CorruptFirmware(_)) && fault.nodes.contains(node))
+    };
+    let (node, _) =
+        PathSearch::from_source(&mesh, center).filter(is_honest).last().ok_or("the mesh is empty")?;
     let path = directory.path().join("ledger.sqlite");
     simulation.run_until(start_s.min(scenario.get_end_s()));
     let events = SimulatedAgent::new(&mut simulation, node)

@@ -79,6 +79,8 @@ fn open_connection(path: &Path, is_writable: bool) -> Result<Connection, Box<dyn
     transaction.commit()?;
     let (pragma, value) = if is_writable { ("journal_mode", "wal") } else { ("query_only", "on") };
     connection.pragma_update(None, pragma, value)?;
+    // The main file then holds every cycle, for those who copy it alone.
+    connection.pragma_update(None, "wal_autocheckpoint", 1)?;
     Ok(connection)
 }
 

@@ -10,7 +10,7 @@ use nexmoor_agent::types::ArchiveReport;
 use nexmoor_core::archive::{MAX_DOWNLOAD_COUNT, RETENTION_TIME, RoundReplay};
 use nexmoor_core::stage::Registry;
 use nexmoor_core::wire::{PartKey, Proposal};
-use nexmoor_core::{Mesh, NodeId};
+use nexmoor_core::{Mesh, NodeId, ZoneId};
 use serde::Serialize;
 
 use crate::fetch::PartFetch;
@@ -62,7 +62,7 @@ pub struct Recorder {
     fetches: BTreeMap<u64, CycleFetch>,
 }
 
-fn find_agent_region(mesh: &Mesh, report: &ArchiveReport) -> nexmoor_core::ZoneId {
+fn find_agent_region(mesh: &Mesh, report: &ArchiveReport) -> ZoneId {
     let node =
         mesh.get_nodes().find(|node| mesh.get_manifest().devices[node.to_index()].name == report.device.0);
     mesh.get_node_region(node.unwrap_or_default())
@@ -153,17 +153,13 @@ impl Recorder {
         if manifest.get_version() == report.manifest_version
             && self.latest_round.as_ref().is_none_or(|latest| latest.proposal.round < proposal.round)
         {
-            let replicas = replay.list_replicas(find_agent_region(mesh, report)).to_vec();
+            let replicas = replay.list_replicas(find_agent_region(mesh, report));
             self.latest_round = Some(LatestRound { proposal: proposal.clone(), replicas });
         }
         let regions = mesh.get_regions().iter().copied();
         fetch.parts = regions
             .map(|region| {
-                PartFetch::new(
-                    PartKey { cycle, region: Some(region) },
-                    mesh,
-                    replay.list_replicas(region).to_vec(),
-                )
+                PartFetch::new(PartKey { cycle, region: Some(region) }, mesh, replay.list_replicas(region))
             })
             .collect();
         let evidence = Evidence { certificates, regions: Vec::new() };

@@ -11,13 +11,16 @@ use crate::pipeline::Outcomes;
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::wire::{Chunk, Item, PartKey};
-use crate::{Instant, NodeId};
+use crate::{Instant, Mesh, NodeId};
 
 /// A download that has not been polled for this long is dropped.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CHUNK_COUNT: u16 = 256;
 /// The most chunks that are requested and have not arrived, so that a slow path builds no long queue.
 const MAX_OUTSTANDING_COUNT: usize = 48;
+/// Generous estimates of the sizes of parts. A request past the end of a part costs only its turn.
+const CERTIFICATE_BYTES: usize = 3600;
+const RECORD_BYTES: usize = 20;
 const MAX_REQUEST_COUNT: u32 = 2;
 
 /// The progress of fetching one part from one device.
@@ -40,7 +43,7 @@ struct ChunkState {
 }
 
 struct Download {
-    /// One until the first chunk states the count, and none once the download has failed.
+    /// An estimated number until a chunk states the count, and none once the download has failed.
     chunks: Vec<ChunkState>,
     last_poll: Instant,
     is_reported: bool,
@@ -50,6 +53,14 @@ struct Download {
 pub(crate) struct Downloads {
     downloads: BTreeMap<(PartKey, NodeId), Download>,
     next_request_time: Option<Instant>,
+}
+
+/// Returns how many chunks are requested before any has arrived, which saves a round trip.
+fn estimate_chunk_count(mesh: &Mesh, key: PartKey) -> usize {
+    let region = key.region.filter(|region| mesh.has_zone(*region));
+    region
+        .map_or(CERTIFICATE_BYTES, |region| mesh.get_zone_nodes(region).len() * RECORD_BYTES)
+        .div_ceil(CHUNK_BYTES)
 }
 
 /// Returns whether inputs or the binding round need the radio. The last third of a cycle is always free.
@@ -69,7 +80,8 @@ impl Downloads {
                 self.downloads.retain(|_, download| !download.is_reported);
             }
             if self.downloads.len() < MAX_DOWNLOAD_COUNT {
-                let chunks = Vec::from([ChunkState::default()]);
+                let chunks =
+                    alloc::vec![ChunkState::default(); estimate_chunk_count(&runtime.environment.mesh, key)];
                 self.downloads.insert((key, holder), Download { chunks, last_poll: now, is_reported: false });
                 runtime.environment.request_pass();
             }
@@ -97,7 +109,7 @@ impl Downloads {
         (state.bytes, state.deadline) = (Some(chunk.bytes.clone()), None);
         if !(1..=MAX_CHUNK_COUNT).contains(&chunk.chunk_count) || chunk.bytes.len() > CHUNK_BYTES {
             chunks.clear();
-        } else if chunk.index == 0 {
+        } else {
             chunks.resize(chunk.chunk_count.into(), ChunkState::default());
         }
     }
@@ -122,7 +134,7 @@ impl Downloads {
             .count()
     }
 
-    /// Requests the next chunk, if one is due: of the newest cycle, and first those on which the others depend.
+    /// Requests the next chunk, if one is due: of the newest cycle, from its parts in turn.
     pub fn advance_downloads(&mut self, runtime: &mut Runtime, outcomes: &Outcomes) {
         if self.downloads.is_empty()
             || self.expire_requests(runtime) >= MAX_OUTSTANDING_COUNT

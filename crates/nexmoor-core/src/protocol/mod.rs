@@ -168,6 +168,11 @@ impl Protocol {
             Item::Confirmation(confirmation) => {
                 runtime.transport.handle_confirmation(&runtime.environment, confirmation)
             }
+            Item::FetchChunk(key, _)
+                if self.roles.computations.is_cycle_running(&runtime.environment, key.cycle) =>
+            {
+                return Verdict::Deferred;
+            }
             Item::FetchChunk(key, index) => self.archive.handle_fetch(runtime, arrival.source, *key, *index),
             Item::Chunk(chunk) => self.downloads.handle_chunk(arrival.source, chunk),
             Item::Decision(decision) => {

@@ -135,11 +135,13 @@ impl RoundReplay {
         &self.certificates.decision.content.proposal
     }
 
-    /// Returns the replicas of `region` in this round.
-    pub fn list_replicas(&self, region: ZoneId) -> &[NodeId] {
-        self.certified
-            .get_committee(&self.environment.mesh, region)
-            .map_or(&[], |committee| &committee.members)
+    /// Returns the replicas of `region` in this round, those that took part in it first.
+    pub fn list_replicas(&self, region: ZoneId) -> Vec<NodeId> {
+        let (committee, membership) =
+            (self.certified.get_committee(&self.environment.mesh, region), &self.get_header().membership);
+        let mut replicas = committee.map(|committee| committee.members.clone()).unwrap_or_default();
+        replicas.sort_by_key(|node| membership.absent.contains(*node) || membership.excluded.contains(*node));
+        replicas
     }
 
     /// Returns the Unix time at which the last of the added regions held the result. It is not certified.

@@ -54,6 +54,15 @@ pub(super) fn decode_part<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Replay
 }
 
 impl Computations {
+    /// Returns whether the binding round of `cycle` has made progress here within the phase timeout, and is incomplete.
+    pub fn is_cycle_running(&self, environment: &Environment, cycle: u64) -> bool {
+        self.0.iter().any(|computation| {
+            computation.basis.header.binding_cycle == Some(cycle)
+                && !computation.evaluator.is_complete()
+                && environment.now < computation.last_progress + environment.timing.get_phase_timeout()
+        })
+    }
+
     /// Returns the parts of the complete binding rounds that this device holds as a replica.
     pub fn list_archive_parts(&self) -> impl Iterator<Item = (PartKey, &Computation)> {
         let complete = self.0.iter().filter(|computation| {
