@@ -79,14 +79,16 @@ fn records_what_each_device_settled_and_why_the_others_did_not() {
 
 #[test]
 fn records_the_result_of_an_iteration() {
-    let scenario = build_scenario(64, 1, &[("region_size", "40"), ("groundwater.method", "jacobi")]);
-    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
-    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 290.0);
-    assert!(
-        assert_ledger_matches(&file, &simulation, 1)
-            .iter()
-            .all(|device| device.state == DeviceState::Settled)
-    );
+    for method in ["jacobi", "block_jacobi"] {
+        let scenario = build_scenario(64, 1, &[("region_size", "40"), ("groundwater.method", method)]);
+        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+        SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 290.0);
+        assert!(
+            assert_ledger_matches(&file, &simulation, 1)
+                .iter()
+                .all(|device| device.state == DeviceState::Settled)
+        );
+    }
 }
 
 #[test]

@@ -1,0 +1,41 @@
+# Recording 4,000 devices through one radio
+
+The office needs every device's input and values within 60 s of a round, through any agent. One device moves about 10 kB/s on the ideal medium
+and 2.7 kB/s on `hopping`, and 4,000 signed records are 400 kB.
+
+## What is fetched
+
+| option | bytes at 4,000 devices | verdict |
+| --- | --- | --- |
+| Signed records | 400 kB (computed) | The signatures add nothing, since the decided basis holds each table's hash. |
+| Unsigned records | 144 kB (computed) | |
+| Differences from the previous cycle | about 56 kB (estimated) | Both ends need the same base, which a restart or a gap breaks. Not built. |
+| Unsigned records of equal length, transposed and bit-packed (chosen) | 70 kB, certificates included | It has no state, and does not know the record's fields. I had guessed 54 kB. |
+
+Values are not fetched. The recorder recomputes them with the committees' own functions, so recording and `verify` are one code path, and a
+corrupt replica or relay only costs a retry. The archive is in memory: several replicas hold each part, and a disk copy would add a write to every round.
+
+## Latency
+
+Time from the last device's settling until the cycle is stored, in `valley`, through the most remote device. The protocol changed between
+rows, so small differences are noise.
+
+| change | 1,000 devices | 4,000 devices |
+| --- | --- | --- |
+| Fetch the first chunk, which states the count, and then the others | 27, 37 s | |
+| Request an estimated number of chunks at once | 17, 18 s | 41, 48, 48, 50, 178 s |
+| 96 outstanding requests instead of 48, a third of the airtime instead of a quarter, and another replica after one silent timeout instead of two | | 37, 39, 40, 41 s |
+
+I had planned for bandwidth, but round trips dominate: at the lowest priority and 20% loss one takes about 10 s at 1,000 devices. The 178 s case was
+not traced; two timeouts at one replica fit it, and the three changes of the last row were not measured separately. One silent replica can still push a cycle past 60 s.
+Fetching the regions while the certificates are under way would save up to 10 s, and was not built.
+
+Fetching pauses from the start of a cycle until its binding round is complete. With and without a recorder, 4,000 devices settled in 27.7 and 27.7 s,
+and in the next cycle in 25.8 and 25.6 s. In `field` with 1,000 devices, a recorder that started an hour late had all 12 missed cycles after 11 minutes, and the
+rounds meanwhile took 24.9 and 23.4 s, against 24.9 and 24.1 s without it.
+
+## What the tests found
+
+- The agent served requests in key order, so questions about cycles before the mesh existed starved the one that mattered. The newest cycle now goes first.
+- A crashed device was recorded as `settled`. A flooded change of committee arrived before the outcome, and made every device sign a record for the next
+  round, which counted as presence there. That was a fault of the protocol, which also cost a record for each device.
