@@ -17,11 +17,11 @@ use crate::{Instant, Mesh, NodeId};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CHUNK_COUNT: u16 = 256;
 /// The most chunks that are requested and have not arrived, so that a slow path builds no long queue.
-const MAX_OUTSTANDING_COUNT: usize = 48;
+const MAX_OUTSTANDING_COUNT: usize = 96;
 /// Generous estimates of the sizes of parts. A request past the end of a part costs only its turn.
 const CERTIFICATE_BYTES: usize = 3600;
 const RECORD_BYTES: usize = 20;
-const MAX_REQUEST_COUNT: u32 = 2;
+const MAX_REQUEST_COUNT: u32 = 3;
 
 /// The progress of fetching one part from one device.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -120,10 +120,13 @@ impl Downloads {
         self.downloads.retain(|_, download| !environment.poll_deadline(download.last_poll + IDLE_TIMEOUT));
         for ((_, holder), Download { chunks, .. }) in &mut self.downloads {
             let (is_reachable, mut has_failed) = (transport.is_reachable(environment, *holder), false);
+            // A holder that has sent nothing may be behind a silent relay, so another is the better retry.
+            let max_request_count =
+                if chunks.iter().any(|chunk| chunk.bytes.is_some()) { MAX_REQUEST_COUNT } else { 1 };
             for chunk in chunks.iter_mut().filter(|chunk| chunk.bytes.is_none()) {
                 chunk.deadline.take_if(|deadline| environment.poll_deadline(*deadline));
                 has_failed |=
-                    !is_reachable || (chunk.deadline.is_none() && chunk.request_count >= MAX_REQUEST_COUNT);
+                    !is_reachable || (chunk.deadline.is_none() && chunk.request_count >= max_request_count);
             }
             chunks.retain(|_| !has_failed);
         }
@@ -154,7 +157,7 @@ impl Downloads {
             let timeout = transport.estimate_transit_time(environment, &[holder]) * 4
                 + environment.timing.get_local_timeout();
             chunk.request_count += 1;
-            chunk.deadline = Some(environment.now + timeout * chunk.request_count);
+            chunk.deadline = Some(environment.now + timeout);
             self.next_request_time = Some(environment.now + get_chunk_interval(&environment.mesh));
             environment.request_pass();
             runtime.send_reply(holder, &Item::FetchChunk(key, index));

@@ -22,11 +22,11 @@ pub const MAX_DOWNLOAD_COUNT: usize = 64;
 /// A chunk fits in one frame together with its route.
 const CHUNK_BYTES: usize = 900;
 
-/// Returns the time between two chunks at one device, which leaves about half of its radio's capacity unused.
+/// Returns the time between two chunks at one device, which keeps below what a relay can forward on the medium.
 fn get_chunk_interval(mesh: &Mesh) -> Duration {
     let radio = &mesh.get_manifest().radio;
     let airtime_factor = match radio.medium {
-        Medium::Ideal => 4,
+        Medium::Ideal => 3,
         Medium::Hopping => 14,
         Medium::Shared => 24,
     };
