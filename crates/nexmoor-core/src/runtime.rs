@@ -22,6 +22,8 @@ pub(crate) enum Verdict {
     Done,
     /// It depends on something that has not arrived, and is tried again for a while.
     Deferred,
+    /// Its certificate is invalid, so a relay may have altered it.
+    Garbled,
 }
 
 /// A verified request, apart from its body.

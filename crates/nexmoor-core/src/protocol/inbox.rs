@@ -17,6 +17,8 @@ pub(super) struct Pending {
     pub time: Instant,
     /// [`RequestHeader::is_reported`](crate::runtime::RequestHeader::is_reported).
     pub is_reported: bool,
+    /// Whether its arrival made this device ask its source for the latest decisions.
+    has_fetched: bool,
     /// The size, once the item has been deferred.
     byte_count: Option<usize>,
 }
@@ -25,11 +27,19 @@ pub(super) struct Pending {
 pub(super) struct Inbox(VecDeque<Pending>);
 
 impl Inbox {
-    pub fn push_arrival(&mut self, now: Instant, arrival: Arrival) {
+    pub fn push_arrival(&mut self, now: Instant, arrival: Arrival, has_fetched: bool) {
         self.0.retain(|pending| {
             pending.arrival.item != arrival.item || pending.arrival.source != arrival.source
         });
-        self.0.push_back(Pending { arrival, time: now, is_reported: false, byte_count: None });
+        self.0.push_back(Pending { arrival, time: now, is_reported: false, has_fetched, byte_count: None });
+    }
+
+    /// Returns whether `source` has been asked for its decisions within the shortest timeout.
+    pub fn has_recent_fetch(&self, environment: &Environment, source: crate::NodeId) -> bool {
+        let is_recent = |time: Instant| environment.now < time + environment.timing.get_timeout(0);
+        self.0
+            .iter()
+            .any(|pending| pending.arrival.source == source && pending.has_fetched && is_recent(pending.time))
     }
 
     /// Removes and returns the items that have not expired, oldest first.

@@ -132,10 +132,12 @@ impl Protocol {
                 Item::Summary(summary) => Some(summary.content.collection.round),
                 _ => None,
             };
-            if round.is_some_and(|round| round > self.runtime.get_next_round()) {
+            let is_fetch_due = round.is_some_and(|round| round > self.runtime.get_next_round())
+                && !self.inbox.has_recent_fetch(&self.runtime.environment, arrival.source);
+            if is_fetch_due {
                 self.runtime.send_reply(arrival.source, &Item::FetchDecision);
             }
-            self.inbox.push_arrival(self.runtime.environment.now, arrival);
+            self.inbox.push_arrival(self.runtime.environment.now, arrival, is_fetch_due);
         }
     }
 
@@ -214,7 +216,11 @@ impl Protocol {
                 transport.forwarder.neighbors.compute_clock_correction_us(environment);
             let mut has_deferred = false;
             for mut pending in self.inbox.take_items(&self.runtime.environment) {
-                if self.dispatch_item(&mut pending) == Verdict::Deferred {
+                let verdict = self.dispatch_item(&mut pending);
+                if verdict == Verdict::Garbled {
+                    let Runtime { environment, transport, .. } = &mut self.runtime;
+                    transport.forwarder.router.penalize_trail(environment, &pending.arrival.trail);
+                } else if verdict == Verdict::Deferred {
                     self.inbox.defer_item(pending);
                     has_deferred = true;
                 } else if has_deferred {

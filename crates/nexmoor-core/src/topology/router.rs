@@ -29,6 +29,8 @@ struct KnownPath {
 pub(crate) struct Router {
     /// In microseconds, for entering each device.
     penalties: BTreeMap<NodeId, u64>,
+    /// The same for the relays of garbled items. An arrival does not clear these, since they did deliver.
+    garbling_penalties: BTreeMap<NodeId, u64>,
     /// The path to each device: the reverse of its latest envelope's, or else the latest planned one.
     paths: BTreeMap<NodeId, KnownPath>,
     /// The trees of recent multicasts to committees, and the link state's revision for which they hold.
@@ -38,7 +40,8 @@ pub(crate) struct Router {
 impl Router {
     fn get_cost(&self, links: &LinkState, failed_links: &[u32], neighbor: &Neighbor) -> u64 {
         let is_failed = links.is_failed(neighbor.link_index) || failed_links.contains(&neighbor.link_index);
-        let penalty = self.penalties.get(&neighbor.node).copied().unwrap_or(0);
+        let penalties = [&self.penalties, &self.garbling_penalties];
+        let penalty: u64 = penalties.iter().filter_map(|penalties| penalties.get(&neighbor.node)).sum();
         u64::from(neighbor.cost_us) + penalty + u64::from(is_failed) * FAILED_LINK_COST
     }
 
@@ -82,7 +85,9 @@ impl Router {
     /// Records the reverse of the path on which an envelope has arrived.
     pub fn learn_path(&mut self, environment: &Environment, path: Vec<NodeId>) {
         path.iter().for_each(|node| _ = self.penalties.remove(node));
-        self.store_path(environment, path, true);
+        if path.iter().all(|node| !self.garbling_penalties.contains_key(node)) {
+            self.store_path(environment, path, true);
+        }
     }
 
     /// Returns the union of the best paths to `targets`, which gives each the least delay.
@@ -153,11 +158,24 @@ impl Router {
         self.trees.1.clear();
     }
 
+    /// Records that the item which arrived on `trail` was garbled.
+    pub fn penalize_trail(&mut self, environment: &mut Environment, trail: &[u8]) {
+        let path = super::decode_trail(&environment.mesh, environment.node, trail).unwrap_or_default();
+        let [_, relays @ .., source] = &path[..] else { return };
+        for relay in relays {
+            let penalty = environment.generate_jitter(environment.timing.get_hop_time(MAX_PENALTY_HOPS));
+            *self.garbling_penalties.entry(*relay).or_default() += penalty.as_micros() as u64;
+        }
+        self.paths.remove(source);
+    }
+
     /// Lowers every penalty by a quarter, and drops the expired paths. Called once in each period.
     pub fn decay_penalties(&mut self, environment: &Environment) {
         let hop_us = environment.timing.get_hop_time(1).as_micros() as u64;
-        self.penalties.values_mut().for_each(|penalty| *penalty -= *penalty / 4);
-        self.penalties.retain(|_, penalty| *penalty > hop_us / 2);
+        for penalties in [&mut self.penalties, &mut self.garbling_penalties] {
+            penalties.values_mut().for_each(|penalty| *penalty -= *penalty / 4);
+            penalties.retain(|_, penalty| *penalty > hop_us / 2);
+        }
         self.paths.retain(|_, path| path.expiry > environment.now);
         self.trees.1.clear();
     }

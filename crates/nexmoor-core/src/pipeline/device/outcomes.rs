@@ -125,11 +125,12 @@ impl Outcomes {
         let is_latest = is_newer(&self.latest) && header.round.get_next() >= attested_round;
         let is_binding = is_newer(&self.binding) && header.binding_cycle.is_some();
         let cell = part.iter().find(|cell| cell.cell == mesh.get_cell(node));
-        let Some(cell) =
-            cell.filter(|_| (is_latest || is_binding) && parts.contains(&Outcome::hash_part(part)))
-        else {
+        let Some(cell) = cell.filter(|_| is_latest || is_binding) else {
             return Verdict::Done;
         };
+        if !parts.contains(&Outcome::hash_part(part)) {
+            return Verdict::Garbled;
+        }
         let tag = mesh
             .get_zone(cell.cell)
             .members
@@ -158,7 +159,7 @@ impl Outcomes {
                 .and_then(|threshold| environment.verify_certificate(&threshold, certificate))
                 .is_none()
         {
-            return Verdict::Done;
+            return Verdict::Garbled;
         }
         let results = cell
             .results

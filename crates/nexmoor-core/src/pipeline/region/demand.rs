@@ -63,7 +63,6 @@ impl Demand {
     fn compare_inputs(&mut self, runtime: &mut Runtime, computations: &mut Computations) {
         let (mesh, member) = (&runtime.environment.mesh, runtime.get_member_state());
         let latest = computations.find_latest(runtime).map(|computation| &*computation);
-        let excluded = latest.map_or(&[][..], |computation| &computation.evaluator.inactive);
         let state = latest.and_then(|computation| computation.regions.get(&self.region));
         let compared = (runtime.get_chain().get_latest_proposal(mesh).basis_round, state.is_some());
         if core::mem::replace(&mut self.compared, compared) == compared {
@@ -71,8 +70,7 @@ impl Demand {
         }
         let is_unread = state.is_some_and(|state| {
             mesh.get_zone_nodes(self.region).iter().any(|node| {
-                !excluded.contains(node)
-                    && state.table.get_entry(*node).get_input() != member.table.get_entry(*node).get_input()
+                state.table.get_entry(*node).get_input() != member.table.get_entry(*node).get_input()
             })
         });
         if is_unread != member.unread_regions.contains(&self.region) {

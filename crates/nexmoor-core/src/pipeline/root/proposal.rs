@@ -54,7 +54,8 @@ pub(super) fn build_reconfiguration(
         |term: &Term| (mesh.get_base_round().get_next()..=basis_round).contains(&term.first_round);
     let replaced = current.replace_members(
         mesh,
-        runtime.get_next_round(),
+        // A record for the deciding round may precede inputs that the old term has acknowledged.
+        runtime.get_next_round().get_next(),
         &|node| failed.contains(node),
         &|region, _| lost.contains(&region),
         &is_established,
