@@ -60,6 +60,8 @@ pub(crate) struct Outcomes {
     notice: Option<(Round, NodeSet)>,
     /// Since when an outcome has been expected.
     expected_since: Option<Instant>,
+    /// Whether a garbled outcome has arrived since the latest valid one. It is then fetched without delay.
+    is_garbled: bool,
 }
 
 impl Outcomes {
@@ -91,6 +93,7 @@ impl Outcomes {
         let time = runtime.environment.now + runtime.environment.timing.get_round_timeout();
         // Only the first notice after each fetch postpones the next, or a corrupt replica could do so without end.
         if round >= runtime.get_known_round()
+            && !self.is_garbled
             && let Some(slot) =
                 runtime.transport.get_slot(Topic::FetchOutcome).filter(|slot| !slot.is_confirmed)
         {
@@ -129,6 +132,7 @@ impl Outcomes {
             return Verdict::Done;
         };
         if !parts.contains(&Outcome::hash_part(part)) {
+            self.is_garbled = true;
             return Verdict::Garbled;
         }
         let tag = mesh
@@ -159,6 +163,7 @@ impl Outcomes {
                 .and_then(|threshold| environment.verify_certificate(&threshold, certificate))
                 .is_none()
         {
+            self.is_garbled = true;
             return Verdict::Garbled;
         }
         let results = cell
@@ -190,6 +195,7 @@ impl Outcomes {
         view.estimates = stages.iter().enumerate().map(evaluate).collect();
         drop(candidates);
         let view = Arc::new(view);
+        self.is_garbled = false;
         if is_binding {
             self.binding = Some(view.clone());
         }
@@ -207,7 +213,8 @@ impl Outcomes {
         let progress = self.latest.as_ref().map(|view| view.get_progress());
         self.expected_since =
             (is_round_expected || self.is_behind(runtime)).then(|| self.expected_since.unwrap_or(now));
-        let has_missed = progress.is_none() && attested_round > mesh.get_base_round().get_next();
+        let has_missed =
+            self.is_garbled || (progress.is_none() && attested_round > mesh.get_base_round().get_next());
         if self.expected_since.is_some_and(|since| {
             has_missed || runtime.environment.poll_deadline(since + timing.get_round_timeout())
         }) {
