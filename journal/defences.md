@@ -1,5 +1,32 @@
 # Does each defence have a test that can fail?
 
+## The replicated protocol
+
+Each fault below once gave a wrong result with default settings. Its test is in `tests/simulation/resilience`. One build of the core held every
+removal behind an environment variable, and each test ran with its own removal alone.
+
+| fault | removed from the core | test | fails |
+| --- | --- | --- | --- |
+| An absent device returns, and its round settles again. | A new result has a new round number. | `a_returning_device_does_not_change_a_settled_round` | yes |
+| A device signs two records, 1 and 50. | An entry's digest covers its content. | `two_records_of_one_device_give_one_result` | **no** |
+| Valves act on a round for late inputs. | `UsedCycles` | `late_inputs_do_not_change_the_binding_shares` | yes |
+| An isolated device acknowledges. | The acknowledgment waits for a receipt. | `an_isolated_device_does_not_acknowledge_an_input` | yes |
+| A minority acknowledges a quota. | The acknowledgment waits for an attestation. | `a_minority_does_not_acknowledge_a_parameter` | yes |
+| A wipe follows two quick inputs. | The acknowledgment waits for a receipt. | `a_wipe_at_the_acknowledgment_of_the_second_of_two_quick_inputs_keeps_it` | yes |
+| An old disk meets a clock set back. | A restarted device reads its input back. | `an_acknowledged_input_survives_every_kind_of_disk_and_clock` | not yet run |
+| A device and both neighbors are wiped. | the same | `an_input_survives_a_wipe_of_its_device_and_of_both_neighbors` | yes |
+| A wiped device settles on an input that the round did not count. | A device evaluates the input that the round read. | `a_wiped_and_isolated_device_settles_only_on_the_input_that_the_round_counted` | yes |
+| An old disk and a partition lead back to an earlier round. | A restart needs an attestation and a receipt. | `a_device_on_an_old_disk_does_not_settle_the_earlier_round_of_a_minority` | yes |
+| The eleventh input of a period goes unused. | Rounds for late inputs have no budget. | `each_of_many_inputs_in_one_period_is_used_in_time` | yes |
+| Three devices outside a committee sign for it. | Only members' signatures count. | `colluding_devices_outside_a_committee_cannot_certify_a_mean` | yes |
+
+Two further tests fail without their defences: `members_with_empty_disks_do_not_complete_a_quorum` without abstention, and
+`new_replicas_do_not_read_an_entry_that_the_old_ones_may_have_replaced` if a replacement term begins with the round that decides it.
+
+The test of two records survives its removal. The likely cause is that replicas pass both records to one leader, which spreads the same one to all.
+
+The sections below describe the protocol of release 0.1.0. The tests of its removed mechanisms are gone.
+
 ## Problem
 
 The defences overlap. A biased record is caught by its checksum, by its neighbors' accusations and by the known-answer test, so a

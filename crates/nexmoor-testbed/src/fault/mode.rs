@@ -27,7 +27,7 @@ pub enum FirmwareMode {
     Covert { relative_bias: f64 },
     /// As `covert`, but the device computes the known-answer test correctly.
     Stealth { relative_bias: f64 },
-    /// The devices of the fault share their keys, and certify biased copies of the aggregates that they relay.
+    /// The devices of the fault share their keys, and certify biased copies of the computed values that they relay.
     Collude { relative_bias: f64 },
     /// The device votes for several false contents, in its own name and in its neighbors' names.
     FalseWitness,
@@ -35,13 +35,13 @@ pub enum FirmwareMode {
     FalseAccusation,
     /// The device's record is valid, but its first input field is multiplied by 1 + `relative_bias`.
     FalseInput { relative_bias: f64 },
-    /// The device signs its true record and that of `false_input`, and sends them in turn.
+    /// The device signs its true record and that of `false_input`, and sends them on different routes.
     TwoRecords { relative_bias: f64 },
     /// The device also sends each message, validly signed, for rounds far in the future.
     HugeRound,
     /// The device's inputs and values carry the highest version.
     HugeVersion,
-    /// Each message comes with `message_count` flooded requests for data that does not exist.
+    /// Each message comes with `message_count` requests for outcomes and for data that does not exist.
     InterestFlood { message_count: u16 },
     /// Each message comes with `message_count` validly signed items for slots that nobody uses.
     ItemFlood { message_count: u16 },
@@ -55,12 +55,12 @@ pub enum FirmwareMode {
     NanHost,
     /// Each receiver gets different values and commits for the rows that it hosts.
     EquivocatingHost { relative_spread: f64 },
-    /// The device is honest in each round until an iteration starts or `sweep_count` sweeps have ended, and then
+    /// The device is honest in each round until an iteration starts or `sweep_count` phases have ended, and then
     /// doubles every real.
     Sleeper { sweep_count: usize },
     /// The device's link acknowledges the messages that it should route, and then drops them.
     DropRouted,
-    /// The device falsifies the targets, failed links and hop budget of the messages that it routes.
+    /// The device falsifies the route, trail and failed links of the messages that it routes.
     Misroute,
     /// With `probability`, a message is followed by a validly signed copy with random changes to its structure.
     Mutate { probability: f64 },

@@ -18,6 +18,7 @@ fn an_acknowledged_input_survives_every_kind_of_disk_and_clock() {
             simulation.run_until(52.0);
             acknowledge_input(&mut simulation, NodeId(0), 2.0);
             assert_total(&mut simulation, 0..8, 13.0);
+            assert_eq!(simulation.get_status(NodeId(3)).unwrap().input, Some(vec![5.0]));
             acknowledge_input(&mut simulation, NodeId(3), 7.0);
             assert_total(&mut simulation, 0..8, 15.0);
         }
