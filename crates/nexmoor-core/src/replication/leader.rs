@@ -288,7 +288,9 @@ impl Leader {
         self.batch = ready.map(|(node, is_new)| (node, (is_new, table.get_entry(node).clone()))).collect();
         self.unconfirmed.1 = self.unconfirmed.0.len();
         if !self.batch.is_empty() {
-            self.next_batch = runtime.environment.now + runtime.environment.timing.get_batch_interval();
+            // Outside the input window no round waits for a stream of inputs, so it gets fewer receipts.
+let is_stream = self.batch.len() >= CHUNK_SIZE && self.batch.values().all(|is_new| *is_new) && runtime.environment.get_due_cycle().is_some();
+self.next_batch = runtime.environment.now + runtime.environment.timing.get_batch_interval() * (1 + 2 * u32::from(is_stream));
         }
     }
 

@@ -15,6 +15,9 @@ const CLOCK_TOLERANCE_US: i64 = 1_000_000;
 /// A neighbor that has failed its test is tested again after this many timeouts.
 const RETEST_TIMEOUT_COUNT: u32 = 3;
 
+/// A neighbor may originate this many rare items at once, and one more in this many hop times.
+const RARE_ITEM_BUDGET: (u32, u32) = (100, 16);
+
 #[derive(Default)]
 pub(crate) struct Neighbor {
     pub node: NodeId,
@@ -23,6 +26,10 @@ pub(crate) struct Neighbor {
     /// Whether the latest challenge got no reply in time.
     pub is_silent: bool,
     has_wrong_answer: bool,
+    /// When its budget of rare items is whole again.
+    budget_end: Instant,
+    /// Until when it counts as failed for exceeding that budget.
+    pub flood_end: Option<Instant>,
     /// When the latest message that no honest device sends stops counting.
     violation_end: Option<Instant>,
     /// The unanswered challenge, and when it was sent.
@@ -39,7 +46,7 @@ impl Neighbor {
     }
 
     pub fn is_failed(&self) -> bool {
-        self.is_unresponsive || self.is_silent || self.has_sent_corrupt_data()
+        self.is_unresponsive || self.is_silent || self.flood_end.is_some() || self.has_sent_corrupt_data()
     }
 }
 
@@ -70,6 +77,17 @@ impl Neighbors {
     /// Records that the neighbor at `index` sent a message that no honest device sends.
     pub fn record_violation(&mut self, environment: &Environment, index: usize) {
         self.0[index].violation_end = Some(environment.now + environment.mesh.get_policy().period);
+    }
+
+    /// Charges the neighbor at `index` for an item of a kind that an honest device seldom originates.
+    pub fn charge_rare_item(&mut self, environment: &mut Environment, index: usize) {
+        let (neighbor, cost) = (&mut self.0[index], environment.timing.get_hop_time(RARE_ITEM_BUDGET.1));
+        let budget_end = neighbor.budget_end.max(environment.now) + cost;
+        if budget_end <= environment.now + cost * RARE_ITEM_BUDGET.0 {
+            neighbor.budget_end = budget_end;
+        } else if neighbor.flood_end.replace(environment.now + environment.mesh.get_policy().period / 2).is_none() {
+            environment.request_pass();
+        }
     }
 
     /// Returns the nonce of a new challenge for the neighbor at `index`.
@@ -121,6 +139,7 @@ impl Neighbors {
     pub fn poll_challenges(&mut self, environment: &mut Environment) -> Vec<usize> {
         let (mut due, timeout): (_, Duration) = (Vec::new(), environment.timing.get_local_timeout());
         for (index, neighbor) in self.0.iter_mut().enumerate() {
+neighbor.flood_end.take_if(|end| environment.poll_deadline(*end));
             neighbor.violation_end.take_if(|end| environment.poll_deadline(*end));
             if !neighbor.is_unresponsive {
                 neighbor.is_silent |=

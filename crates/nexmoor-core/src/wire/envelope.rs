@@ -74,6 +74,18 @@ pub enum Item {
     Pubsub(Arc<Signed<PubsubMessage>>),
 }
 
+impl Item {
+    /// Returns whether an honest device originates only a few such items in a round, however busy its clients are.
+    pub(crate) fn is_rare(&self) -> bool {
+        use super::RequestBody::{Probe, Release, Start};
+        match self {
+            Self::FetchOutcome { .. } | Self::FetchDecision | Self::Nonce(_) | Self::Confirmation(_) | Self::Commit(_) => true,
+            Self::Request(signed) => matches!(signed.content.body, Probe | Start { .. } | Release { .. }),
+            _ => false,
+        }
+    }
+}
+
 /// An item with its route.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Envelope {

@@ -34,6 +34,7 @@ pub(crate) struct RegionRole {
     demand: Demand,
     /// By the digest of the basis.
     drivers: BTreeMap<Digest, Driver>,
+    reported_round: crate::Round,
     /// The hash of the latest redirected record and fetch of each device, and when it first came.
     redirections: BTreeMap<(NodeId, bool), (u64, Instant)>,
 }
@@ -52,7 +53,7 @@ impl RegionRole {
             leader: Leader::new(region),
             collector: Collector::new(region),
             demand: Demand::new(runtime, region),
-            drivers: BTreeMap::new(),
+            drivers: BTreeMap::new(), reported_round: crate::Round(0),
             redirections: BTreeMap::new(),
         }
     }
@@ -312,23 +313,26 @@ impl RegionRole {
         runtime.vote_if_expected(header, statement)
     }
 
-    fn report_inputs(&self, runtime: &mut Runtime, computation: &Computation) {
-        let (mesh, header, Some(state)) =
-            (&runtime.environment.mesh, &computation.basis.header, computation.regions.get(&self.region))
-        else {
-            return;
-        };
-        let nodes = mesh.get_zone_nodes(self.region);
-        let inputs =
-            nodes.iter().map(|node| (*node, state.get_values(mesh, header, *node).map(Vec::from))).collect();
-        let time = self.replica.find_read_time(state.table.compute_digest(nodes), header.round);
-        // After a restart, only the wall clock of the read is known.
-        let fallback_age = runtime
-            .environment
-            .get_mesh_time()
-            .saturating_sub(crate::time::Duration::from_secs(header.inputs_fixed_s));
-        let age = time.map_or(fallback_age, |time| runtime.environment.now - time);
-        runtime.environment.events.push_back(Event::InputsRead { round: header.round, age, inputs });
+    /// Reports the inputs that each decided round has read, if this device has led the region in it.
+    fn report_inputs(&mut self, runtime: &mut Runtime, computations: &Computations) {
+        let (mesh, summary) = (runtime.environment.mesh.clone(), self.collector.get_latest_summary());
+        let mut reads = Vec::new();
+        for computation in computations.0.iter().filter(|computation| computation.decision.is_some() && computation.basis.header.round > self.reported_round) {
+            let header = &computation.basis.header;
+            let has_led = self.drivers.contains_key(&computation.digest) || summary.is_some_and(|summary| summary.collection.round == header.round);
+            let state = computation.regions.get(&self.region).filter(|_| has_led);
+            reads.extend(state.map(|state| (header.round, state.table.clone(), header.membership.clone(), state.read_s)));
+        }
+        for (round, table, membership, read_s) in reads {
+            let (nodes, environment) = (mesh.get_zone_nodes(self.region), &mut runtime.environment);
+            let get_values = |node: NodeId| crate::replication::get_counted_values(&mesh, &membership, read_s, node, table.get_entry(node));
+            let inputs = nodes.iter().map(|node| (*node, get_values(*node).map(Vec::from))).collect();
+            // After a restart, only the wall clock of the read is known.
+            let fallback_age = environment.get_mesh_time().saturating_sub(crate::time::Duration::from_secs(read_s));
+            let age = self.replica.find_read_time(table.compute_digest(nodes), round).map_or(fallback_age, |time| environment.now - time);
+            environment.events.push_back(Event::InputsRead { round, age, inputs });
+            self.reported_round = self.reported_round.max(round);
+        }
     }
 
     /// Does the work that is due. Returns the nonce for the next round, if the region needs that round.
@@ -340,18 +344,15 @@ impl RegionRole {
         self.attach_tables(runtime, computations);
         let mut drivers = core::mem::take(&mut self.drivers);
         drivers.retain(|digest, driver| {
-            let (Some(computation), had_released) =
-                (computations.find_by_basis(*digest), driver.has_released())
+            let Some(computation) = computations.find_by_basis(*digest)
             else {
                 return false;
             };
             driver.advance_round(runtime, computation);
-            if driver.has_released() && !had_released {
-                self.report_inputs(runtime, computation);
-            }
             true
         });
         self.drivers = drivers;
+self.report_inputs(runtime, computations);
         let configuration = runtime.get_configuration();
         let rank = runtime.find_rank(
             &configuration.get_terms(&runtime.environment.mesh, self.region)[0].committee.members,

@@ -23,6 +23,9 @@ use crate::wire::{
 };
 use crate::{Instant, NodeId, Round, ZoneId};
 
+/// A mesh of up to this many devices has a roll call in every round.
+const MAX_POLLED_NODE_COUNT: usize = 150;
+
 /// A proposal that is being endorsed.
 struct Draft {
     proposal: Arc<Proposal>,
@@ -152,7 +155,7 @@ impl RootLeader {
         }
         // A roll call costs a record from every device, so a large mesh reuses the scheduled one unless a client waits.
         let is_roll_call_cheap =
-            is_first || mesh.get_regions().len() == 1 || mesh.get_policy().input_replicas == 0;
+            is_first || mesh.get_node_count() <= MAX_POLLED_NODE_COUNT || mesh.get_policy().input_replicas == 0;
         let default_nonce = is_roll_call_cheap
             .then(|| Digest::compute("roll call", &(successor.round, binding_cycle)).to_prefix());
         let nonce = match &self.attempt.collection {
