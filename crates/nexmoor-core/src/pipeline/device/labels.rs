@@ -16,11 +16,14 @@ use crate::{Answer, Event, NodeId, Reason, Round};
 /// A device with fewer neighbors than this cannot outvote a corrupt one.
 const ROBUST_DEGREE: usize = 3;
 
+/// The progress of an outcome, with the verdict of the weak-node policy.
+type ViewState = ((Round, u32), Option<Reason>);
+
 /// Everything that the answers are a function of.
 #[derive(PartialEq)]
 struct Source {
-    /// The progress of the latest and the binding outcome, each with the verdict of the weak-node policy.
-    views: [Option<((Round, u32), Option<Reason>)>; 2],
+    /// The latest and the binding outcome.
+    views: [Option<ViewState>; 2],
     staleness: Option<Reason>,
     notice: Option<(Round, NodeSet)>,
     error_count: usize,

@@ -237,9 +237,8 @@ impl Collector {
             }
         }
         // A read from before an outage would miss the inputs that the outage has held up.
-        if core::mem::replace(&mut request.has_quorum, leader.has_quorum(runtime)) < request.has_quorum
-            && request.summary.is_none()
-        {
+        let had_quorum = core::mem::replace(&mut request.has_quorum, leader.has_quorum(runtime));
+        if !had_quorum && request.has_quorum && request.summary.is_none() {
             (request.is_reading, request.earliest_read, request.last_arrival) =
                 (false, request.earliest_read.max(now), now);
         }

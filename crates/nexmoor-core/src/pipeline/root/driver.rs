@@ -1,6 +1,7 @@
 //! Leads one basis through its phases: asks the regions for their aggregates, and a root committee for each conclusion.
 
 use alloc::collections::BTreeMap;
+use alloc::collections::btree_map::Entry;
 use alloc::vec::Vec;
 
 use super::member::compute_conclusion;
@@ -48,11 +49,8 @@ impl Driver {
                 runtime.send_to_signers(&threshold, item);
             }
         }
-        if !self.drafts.contains_key(&phase.id) {
-            self.drafts.insert(
-                phase.id,
-                compute_conclusion(&runtime.environment, computation, phase.id, &prefixes)?,
-            );
+        if let Entry::Vacant(entry) = self.drafts.entry(phase.id) {
+            entry.insert(compute_conclusion(&runtime.environment, computation, phase.id, &prefixes)?);
         }
         let topic = Topic::Conclude(computation.basis.header.round, stage_index);
         let conclusion =
