@@ -196,7 +196,7 @@ impl Leader {
         if !runtime.environment.poll_deadline(self.next_repair) {
             return Verdict::Deferred;
         }
-        let table = &runtime.get_member_state().table;
+        let table = self.pinned.as_ref().unwrap_or(&runtime.get_member_state().table);
         let is_different =
             |(node, hash): &(&NodeId, &[u8; 4])| hash_entry(table, header.statement, **node) != **hash;
         let different: Vec<NodeId> =
@@ -205,13 +205,13 @@ impl Leader {
         if different.len() > 2 * CHUNK_SIZE && !runtime.transport.is_awaiting(header.statement) {
             return Verdict::Done;
         }
+        let entries = table.select_entries(&Table::default(), &different);
         let unsent = self.record_transfer(
             runtime,
             header.author,
             &different,
             runtime.environment.timing.get_local_timeout(),
         );
-        let entries = table.select_entries(&Table::default(), &unsent);
         let mut items = sign_entries(runtime, self.region, &entries, &unsent, Purpose::Repair);
         items.extend(self.find_handover(runtime).filter(|_| different.is_empty()));
         items.iter().for_each(|item| runtime.send_reply(header.author, item));
