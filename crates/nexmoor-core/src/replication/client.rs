@@ -315,7 +315,8 @@ impl Client {
         }
         if needs_receipt {
             let timing = runtime.environment.timing;
-            let response_time = timing.get_batch_interval() * if self.is_confirmed && runtime.environment.get_due_cycle().is_none() { 3 } else { 5 };
+            let response_time = timing.get_batch_interval()
+                * if self.is_confirmed && runtime.environment.get_due_cycle().is_none() { 3 } else { 5 };
             runtime.transport.publish_topic(
                 Topic::Record,
                 Digest::compute("record topic", &(record.content.version, replicas)),

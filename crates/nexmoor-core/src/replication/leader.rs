@@ -289,8 +289,11 @@ impl Leader {
         self.unconfirmed.1 = self.unconfirmed.0.len();
         if !self.batch.is_empty() {
             // Outside the input window no round waits for a stream of inputs, so it gets fewer receipts.
-let is_stream = self.batch.len() >= CHUNK_SIZE && self.batch.values().all(|is_new| *is_new) && runtime.environment.get_due_cycle().is_some();
-self.next_batch = runtime.environment.now + runtime.environment.timing.get_batch_interval() * (1 + 2 * u32::from(is_stream));
+            let is_stream = self.batch.len() >= CHUNK_SIZE
+                && self.batch.values().all(|(is_new, _)| *is_new)
+                && runtime.environment.get_due_cycle().is_some();
+            self.next_batch = runtime.environment.now
+                + runtime.environment.timing.get_batch_interval() * (1 + 2 * u32::from(is_stream));
         }
     }
 

@@ -85,7 +85,11 @@ impl Neighbors {
         let budget_end = neighbor.budget_end.max(environment.now) + cost;
         if budget_end <= environment.now + cost * RARE_ITEM_BUDGET.0 {
             neighbor.budget_end = budget_end;
-        } else if neighbor.flood_end.replace(environment.now + environment.mesh.get_policy().period / 2).is_none() {
+        } else if neighbor
+            .flood_end
+            .replace(environment.now + environment.mesh.get_policy().period / 2)
+            .is_none()
+        {
             environment.request_pass();
         }
     }
@@ -139,7 +143,7 @@ impl Neighbors {
     pub fn poll_challenges(&mut self, environment: &mut Environment) -> Vec<usize> {
         let (mut due, timeout): (_, Duration) = (Vec::new(), environment.timing.get_local_timeout());
         for (index, neighbor) in self.0.iter_mut().enumerate() {
-neighbor.flood_end.take_if(|end| environment.poll_deadline(*end));
+            neighbor.flood_end.take_if(|end| environment.poll_deadline(*end));
             neighbor.violation_end.take_if(|end| environment.poll_deadline(*end));
             if !neighbor.is_unresponsive {
                 neighbor.is_silent |=

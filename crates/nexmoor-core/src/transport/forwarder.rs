@@ -54,11 +54,16 @@ impl Forwarder {
         let is_own_record = envelope.trail.is_empty()
             && !envelope.is_repetition
             && matches!(envelope.item, Item::Record { .. });
-        if envelope.trail.is_empty() && envelope.item.is_rare() && environment.mesh.get_manifest().radio.bits_per_second.is_some() {
+        if envelope.trail.is_empty()
+            && envelope.item.is_rare()
+            && environment.mesh.get_manifest().radio.bits_per_second.is_some()
+        {
             self.neighbors.charge_rare_item(environment, index);
         }
         let neighbor = &self.neighbors.as_slice()[index];
-        if neighbor.is_silent || ((neighbor.has_sent_corrupt_data() || neighbor.flood_end.is_some()) && !is_own_record) {
+        if neighbor.is_silent
+            || ((neighbor.has_sent_corrupt_data() || neighbor.flood_end.is_some()) && !is_own_record)
+        {
             return Ok(None);
         }
         envelope.trail.push(index as u8);

@@ -79,7 +79,11 @@ impl Item {
     pub(crate) fn is_rare(&self) -> bool {
         use super::RequestBody::{Probe, Release, Start};
         match self {
-            Self::FetchOutcome { .. } | Self::FetchDecision | Self::Nonce(_) | Self::Confirmation(_) | Self::Commit(_) => true,
+            Self::FetchOutcome { .. }
+            | Self::FetchDecision
+            | Self::Nonce(_)
+            | Self::Confirmation(_)
+            | Self::Commit(_) => true,
             Self::Request(signed) => matches!(signed.content.body, Probe | Start { .. } | Release { .. }),
             _ => false,
         }

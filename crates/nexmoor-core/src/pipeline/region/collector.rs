@@ -67,8 +67,8 @@ impl Collector {
     }
 
     pub fn get_latest_summary(&self) -> Option<&Summary> {
-self.request.as_ref()?.summary.as_deref()
-}
+        self.request.as_ref()?.summary.as_deref()
+    }
 
     pub fn is_collecting(&self, runtime: &Runtime) -> bool {
         self.request.as_ref().is_some_and(|request| request.collection.round == runtime.get_next_round())

@@ -53,7 +53,8 @@ impl RegionRole {
             leader: Leader::new(region),
             collector: Collector::new(region),
             demand: Demand::new(runtime, region),
-            drivers: BTreeMap::new(), reported_round: crate::Round(0),
+            drivers: BTreeMap::new(),
+            reported_round: crate::Round(0),
             redirections: BTreeMap::new(),
         }
     }
@@ -317,19 +318,38 @@ impl RegionRole {
     fn report_inputs(&mut self, runtime: &mut Runtime, computations: &Computations) {
         let (mesh, summary) = (runtime.environment.mesh.clone(), self.collector.get_latest_summary());
         let mut reads = Vec::new();
-        for computation in computations.0.iter().filter(|computation| computation.decision.is_some() && computation.basis.header.round > self.reported_round) {
+        for computation in computations.0.iter().filter(|computation| {
+            computation.decision.is_some() && computation.basis.header.round > self.reported_round
+        }) {
             let header = &computation.basis.header;
-            let has_led = self.drivers.contains_key(&computation.digest) || summary.is_some_and(|summary| summary.collection.round == header.round);
+            let has_led = self.drivers.contains_key(&computation.digest)
+                || summary.is_some_and(|summary| summary.collection.round == header.round);
             let state = computation.regions.get(&self.region).filter(|_| has_led);
-            reads.extend(state.map(|state| (header.round, state.table.clone(), header.membership.clone(), state.read_s)));
+            reads.extend(
+                state.map(|state| {
+                    (header.round, state.table.clone(), header.membership.clone(), state.read_s)
+                }),
+            );
         }
         for (round, table, membership, read_s) in reads {
             let (nodes, environment) = (mesh.get_zone_nodes(self.region), &mut runtime.environment);
-            let get_values = |node: NodeId| crate::replication::get_counted_values(&mesh, &membership, read_s, node, table.get_entry(node));
+            let get_values = |node: NodeId| {
+                crate::replication::get_counted_values(
+                    &mesh,
+                    &membership,
+                    read_s,
+                    node,
+                    table.get_entry(node),
+                )
+            };
             let inputs = nodes.iter().map(|node| (*node, get_values(*node).map(Vec::from))).collect();
             // After a restart, only the wall clock of the read is known.
-            let fallback_age = environment.get_mesh_time().saturating_sub(crate::time::Duration::from_secs(read_s));
-            let age = self.replica.find_read_time(table.compute_digest(nodes), round).map_or(fallback_age, |time| environment.now - time);
+            let fallback_age =
+                environment.get_mesh_time().saturating_sub(crate::time::Duration::from_secs(read_s));
+            let age = self
+                .replica
+                .find_read_time(table.compute_digest(nodes), round)
+                .map_or(fallback_age, |time| environment.now - time);
             environment.events.push_back(Event::InputsRead { round, age, inputs });
             self.reported_round = self.reported_round.max(round);
         }
@@ -344,15 +364,14 @@ impl RegionRole {
         self.attach_tables(runtime, computations);
         let mut drivers = core::mem::take(&mut self.drivers);
         drivers.retain(|digest, driver| {
-            let Some(computation) = computations.find_by_basis(*digest)
-            else {
+            let Some(computation) = computations.find_by_basis(*digest) else {
                 return false;
             };
             driver.advance_round(runtime, computation);
             true
         });
         self.drivers = drivers;
-self.report_inputs(runtime, computations);
+        self.report_inputs(runtime, computations);
         let configuration = runtime.get_configuration();
         let rank = runtime.find_rank(
             &configuration.get_terms(&runtime.environment.mesh, self.region)[0].committee.members,

@@ -22,7 +22,7 @@ const MAX_REDUCTIONS_PER_STAGE: usize = 3;
 
 pub(crate) struct RegionState {
     pub table: Arc<Table>,
-    pub     pub read_s: u64,
+    pub read_s: u64,
     /// The details of recent reductions, by phase and [`Aggregate::details`].
     reductions: VecDeque<((Digest, Option<Digest>), Details)>,
     /// The finished stages whose cell results are in the evaluator.

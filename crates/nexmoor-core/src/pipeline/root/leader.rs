@@ -154,8 +154,9 @@ impl RootLeader {
             .then_some(())?;
         }
         // A roll call costs a record from every device, so a large mesh reuses the scheduled one unless a client waits.
-        let is_roll_call_cheap =
-            is_first || mesh.get_node_count() <= MAX_POLLED_NODE_COUNT || mesh.get_policy().input_replicas == 0;
+        let is_roll_call_cheap = is_first
+            || mesh.get_node_count() <= MAX_POLLED_NODE_COUNT
+            || mesh.get_policy().input_replicas == 0;
         let default_nonce = is_roll_call_cheap
             .then(|| Digest::compute("roll call", &(successor.round, binding_cycle)).to_prefix());
         let nonce = match &self.attempt.collection {
