@@ -1,5 +1,7 @@
 # Evidence against corrupt devices
 
+This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+
 ## Reports ride in records
 
 Exclusion by two neighbors needs signed reports that name a round. A record is already signed and names one, so it lists the neighbors

@@ -1,5 +1,7 @@
 # Valid messages that stop a round
 
+This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+
 ## Problem
 
 A corrupt device can sign any number of valid messages. Running each firmware mode on 40 devices, with four corrupt ones at

@@ -1,5 +1,7 @@
 # Zones: the partition, the cell size and the fan-out
 
+This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+
 ## Problem
 
 Every level of the zone tree delays a sweep, and the rows on a zone's boundary are what the direct solver's aggregates carry. The first
