@@ -38,7 +38,7 @@ impl ZoneId {
     }
 }
 
-/// One run of the pipeline on one sealed input per device.
+/// One run of the pipeline on one fixed input for each device.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Round(pub u64);
 

@@ -47,7 +47,7 @@ impl Plan {
     }
 }
 
-/// Issues keys, computes zones and sites, lets each processor prepare its data, and signs the manifest.
+/// Issues keys, computes zones and their anchors, lets each processor prepare its data, and signs the manifest.
 pub fn build_plan(
     deployment: &Deployment,
     registry: &Registry,

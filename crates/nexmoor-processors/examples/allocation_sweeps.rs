@@ -1,4 +1,5 @@
-//! Prints how many sweeps an allocation needs after the census, and the size of its payloads, as a Markdown table.
+//! Prints how many phases an allocation needs after input collection, and the size of its payloads, as a Markdown
+//! table.
 //!
 //! `cargo run --release -p nexmoor-processors --example allocation_sweeps -- [TRIAL_COUNT [SETTINGS]]`, where
 //! SETTINGS are further lines of the stage, such as `cost = "proportional_fairness"`.

@@ -1,4 +1,4 @@
-//! Prints the sweeps and payload sizes of an allocation with 60 farms on 10 canals, as a Markdown table.
+//! Prints the phases and payload sizes of an allocation with 60 farms on 10 canals, as a Markdown table.
 //!
 //! `cargo run --release -p nexmoor-processors --example capped_sweeps -- [TRIAL_COUNT [SETTINGS]]`
 

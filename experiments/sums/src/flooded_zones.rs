@@ -1,7 +1,7 @@
-//! The product's zones, sites and certificates, with floods in place of routes.
+//! The zones and certificates of release 0.1.0, with floods in place of routes.
 //!
-//! A record is flooded inside its cell, a vote inside its site, an aggregate inside the parent zone and the root
-//! everywhere. The model is favored in one way: each flood's scope includes honest paths to the site, where a real
+//! A record is flooded inside its cell, a vote among its signers, an aggregate inside the parent zone and the root
+//! everywhere. The model is favored in one way: each flood's scope includes honest paths to the signers, where a real
 //! device would have to widen the scope after a timeout.
 
 use std::collections::{BTreeMap, BTreeSet};

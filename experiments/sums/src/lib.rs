@@ -36,7 +36,7 @@ pub enum MethodName {
     SpanningTree,
     /// Certified zone aggregates, flooded inside the parent zone
     FloodedZones,
-    /// Certified zone aggregates, routed between sites: the product
+    /// Certified aggregates, routed between committees: the product
     RoutedZones,
 }
 

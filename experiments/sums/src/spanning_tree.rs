@@ -1,4 +1,4 @@
-//! Unsigned sums go up the tree of shortest paths to the product's root site, and the total comes back down.
+//! Unsigned sums go up the tree of shortest paths to the product's root anchor, and the total comes back down.
 
 use std::collections::BTreeSet;
 

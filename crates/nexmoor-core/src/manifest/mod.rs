@@ -38,7 +38,7 @@ use crate::{NodeId, ZoneId};
 pub const MANIFEST_FORMAT_VERSION: u8 = 2;
 /// The largest number of radio neighbors of one device.
 pub const MAX_NEIGHBOR_COUNT: usize = 16;
-/// The largest number of planned witnesses of one zone.
+/// The largest length of [`Zone::site`], and the largest [`Policy::witness_count`].
 pub const MAX_SITE_SIZE: usize = 8;
 
 /// Everything that the devices of one mesh must agree on.
@@ -101,8 +101,8 @@ pub struct Zone {
     pub children: Vec<ZoneId>,
     /// The devices of a cell, ascending.
     pub members: Vec<NodeId>,
-    /// The planned witnesses: a few adjacent devices to which the zone's records or child aggregates are
-    /// routed. They need not be members of the zone.
+    /// The first element is the anchor: the device around which the zone's committee is placed. It need not be a
+    /// member of the zone. Only manifests of release 0.1.0 have further elements, which are ignored.
     pub site: Vec<NodeId>,
 }
 

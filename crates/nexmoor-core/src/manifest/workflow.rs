@@ -155,23 +155,25 @@ pub struct Policy {
     pub input_window: Duration,
     /// The shortest time between the starts of two rounds.
     pub min_round_interval: Duration,
-    /// How many rounds one device may start in one period.
+    /// How many extra rounds one device's waiting clients may start in one period.
     pub rounds_per_device: u16,
-    /// How long a missing device is waited for, or `None` for ever.
+    /// The time after which a missing device is suspended, which drops its acknowledged input. With `None`, only
+    /// the operator suspends devices.
     pub absence_timeout: Option<Duration>,
     /// The age after which an input no longer counts, or `None` for no limit.
     pub max_input_age: Option<Duration>,
-    /// The fraction of devices that must be accounted for to settle without the others. At least 2/3.
+    /// The fraction of devices that must be present for a round to settle. At least 2/3.
     pub quorum: f64,
     /// The replicas of each input in a mesh of more than 16 devices. With 0, an input is acknowledged after the local
     /// write, and every round waits for every device.
     pub input_replicas: u8,
     /// The labels of weak devices.
     pub weak_nodes: WeakNodePolicy,
-    /// The signatures in a certificate.
+    /// The signatures on a region's computed value. A mesh-wide value has one more. Neither exceeds the quorum of
+    /// its committee.
     pub witness_count: u8,
     /// The most devices in a region, for inputs of up to four fields, and proportionally fewer for more.
-    /// Larger regions shorten the sweeps after the census and load their witnesses more. Zero turns them off.
+    /// Larger regions load their replicas more and the root less. With 0, each cell has its own replicas.
     pub region_size: u32,
     /// Lets stages settle that cannot be verified against corrupt devices. It is off because one corrupt device can
     /// then make a settled answer wrong. Turn it on only for a custom processor without a check, on a mesh whose

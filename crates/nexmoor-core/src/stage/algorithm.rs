@@ -1,6 +1,6 @@
-//! The general interface of a stage: a sequence of certified sweeps over the zone hierarchy.
+//! The general interface of a stage: a sequence of certified phases over the zone hierarchy.
 //!
-//! Witnesses sign only what they computed, so every method except `start_iteration` must be a pure function
+//! Committee members sign only what they computed, so every method except `start_iteration` must be a pure function
 //! that gives bit-identical results on every device: use `libm`, and no randomness, clock or hash map order.
 
 use alloc::boxed::Box;
@@ -80,35 +80,35 @@ pub(crate) fn sanitize_result<T>(
     }
 }
 
-/// What one sweep asks of every cell.
+/// What one phase asks of every cell.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Query {
-    /// The algorithm's state, such as a price bracket. It is flooded to every device, so keep it small.
+    /// The algorithm's state, such as a price bracket. It may be sent to every device, so keep it small.
     pub data: Payload,
-    /// If set, an iteration runs first, and the sweep reduces what it commits.
+    /// If set, an iteration runs first, and the phase reduces what it commits.
     pub iteration: Option<IterationPlan>,
 }
 
-/// What follows a sweep.
+/// What follows a phase.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Step {
-    /// Another sweep. A stage may take up to [`Step::MAX_SWEEP_COUNT`] in one round.
+    /// Another phase. A stage may take up to [`Step::MAX_SWEEP_COUNT`] in one round.
     Sweep(Query),
-    /// The stage's result, which is flooded to every device and passed to [`Algorithm::evaluate`].
+    /// The stage's result, which is sent to every device and passed to [`Algorithm::evaluate`].
     Done(Payload),
 }
 
 impl Step {
-    /// The largest number of sweeps of one stage in one round.
+    /// The largest number of phases of one stage in one round.
     pub const MAX_SWEEP_COUNT: usize = 64;
 }
 
-/// One zone's output in a sweep.
+/// One zone's output in a phase.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Reduction {
     /// Goes to the parent zone, or from the root to [`Algorithm::finish`].
     pub upward: Payload,
-    /// Goes to [`Algorithm::evaluate_cell`] for every cell of the zone. In one sweep either every zone has a
+    /// Goes to [`Algorithm::evaluate_cell`] for every cell of the zone. In one phase either every zone has a
     /// detail, which may be empty, or none has.
     pub detail: Option<Payload>,
 }
@@ -126,7 +126,7 @@ pub struct Estimate {
     pub method: &'static str,
 }
 
-/// A reduction that rides on the census, the first sweep of every round, and so costs no sweep of its own.
+/// A pre-aggregation: a reduction that is part of every round's input collection, and so takes no phase of its own.
 ///
 /// No upstream value is known yet, and `map` and `merge` see neither parameters nor the contributor count.
 pub trait Survey: Send + Sync {
@@ -136,13 +136,13 @@ pub trait Survey: Send + Sync {
     /// Combines the terms of a cell's or region's contributors, or those of a zone's children. `terms` is not empty.
     fn merge(&self, context: &Context<'_>, terms: &[&Payload]) -> Result<Payload, StageError>;
 
-    /// Condenses the mesh's total into what is flooded to every device and passed to [`Algorithm::begin`].
+    /// Condenses the mesh's total into what is sent to every region and passed to [`Algorithm::begin`].
     fn finish(&self, context: &Context<'_>, total: Payload) -> Result<Payload, StageError>;
 }
 
 /// A stage's algorithm. One instance serves all rounds and, in the simulator, all devices.
 pub trait Algorithm: Send + Sync {
-    /// Returns the reduction that this stage adds to the census.
+    /// Returns this stage's pre-aggregation.
     fn get_survey(&self) -> Option<&dyn Survey> {
         None
     }
@@ -180,8 +180,8 @@ pub trait Algorithm: Send + Sync {
         commits: &[Option<&Payload>],
     ) -> Result<Reduction, StageError>;
 
-    /// Reduces a zone from the `upward` payloads of its children. A child is `None` if all its devices are
-    /// absent, except in a sweep with [`Placement::Zone`](super::Placement::Zone), which reduces every zone.
+    /// Reduces a zone from the `upward` payloads of its children. The runtime reduces every zone, even one
+    /// whose devices are all absent, so it passes no `None`.
     fn reduce_zone(
         &self,
         context: &Context<'_>,
@@ -190,11 +190,11 @@ pub trait Algorithm: Send + Sync {
         children: &[Option<&Payload>],
     ) -> Result<Reduction, StageError>;
 
-    /// Decides what follows a sweep, from the root's `upward` payload.
+    /// Decides what follows a phase, from the root's `upward` payload.
     fn finish(&self, context: &Context<'_>, query: &Query, total: Payload) -> Result<Step, StageError>;
 
-    /// Returns what the devices of `cell` need from `details`, the last sweep's details from the root down to that
-    /// cell. The witnesses of a region usually do this for all its cells, so that only the output travels on.
+    /// Returns what the devices of `cell` need from `details`, the last phase's details from the root down to that
+    /// cell. A region's replicas do this for all its cells, so that only the output is sent to the devices.
     fn evaluate_cell(
         &self,
         _context: &Context<'_>,
@@ -206,7 +206,7 @@ pub trait Algorithm: Send + Sync {
     }
 
     /// Returns the value at `member`. `cell_result` is the output of [`Self::evaluate_cell`] for the member's
-    /// cell, and is empty if the last sweep had no details.
+    /// cell, and is empty if the last phase had no details.
     fn evaluate(
         &self,
         context: &Context<'_>,
@@ -215,7 +215,7 @@ pub trait Algorithm: Send + Sync {
         member: &Member<'_>,
     ) -> Result<Estimate, StageError>;
 
-    /// Starts the iteration of one device or zone at its host. It runs until the stage ends, across sweeps,
+    /// Starts the iteration of one device or zone at its host. It runs until the stage ends, across phases,
     /// unless a later query moves it to another host.
     fn start_iteration(
         &self,

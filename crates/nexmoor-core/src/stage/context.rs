@@ -1,4 +1,4 @@
-//! What an algorithm can read: the mesh, the round's census and settled upstream values.
+//! What an algorithm can read: the mesh, the round's basis and settled upstream values.
 
 use alloc::format;
 use alloc::vec::Vec;
@@ -61,9 +61,9 @@ impl core::ops::Deref for Settled {
 pub struct Member<'a> {
     /// The device.
     pub node: NodeId,
-    /// Its sealed input in the order of the workflow's fields, or `None` if it is not a contributor.
+    /// Its input for this round, in the order of the workflow's fields, or `None` if it is not a contributor.
     pub input: Option<&'a [f64]>,
-    /// Its value of each stage in [`StageSpec::upstream`](crate::manifest::StageSpec::upstream). In a survey
-    /// this is empty.
+    /// Its value of each stage in [`StageSpec::upstream`](crate::manifest::StageSpec::upstream). In a
+    /// pre-aggregation this is empty.
     pub upstream: Vec<Settled>,
 }

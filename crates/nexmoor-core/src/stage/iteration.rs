@@ -1,6 +1,6 @@
 //! Asynchronous iterations on the freshest values of peers.
 //!
-//! An iteration is never trusted: the sweep that follows it reduces its commits, and that decides the label.
+//! An iteration is never trusted: the phase that follows it reduces its commits, and that decides the label.
 
 use alloc::vec::Vec;
 
@@ -44,7 +44,7 @@ impl Placement {
     }
 }
 
-/// How to run the iteration that precedes a sweep.
+/// How to run the iteration that precedes a phase.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct IterationPlan {
     /// The unit of the iteration.
@@ -90,8 +90,7 @@ pub struct Sample<'a> {
     pub peer: u32,
     /// The device that hosts the peer.
     pub publisher: NodeId,
-    /// Strictly increases for one publisher. The round comes first, since a publisher that has lost both its disk and
-    /// its clock may restart with a lower incarnation. A new incarnation means that the peer lost its state.
+    /// Strictly increases for one publisher. A new incarnation means that the peer lost its state.
     pub version: (Round, Version),
     /// The time since the value arrived.
     pub age: Duration,
@@ -116,7 +115,7 @@ pub struct Update {
     /// The values to publish. Empty when nothing has changed enough.
     pub publications: Vec<Publication>,
     /// Whether the unit expects to pass the check. The runtime commits the first time that this is true in a
-    /// sweep, or at the plan's timeout.
+    /// phase, or at the plan's timeout.
     pub is_converged: bool,
 }
 
@@ -126,10 +125,10 @@ pub trait Iteration: Send {
     fn get_peers(&self) -> Vec<u32>;
 
     /// Updates the state from the freshest value of each peer that has published. The runtime calls it at the
-    /// start of each sweep, when a value has arrived, and after an update that published, at a paced rate.
+    /// start of each phase, when a value has arrived, and after an update that published, at a paced rate.
     fn update(&mut self, query: &Query, samples: &[Sample<'_>]) -> Result<Update, StageError>;
 
-    /// Returns the value that the sweep will check.
+    /// Returns the value that the phase will check.
     fn get_commit(&self) -> Payload;
 
     /// Returns what a later iteration of this unit starts from.

@@ -125,7 +125,7 @@ impl Operand {
         Some(Self { items: self.items.iter().map(select_sources).collect::<Option<_>>()? })
     }
 
-    /// Returns whether the operand reads an upstream stage, and so is unknown during the census.
+    /// Returns whether the operand reads an upstream stage, and so is unknown during input collection.
     pub fn has_upstream(&self) -> bool {
         self.items.iter().flatten().any(|source| matches!(source, Source::Upstream(_)))
     }

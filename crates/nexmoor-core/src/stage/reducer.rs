@@ -1,6 +1,6 @@
 //! The map-and-merge interface for certified stages, and its adapter onto [`Algorithm`].
 //!
-//! Terms are merged in the fixed order of the zone tree, so every witness computes the same bits even if
+//! Terms are merged in the fixed order of the zone tree, so every committee member computes the same bits even if
 //! `merge` rounds. A term that the adapter decodes was certified, so a reducer need not validate it.
 
 use alloc::format;
@@ -13,10 +13,10 @@ use super::{
 use crate::manifest::StageSpec;
 use crate::{Reason, ZoneId};
 
-/// What follows a sweep of a [`Reducer`].
+/// What follows a phase of a [`Reducer`].
 #[derive(Clone, Debug, PartialEq)]
 pub enum Outcome<Q, O> {
-    /// Another sweep with this query.
+    /// Another phase with this query.
     Sweep(Q),
     /// The output, which every device receives.
     Done(O),
@@ -56,7 +56,7 @@ pub enum Outcome<Q, O> {
 /// }
 /// ```
 pub trait Reducer: Send + Sync + 'static {
-    /// The state from one sweep to the next, which every device receives. Use `()` for a single sweep.
+    /// The state from one phase to the next, which every region receives. Use `()` for a single phase.
     type Query: PayloadValue + Default;
     /// A summary of one or more contributors.
     type Term: PayloadValue;
@@ -79,7 +79,7 @@ pub trait Reducer: Send + Sync + 'static {
         right: Self::Term,
     ) -> Result<Self::Term, StageError>;
 
-    /// Turns the term of all contributors into the output, or asks for another sweep.
+    /// Turns the term of all contributors into the output, or asks for another phase.
     fn finish(
         &self,
         context: &Context<'_>,
@@ -96,17 +96,17 @@ pub trait Reducer: Send + Sync + 'static {
     ) -> Result<Estimate, StageError>;
 
     /// Returns whether `map` reads parameters or the contributor count, or `begin` is overridden. If not, and
-    /// the stage has no upstream, the first sweep is part of the census and takes no time of its own.
+    /// the stage has no upstream, the first phase is a pre-aggregation and takes no time of its own.
     fn needs_census(&self) -> bool {
         false
     }
 
-    /// Returns a reduction to add to the census, whose result `begin` receives.
+    /// Returns a pre-aggregation, whose result `begin` receives.
     fn get_survey(&self) -> Option<&dyn Survey> {
         None
     }
 
-    /// Returns the query of the first sweep. See `needs_census`.
+    /// Returns the query of the first phase. See `needs_census`.
     fn begin(&self, _context: &Context<'_>, _survey: Option<&Payload>) -> Result<Self::Query, StageError> {
         Ok(Self::Query::default())
     }

@@ -126,7 +126,7 @@ impl Part {
 
 /// Returns the number of levels below a zone of `node_count` devices, and its number of children.
 ///
-/// Every level delays a sweep, so the cell size and the fan-out both stretch before a level is added.
+/// The cell size and the fan-out both stretch before a level is added.
 fn choose_shape(node_count: usize, max_height: u32, settings: LayoutSettings) -> (u32, usize) {
     let LayoutSettings { cell_size, fan_out } = settings;
     let max_cell_size = if max_height == 0 { 2 * cell_size } else { 3 * cell_size / 2 };
@@ -141,7 +141,7 @@ fn choose_shape(node_count: usize, max_height: u32, settings: LayoutSettings) ->
     (height, child_count.unwrap_or(2 * fan_out))
 }
 
-/// Returns the zones in breadth-first order, with empty sites. `radio_graph` must be connected.
+/// Returns the zones in breadth-first order, without anchors. `radio_graph` must be connected.
 pub(super) fn partition_mesh(
     radio_graph: &Graph,
     workflow: &Workflow,

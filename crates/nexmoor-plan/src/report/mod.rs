@@ -102,7 +102,7 @@ pub struct SuggestedLink<Name> {
     pub distance_m: f32,
     /// The number of devices that no longer depend on a cut vertex.
     pub protected_count: usize,
-    /// The modelled time that each sweep saves.
+    /// The modelled decrease of [`Prediction::sweep_s`].
     pub saved_s: f64,
 }
 

@@ -1,6 +1,6 @@
 //! A model of a round's time and airtime, from the planned routes and committees and the radio's medium.
 //!
-//! It assumes that one sweep serves all stages, messages of typical size, and no failed device. Iterative stages
+//! It assumes that one phase serves all stages, messages of typical size, and no failed device. Iterative stages
 //! without an upstream stage run side by side, so the slowest adds its time and all add their bytes. The constants are
 //! fitted to simulations; see `journal/link-prediction.md`.
 
@@ -34,9 +34,9 @@ fn get_medium_factors(medium: Medium) -> (f64, f64) {
 /// The modelled cost of one round.
 #[derive(Clone, Debug, Serialize)]
 pub struct Prediction<Name> {
-    /// The time of the slowest route from the root to a device. A sweep cannot take less than twice this.
+    /// The time of the slowest route from the root to a device. A round cannot take less than twice this.
     pub radius_s: f64,
-    /// The time of one sweep, from the devices to the root and back.
+    /// The time from the farthest device to the root and back.
     pub sweep_s: f64,
     /// The time from the end of the input window until the last device settles.
     pub round_s: f64,

@@ -1,4 +1,4 @@
-//! Chooses a few extra links greedily: first those that bypass cut vertices, then those that shorten sweeps.
+//! Chooses a few extra links greedily: first those that bypass cut vertices, then those that shorten routes.
 //!
 //! Two devices count as in range if they are no farther apart than nearly all existing links are long.
 
@@ -25,7 +25,7 @@ const LINKS_PER_PURPOSE: usize = 3;
 const RANGE_PERCENTILE: usize = 95;
 /// Bounds the candidates when many devices share a position.
 const MAX_DEVICES_PER_SQUARE: usize = 32;
-/// A link that saves less than this fraction of a sweep is not worth installing.
+/// A link that saves less than this fraction of the round trip to the root is not worth installing.
 const MIN_SAVED_FRACTION: f64 = 0.005;
 
 type Candidate = ([usize; 2], f32);
@@ -61,7 +61,7 @@ fn list_candidates(mesh: &Mesh, graph: &Graph) -> Vec<Candidate> {
     candidates
 }
 
-/// The shortest paths from the root's site.
+/// The shortest paths from the root's anchor.
 struct Routes {
     distances: Vec<u64>,
     /// The soft maximum of `distances`.

@@ -5,7 +5,7 @@ use super::encoding::get_max_magnitude;
 /// A value's error is relative to the larger of itself and this fraction of the solution's largest element.
 pub(super) const RELATIVE_FLOOR: f64 = 1e-3;
 
-/// What a sweep proved about the computed solution.
+/// What a phase proved about the computed solution.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Accuracy {
     /// An upper bound on the error of every element.

@@ -42,7 +42,7 @@ pub(super) const MAX_EXCHANGE_COUNT: u32 = 1_000;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Cost {
     pub seconds: f64,
-    /// Bytes sent per device on average, besides the overhead that every sweep has.
+    /// Bytes sent per device on average, besides the overhead that every phase has.
     pub bytes: f64,
 }
 

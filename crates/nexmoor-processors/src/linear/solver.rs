@@ -1,4 +1,4 @@
-//! Dispatches each sweep of a solve to its method, and turns the result into the devices' answers.
+//! Dispatches each phase of a solve to its method, and turns the result into the devices' answers.
 //!
 //! An answer's error bound includes the rounding of its cell's result.
 
@@ -30,7 +30,7 @@ use super::{METHODS, Method, Options};
 /// The share of the unused tolerance that the short encoding of an answer may take.
 const ENCODING_SHARE: f64 = 0.5;
 
-/// What one sweep computes.
+/// What one phase computes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum SweepKind {
     Direct { value_bytes: u8 },
@@ -132,7 +132,7 @@ impl<T: Real> LinearSolve<T> {
 impl<T: Real> Algorithm for LinearSolve<T> {
     fn prepare_device(&self, mesh: &Mesh, node: NodeId) {
         if matches!(self.options.method, Method::Auto | Method::Direct) {
-            // An error recurs, and is reported, in the first sweep that needs the front.
+            // An error recurs, and is reported, in the first phase that needs the front.
             let _ = self.direct.prepare_device(mesh, node);
         }
     }

@@ -15,7 +15,7 @@ use super::statistic::{
 #[derive(Clone, Copy, PartialEq)]
 enum Divisor {
     One,
-    /// The census counts the contributors, so an unweighted mean sends nothing but its sums.
+    /// Input collection counts the contributors, so an unweighted mean sends nothing but its sums.
     ContributorCount,
     /// The total weight is the last element of the term.
     TotalWeight,
@@ -38,8 +38,9 @@ pub(super) fn build_sum(mesh: &Mesh, spec: &StageSpec) -> BuildResult {
 
 pub(super) fn build_mean(mesh: &Mesh, spec: &StageSpec) -> BuildResult {
     let mut settings = Settings::new(mesh, spec);
-    // Gossip computes the candidate between neighbors only. It is off because it takes minutes where the census takes
-    // no extra sweep. Turn it on to compare methods on a small mesh. See journal/mesh-wide-sums.md.
+    // Gossip computes the candidate between neighbors only. It is off because it takes minutes where a
+    // pre-aggregation takes no extra phase. Turn it on to compare methods on a small mesh. See
+    // journal/mesh-wide-sums.md.
     let methods = [("certified", false), ("push_sum", true), ("push_flow", true)];
     if settings.get_choice("method", &methods)?.unwrap_or(false) {
         return crate::iterations::build_mean(mesh, spec);

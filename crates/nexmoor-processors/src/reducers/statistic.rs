@@ -1,4 +1,4 @@
-//! The shape that most reducers share: one sweep, and the same vector at every device.
+//! The shape that most reducers share: one phase, and the same vector at every device.
 
 use alloc::format;
 use alloc::sync::Arc;
@@ -62,7 +62,7 @@ impl<S: Statistic> Reducer for SingleSweep<S> {
     }
 }
 
-/// Rounds each element to one `f64`, since the output is flooded to every device.
+/// Rounds each element to one `f64`, since the output is sent to every device.
 pub(super) fn round_output<Q>(elements: Vec<Ball>) -> Outcome<Q, Vec<Ball>> {
     Outcome::Done(elements.into_iter().map(|element| element.to_bounded().into()).collect())
 }

@@ -29,7 +29,7 @@ pub struct Driver {
     pub queries: Vec<Query>,
     /// Each unit's move count and iteration.
     hosts: BTreeMap<ZoneId, (u8, Box<dyn Iteration>)>,
-    /// The latest publication for each receiver and publisher, which the runtime sends again in each sweep.
+    /// The latest publication for each receiver and publisher, which the runtime sends again in each phase.
     published: BTreeMap<ZoneId, BTreeMap<u32, Payload>>,
     random: Random,
 }

@@ -21,7 +21,7 @@ pub type SweepBytes = Vec<usize>;
 pub struct StageRun {
     pub estimates: Vec<Estimate>,
     pub survey_bytes: SweepBytes,
-    /// The sweeps after the census.
+    /// The phases after input collection.
     pub sweeps: Vec<SweepBytes>,
 }
 

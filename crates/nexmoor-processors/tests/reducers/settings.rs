@@ -1,4 +1,4 @@
-//! Wrong settings are refused when planning, and a reducer's use of the census is checked.
+//! Wrong settings are refused when planning, and a reducer's use of pre-aggregation is checked.
 
 use nexmoor_core::Mesh;
 use nexmoor_core::manifest::StageSpec;

@@ -23,7 +23,7 @@ fn run_stage(processor: &str, settings: &str, inputs: &Inputs) -> Result<StageRu
         .run_round(inputs, &[])
 }
 
-/// Asserts that the stage settles on `expected`, and returns its number of sweeps after the census.
+/// Asserts that the stage settles on `expected`, and returns its number of phases after input collection.
 fn check_stage(processor: &str, settings: &str, inputs: &Inputs, expected: &[Exact]) -> usize {
     let run = run_stage(processor, settings, inputs).unwrap();
     let label = format!("{processor} with {settings} on {} devices", inputs.len());

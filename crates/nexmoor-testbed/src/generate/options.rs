@@ -67,7 +67,7 @@ pub enum Topology {
 pub enum Placement {
     /// At random, at least three hops apart
     Isolated,
-    /// As isolated, but near the center, where the busiest relays and witnesses are
+    /// As isolated, but near the center, where the busiest relays and committee members are
     Central,
     /// In adjacent pairs, where two devices share no neighbor
     Pairs,
@@ -185,7 +185,7 @@ impl GenerateOptions {
     }
 
     pub(super) fn get_corrupt_count(&self) -> usize {
-        // Below 4 devices, one corrupt device leaves too few honest witnesses.
+        // Below 4 devices, one corrupt device leaves too few honest committee members.
         let is_clean =
             matches!(self.kind, Kind::Ideal | Kind::Calm | Kind::Storm | Kind::Dusk) || self.node_count < 4;
         let fraction = self.corrupt_fraction.unwrap_or(if is_clean { 0.0 } else { 0.02 });

@@ -122,7 +122,7 @@ fn reduce_zone(
     Ok(reduction?.upward)
 }
 
-/// Runs the sweeps of `Constant` with the given commits, and returns whether the first check passes.
+/// Runs the phases of `Constant` with the given commits, and returns whether the first check passes.
 fn run_check(get_commit: impl Fn(&Mesh, NodeId) -> Payload) -> bool {
     let deployment = build_scenario(TWO_STAGES, 1).deployment;
     let plan = build_plan(&deployment, &build_registry(Defect::None), KeySource::Seeded(1)).unwrap();

@@ -124,7 +124,7 @@ impl Mesh {
         self.get_neighbors(first).iter().any(|neighbor| neighbor.node == second)
     }
 
-    /// Returns a zone's children, members and site.
+    /// Returns a zone's children, members and anchor.
     pub fn get_zone(&self, zone: ZoneId) -> &Zone {
         &self.manifest.zones[zone.to_index()]
     }
@@ -165,7 +165,7 @@ impl Mesh {
     }
 
     /// Returns the region of `zone`: the largest zone above the cells that holds it and is within
-    /// [`Policy::region_size`]. Its witnesses hold all its inputs and reduce it by themselves.
+    /// [`Policy::region_size`]. Its replicas hold all its inputs and reduce it by themselves.
     pub fn get_region(&self, zone: ZoneId) -> Option<ZoneId> {
         let limit = self.manifest.workflow.get_region_limit();
         let within_limit =

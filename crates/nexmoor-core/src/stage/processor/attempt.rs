@@ -1,6 +1,6 @@
 //! The schedule of a processor's attempts, as carried in each query.
 //!
-//! An attempt is two sweeps: the first waits until the devices converge or time out, and the second checks a
+//! An attempt is two phases: the first waits until the devices converge or time out, and the second checks a
 //! candidate. The iteration runs through both. With [`Scope::Coupled`] one phase does both.
 //! The schedule affects only timing, never a label.
 
@@ -72,7 +72,7 @@ impl Attempt {
         let timeout_hops = match (self.schedule.is_checking, scope) {
             (false, _) | (_, Scope::Coupled) => self.schedule.timeout_hops,
             (true, Scope::PerDevice) => SNAPSHOT_TIMEOUT_HOPS,
-            // This check reads no values, but an iteration runs only during sweeps that plan one.
+            // This check reads no values, but an iteration runs only during phases that plan one.
             (true, Scope::Common) => 0,
         };
         let placement = if scope == Scope::Coupled { Placement::EveryDevice } else { Placement::Device };

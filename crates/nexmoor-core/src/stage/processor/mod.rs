@@ -128,7 +128,7 @@ impl Residual {
     }
 }
 
-/// An asynchronous iteration between radio neighbors. It starts afresh in each round, on the sealed inputs.
+/// An asynchronous iteration between radio neighbors. It starts afresh in each round, on that round's inputs.
 ///
 /// All methods except `start` and `update` run at committee members and must give bit-identical results everywhere, so
 /// use `libm` for transcendental functions. An error or a non-finite number makes only this stage partial.

@@ -1,4 +1,4 @@
-//! What a zone passes up in the two sweeps of an attempt.
+//! What a zone passes up in the two phases of an attempt.
 //!
 //! A check must be about one vector. Two cells that share links each hash the values at both ends of those
 //! links, and the zone that holds both cells compares the hashes.

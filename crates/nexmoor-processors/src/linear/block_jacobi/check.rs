@@ -1,4 +1,4 @@
-//! The check sweep: the residual of the committed vector, each row divided by its diagonal entry.
+//! The check phase: the residual of the committed vector, each row divided by its diagonal entry.
 //!
 //! A cell contributes its right-hand side and the products of its own columns only, so the sum is the residual of
 //! one vector whatever its host told other units. A row stays open until a zone holds all its terms.

@@ -1,4 +1,4 @@
-//! The asynchronous iteration of one unit at its host. Nothing here is trusted: the check sweep decides the label.
+//! The asynchronous iteration of one unit at its host. Nothing here is trusted: the check phase decides the label.
 //!
 //! Values that stop changing do not show convergence, since a peer may be late. So each publication carries its
 //! `contraction`: a bound on its error as a fraction of the mesh's largest initial error, propagated through the

@@ -1,4 +1,4 @@
-//! The direct method: forward elimination up the zones in one sweep, and back substitution down each device's path.
+//! The direct method: forward elimination up the zones in one phase, and back substitution down each device's path.
 //!
 //! A zone passes up its right-hand side, condensed onto its boundary. Its detail is the right-hand side of the rows
 //! that it eliminates. Both are quantized before use, so quantization is exactly a perturbation of the right-hand
@@ -173,7 +173,7 @@ impl<T: Real> Direct<T> {
         Ok(self.eliminate_front(mesh, zone, front, value_bytes, values, summary))
     }
 
-    /// Returns the accuracy of a full-precision sweep on the constant part alone.
+    /// Returns the accuracy of a full-precision phase on the constant part alone.
     pub fn predict_accuracy(&self, mesh: &Mesh) -> Result<Accuracy, StageError> {
         self.factors.load_fronts(mesh, &|_| true)?;
         Ok(self.compute_accuracy(&self.reduce_absent_zone(mesh, MAX_VALUE_BYTES, ZoneId::ROOT)?.upward)?.0)
@@ -241,7 +241,7 @@ impl<T: Real> Direct<T> {
         Reduction { upward: upward.into_payload(&summary), detail: Some(detail.into_payload(&())) }
     }
 
-    /// Returns the accuracy of the sweep, and the part of its error that is due to quantization.
+    /// Returns the accuracy of the phase, and the part of its error that is due to quantization.
     pub fn compute_accuracy(&self, total: &Payload) -> Result<(Accuracy, f64), StageError> {
         let (_, summary): (_, Summary) = decode_block(total, 0).ok_or(MALFORMED)?;
         let gains = &self.gains;

@@ -34,7 +34,7 @@ use super::{Method, Options};
 
 /// The slowest rounds take about this many times the predicted time. See `journal/linear-auto.md`.
 const ROUND_MARGIN: f64 = 1.5;
-/// After an outage the deadline must hold too, and the earlier sweeps then take about this many times as long.
+/// After an outage the deadline must hold too, and the earlier phases then take about this many times as long.
 const RECOVERY_FACTOR: f64 = 3.0;
 /// From this size on, some device fails during the iteration in too many rounds, so `auto` uses the direct method.
 const MAX_AUTO_DEVICE_COUNT: usize = 1_000;
@@ -42,9 +42,9 @@ const MAX_AUTO_DEVICE_COUNT: usize = 1_000;
 /// Fewer bytes per value miss the tolerance at a value near 0, even in a well-conditioned system.
 const MIN_VALUE_BYTES: u8 = 5;
 /// The typical error bound per unit of relative quantization error and of the condition number. A wrong guess
-/// costs one more sweep. See journal/direct-solver.md.
+/// costs one more phase. See journal/direct-solver.md.
 const QUANTIZATION_GAIN: f64 = 0.25;
-/// How far a sweep's upper bound on the solution typically exceeds its lower bound, for a dominant diagonal.
+/// How far a phase's upper bound on the solution typically exceeds its lower bound, for a dominant diagonal.
 const NORM_BOUND_RATIO: f64 = 4.0;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ pub(super) struct Plan {
     pub gains: DirectGains,
     /// Whether the direct method computes in [`DoubleDouble`].
     pub is_extended_precision: bool,
-    /// The bytes per value of the first direct sweep.
+    /// The bytes per value of the first direct phase.
     pub value_bytes: u8,
     /// Present if a round starts with block Jacobi.
     pub block_jacobi: Option<BlockJacobiPlan>,
@@ -66,8 +66,8 @@ fn format_cost(cost: Cost) -> String {
     format!("predicted {:.1} s and {:.1} kB per device", cost.seconds, cost.bytes / 1e3)
 }
 
-/// Returns the number of sweeps before a stage can start: the census, and one for each level of upstream stages
-/// that themselves have upstream stages. The first level usually rides on the census.
+/// Returns the number of phases before a stage can start: one for input collection, and one for each level of
+/// upstream stages that themselves have upstream stages. The first level is usually a pre-aggregation.
 fn count_preceding_sweeps(mesh: &Mesh, spec: &StageSpec) -> usize {
     let stages = &mesh.get_manifest().workflow.stages;
     let upstream = spec.upstream.iter().filter_map(|index| stages.get(usize::from(*index)));
@@ -93,7 +93,7 @@ pub(super) fn build_plan(
     rounded_matrix.check_null_vectors(&fronts).map_err(refuse_matrix)?;
     let mut gains = compute_gains(mesh, system, &factors, &fronts).map_err(refuse_matrix)?;
     let norm_ratio = NORM_BOUND_RATIO * fronts[0].subtree_norm.min(gains.direct.scaled_input).max(1.0);
-    // The ratio is larger for a rough right-hand side, which a trial sweep on the constant part detects.
+    // The ratio is larger for a rough right-hand side, which a trial phase on the constant part detects.
     let is_trial_inaccurate = || {
         let accuracy = Direct::<f64>::new(mesh, system.clone(), gains.direct.clone()).predict_accuracy(mesh);
         accuracy.is_ok_and(|accuracy| accuracy.get_relative_error(0.0) > 0.5 * policy.tolerance)

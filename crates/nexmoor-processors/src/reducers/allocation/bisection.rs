@@ -1,4 +1,4 @@
-//! Finds the price for any [`ConvexCost`], by evaluating the total share at several prices in each sweep.
+//! Finds the price for any [`ConvexCost`], by evaluating the total share at several prices in each phase.
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;

@@ -1,6 +1,6 @@
-//! An interval that certainly contains the optimal price, and the prices that the next sweep probes in it.
+//! An interval that certainly contains the optimal price, and the prices that the next phase probes in it.
 //!
-//! Some probes divide the interval evenly by the number of `f64` values, so each sweep removes 3 of its at most
+//! Some probes divide the interval evenly by the number of `f64` values, so each phase removes 3 of its at most
 //! 63 bits whatever the data. The others surround an estimate, so a smooth total converges superlinearly.
 
 use alloc::vec::Vec;

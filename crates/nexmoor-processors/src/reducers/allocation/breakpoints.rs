@@ -1,8 +1,8 @@
-//! Finds the price for a built-in cost exactly, usually in one sweep after the census.
+//! Finds the price for a built-in cost exactly, usually in one phase after input collection.
 //!
-//! A sketch gives a window of prices, and the sweep returns an exact summary of the total share in that window. If
-//! the root is not in it, the next sweep centers on a Newton step and also probes the remaining bracket. The window
-//! decides only how many sweeps are needed: every result is proven from the summary alone.
+//! A sketch gives a window of prices, and the phase returns an exact summary of the total share in that window. If
+//! the root is not in it, the next phase centers on a Newton step and also probes the remaining bracket. The window
+//! decides only how many phases are needed: every result is proven from the summary alone.
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -118,7 +118,7 @@ impl Excess<'_> {
 }
 
 impl BreakpointSearch {
-    /// Returns the rule if the census can sketch the demand without knowing the upstream reference.
+    /// Returns the rule if a pre-aggregation can sketch the demand without knowing the upstream reference.
     fn get_sketchable_rule(&self) -> Option<&LevelRule> {
         let Demand::FromLevel(rule) = &self.problem.demand else { return None };
         let is_known = !self.problem.has_upstream_limits() && !rule.level.has_upstream();
@@ -152,7 +152,7 @@ impl BreakpointSearch {
         let offset = root.unwrap_or(0.0);
         let total_error = excess.evaluate_at(offset).get_max_magnitude();
         let slope = summary.compute_change(offset).1.abs();
-        // Only the part of the error that grows with the offset shrinks in a sweep around a better center.
+        // Only the part of the error that grows with the offset shrinks in a phase around a better center.
         let reducible_error =
             (total_error - 4.0 * at_center.get_radius()) * (summary.steepest_slope / slope).min(1.0);
         let is_accurate = root.is_some() && reducible_error <= get_target_error(context, quota);
@@ -187,7 +187,7 @@ impl Survey for BreakpointSearch {
 }
 
 impl Reducer for BreakpointSearch {
-    /// `None` asks for a sketch, which the census could not carry because it depends on an upstream stage.
+    /// `None` asks for a sketch, which was not pre-aggregated because it depends on an upstream stage.
     type Query = Option<Window>;
     /// Exactly one is present, as the query says.
     type Term = (Option<Sketch>, Option<Summary>);

@@ -1,6 +1,6 @@
 //! Names the devices whose minimums make an allocation infeasible.
 //!
-//! It takes a sweep of its own, after a method has found a violated cap, so a feasible round carries no byte for it.
+//! It takes a phase of its own, after a method has found a violated cap, so a feasible round carries no byte for it.
 
 use alloc::format;
 use alloc::string::String;
@@ -17,13 +17,13 @@ use super::groups::ROOT_GROUP;
 use super::solution::exceeds_cap;
 use crate::reducers::Ball;
 
-/// The first byte of this sweep's query. A method's query is an `Option`, whose first byte is 0 or 1.
+/// The first byte of this phase's query. A method's query is an `Option`, whose first byte is 0 or 1.
 const QUERY_TAG: u8 = 2;
 const MAX_NAMED_COUNT: usize = 5;
 /// The length of a message that the runtime keeps.
 const MAX_MESSAGE_CHARACTERS: usize = 200;
 
-/// Returns the sweep that explains why the minimums of `group` exceed its cap.
+/// Returns the phase that explains why the minimums of `group` exceed its cap.
 pub(super) fn build_diagnosis_step(group: usize) -> Step {
     Step::Sweep(Query { data: (QUERY_TAG, group).to_payload(), iteration: None })
 }

@@ -1,7 +1,7 @@
 //! Shares a quota among the contributors at the least total cost, by dual decomposition.
 //!
 //! At a given price each device minimizes its own cost plus the price of its share, and the total share is monotone
-//! in the price. The sweeps find the price at which the total meets the quota. Since all shares move in the same
+//! in the price. The phases find the price at which the total meets the quota. Since all shares move in the same
 //! direction with the price, no share is further from its optimum than the total is from the quota.
 
 mod bisection;
@@ -37,7 +37,7 @@ pub(super) fn build_allocation(mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn 
     let costs =
         [("quadratic", BuiltInCost::Quadratic), ("proportional_fairness", BuiltInCost::ProportionalFairness)];
     let cost = settings.get_choice("cost", &costs)?.unwrap_or(BuiltInCost::Quadratic);
-    // Bisection needs no closed form of the cost. It is off because it takes 3 to 6 sweeps instead of 1 or 2. Turn it
+    // Bisection needs no closed form of the cost. It is off because it takes 3 to 6 phases instead of 1 or 2. Turn it
     // on to compare with a custom cost, which always uses it. See journal/allocation-in-one-sweep.md.
     if settings.get_choice("method", &[("breakpoints", false), ("bisection", true)])?.unwrap_or(false) {
         return build_allocation_with_cost(settings, cost);

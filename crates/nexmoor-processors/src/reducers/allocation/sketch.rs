@@ -1,4 +1,4 @@
-//! An approximation of the total share at every price, from which the root derives a window for the exact sweep.
+//! An approximation of the total share at every price, from which the root derives a window for the exact phase.
 //!
 //! A ramp is its share at an infinite price, plus `weight * max(0, 1 - price / breakpoint)` for each of its two
 //! breakpoints, with weights of opposite signs. If the demand follows a level whose reference is not yet known, the
@@ -37,7 +37,7 @@ pub(super) struct Sketch {
 
 impl_payload_value!(Sketch { final_total, level_sum, positive, negative });
 
-/// The window, as it is flooded with the census.
+/// The window, as it is sent with the round's basis.
 pub(super) struct Hint {
     ends: ShortPair,
     center: f32,

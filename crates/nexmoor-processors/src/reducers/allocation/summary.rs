@@ -26,7 +26,7 @@ const BRACKET_BREAKPOINT_COUNT: usize = 96;
 const EXACT_BREAKPOINT_COUNT: usize = 6;
 const BREAKPOINT_BYTES: u32 = 6;
 
-/// The prices that one sweep examines.
+/// The prices that one phase examines.
 #[derive(Clone, Copy)]
 pub(super) struct Window {
     pub center: f64,

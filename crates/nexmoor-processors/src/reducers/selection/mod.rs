@@ -1,8 +1,8 @@
 //! Exact order statistics by radix selection: quantiles and the trimmed mean.
 //!
-//! A value's key is its bit pattern, reordered to sort like the value. Each sweep counts the keys in a window by
+//! A value's key is its bit pattern, reordered to sort like the value. Each phase counts the keys in a window by
 //! as long a prefix as its byte budget allows, and the next window is the prefix that holds the requested rank.
-//! A sweep fixes at least 3 more bits, and all of them once the window's distinct values fit the budget.
+//! A phase fixes at least 3 more bits, and all of them once the window's distinct values fit the budget.
 
 mod buckets;
 

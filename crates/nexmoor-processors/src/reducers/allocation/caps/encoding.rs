@@ -1,6 +1,6 @@
 //! The payload of one zone: a curve for each group that is the innermost of one of its contributors.
 //!
-//! In the first sweep a hinge is rounded to a grid, on which it takes about 6 bytes. Decoding and rounding again
+//! In the first phase a hinge is rounded to a grid, on which it takes about 6 bytes. Decoding and rounding again
 //! adds no error. A zone whose hinges do not fit one payload sends clusters of them.
 
 use alloc::collections::BTreeMap;

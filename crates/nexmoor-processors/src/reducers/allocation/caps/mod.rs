@@ -1,8 +1,8 @@
-//! An allocation with nested caps on groups of devices, usually in one sweep after the census.
+//! An allocation with nested caps on groups of devices, usually in one phase after input collection.
 //!
-//! A sweep starts from a price range for each group that certainly contains its optimal price, at first all prices.
+//! A phase starts from a price range for each group that certainly contains its optimal price, at first all prices.
 //! It brings the breakpoints within those ranges to the root, which narrows them. Restricting a share to an interval
-//! that contains its optimum does not change the optimum, so every sweep solves the same problem. A device's error
+//! that contains its optimum does not change the optimum, so every phase solves the same problem. A device's error
 //! bound follows from its group's last range alone.
 
 mod curve;
@@ -57,7 +57,7 @@ impl PriceTable {
 
 /// The prices, and a lower bound on the largest optimal share.
 type Solution = (PriceTable, f32);
-/// The first sweep's query is `None`.
+/// The first phase's query is `None`.
 type NextStep = Outcome<Option<PriceTable>, Solution>;
 
 pub(super) struct CappedAllocation {
