@@ -59,7 +59,7 @@ pub struct WorkflowReport {
     pub schedule_offset_s: f64,
     /// The scheduled round starts this long into each cycle.
     pub input_window_s: f64,
-    /// The time after which a silent device is suspended, or null for never.
+    /// The time after which a missing device is suspended, or null for never.
     pub absence_timeout_s: Option<f64>,
     /// The age after which an input no longer counts, or null for no limit.
     pub max_input_age_s: Option<f64>,
