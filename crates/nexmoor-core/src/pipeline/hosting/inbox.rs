@@ -38,8 +38,11 @@ impl Inbox {
             .map(|(_, held)| held.iterate.payload.get_byte_count())
             .sum();
         // Evicting a slot would let an older version in, so a publisher past its limits is ignored.
-        let is_newer =
-            |held: &Received| (held.iterate.round, held.iterate.version) < (iterate.round, iterate.version);
+        let is_newer = |held: &Received| {
+            // No unit has used a value of a far round, which would block its slot even after its firmware is repaired.
+            held.iterate.round > iterate.round.max(self.min_round.get_next())
+                || (held.iterate.round, held.iterate.version) < (iterate.round, iterate.version)
+        };
         if iterate.round >= self.min_round
             && iterate.payload.is_valid()
             && other_bytes <= MAX_BYTES_PER_PUBLISHER
@@ -73,5 +76,29 @@ impl Inbox {
             self.slots.values_mut().for_each(|slots| slots.retain(|_, held| held.iterate.round >= round));
             self.slots.retain(|_, slots| !slots.is_empty());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_of_a_far_round_does_not_block_the_current_one() {
+        let mut inbox = Inbox::default();
+        for round in [Round(u64::MAX), Round(1)] {
+            let iterate = Iterate {
+                round,
+                stage_index: 0,
+                units: [0, 1],
+                publisher: NodeId(0),
+                version: Default::default(),
+                has_restarted: false,
+                receiver_incarnation: None,
+                payload: alloc::vec![1.0].into(),
+            };
+            inbox.insert_value(Instant(0), &iterate, false);
+        }
+        assert!(inbox.find_value(Round(1), NodeId(0), 0, [0, 1]).is_some());
     }
 }

@@ -6,7 +6,7 @@ mod demand;
 mod driver;
 mod state;
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -34,6 +34,8 @@ pub(crate) struct RegionRole {
     demand: Demand,
     /// By the digest of the basis.
     drivers: BTreeMap<Digest, Driver>,
+    /// The keys of `drivers` whose inputs have been reported.
+    reported: BTreeSet<Digest>,
     /// The hash of the latest redirected record and fetch of each device, and when it first came.
     redirections: BTreeMap<(NodeId, bool), (u64, Instant)>,
 }
@@ -53,6 +55,7 @@ impl RegionRole {
             collector: Collector::new(region),
             demand: Demand::new(runtime, region),
             drivers: BTreeMap::new(),
+            reported: BTreeSet::new(),
             redirections: BTreeMap::new(),
         }
     }
@@ -319,8 +322,11 @@ impl RegionRole {
             return;
         };
         let nodes = mesh.get_zone_nodes(self.region);
-        let inputs =
-            nodes.iter().map(|node| (*node, state.get_values(mesh, header, *node).map(Vec::from))).collect();
+        let inputs = nodes
+            .iter()
+            .filter(|node| !header.membership.suspended.contains(**node))
+            .map(|node| (*node, state.get_values(mesh, header, *node).map(Vec::from)))
+            .collect();
         let time = self.replica.find_read_time(state.table.compute_digest(nodes), header.round);
         // After a restart, only the wall clock of the read is known.
         let fallback_age = runtime
@@ -340,17 +346,18 @@ impl RegionRole {
         self.attach_tables(runtime, computations);
         let mut drivers = core::mem::take(&mut self.drivers);
         drivers.retain(|digest, driver| {
-            let (Some(computation), had_released) =
-                (computations.find_by_basis(*digest), driver.has_released())
-            else {
-                return false;
-            };
+            let Some(computation) = computations.find_by_basis(*digest) else { return false };
             driver.advance_round(runtime, computation);
-            if driver.has_released() && !had_released {
+            // Other regions settle a decided round even if this one never releases it.
+            if computation.decision.is_some()
+                && computation.regions.contains_key(&self.region)
+                && self.reported.insert(*digest)
+            {
                 self.report_inputs(runtime, computation);
             }
             true
         });
+        self.reported.retain(|digest| drivers.contains_key(digest));
         self.drivers = drivers;
         let configuration = runtime.get_configuration();
         let rank = runtime.find_rank(
