@@ -63,7 +63,13 @@ const map = new MeshMap(
 );
 const panel = new Panel(mesh, revealSelection);
 const card = new Card(mesh, geometry.neighbors, revealSelection, (command) =>
-  sendCommand("faults", command, "The change shows in the next round."),
+  sendCommand(
+    "faults",
+    command,
+    command.action === "repair"
+      ? `Its neighbors may distrust a repaired device for up to ${formatDuration(mesh.period_s)}.`
+      : "The change shows in the next round.",
+  ),
 );
 const clock = new Clock(mesh, savedTimeS, () => (state.needsRefresh = true));
 

@@ -22,7 +22,7 @@ async function startGrid(context, periodS) {
   const directory = createDirectory(context);
   const options = `--nodes 16 --topology grid --cycles 1 --cycle-s ${periodS} --input-window-s 3 --radio wisun_ofdm_1200`;
   runCommand("generate", "ideal", ...options.split(" "), "--out", directory);
-  return startCommand(context, "cluster", "up", directory);
+  return startCommand(context, "cluster", "up", directory, "--set", "groundwater.method=direct");
 }
 
 const readOpacity = (page) =>
@@ -50,9 +50,9 @@ test("a test cluster", async (context) => {
   });
 
   for (const [action, key, expected] of [
-    ["Corrupt", "excluded", [5]],
-    ["Repair", "excluded", []],
     ["Kill", "absent", [5]],
+    ["Restart", "absent", []],
+    ["Corrupt", "excluded", [5]],
   ]) {
     await context.test(`offers a countdown and a round after "${action}"`, async () => {
       await findDevice(page, "5");
@@ -63,6 +63,11 @@ test("a test cluster", async (context) => {
       await waitForList(page, key, expected);
     });
   }
+
+  await context.test("says how long a repaired device may stay excluded", async () => {
+    await clickButton(page, "Repair");
+    await waitForText(page, "#countdown", /up to 10 min 0 s.*Next scheduled round in/);
+  });
 });
 
 test("a dashboard that is attached to an agent", async (context) => {
@@ -150,6 +155,11 @@ test("a dashboard that is attached to an agent", async (context) => {
     await ledgerPage.locator(`#time[min="${history[0].start_s}"]`).press("Home");
     await waitForList(ledgerPage, "excluded", []);
     await saveScreenshot(ledgerPage, "ledger");
+  });
+
+  await context.test("clears the lists once a repaired device is readmitted", async () => {
+    injectFault("repair", "10");
+    for (const key of ["excluded", "partial"]) await waitForList(page, key, []);
   });
 });
 
