@@ -34,12 +34,9 @@ impl Inbox {
         self.0.push_back(Pending { arrival, time: now, is_reported: false, has_fetched, byte_count: None });
     }
 
-    /// Returns whether `source` has been asked for its decisions within the shortest timeout.
-    pub fn has_recent_fetch(&self, environment: &Environment, source: crate::NodeId) -> bool {
-        let is_recent = |time: Instant| environment.now < time + environment.timing.get_timeout(0);
-        self.0
-            .iter()
-            .any(|pending| pending.arrival.source == source && pending.has_fetched && is_recent(pending.time))
+    /// Returns whether an item waits for which `source` has been asked for its decisions.
+    pub fn has_open_fetch(&self, source: crate::NodeId) -> bool {
+        self.0.iter().any(|pending| pending.arrival.source == source && pending.has_fetched)
     }
 
     /// Removes and returns the items that have not expired, oldest first.

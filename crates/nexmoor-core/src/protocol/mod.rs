@@ -133,7 +133,7 @@ impl Protocol {
                 _ => None,
             };
             let is_fetch_due = round.is_some_and(|round| round > self.runtime.get_next_round())
-                && !self.inbox.has_recent_fetch(&self.runtime.environment, arrival.source);
+                && !self.inbox.has_open_fetch(arrival.source);
             if is_fetch_due {
                 self.runtime.send_reply(arrival.source, &Item::FetchDecision);
             }

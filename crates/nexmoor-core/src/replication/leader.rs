@@ -144,7 +144,10 @@ impl Leader {
         let is_answered = merged == held
             && (self.batch.contains_key(&node) || self.receipts.get(&node).is_some_and(is_recent));
         if (needs_receipt || is_lagging) && !is_answered {
-            *self.clients.entry(node).or_default() |= merged.get_input() != held.get_input();
+            // A withdrawn accusation may readmit a device, whose input is then new to the rounds.
+            let get_accused = |entry: &Entry| entry.get_presence().unwrap_or_default().accused;
+            *self.clients.entry(node).or_default() |=
+                merged.get_input() != held.get_input() || get_accused(&held) & !get_accused(&merged) != 0;
         }
         true
     }

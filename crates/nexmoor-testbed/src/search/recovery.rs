@@ -71,9 +71,15 @@ impl<'a> Recovery<'a> {
                 inputs[input.node.to_index()].push(input);
             }
         }
+        // Without replicas, an acknowledged input is only as durable as its disk.
+        let is_lossy = |kind: &FaultKind| kind.is_disk_loss() && self.mesh.get_policy().input_replicas == 0;
+        let lossy_nodes = collect_nodes(&self.case.scenario.faults, is_lossy);
         let get_admissible = |mut inputs: Vec<&'a InputEvent>| {
             inputs.sort_by(|first, second| first.submit_s.total_cmp(&second.submit_s));
-            inputs.iter().rposition(|input| input.ack_s.is_some()).map(|index| inputs.split_off(index))
+            inputs
+                .iter()
+                .rposition(|input| input.ack_s.is_some() && !lossy_nodes.contains(&input.node))
+                .map(|index| inputs.split_off(index))
         };
         let admissible: Vec<_> = inputs.into_iter().map(get_admissible).collect();
         let mut records = HashMap::<_, HashSet<_>>::new();
