@@ -69,8 +69,13 @@ void handle_reception(long station, uint32_t length, Ptr<Packet> packet, uint8_t
     }
 }
 
+void release_frame(uint32_t index) {
+    print_event('F', index) << '\n';
+}
+
 void handle_confirmation(long station, McpsDataConfirmParams) {
-    print_event('F', stations[station].queue.front()) << '\n';
+    // The receiver decodes the frame at this same time, in a later event.
+    Simulator::Schedule(MicroSeconds(1), &release_frame, stations[station].queue.front());
     stations[station].queue.pop_front();
 }
 
@@ -78,8 +83,7 @@ void ignore_indication(McpsDataIndicationParams, Ptr<Packet>) {}
 
 void send_frame(long sender, long receiver, long byte_count, uint32_t index) {
     if (stations[sender].queue.size() >= QUEUE_FRAME_COUNT) {
-        print_event('F', index) << '\n';
-        return;
+        return release_frame(index);
     }
     stations[sender].queue.push_back(index);
     auto packet = Create<Packet>(byte_count - PHY_HEADER_BYTES - MAC_OVERHEAD_BYTES);
