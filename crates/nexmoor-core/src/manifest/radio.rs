@@ -9,8 +9,8 @@ use crate::time::Duration;
 const TYPICAL_MESSAGE_BYTES: u32 = 320;
 /// What the link layer adds to each fragment.
 const LINK_OVERHEAD_BYTES: u32 = 24;
-/// The mean first backoff of CSMA/CA.
-const CHANNEL_ACCESS_TIME: Duration = Duration::from_millis(4);
+/// The share of a busy device's throughput that remains with MAC acknowledgments and retries.
+const MAC_RETRY_EFFICIENCY: f64 = 0.5;
 
 /// How the frames of different devices interfere.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,15 +74,16 @@ impl Radio {
     }
 
     /// Returns the time in which a device with a backlog receives and sends `byte_count` bytes of messages in all. The
-    /// utilizations are measured at 20% loss; see `journal/link-congestion.md`.
+    /// utilizations are fitted at 20% loss; see `journal/link-prediction.md`.
     pub fn estimate_relay_time(&self, byte_count: u32) -> Duration {
-        let (utilization, access_time) = match self.medium {
-            Medium::Ideal => (1.0, Duration::ZERO),
-            Medium::Hopping => (0.17, CHANNEL_ACCESS_TIME),
-            Medium::Shared => (0.13, CHANNEL_ACCESS_TIME),
+        let mac_efficiency = if self.mac_retry_count > 0 { MAC_RETRY_EFFICIENCY } else { 1.0 };
+        let utilization = match self.medium {
+            Medium::Ideal => 1.0,
+            Medium::Hopping => 0.17 * mac_efficiency,
+            Medium::Shared => 0.08 * mac_efficiency,
         };
         let payload_bytes = u32::from(self.max_frame_bytes).saturating_sub(LINK_OVERHEAD_BYTES).max(1);
-        let frame_time = self.get_airtime(self.max_frame_bytes.into()) + access_time;
+        let frame_time = self.get_airtime(self.max_frame_bytes.into());
         frame_time.mul_f64(f64::from(byte_count) / f64::from(payload_bytes) / utilization)
     }
 

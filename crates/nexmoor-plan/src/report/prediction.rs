@@ -18,14 +18,14 @@ const TYPICAL_FRAME_BYTES: u16 = 320;
 /// What the link layer adds to each frame, with its share of the acknowledgments.
 const LINK_OVERHEAD_BYTES: u16 = 24;
 /// The flooded bytes that a device sends to each neighbor in a cycle.
-const BYTES_PER_NEIGHBOR: f64 = 500.0;
+const BYTES_PER_NEIGHBOR: f64 = 250.0;
 /// The hops of the root's and the council's votes.
 const AGREEMENT_HOP_COUNT: f64 = 30.0;
 
 /// Returns the time of a round's hop relative to its route cost, and the transmissions for each delivered frame.
 fn get_medium_factors(medium: Medium) -> (f64, f64) {
     match medium {
-        Medium::Ideal => (1.0, 3.0),
+        Medium::Ideal => (1.0, 2.5),
         Medium::Hopping => (2.0, 3.0),
         Medium::Shared => (2.5, 4.0),
     }
