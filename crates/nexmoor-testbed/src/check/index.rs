@@ -41,15 +41,15 @@ pub(super) fn list_matching_times<T: PartialEq + Copy>(
         .collect()
 }
 
-/// Returns whether an input that `round` may have read was older than `max_input_age` by `time_s`.
+/// Returns whether an input that was current between `start_s` and `time_s` was older than `max_input_age` by `time_s`.
 pub(super) fn has_expired_input<T>(
     model: &Model,
     submissions: &[Submission<T>],
-    round: &RoundIndex,
+    start_s: f64,
     time_s: f64,
 ) -> bool {
     model.policy.max_input_age.is_some_and(|age| {
-        let mut admissible = list_admissible(submissions, round.start_s, time_s).flatten();
+        let mut admissible = list_admissible(submissions, start_s, time_s).flatten();
         admissible.any(|submission| submission.submit_s + (age.as_secs() as f64) < time_s)
     })
 }

@@ -159,7 +159,12 @@ impl<'a> InputChecker<'a> {
                 self.counted_times_s[node.to_index()].insert(answer.round, [*earliest_s, *latest_s]);
             }
             None if input.is_none()
-                && has_expired_input(model, &self.history.inputs[node.to_index()], round, answer.time_s) => {}
+                && has_expired_input(
+                    model,
+                    &self.history.inputs[node.to_index()],
+                    round.start_s,
+                    answer.time_s,
+                ) => {}
             None if !model.has_fault(node, is_false_input, f64::NEG_INFINITY, answer.time_s) => {
                 let cause = format!(
                     "uses {input:?} for device {}, not its acknowledged input",

@@ -161,7 +161,7 @@ impl<'a> Checker<'a> {
             (&self.history.inputs[answer.node.to_index()], record.event.input.as_deref());
         let is_dropped = input.is_none()
             && (answer.suspended.contains(&answer.node)
-                || has_expired_input(self.model, submissions, round, answer.time_s));
+                || has_expired_input(self.model, submissions, answer.time_s, answer.time_s));
         if answer.binding_cycle.is_none()
             && !is_dropped
             && list_matching_times(submissions, input, answer.time_s, answer.time_s).is_empty()

@@ -291,6 +291,18 @@ fn only_the_operator_may_suspend_a_reachable_device() {
 }
 
 #[test]
+fn an_expired_input_does_not_excuse_settling_after_a_newer_one() {
+    let mut run = Run::new(&[], &[5]);
+    run.scenario.deployment.workflow.policy.max_input_age = Some(std::time::Duration::from_secs(10));
+    (run.seals[5].input, run.seals[21].input) = (None, None);
+    run.answers.push(AnswerEvent { node: NodeId(5), ..run.answers[0].clone() });
+    run.answers.iter_mut().for_each(|answer| (answer.absent, answer.binding_cycle) = Default::default());
+    assert_eq!(run.list_violated_rules(), []);
+    run.inputs.push(InputEvent { submit_s: 20.5, ack_s: Some(20.6), ..run.inputs[5].clone() });
+    assert_eq!(run.list_violated_rules(), [Rule::StaleInput]);
+}
+
+#[test]
 fn a_lost_disk_excuses_a_lost_input_only_without_replicas() {
     let mut run = Run::new(&[], &[]);
     run.inputs.push(InputEvent { submit_s: 305.0, ack_s: Some(306.0), ..run.inputs[5].clone() });
