@@ -45,11 +45,11 @@ enum CompactPresence {
 pub(super) struct CompactRecord {
     node: NodeId,
     version: Version,
-    known_answer: Option<f32>,
     /// The incarnation is relative to the record's.
     input: Option<(Version, CompactValues, u64, [u8; 4])>,
     presence: CompactPresence,
-    original: Option<Arc<OriginalReading>>,
+    /// `known_answer` and `original`, which most records lack.
+    rare_fields: Option<(Option<f32>, Option<Arc<OriginalReading>>)>,
 }
 
 impl From<Record> for CompactRecord {
@@ -84,12 +84,14 @@ impl From<Record> for CompactRecord {
                 CompactPresence::Full(round, [roll_call, requested_nonce], accused, is_abstaining)
             }
         };
-        Self { node, version, known_answer, input: input.map(encode_input), presence, original }
+        let rare_fields = (known_answer.is_some() || original.is_some()).then_some((known_answer, original));
+        Self { node, version, input: input.map(encode_input), presence, rare_fields }
     }
 }
 
 impl From<CompactRecord> for Record {
-    fn from(CompactRecord { node, version, known_answer, input, presence, original }: CompactRecord) -> Self {
+    fn from(CompactRecord { node, version, input, presence, rare_fields }: CompactRecord) -> Self {
+        let (known_answer, original) = rare_fields.unwrap_or_default();
         let decode_input = |(Version { incarnation, sequence }, values, submitted_s, checksum)| {
             let values = match values {
                 CompactValues::Deleted => None,
