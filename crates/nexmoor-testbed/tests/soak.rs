@@ -67,7 +67,7 @@ fn run_churn(node_count: usize, cycle_count: usize) -> [Bytes; 2] {
             .unwrap();
         simulation.run_until((cycle + 1) as f64 * CYCLE_DURATION_S);
         assert!(simulation.is_mesh_settled(), "cycle {cycle} did not settle");
-        assert!(simulation.take_history().iter().any(|event| matches!(event, HistoryEvent::Seal(_))));
+        assert!(simulation.take_history().iter().any(|event| matches!(event, HistoryEvent::ReplicaRead(_))));
     }
     let nodes = simulation.get_mesh().get_nodes();
     let disk = Bytes::from_counts(nodes.map(|node| simulation.get_stored_state(node).unwrap().len()));

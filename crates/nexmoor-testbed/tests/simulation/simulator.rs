@@ -103,7 +103,8 @@ fn the_summary_reports_a_settled_cycle() {
 
 #[test]
 fn the_last_input_is_retried_only_if_it_got_no_reply() {
-    let scenario = (create_ring(6).add_readings(0, |index| vec![index.into()]))
+    // Nine is the smallest mesh in which three failed devices leave a write quorum for the reply to device 2.
+    let scenario = (create_ring(9).add_readings(0, |index| vec![index.into()]))
         .add_fault(FaultKind::Crash, [0], 0.0, 8.0)
         .add_fault(FaultKind::Pause, [1], 0.0, 9.0)
         .add_fault(FaultKind::Crash, [2], 26.0, 27.0)
