@@ -115,7 +115,9 @@ impl Subscription {
             let held_sequence = reply_stamp.map_or(0, |stamp| self.get_held_sequence(stamp));
             let body = PubsubBody::LeaseRequest { reply_stamp, held_sequence };
             let item = sign_message(&runtime.environment, boot, *publisher, tag, body);
-            Publication::new(Audience::Each, [*publisher].into(), item)
+            // The publisher paces its replies, so this one waits behind those to other requests.
+            let response_time = runtime.environment.timing.get_timeout(0);
+            Publication { response_time, ..Publication::new(Audience::Each, [*publisher].into(), item) }
         });
         if slot.get_timeout_count() > 0 && self.state == SubscriptionState::Active {
             self.state = SubscriptionState::Connecting;
