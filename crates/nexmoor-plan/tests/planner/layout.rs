@@ -2,6 +2,7 @@ use std::sync::Arc;
 
 use nexmoor_core::manifest::{Setting, SparseMatrix, StageSpec, Workflow};
 use nexmoor_core::stage::{Factory, Registry, SettingError};
+use nexmoor_core::wire::Threshold;
 use nexmoor_core::{Mesh, NodeId, ZoneId};
 use nexmoor_plan::{Deployment, KeySource, LayoutSettings, Plan, Report, build_plan};
 
@@ -16,17 +17,24 @@ fn assert_layout_invariants(plan: &Plan, settings: LayoutSettings) {
             1,
             "{id:?} is disconnected"
         );
-        assert_eq!(
-            list_component_sizes(plan, |node| zone.site.contains(&node)),
-            [plan.mesh.get_node_count().min(5)]
-        );
         assert!(zone.members.len() <= 2 * settings.cell_size, "{zone:?}");
         assert!(zone.children.len() != 1 && zone.children.len() <= 2 * settings.fan_out, "{zone:?}");
+    }
+    let (configuration, node_count) = (plan.mesh.get_first_configuration(), plan.mesh.get_node_count());
+    let get_expected_size = |size: usize| if node_count <= 16 { node_count } else { size };
+    assert_eq!(list_component_sizes(plan, |node| configuration.roots[0].contains(node)).len(), 1);
+    let replicas = configuration.regions.iter().map(|terms| (&terms[0].committee, 9));
+    let roots = configuration.roots.iter().map(|root| (root, 7));
+    for (committee, size) in replicas.chain(roots).chain([(&configuration.council, 16)]) {
+        let member_count = plan.mesh.get_nodes().filter(|node| committee.contains(*node)).count();
+        assert_eq!(member_count, get_expected_size(size), "{committee:?}");
+        let can_certify = Threshold::for_computing_quorum(committee).is_met(&plan.mesh, &committee.members);
+        assert!(can_certify, "no two members of {committee:?} have a common neighbor");
     }
 }
 
 #[test]
-fn zones_and_sites_are_connected_on_trees_sparse_and_dense_graphs() {
+fn zones_are_connected_and_committees_can_certify_on_trees_sparse_and_dense_graphs() {
     for seed in 0..120 {
         let mut random = Random(seed);
         let node_count = if seed < 20 { seed as u32 + 1 } else { 20 + random.draw_below(200) };
@@ -41,7 +49,7 @@ fn zones_and_sites_are_connected_on_trees_sparse_and_dense_graphs() {
 }
 
 #[test]
-fn the_root_site_of_a_chain_is_central() {
+fn the_root_anchor_of_a_chain_is_central() {
     let plan = plan_edges(301, &build_chain(301));
     assert_layout_invariants(&plan, LayoutSettings::default());
     assert_eq!(plan.mesh.get_zone(ZoneId::ROOT).site[0], NodeId(150));
