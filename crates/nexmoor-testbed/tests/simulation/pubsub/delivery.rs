@@ -88,7 +88,7 @@ fn the_lease_of_a_dead_subscriber_ends() {
 }
 
 /// Alters the value of a publication without signing it again.
-fn forge_value(mut message: Message) -> Vec<Message> {
+fn forge_value(_: NodeId, mut message: Message) -> Vec<Message> {
     if let Message::Routed(Envelope { item: Item::Pubsub(signed), .. }) = &mut message
         && let PubsubBody::Value { sequence, value, .. } = &mut Arc::make_mut(signed).content.body
     {
@@ -110,7 +110,7 @@ fn repairs_the_last_value_around_relays_that_die_drop_or_forge() {
         for relay in [4, 5] {
             match fault {
                 "die" => run.inject_fault(FaultKind::Crash, [relay], Fault::NEVER_S),
-                "drop" => run.set_filter(relay, |_| Vec::new()),
+                "drop" => run.set_filter(relay, |_, _| Vec::new()),
                 _ => run.set_filter(relay, forge_value),
             }
         }

@@ -60,9 +60,9 @@ fn is_pubsub(message: &Message) -> bool {
 /// Alters the pubsub messages that a device sends, and no others.
 struct PubsubFilter<F>(F);
 
-impl<F: FnMut(Message) -> Vec<Message> + Send> OutboundFilter for PubsubFilter<F> {
-    fn filter_message(&mut self, _: Instant, _: NodeId, message: Message) -> Vec<Message> {
-        if is_pubsub(&message) { self.0(message) } else { vec![message] }
+impl<F: FnMut(NodeId, Message) -> Vec<Message> + Send> OutboundFilter for PubsubFilter<F> {
+    fn filter_message(&mut self, _: Instant, neighbor: NodeId, message: Message) -> Vec<Message> {
+        if is_pubsub(&message) { self.0(neighbor, message) } else { vec![message] }
     }
 }
 
@@ -90,7 +90,7 @@ impl PubsubRun {
         self.simulation.inject_fault(&Fault::new(kind, nodes, now_s, now_s + duration_s)).unwrap();
     }
 
-    fn set_filter(&mut self, node: u32, alter: impl FnMut(Message) -> Vec<Message> + Send + 'static) {
+    fn set_filter(&mut self, node: u32, alter: impl FnMut(NodeId, Message) -> Vec<Message> + Send + 'static) {
         self.simulation
             .update_agent(NodeId(node), |agent, _| agent.set_outbound_filter(Box::new(PubsubFilter(alter))));
     }

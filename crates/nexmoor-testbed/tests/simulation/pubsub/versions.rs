@@ -1,5 +1,7 @@
 //! Versions never go back: not through restarts, lost disks, reset clocks or replays.
 
+use std::collections::BTreeMap;
+
 use nexmoor_core::NodeId;
 use nexmoor_core::wire::{Envelope, Item, Message, PubsubBody};
 use nexmoor_testbed::fault::{Fault, FaultKind};
@@ -9,10 +11,13 @@ use rand_chacha::ChaCha8Rng;
 use super::{PubsubRun, create_mesh};
 use crate::support::{create_scenario, get_seeds};
 
-/// Makes `relay` follow each pubsub message with one that it sent at any earlier time.
+/// Makes `relay` follow each pubsub message with one that it sent to that neighbor at any earlier time. Another
+/// neighbor would find the route malformed and stop using the relay, and then no replay would be tested.
 fn start_replaying(run: &mut PubsubRun, relay: u32) {
-    let (mut generator, mut recorded) = (ChaCha8Rng::seed_from_u64(run.seed), Vec::<Message>::new());
-    run.set_filter(relay, move |message| {
+    let mut generator = ChaCha8Rng::seed_from_u64(run.seed);
+    let mut messages_by_neighbor = BTreeMap::<NodeId, Vec<Message>>::new();
+    run.set_filter(relay, move |neighbor, message| {
+        let recorded = messages_by_neighbor.entry(neighbor).or_default();
         recorded.push(message.clone());
         vec![recorded[generator.random_range(0..recorded.len())].clone(), message]
     });
@@ -134,7 +139,7 @@ fn a_relay_never_puts_a_replayed_value_in_a_link_slot() {
     let mut run = PubsubRun::new(&create_scenario(4, [(0, 1), (1, 2), (2, 3)]), 1);
     start_replaying(&mut run, 1);
     let mut newest_sequence = 0;
-    run.set_filter(2, move |message| {
+    run.set_filter(2, move |_, message| {
         if let Message::Routed(Envelope { item: Item::Pubsub(signed), .. }) = &message
             && let PubsubBody::Value { sequence, .. } = &signed.content.body
         {
@@ -154,7 +159,7 @@ fn a_wiped_subscriber_ignores_replays_while_the_publisher_is_down() {
     // Every path of 6 passes a relay that answers any message with all that it has ever relayed.
     for relay in [4, 5, 7, 8] {
         let mut recorded = Vec::new();
-        run.set_filter(relay, move |message| {
+        run.set_filter(relay, move |_, message| {
             recorded.extend((recorded.len() < 8).then(|| message.clone()));
             recorded.iter().cloned().chain([message]).collect()
         });
@@ -185,9 +190,6 @@ fn random_faults_and_replaying_relays_never_take_a_subscriber_back() {
             run.add_subscription((subscriber, publisher, "tag"));
         }
         [4, 11].into_iter().for_each(|relay| start_replaying(&mut run, relay));
-        // With more empty disks no quorum may remain, and then no restarted publisher gets a version.
-        let spare_count = run.simulation.get_mesh().get_first_configuration().council.get_spare_count();
-        let mut wiped_nodes = Vec::new();
         for step in 0..400 {
             run.publish_value(0, "tag");
             run.publish_value(7, "tag");
@@ -203,13 +205,7 @@ fn random_faults_and_replaying_relays_never_take_a_subscriber_back() {
                     FaultKind::StaleDisk { snapshot_at_s },
                 ];
                 let node = [0, 0, 1, 3, 6, 6, 7, 8][generator.random_range(0..8)];
-                let mut kind = kinds[generator.random_range(0..4)].clone();
-                if kind == FaultKind::WipeDisk && !wiped_nodes.contains(&node) {
-                    match wiped_nodes.len() < spare_count {
-                        true => wiped_nodes.push(node),
-                        false => kind = FaultKind::Crash,
-                    }
-                }
+                let kind = kinds[generator.random_range(0..4)].clone();
                 run.inject_fault(kind, [node], generator.random_range(0.0..3.0));
             }
             run.run_for(0.2);
