@@ -13,7 +13,7 @@ removal behind an environment variable, and each test ran with its own removal a
 | An isolated device acknowledges. | The acknowledgment waits for a receipt. | `an_isolated_device_does_not_acknowledge_an_input` | yes |
 | A minority acknowledges a quota. | The acknowledgment waits for an attestation. | `a_minority_does_not_acknowledge_a_parameter` | yes |
 | A wipe follows two quick inputs. | The acknowledgment waits for a receipt. | `a_wipe_at_the_acknowledgment_of_the_second_of_two_quick_inputs_keeps_it` | yes |
-| An old disk meets a clock set back. | A restarted device reads its input back. | `an_acknowledged_input_survives_every_kind_of_disk_and_clock` | not yet run |
+| An old disk meets a clock set back. | A restarted device reads its input back. | `an_acknowledged_input_survives_every_kind_of_disk_and_clock` | **no**, since the replicas keep the input. An assertion on the device's own copy was added afterwards, and has not run with the removal. |
 | A device and both neighbors are wiped. | the same | `an_input_survives_a_wipe_of_its_device_and_of_both_neighbors` | yes |
 | A wiped device settles on an input that the round did not count. | A device evaluates the input that the round read. | `a_wiped_and_isolated_device_settles_only_on_the_input_that_the_round_counted` | yes |
 | An old disk and a partition lead back to an earlier round. | A restart needs an attestation and a receipt. | `a_device_on_an_old_disk_does_not_settle_the_earlier_round_of_a_minority` | yes |

@@ -7,6 +7,43 @@ opposite: small meshes, small cells, and up to 12 groups of faults and calls who
 Each run is judged by the history checker, by the simulator's monitors, and by two liveness checks. A greedy minimizer
 reduced most failures to one to three faults.
 
+## The replicated protocol
+
+The search now checks finality and binding rounds, excuses no lost disk unless `input_replicas = 0`, and prefers committee members as victims. It has run
+on few seeds so far: in the `dev` profile, on an overloaded machine, a small seed took from under 1 s to minutes, and a large one 14 to 223 s.
+Seeds with flooding firmware were skipped. A seed without the quorums that a round needs is checked for safety only.
+
+| seeds | finished | passed (of those, safety only) | history | late or unsettled | skipped | stopped unfinished |
+| --- | --- | --- | --- | --- | --- | --- |
+| from 0, with the first two fixes below | 228 | 220 (45) | 0 | 8 | 12 | 5 |
+| from 1,000, with most fixes | 137 | 133 (34) | 1 | 3 | 4 | 6 |
+| from 2,000, with all, and 15 s for each seed | 205 | 202 (39) | 2 | 1 | 19 | 50 |
+| large, from 0, with most fixes | 5 | 5 (1) | 0 | 0 | 0 | 2 |
+
+| found by | cause | fix |
+| --- | --- | --- |
+| 102 | A repaired device took a false input with its own version for its latest one, and settled. | Equal versions must have equal values. |
+| 133 | A report of a failed link stayed in force, and a repaired leaf got no reply for three cycles. Two relays had died, which probably lost the next version. | A repetition whose trail contradicts a report fetches the newer version. |
+| a test that passed although 5 of 9 replicas were dead | A replacement term began with the round that decided it. An earlier record for that round made an entry complete, although the old term could acknowledge a newer input. | The term begins one round later. |
+| `collude`, `sleeper` | A relay that garbles outcomes still delivers, so routes kept it: 1 to 10 of about 30 devices missed the cycle. | Its trail gets a lasting penalty, which alone gave up to 37 s and left one device unsettled. The device also fetches at once. |
+| `stuck`, `mutate` | No round followed a repaired device's input, or the end of its accusations. | Both mark the region as unread. |
+| 193 | An iterate for a far round blocked its slot after the repair, so Jacobi never converged again. | A nearer round replaces it. |
+| 1004 | A history showed a replica read for a suspended device. By reading the code: it showed none for a region that never released a decided round. | Reads are reported at the decision, without suspended devices. |
+| `huge_round` | Each request for a far round fetched its author's decisions: 1,154 kB at the busiest device. | One fetch a second gave 1,127 kB. One open fetch for each author gives 684 kB, and the limit is 400. |
+
+| still failing | cause |
+| --- | --- |
+| 2232 | **Safety.** Three of four disks are lost. The empty disks attest round 1 to each other, and a round settles without their acknowledged inputs. |
+| 2160 | A device stays suspended by `absence_timeout` in a second round. The checker restarts its timeout at the first, which does not list it as absent. |
+| 2010 | All lose power between a lock and its decision. Open votes block attestations, so no device is present and nothing is proposed until the next cycle. Sending the lock with `Start` settled it in 7.9 s, but made a chain of 12 late, so it is not used. Attesting despite prepare votes did not help this seed. |
+| 6 | With three empty disks, competing proposers interrupt each other's views for more than 25 s. |
+| 1124 | Apparently a repaired device's neighbors ignore it for a period, and with one empty disk no quorum remains. |
+| 64, 75, 116, 164, 233, 1078 | Late. The traces of 75, 116 and 164 show several leaders in each of several tiny regions; 75 and 164 later passed with no fix aimed at them. |
+| 163, 1107 | Unsettled with corrupt firmware. Not diagnosed. |
+| 1001, 1018, 1063, 1095, 1100 | Traffic stays so high that the run did not finish in two minutes. Not diagnosed. |
+
+The sections below describe the protocol of release 0.1.0. Their seeds no longer replay.
+
 ## Cost of a seed
 
 | change | per seed |
