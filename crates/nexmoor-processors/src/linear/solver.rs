@@ -194,7 +194,13 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         if let Some(jacobi) = self.find_jacobi(query) {
             return match jacobi.finish(context, query, total) {
                 Ok(Step::Done(result)) => {
-                    let (absolute_error, largest_value) = PayloadValue::from_payload(&result)?;
+                    let ((absolute_error, largest_value), relative_error): (_, f64) =
+                        PayloadValue::from_payload(&result)?;
+                    if relative_error > context.mesh.get_policy().tolerance
+                        && self.max_failure_count.is_some()
+                    {
+                        return Ok(build_direct_step(self.value_bytes));
+                    }
                     Ok(build_result(Method::Jacobi, Accuracy { absolute_error, largest_value }))
                 }
                 _ if self.max_failure_count.is_some() => Ok(build_direct_step(self.value_bytes)),

@@ -36,7 +36,8 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(problem: Problem) -> Result<Self, SettingError> {
-        let (mesh, mut spec) = (build_mesh(problem.side, problem.region_size), problem.to_spec());
+        let (mesh, mut spec) =
+            (build_mesh(problem.side, problem.region_size, problem.period), problem.to_spec());
         let registry = nexmoor_processors::build_registry();
         let factory = registry.get_factory(&spec)?;
         Ok(Self {

@@ -48,8 +48,9 @@ fn add_zone(zones: &mut Vec<Zone>, side: usize, rows: Range<usize>, columns: Ran
 }
 
 /// Returns a square grid of devices with the input field `source`, in a quadtree of zones.
-pub fn build_mesh(side: usize, region_size: u32) -> Mesh {
-    let policy = Policy { region_size, deadline: std::time::Duration::from_secs(120), ..Policy::default() };
+pub fn build_mesh(side: usize, region_size: u32, period: std::time::Duration) -> Mesh {
+    let policy =
+        Policy { region_size, period, deadline: std::time::Duration::from_secs(120), ..Policy::default() };
     let mut zones = Vec::new();
     add_zone(&mut zones, side, 0..side, 0..side);
     let build_device = |index: usize| Device {
@@ -172,6 +173,7 @@ impl Matrix {
 pub struct Problem {
     pub side: usize,
     pub region_size: u32,
+    pub period: std::time::Duration,
     pub matrix: Matrix,
     pub constant: Vec<f64>,
     pub sources: Vec<Option<f64>>,
@@ -187,6 +189,7 @@ impl Problem {
         let (size, mut random) = (matrix.0.len(), Random(7));
         Self {
             side: size.isqrt(),
+            period: Policy::default().period,
             // The direct method quantizes only outside regions.
             region_size: if method == "direct" { 0 } else { Policy::default().region_size },
             constant: random.draw_vector(size, -1.0..1.0),

@@ -32,7 +32,8 @@ fn a_scalar_on_several_rows_or_none_is_refused() {
 
 #[test]
 fn an_ambiguous_stage_that_was_already_planned_builds_and_does_not_settle() {
-    let (mesh, spec) = (build_mesh(2, 0), build_identity(&[0, 0, 1, 2, 3], "direct").to_spec());
+    let problem = build_identity(&[0, 0, 1, 2, 3], "direct");
+    let (mesh, spec) = (build_mesh(2, 0, problem.period), problem.to_spec());
     let algorithm =
         nexmoor_processors::build_registry().get_factory(&spec).unwrap().build(&mesh, &spec).unwrap();
     let context = Context { mesh: &mesh, parameters: &[], contributor_count: 1, inactive: &[] };

@@ -43,11 +43,13 @@ pub(super) struct Conclusion {
     pub absolute_error: f64,
     /// The largest magnitude of any device's answer.
     pub largest: f64,
+    /// The largest relative error of any device's answer. It exceeds the target if the attempts ran out of time.
+    relative_error: f64,
     candidate: Vec<f64>,
     total_answer: Option<Vec<f64>>,
 }
 
-crate::impl_payload_value!(Conclusion { absolute_error, largest, candidate, total_answer });
+crate::impl_payload_value!(Conclusion { absolute_error, largest, relative_error, candidate, total_answer });
 
 impl Conclusion {
     fn build_estimate(&self, values: &[f64], method: &'static str) -> Estimate {
@@ -203,9 +205,16 @@ impl<P: Processor> Adapter<P> {
             Some(answer) => get_magnitudes(answer)?,
             None => verdict.magnitudes.as_slice().try_into().map_err(|_| "no device was checked")?,
         };
-        let conclusion =
-            Conclusion { absolute_error, largest, candidate: attempt.candidate.clone(), total_answer };
-        Ok((conclusion.to_payload(), conclusion.build_estimate(&[negated_smallest], "").relative_error))
+        let mut conclusion = Conclusion {
+            absolute_error,
+            largest,
+            relative_error: 0.0,
+            candidate: attempt.candidate.clone(),
+            total_answer,
+        };
+        conclusion.relative_error =
+            conclusion.build_estimate(&[negated_smallest], "").relative_error.min(f64::MAX);
+        Ok((conclusion.to_payload(), conclusion.relative_error))
     }
 }
 
