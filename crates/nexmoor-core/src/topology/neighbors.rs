@@ -8,7 +8,8 @@ use alloc::vec::Vec;
 use crate::environment::Environment;
 use crate::time::Duration;
 use crate::wire::{Echo, compute_known_answer};
-use crate::{Instant, NodeId};
+use crate::wire::{Item, Nonce, RequestBody};
+use crate::{Round, Instant, NodeId};
 
 /// A smaller difference from the neighbors' clocks is within the error of measuring it.
 const CLOCK_TOLERANCE_US: i64 = 1_000_000;
@@ -17,6 +18,9 @@ const RETEST_TIMEOUT_COUNT: u32 = 3;
 
 /// A neighbor may originate this many rare items at once, and one more in this many hop times.
 const RARE_ITEM_BUDGET: (u32, u32) = (100, 16);
+/// The cost, in rare items, of a start request that contradicts the one before. An honest device's does so only after a
+/// restart or when its link reorders them.
+const CONTRADICTION_COST: u32 = 25;
 
 #[derive(Default)]
 pub(crate) struct Neighbor {
@@ -28,6 +32,8 @@ pub(crate) struct Neighbor {
     has_wrong_answer: bool,
     /// When its budget of rare items is whole again.
     budget_end: Instant,
+    /// The round and the nonce of its latest start request.
+    latest_start: Option<(Round, Option<Nonce>)>,
     /// Until when it counts as failed for exceeding that budget.
     pub flood_end: Option<Instant>,
     /// When the latest message that no honest device sends stops counting.
@@ -79,10 +85,18 @@ impl Neighbors {
         self.0[index].violation_end = Some(environment.now + environment.mesh.get_policy().period);
     }
 
-    /// Charges the neighbor at `index` for an item of a kind that an honest device seldom originates.
-    pub fn charge_rare_item(&mut self, environment: &mut Environment, index: usize) {
+    /// Charges the neighbor at `index` for an `item` of a kind that an honest device seldom originates.
+    pub fn charge_rare_item(&mut self, environment: &mut Environment, index: usize, item: &Item) {
         let (neighbor, cost) = (&mut self.0[index], environment.timing.get_hop_time(RARE_ITEM_BUDGET.1));
-        let budget_end = neighbor.budget_end.max(environment.now) + cost;
+        let mut item_count = 1;
+        if let Item::Request(signed) = item
+            && let RequestBody::Start { round, nonce } = signed.content.body
+            && let Some((last_round, last_nonce)) = neighbor.latest_start.replace((round, nonce))
+            && (round < last_round || (round == last_round && last_nonce.is_some() && nonce != last_nonce))
+        {
+            item_count = CONTRADICTION_COST;
+        }
+        let budget_end = neighbor.budget_end.max(environment.now) + cost * item_count;
         if budget_end <= environment.now + cost * RARE_ITEM_BUDGET.0 {
             neighbor.budget_end = budget_end;
         } else if neighbor

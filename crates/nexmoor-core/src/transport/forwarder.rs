@@ -58,7 +58,7 @@ impl Forwarder {
             && envelope.item.is_rare()
             && environment.mesh.get_manifest().radio.bits_per_second.is_some()
         {
-            self.neighbors.charge_rare_item(environment, index);
+            self.neighbors.charge_rare_item(environment, index, &envelope.item);
         }
         let neighbor = &self.neighbors.as_slice()[index];
         if neighbor.is_silent
