@@ -9,7 +9,7 @@ use crate::environment::Environment;
 use crate::time::Duration;
 use crate::wire::{Echo, compute_known_answer};
 use crate::wire::{Item, Nonce, RequestBody};
-use crate::{Round, Instant, NodeId};
+use crate::{Instant, NodeId, Round};
 
 /// A smaller difference from the neighbors' clocks is within the error of measuring it.
 const CLOCK_TOLERANCE_US: i64 = 1_000_000;
