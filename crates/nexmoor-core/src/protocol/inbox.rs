@@ -9,6 +9,7 @@ use crate::Instant;
 use crate::crypto::encode_value;
 use crate::environment::Environment;
 use crate::transport::Arrival;
+use crate::wire::{Item, RequestBody};
 
 const MAX_BYTES: usize = 256_000;
 
@@ -23,13 +24,24 @@ pub(super) struct Pending {
     byte_count: Option<usize>,
 }
 
+/// Returns whether `new` repeats `old`, or prepares a later view of the same proposer. Opening the view that a proposer
+/// has left would lengthen its wait for the next one.
+fn is_superseded(old: &Item, new: &Item) -> bool {
+    let get_view = |item: &Item| {
+        let Item::Request(signed) = item else { return None };
+        let RequestBody::Prepare { view, justification } = &signed.content.body else { return None };
+        Some(((signed.content.author, justification.get_proposal().round), *view))
+    };
+    old == new || get_view(old).zip(get_view(new)).is_some_and(|(old, new)| old.0 == new.0 && old.1 < new.1)
+}
+
 #[derive(Default)]
 pub(super) struct Inbox(VecDeque<Pending>);
 
 impl Inbox {
     pub fn push_arrival(&mut self, now: Instant, arrival: Arrival, has_fetched: bool) {
         self.0.retain(|pending| {
-            pending.arrival.item != arrival.item || pending.arrival.source != arrival.source
+            pending.arrival.source != arrival.source || !is_superseded(&pending.arrival.item, &arrival.item)
         });
         self.0.push_back(Pending { arrival, time: now, is_reported: false, has_fetched, byte_count: None });
     }
