@@ -3,6 +3,7 @@
 //! The long runs: `cargo test --release -p nexmoor-testbed --test soak -- --ignored --nocapture`.
 
 use nexmoor_core::NodeId;
+use nexmoor_core::archive::RETENTION_TIME;
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
 use nexmoor_testbed::history::HistoryEvent;
@@ -36,16 +37,18 @@ impl Bytes {
 }
 
 /// Drops the agents of `nodes`, and counts the heap that each frees. The manifest and the solver data are shared.
-fn measure_heap(simulation: &mut Simulation, nodes: impl Iterator<Item = NodeId>) -> Bytes {
-    let agents = nodes.filter_map(|node| simulation.take_agent(node));
-    Bytes::from_counts(
-        agents.map(|agent| -allocation_counter::measure(|| drop(agent)).bytes_current as usize),
-    )
+/// Returns the heap without the archive, and the archive, which grows until its retention time.
+fn measure_heap(simulation: &mut Simulation, nodes: impl Iterator<Item = NodeId>) -> [Bytes; 2] {
+    let counts = Vec::from_iter(nodes.filter_map(|node| simulation.take_agent(node)).map(|agent| {
+        let archive_bytes = agent.count_archive_bytes();
+        [-allocation_counter::measure(|| drop(agent)).bytes_current as usize - archive_bytes, archive_bytes]
+    }));
+    [0, 1].map(|index| Bytes::from_counts(counts.iter().map(|count| count[index])))
 }
 
-/// In each cycle a device with an odd index fails. Returns the heap of the others, which never restart, and the
-/// stored state of all.
-fn run_churn(node_count: usize, cycle_count: usize) -> [Bytes; 2] {
+/// In each cycle a device with an odd index fails. Returns the heap and the archive of the others, which never
+/// restart, and the stored state of all.
+fn run_churn(node_count: usize, cycle_count: usize) -> [Bytes; 3] {
     let options = GenerateOptions {
         cycle_count,
         cycle_duration_s: CYCLE_DURATION_S,
@@ -71,15 +74,21 @@ fn run_churn(node_count: usize, cycle_count: usize) -> [Bytes; 2] {
     }
     let nodes = simulation.get_mesh().get_nodes();
     let disk = Bytes::from_counts(nodes.map(|node| simulation.get_stored_state(node).unwrap().len()));
-    let heap = measure_heap(&mut simulation, (0..node_count as u32).step_by(2).map(NodeId));
-    println!("{node_count} devices after {cycle_count} cycles: heap {heap:?}, stored state {disk:?}");
-    [heap, disk]
+    let [heap, archive] = measure_heap(&mut simulation, (0..node_count as u32).step_by(2).map(NodeId));
+    println!(
+        "{node_count} devices after {cycle_count} cycles: heap {heap:?}, archive {archive:?}, disk {disk:?}"
+    );
+    [heap, archive, disk]
 }
 
 fn assert_flat(node_count: usize, short_cycle_count: usize, long_cycle_count: usize) {
     let [short, long] = [short_cycle_count, long_cycle_count].map(|count| run_churn(node_count, count));
-    assert!(long[0].is_flat_from(short[0]) && long[1].is_flat_from(short[1]), "{short:?} grew to {long:?}");
+    assert!(long[0].is_flat_from(short[0]) && long[2].is_flat_from(short[2]), "{short:?} grew to {long:?}");
     assert!(long[0].max < MAX_HEAP_BYTES);
+    let retained_cycle_count = (RETENTION_TIME.as_secs_f64() / CYCLE_DURATION_S) as usize;
+    let [median, max] =
+        [short[1].median, short[1].max].map(|bytes| bytes * retained_cycle_count / short_cycle_count);
+    assert!(long[1].is_flat_from(Bytes { median, max }), "{short:?} grew to {long:?}");
 }
 
 #[test]
@@ -102,7 +111,7 @@ fn the_heap_is_bounded_late_in_a_round_of_4000_devices() {
     let mut simulation = Simulation::with_options(&scenario, options).unwrap();
     simulation.run_until(scenario.get_cycle_duration_s() + scenario.get_input_window_s() + 12.0);
     let nodes = simulation.get_mesh().get_nodes();
-    let heap = measure_heap(&mut simulation, nodes);
+    let [heap, archive] = measure_heap(&mut simulation, nodes);
     println!("4000 devices: heap {heap:?}");
-    assert!(heap.max < MAX_HEAP_BYTES, "{heap:?}");
+    assert!(heap.max + archive.max < MAX_HEAP_BYTES, "{heap:?}, {archive:?}");
 }

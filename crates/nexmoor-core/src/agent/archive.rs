@@ -10,6 +10,11 @@ use crate::wire::PartKey;
 use crate::{Instant, NodeId};
 
 impl Agent {
+    /// Returns the size of the past rounds that this device keeps as a replica.
+    pub fn count_archive_bytes(&self) -> usize {
+        self.protocol.archive.count_bytes()
+    }
+
     /// Fetches a part from the archive of `holder`, for as long as this is called at least every few seconds.
     pub fn poll_archive_part(&mut self, now: Instant, holder: NodeId, key: PartKey) -> PartStatus {
         if !self.get_mesh().has_node(holder) {

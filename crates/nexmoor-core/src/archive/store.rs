@@ -30,6 +30,10 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
+    pub fn count_bytes(&self) -> usize {
+        self.parts.iter().map(|part| part.bytes.len()).sum()
+    }
+
     /// Stores the parts of the binding rounds that have become complete.
     pub fn store_rounds(&mut self, runtime: &Runtime, computations: &Computations) {
         let (environment, previous_keys) = (&runtime.environment, core::mem::take(&mut self.stored_keys));
@@ -45,7 +49,7 @@ impl Archive {
                 bytes.shrink_to_fit();
                 self.parts.retain(|part| environment.now < part.expiry);
                 self.parts.push_back(Part { key, bytes, expiry: environment.now + RETENTION_TIME });
-                while self.parts.iter().map(|part| part.bytes.len()).sum::<usize>() > MAX_ARCHIVE_BYTES {
+                while self.count_bytes() > MAX_ARCHIVE_BYTES {
                     self.parts.pop_front();
                 }
             }
