@@ -9,7 +9,7 @@ use crate::time::Duration;
 /// Covers delays that do not scale with the radio: stalls, disk writes and process scheduling.
 const SLACK: Duration = Duration::from_secs(1);
 /// The bytes that can wait at a busy relay for each device of a region, where frames collide.
-const BACKLOG_BYTES_PER_DEVICE: u32 = 300;
+const BACKLOG_BYTES_PER_DEVICE: u32 = 400;
 
 /// The timeouts of one mesh.
 #[derive(Clone, Copy)]

@@ -10,7 +10,7 @@ const TYPICAL_MESSAGE_BYTES: u32 = 320;
 /// What the link layer adds to each fragment.
 const LINK_OVERHEAD_BYTES: u32 = 24;
 /// The share of a busy device's throughput that remains with MAC acknowledgments and retries.
-const MAC_RETRY_EFFICIENCY: f64 = 0.5;
+const MAC_RETRY_EFFICIENCY: f64 = 0.65;
 
 /// How the frames of different devices interfere.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,7 +80,7 @@ impl Radio {
         let utilization = match self.medium {
             Medium::Ideal => 1.0,
             Medium::Hopping => 0.17 * mac_efficiency,
-            Medium::Shared => 0.08 * mac_efficiency,
+            Medium::Shared => 0.105 * mac_efficiency,
         };
         let payload_bytes = u32::from(self.max_frame_bytes).saturating_sub(LINK_OVERHEAD_BYTES).max(1);
         let frame_time = self.get_airtime(self.max_frame_bytes.into());

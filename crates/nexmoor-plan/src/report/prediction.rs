@@ -25,9 +25,9 @@ const AGREEMENT_HOP_COUNT: f64 = 30.0;
 /// Returns the time of a round's hop relative to its route cost, and the transmissions for each delivered frame.
 fn get_medium_factors(medium: Medium) -> (f64, f64) {
     match medium {
-        Medium::Ideal => (1.0, 2.5),
+        Medium::Ideal => (1.6, 2.5),
         Medium::Hopping => (2.0, 3.0),
-        Medium::Shared => (2.5, 4.0),
+        Medium::Shared => (5.0, 4.0),
     }
 }
 
@@ -103,7 +103,7 @@ impl<Name> Prediction<Name> {
             / radio_bytes;
         Self {
             radius_s: radius_us as f64 / 1e6,
-            sweep_s: 2.0 * hop_factor * radius_us as f64 / 1e6,
+            sweep_s: 2.0 * radius_us as f64 / 1e6,
             round_s: transit_s
                 + backlog.as_secs_f64()
                 + iterations.iter().map(|stage| stage.time_s).fold(0.0, f64::max),

@@ -1,0 +1,48 @@
+# Link: queueing in timeouts and in the prediction
+
+## Problem
+
+On a colliding medium the links were stable, and the protocol still never settled, even with 60 devices. The busiest device moves about 3 kB/s
+([link-congestion.md](link-congestion.md)), and a region's records, their copies and their receipts all pass it. Timeouts assumed an idle path, so
+devices repeated what was only queued.
+
+## Timeouts
+
+Seconds until the slowest device settles in each of two cycles of `valley` on `hopping`:
+
+| timeouts | 60 devices | 300 devices |
+| --- | --- | --- |
+| twice the idle hop time | 70, incomplete; never | never |
+| plus 3 s | 17; 19 | never |
+| plus 6 s | 18; 18 | 280; never |
+| four times the hop time, plus 6 s | 17; 17 | never; never |
+| plus 12 s, with write batches twice as long | 19; 17 | 124; 67 |
+
+The wait depends on the region's size and not on the path's length, so it is an added term: the time in which a relay moves 400 bytes for each device of a
+region. At 1,000 devices, the worst cycles of two seeds took 152 and 121 s with 300 bytes, 65 and 164 s with 400, and 127 and 196 s with 500. The price is that
+each corrupt relay or leader costs a timeout of half a minute, mostly in the first cycle. Regions of 150 devices were no faster.
+
+| worst of three cycles, seeds 71 to 75 | seconds | target |
+| --- | --- | --- |
+| `hopping`, 1,000 devices | 155, 65, 62, 113, 164 | 25 |
+| `hopping`, 4,000 devices | 199, never, 229, one cycle missed, 264 | 45 |
+| `shared`, 1,000 devices | 243, 254, 99, 170, one cycle missed | 60 |
+| `shared`, 4,000 devices, seed 71 | never | 150 |
+| `hopping` with 7 MAC retries and 90 bytes of overhead, 4,000 devices, seed 71 | 276 | 280 |
+
+The busiest of 1,000 devices sends 270 to 580 kB on `hopping`, and a round ends no sooner than those bytes do. The targets need fewer bytes there, not other timeouts.
+
+This is a fixed allowance, and a mesh whose busiest relay serves several regions can still exceed it. A timeout that follows the measured backlog was not built.
+
+## Prediction
+
+The planner takes the committee placement's load model. A round is the hops of the slowest region, plus the time by which the busiest device's
+load outlasts the input window. The utilization of 0.17 on `hopping` comes from the `Bulk` workload. On `shared`, that workload gives 0.13, but in a round the
+neighbors are busy too, so it is 0.105.
+
+| seed, 1,000 devices, `hopping` | 71 | 72 | 73 | 74 | 75 |
+| --- | --- | --- | --- | --- | --- |
+| predicted, s | 56 | 75 | 54 | 60 | 51 |
+| simulated second cycle, with an allowance of 300 bytes, s | 57 | 70 | 47 | 53 | 72 |
+
+The factors for `ideal` and `shared` were fitted to these seeds and not checked on others. The model leaves out failures, so first cycles took up to 2.3 times the prediction.
