@@ -21,6 +21,8 @@ const RARE_ITEM_BUDGET: (u32, u32) = (100, 16);
 /// The cost, in rare items, of a start request that contradicts the one before. An honest device's does so only after a
 /// restart or when its link reorders them.
 const CONTRADICTION_COST: u32 = 25;
+/// A commit has several times the bytes of any other rare item.
+const COMMIT_COST: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Neighbor {
@@ -88,7 +90,7 @@ impl Neighbors {
     /// Charges the neighbor at `index` for an `item` of a kind that an honest device seldom originates.
     pub fn charge_rare_item(&mut self, environment: &mut Environment, index: usize, item: &Item) {
         let (neighbor, cost) = (&mut self.0[index], environment.timing.get_hop_time(RARE_ITEM_BUDGET.1));
-        let mut item_count = 1;
+        let mut item_count = if matches!(item, Item::Commit(_)) { COMMIT_COST } else { 1 };
         if let Item::Request(signed) = item
             && let RequestBody::Start { round, nonce } = signed.content.body
             && let Some((last_round, last_nonce)) = neighbor.latest_start.replace((round, nonce))
