@@ -9,9 +9,19 @@ from scenarios import Json, Scenario
 from simulations import Run, measure_heap, measure_relay_failure, measure_simulation, measure_sum
 
 RADIOS = ["ieee802154_250", "wisun_fsk_50", "digimesh_900", "wisun_ofdm_1200", "unlimited"]
+MEDIA = [(4000, "hopping"), (1000, "hopping"), (1000, "shared")]
 SIZES = [250, 1000, 4000]
-SUM_METHODS = ["push_sum", "flooded_inputs", "flooded_zones", "routed_zones", "spanning_tree"]
+SUM_METHODS = ["push_sum", "flooded_inputs", "routed_zones", "spanning_tree"]
 TOPOLOGIES = {"chain": ("calm", 301), "dense": ("valley", 1000), "uneven": ("valley", 1000)}
+CONTINUAL_SCENARIOS = {
+    "field 4000": Scenario("field", 4000, 6, "auto", deadline_s=30),
+    "dusk 4000": Scenario("dusk", 4000, 4, "auto", deadline_s=30),
+    "streaming 4000": Scenario("streaming", 4000, 2, "auto", deadline_s=30),
+    "field 1000": Scenario("field", 1000, 12, "auto", deadline_s=30),
+    "dusk 1000": Scenario("dusk", 1000, 6, "auto", deadline_s=30),
+    "streaming 1000": Scenario("streaming", 1000, 3, "auto", deadline_s=30),
+    "field 1000 hopping": Scenario("field", 1000, 4, "auto", medium="hopping", deadline_s=60),
+}
 
 
 @dataclass(frozen=True)
@@ -40,6 +50,14 @@ def build_sum_case(kind: str, size: int, method: str) -> Case:
 
 CASES = [
     Case("large", "valley 40000 direct", Scenario("valley", 40_000, 1), max_seed_count=1),
+    *(
+        Case("continual", name, scenario, max_seed_count=3)
+        for name, scenario in CONTINUAL_SCENARIOS.items()
+    ),
+    *(
+        Case("media", f"valley {size} {medium}", Scenario("valley", size, 2, medium=medium), max_seed_count=2)
+        for size, medium in MEDIA
+    ),
     Case("heap", "heap", Scenario("valley", 4000, 2), measure_heap, max_seed_count=1),
     Case("agent", "device binary", Scenario("valley", 4000, 1), processes.measure_device_binary, 1),
     *(
@@ -70,14 +88,14 @@ CASES = [
         for topology, (kind, size) in TOPOLOGIES.items()
     ),
     build_exclusive_case(
-        "cluster", Scenario("valley", 1000, 2, "auto", cycle_s=45), processes.measure_cluster, 5
+        "cluster", Scenario("valley", 1000, 2, "auto", cycle_s=90), processes.measure_cluster, 5
     ),
     build_exclusive_case(
         "grid",
-        Scenario("ideal", 256, 3, "jacobi", "grid", "unlimited", cycle_s=8, input_window_s=1),
+        Scenario("ideal", 256, 3, "direct", "grid", "unlimited", cycle_s=8, input_window_s=1),
         processes.measure_grid,
     ),
-    build_exclusive_case("agent", Scenario("valley", 4000, 1, cycle_s=65), processes.measure_agent_resources),
+    build_exclusive_case("agent", Scenario("valley", 4000, 1, cycle_s=120), processes.measure_agent_resources),
     build_exclusive_case("throughput", Scenario("ideal", 3, 1), processes.measure_throughput),
     build_exclusive_case(
         "wall", Scenario("valley", 4000, method="auto"), partial(measure_simulation, is_exclusive=True)

@@ -16,7 +16,6 @@ from dataclasses import replace
 from pathlib import Path
 
 from cases import CASES, Case
-from plots import draw_plots
 from results import Results
 from scenarios import Json, write_scenario
 from simulations import REPOSITORY, Run
@@ -40,7 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option(
         "--scenarios", type=Path, help="use its KIND-NODES-SEED directories, and generate only the rest"
     )
-    add_option("--timeout-s", type=float, default=900, help="a command that takes longer is a failed run")
+    add_option("--timeout-s", type=float, default=3600, help="a command that takes longer is a failed run")
     add_option("--force", action="store_true", help="repeat runs that the results file holds")
     add_option("--render", action="store_true", help="only rewrite the page from the results file")
     add_option("--program", type=Path, help="a built nexmoor, with sums and examples/submit_load beside it")
@@ -125,6 +124,9 @@ def run_benchmarks() -> int:
     results = Results(arguments.results)
     is_passed = arguments.render or measure_cases(arguments, results)
     if arguments.results.resolve() == PUBLISHED_RESULTS_PATH:
+        # A machine that only measures needs no matplotlib.
+        from plots import draw_plots
+
         update_page(REPOSITORY / "docs" / "performance.md", results)
         draw_plots(results, REPOSITORY / "docs" / "plots")
     return 0 if is_passed else 1

@@ -20,6 +20,9 @@ class Scenario:
     method: str = "direct"
     topology: str | None = None
     radio: str = "wisun_fsk_150"
+    medium: str = "ideal"
+    deadline_s: float | None = None
+    """If set, the run is judged by its on-time share, for faults or inputs that never stop."""
     delay_factor: float = 1
     cycle_s: float = 300
     input_window_s: float = 20
@@ -62,6 +65,7 @@ def write_scenario(
             "cycle_duration_s": scenario.cycle_s,
             "input_window_s": scenario.input_window_s,
             "radio_profile": scenario.radio,
+            "medium": scenario.medium,
             "quota_m3": settings["quota_m3"][: scenario.cycle_count],
         }
 

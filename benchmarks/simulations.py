@@ -54,7 +54,9 @@ class Run:
 def check_history(run: Run) -> Json:
     """Returns the figures of the slowest and the busiest cycle, with a `failure` if the check fails."""
     paths = map(str, [run.get_scenario_path(), run.get_history_path()])
-    [report] = run.read_output(run.build_command("check", *paths))
+    deadline_s = run.scenario.deadline_s
+    options = [f"--deadline-s={deadline_s or run.scenario.cycle_s}", *(["--on-time=0"] if deadline_s else [])]
+    [report] = run.read_output(run.build_command("check", *paths, *options))
     cycles = report["cycles"]
     failures = [violation["message"] for violation in report["violations"][:1]] + [
         f"{cycles[index]['unsettled_required_count']} devices unsettled in cycle {index}"
@@ -65,6 +67,11 @@ def check_history(run: Run) -> Json:
         "time_s": max(cycle["settle_max_s"] or 0 for cycle in cycles) or None,
         "median_kb": max(cycle["sent_p50_kb"] or 0 for cycle in cycles),
         "busiest_kb": max(cycle["sent_max_kb"] or 0 for cycle in cycles),
+        **{
+            f"{name}_percent": 100 * report[f"{name}_share"]
+            for name in ["on_time", "acknowledged"]
+            if deadline_s
+        },
         "error": max(report["max_errors"]),
         "failure": "; ".join(failures),
     }

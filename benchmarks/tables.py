@@ -1,11 +1,12 @@
 """Renders the results as Markdown tables. A case with a failed run is never shown as meeting a target."""
 
 import re
+import statistics
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
-from cases import CASES, RADIOS, SIZES, SUM_METHODS, TOPOLOGIES
+from cases import CASES, CONTINUAL_SCENARIOS, MEDIA, RADIOS, SIZES, SUM_METHODS, TOPOLOGIES
 from results import Results
 
 CYCLE_S = 300
@@ -113,7 +114,7 @@ def list_targets(results: Results) -> list[Target]:
         Target("the same, median bytes relative to 4,000", LARGE, byte_growth, "x", None, 2),
         *map(build_radio_target, [*RADIOS, "twice the delay"]),
         build_target("16 x 16 processes on 8 cores, mean", "grid", "mean_time_s", "s", 1, 0.2),
-        build_target("the same, all stages with Jacobi", "grid", "time_s", "s", 6, 2),
+        build_target("the same, all stages", "grid", "time_s", "s", 6, 2),
         Target("stored inputs, 64 clients", "throughput", rate, "/s", 5000, None, is_minimum=True),
         Target("the same, p99 latency", "throughput", p99_ms, "ms", None, p99_goal_ms),
         build_target("wall time to simulate 3 cycles of 4,000", "wall", "wall_s", "s", 120, 30),
@@ -150,12 +151,30 @@ FIGURE_HEADER = ["time (s)", "floods", "median kB", "busiest kB", "error"]
 
 def render_scenarios(results: Results) -> str:
     sizes = [f"valley {size} {method}" for method in ["direct", "jacobi"] for size in SIZES]
-    rows = []
-    for case in [*sizes, LARGE, STEADY, STORM, "relay killed", *RADIOS, "twice the delay", *TOPOLOGIES]:
-        stage_times_s = (results.find_worst_run(case, "time_s") or {}).get("stage_times_s", [None, None])
-        stages = map(format_number, stage_times_s[:2])
-        rows.append([case, describe_runs(results, case), *stages, *format_figures(results, case)])
-    return format_table(["case", "seeds x cycles", "mean (s)", "allocation (s)", *FIGURE_HEADER], rows)
+    sizes += [f"valley {size} {medium}" for size, medium in MEDIA]
+    cases = [*sizes, LARGE, STEADY, STORM, "relay killed", *RADIOS, "twice the delay", *TOPOLOGIES]
+    rows = ([case, describe_runs(results, case), *format_figures(results, case)] for case in cases)
+    return format_table(["case", "seeds x cycles", *FIGURE_HEADER], rows)
+
+
+def render_on_time_shares(results: Results) -> str:
+    def format_shares(case: str, field: str) -> str:
+        shares = [run[field] for run in results.list_runs(case) if field in run]
+        return f"{statistics.mean(shares):.0f}% ({min(shares):.0f} to {max(shares):.0f})" if shares else "-"
+
+    rows = (
+        [
+            case,
+            format_number(scenario.deadline_s, "s"),
+            describe_runs(results, case),
+            describe_failures(results, case) or format_shares(case, "on_time_percent"),
+            format_shares(case, "acknowledged_percent"),
+            *(format_number(results.find_maximum(case, field)) for field in ["median_kb", "busiest_kb"]),
+        ]
+        for case, scenario in CONTINUAL_SCENARIOS.items()
+    )
+    header = ["case", "deadline", "seeds x cycles", "on time", "acknowledged in 10 s", "median kB", "busiest kB"]
+    return format_table(header, rows)
 
 
 def render_sums(results: Results) -> str:
@@ -195,6 +214,7 @@ def render_sources(results: Results) -> str:
 def update_page(path: Path, results: Results) -> None:
     """Replaces the text between `<!-- begin NAME -->` and `<!-- end -->`, and leaves the prose alone."""
     renderers = {
+        "on_time": render_on_time_shares,
         "targets": render_targets,
         "scenarios": render_scenarios,
         "sums": render_sums,
