@@ -47,6 +47,7 @@ test("a test cluster", async (context) => {
     assert.notEqual(await page.locator("#quota").textContent(), previousQuota);
     await saveScreenshot(page, "cluster");
     for (const neighbor of [11, 14]) await clickButton(page, `Restore link to ${neighbor}`);
+    await waitForText(page, "#stages", "groundwater16 of 16");
   });
 
   for (const [action, key, expected] of [
@@ -60,6 +61,12 @@ test("a test cluster", async (context) => {
       await page.getByRole("button", { name: action, exact: true }).waitFor({ state: "detached" });
       await waitForText(page, "#countdown", /Next scheduled round in \d+ min \d+ s/);
       await clickButton(page, "Run a round now");
+      if (action === "Kill") {
+        // The round that discovers the failure also lists the devices whose route passed the dead one.
+        await page.locator("#list-absent").getByText("5", { exact: true }).waitFor({ state: "attached" });
+        await waitForText(page, "#stages", "groundwater15 of 16");
+        await clickButton(page, "Run a round now");
+      }
       await waitForList(page, key, expected);
     });
   }
