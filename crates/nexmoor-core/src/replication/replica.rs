@@ -186,6 +186,16 @@ impl Replica {
         self.leaders.get(&leader)?.last_requests.into_iter().max()
     }
 
+    /// Forgets the leaders that have been silent for a whole cycle, and have read neither `round` nor the one before.
+    fn drop_former_leaders(&mut self, environment: &Environment, round: Round) {
+        let timeout = environment.mesh.get_policy().period + environment.timing.get_round_timeout();
+        self.leaders.retain(|_, staging| {
+            environment.now
+                < staging.last_requests.into_iter().fold(staging.last_arrival, Instant::max) + timeout
+                || staging.snapshots.iter().any(|snapshot| snapshot.round.get_next() >= round)
+        });
+    }
+
     pub fn get_last_input_time(&self) -> Instant {
         self.last_input_time
     }
@@ -365,6 +375,7 @@ impl Replica {
         let Some(entries) = self.vote_on_entries(runtime, header, Scope::Read(id), compute_statement) else {
             return Verdict::Deferred;
         };
+        self.drop_former_leaders(&runtime.environment, collection.round);
         let (digest, Staging { snapshots, pin, .. }) = (
             entries.compute_digest(mesh.get_zone_nodes(region)),
             self.leaders.entry(header.author).or_default(),
