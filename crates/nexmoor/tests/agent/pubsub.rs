@@ -60,7 +60,12 @@ async fn versions_increase_across_kills_and_a_wiped_disk() {
         assert!(Some(version) > previous, "{version} after {previous:?}");
         // Device 1 keeps running, and device 2 has restarted and names no version.
         for (agent, after) in [(&agents[1], previous), (&agents[2], None)] {
-            let report = read_value(agent, "tag", after).await;
+            let mut report = read_value(agent, "tag", after).await;
+            // The last publication that got no version is delivered once the incarnation is confirmed.
+            if report.version == (VersionReport { sequence: version.sequence - 1, ..version }) {
+                assert_eq!(report.value.get(), boot_index.to_string());
+                report = read_value(agent, "tag", Some(report.version)).await;
+            }
             assert_eq!((report.version, report.value.get()), (version, boot_index.to_string().as_str()));
         }
         previous = Some(version);
