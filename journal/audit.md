@@ -131,3 +131,49 @@ Seed 51 ran all six phases on `8f9f149`. It found no wrong value and no lost inp
 settled after 30 s. The machine was loaded, and I did not trace it. [Later escalation](delivery.md) may have made this case slower in small meshes.
 
 Not audited: a fleet change under `"never"`, with corrupt firmware, or with a new address or input field.
+
+## The replicated protocol
+
+The checks above had taken over the product's caveats: they exempted absent devices, writes in the 2 s before a disk loss, and a 200 soon after a partition, and they ran with a
+short `absence_timeout`. Answers were keyed by round and digest, so a round that settled twice passed as two. The model that [reviewed the protocol](protocol-review.md) rewrote them
+from the five promises and the design's contract, with none of those exemptions. It also wrote that review's fixes, so the audit is not independent of those.
+
+| promise | check |
+| --- | --- |
+| A 200 counts in every round that begins later, even if the device is absent or wiped. | `check_acknowledged_writes`. A disk is now lost right after a 200. |
+| A 202 survives a crash, and a counted input stays counted. | `check_recovery`, `check_own_input`, `check_counted_inputs` |
+| A side without a quorum gives no 200, and two sides never both settle. | `check_isolated_receipts`, `check_partitions` |
+| A round has one result, and no device goes back. | `check_finality`, `check_round_order` |
+| A cycle has at most one binding round, within its quota, and one if there is no fault. | `check_binding_rounds`, `check_binding_allocations` |
+| Nobody waits for a dead device, and only the operator suspends. | the faults `outage` and `suspension`; `check_suspensions` |
+
+A round's start is now the latest of three bounds: the last poll before any agent knew the previous decision, the end of the input window for a binding round, and the answer's
+`inputs_fixed_unix_s`, which is checked against the first. With 16 bits for each serial, 300 devices needed 100 input fields, so an ordinary device now sends its serial modulo 31.
+An older input with the same code fails the check of the values.
+
+### Runs
+
+Unoptimized builds, on a shared 32-core machine at a load average of 50 to 115, so a late recovery may be the machine's. No run had a wrong value, a second result or binding round, a lost
+write, a decreasing version or an excluded honest device. **The 30 s of promise 4 were often missed.**
+
+| commit | seed | phase | devices | settled answers checked | late recoveries | other violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `10f772a` | 2 | committees | 48 | 133,719 | 0 of 9 | none |
+| `10f772a` | 2 | fleet | 36 | 47,829 | 7 of 8 | 5 late subscriptions, no binding round in time |
+| about `e958ac6` | 2 | fleet, 3 changes | 33 | 55,968 | 1 of 4 | 1 late subscription |
+| about `e958ac6` | 1 | `--short` | 12 | 26,458 | 0 of 3 | no binding round in time |
+| about `e958ac6` | 3 | plain, 1 fault | 24 | 39,071 | 0 of 2 | one device without the binding round |
+| `ed35ce9` and the fix below | 1 | `--short` | 12 | 23,178 | 0 of 3 | none |
+| the same | 4 | plain | 60 | 317,064 | 1 of 20, after `power_loss` | 1 late subscription |
+| the same | 4 | firmware | 48 | 142,886 | 6 of 11 | none |
+| the same | 5 | default_schedule, 4 faults | 300 | 259,918 | 4 of 6 | 1 late subscription, no binding round in time |
+
+| finding | status |
+| --- | --- |
+| With a period of 30 s, `auto` chose Jacobi, a check failed, and no time remained for another attempt. The stage then ended instead of turning to `direct`, so the binding round stayed `not_converged`. | Fixed |
+| After fleet changes that split a region, the handover congested the mesh for five minutes, with up to 1 MB pending. | Not seen in the shorter run after later changes. In the simulator, 36 devices need 20 to 38 s under load. |
+| With two devices in `collude` or `sleeper`, no round was decided in the 30 s before their repair. `huge_round` and `replay` were late. | Open, not traced |
+| After the repair of `covert` and `sleeper` firmware, weak neighbors stayed `corrupt_neighbor` for over 30 s, and a repaired device was excluded only then. | Open. By reading, an accusation lasts one period. |
+| 300 devices under load miss the 30 s, for the binding round too. | Open, not traced |
+
+One report was the audit's own error: it required a suspended device to count its own input. Not run: the phase `jacobi`, wrong clocks, and more lost disks than a committee can spare.
