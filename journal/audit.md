@@ -177,3 +177,4 @@ write, a decreasing version or an excluded honest device. **The 30 s of promise 
 | 300 devices under load miss the 30 s, for the binding round too. | Open, not traced |
 
 One report was the audit's own error: it required a suspended device to count its own input. Not run: the phase `jacobi`, wrong clocks, and more lost disks than a committee can spare.
+Two more runs of seed 3 before the fix have no verdict: `plain` was stopped, and the output of `firmware` was overwritten. Most of their recoveries took about 30 s or more.
