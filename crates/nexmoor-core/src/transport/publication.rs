@@ -2,6 +2,7 @@
 
 use alloc::vec::Vec;
 
+use crate::crypto::Digest;
 use crate::time::Duration;
 use crate::wire::{Item, Threshold};
 use crate::{NodeId, Round, ZoneId};
@@ -29,11 +30,12 @@ pub(crate) enum Topic {
     Prepare,
     Commit,
     Advance(Round, ZoneId),
-    /// By the index of the stage.
-    Reduce(Round, ZoneId, usize),
-    FetchCommits(Round, ZoneId, usize),
+    /// By the index of the stage and by the basis. An undecided round can have several, which would replace each
+    /// other's value in every pass.
+    Reduce(Round, ZoneId, usize, Digest),
+    FetchCommits(Round, ZoneId, usize, Digest),
     Conclude(Round, usize),
-    Release(Round, ZoneId),
+    Release(Round, ZoneId, Digest),
     /// By the index of the stage, and the publishing and receiving units.
     Iterate(usize, [u32; 2]),
     /// Of application pubsub, each by a serial number.

@@ -213,7 +213,7 @@ impl CommitCollector {
         }
         let hosts = self.awaited.iter().map(|(host, _)| *host);
         let slot = runtime.publish_request(
-            Topic::FetchCommits(computation.basis.header.round, region, stage_index),
+            Topic::FetchCommits(computation.basis.header.round, region, stage_index, computation.digest),
             phase.id,
             || RequestBody::FetchCommits { region, stage_index: stage_index as u16 },
             |item| Publication::new(Audience::Each, collect_unique_ids(hosts), item),

@@ -145,7 +145,7 @@ impl Driver {
             }
             let (Some(aggregate), None) = (aggregate, &certified) else { continue };
             *certified = runtime.poll_certificate(
-                Topic::Reduce(round, region, stage_index),
+                Topic::Reduce(round, region, stage_index, computation.digest),
                 threshold.clone(),
                 aggregate,
                 || {
@@ -183,7 +183,7 @@ impl Driver {
             self.draft = build_outcome(environment, computation, self.region);
         }
         let (topic, body) = (
-            Topic::Release(computation.basis.header.round, self.region),
+            Topic::Release(computation.basis.header.round, self.region, computation.digest),
             RequestBody::Release { basis: computation.digest, region: self.region },
         );
         let outcome = runtime
