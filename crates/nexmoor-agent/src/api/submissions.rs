@@ -25,8 +25,6 @@ use crate::types::{
 };
 
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
-/// In a small mesh, connecting after a start or a manifest switch can take longer than a round's timeout.
-const MIN_DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Caps the default `timeout_s` below the clients' default timeout of 35 s.
 const MAX_DEFAULT_TIMEOUT: Duration = Duration::from_secs(25);
 
@@ -148,8 +146,7 @@ async fn wait_for_receipt(
         ))
     };
     let (mut receipts, default_timeout) = handle.call_driver(start_submission).await??;
-    let deadline =
-        deadline.unwrap_or(start + default_timeout.clamp(MIN_DEFAULT_TIMEOUT, MAX_DEFAULT_TIMEOUT));
+    let deadline = deadline.unwrap_or(start + default_timeout.min(MAX_DEFAULT_TIMEOUT));
     let Ok(is_stored) = tokio::time::timeout(WRITE_TIMEOUT, receipts.is_stored).await else {
         let message =
             format!("the write did not finish within {WRITE_TIMEOUT:?}; the value may still be stored");

@@ -54,7 +54,9 @@ impl Agent {
 
     /// Returns how long a client should wait for an acknowledgment in this mesh.
     pub fn get_acknowledgment_timeout(&self) -> Duration {
-        self.protocol.runtime.environment.timing.get_round_timeout()
+        /// In a small mesh, connecting after a start or a manifest switch can take longer than a round's timeout.
+        const MIN_TIMEOUT: Duration = Duration::from_secs(10);
+        self.protocol.runtime.environment.timing.get_round_timeout().max(MIN_TIMEOUT)
     }
 
     /// Tells the agent that a client waits for an answer that uses everything submitted here. That starts a round
