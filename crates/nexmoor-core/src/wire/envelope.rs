@@ -76,14 +76,11 @@ pub enum Item {
 
 impl Item {
     /// Returns whether an honest device originates only a few such items in a round, however busy its clients are.
+    /// A confirmation is not rare, since other devices decide how many it sends.
     pub(crate) fn is_rare(&self) -> bool {
         use super::RequestBody::{Probe, Release, Start};
         match self {
-            Self::FetchOutcome { .. }
-            | Self::FetchDecision
-            | Self::Nonce(_)
-            | Self::Confirmation(_)
-            | Self::Commit(_) => true,
+            Self::FetchOutcome { .. } | Self::FetchDecision | Self::Nonce(_) | Self::Commit(_) => true,
             Self::Request(signed) => matches!(signed.content.body, Probe | Start { .. } | Release { .. }),
             _ => false,
         }
