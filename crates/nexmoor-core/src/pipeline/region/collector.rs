@@ -66,10 +66,6 @@ impl Collector {
         self.notified.0.insert(node);
     }
 
-    pub fn get_latest_summary(&self) -> Option<&Summary> {
-        self.request.as_ref()?.summary.as_deref()
-    }
-
     pub fn is_collecting(&self, runtime: &Runtime) -> bool {
         self.request.as_ref().is_some_and(|request| request.collection.round == runtime.get_next_round())
     }

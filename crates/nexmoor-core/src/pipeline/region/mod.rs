@@ -20,13 +20,11 @@ pub(super) use self::state::{RegionState, build_members, evaluate_cells, reduce_
 use super::Computations;
 use super::computation::Computation;
 use crate::crypto::Digest;
-use crate::replication::{Leader, Replica, Table, get_counted_values};
+use crate::replication::{Leader, Replica};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::Arrival;
-use crate::wire::{
-    Certificate, Handover, Membership, NodeSet, Record, RequestBody, Signed, Statement, Summary, TableRequest,
-};
-use crate::{Event, Instant, NodeId, Round, ZoneId};
+use crate::wire::{Certificate, Handover, NodeSet, Record, RequestBody, Signed, Statement, TableRequest};
+use crate::{Event, Instant, NodeId, ZoneId};
 
 pub(crate) struct RegionRole {
     region: ZoneId,
@@ -36,10 +34,8 @@ pub(crate) struct RegionRole {
     demand: Demand,
     /// By the digest of the basis.
     drivers: BTreeMap<Digest, Driver>,
-    /// The digests of the bases whose inputs have been reported.
+    /// The keys of `drivers` whose inputs have been reported.
     reported: BTreeSet<Digest>,
-    /// This device's latest read for the undecided round.
-    unreported_read: Option<(Summary, Arc<Table>)>,
     /// The hash of the latest redirected record and fetch of each device, and when it first came.
     redirections: BTreeMap<(NodeId, bool), (u64, Instant)>,
 }
@@ -60,7 +56,6 @@ impl RegionRole {
             demand: Demand::new(runtime, region),
             drivers: BTreeMap::new(),
             reported: BTreeSet::new(),
-            unreported_read: None,
             redirections: BTreeMap::new(),
         }
     }
@@ -320,66 +315,26 @@ impl RegionRole {
         runtime.vote_if_expected(header, statement)
     }
 
-    /// Reports the inputs that `round` took from `table`, in a read that began at Unix time `read_s`.
-    fn report_inputs(
-        &self,
-        runtime: &mut Runtime,
-        round: Round,
-        table: &Table,
-        membership: &Membership,
-        read_s: u64,
-    ) {
-        let mesh = &runtime.environment.mesh;
+    fn report_inputs(&self, runtime: &mut Runtime, computation: &Computation) {
+        let (mesh, header, Some(state)) =
+            (&runtime.environment.mesh, &computation.basis.header, computation.regions.get(&self.region))
+        else {
+            return;
+        };
         let nodes = mesh.get_zone_nodes(self.region);
-        let get_values = |node| get_counted_values(mesh, membership, read_s, node, table.get_entry(node));
         let inputs = nodes
             .iter()
-            .filter(|node| !membership.suspended.contains(**node))
-            .map(|node| (*node, get_values(*node).map(Vec::from)))
+            .filter(|node| !header.membership.suspended.contains(**node))
+            .map(|node| (*node, state.get_values(mesh, header, *node).map(Vec::from)))
             .collect();
-        let time = self.replica.find_read_time(table.compute_digest(nodes), round);
+        let time = self.replica.find_read_time(state.table.compute_digest(nodes), header.round);
         // After a restart, only the wall clock of the read is known.
-        let fallback_age =
-            runtime.environment.get_mesh_time().saturating_sub(crate::time::Duration::from_secs(read_s));
+        let fallback_age = runtime
+            .environment
+            .get_mesh_time()
+            .saturating_sub(crate::time::Duration::from_secs(header.inputs_fixed_s));
         let age = time.map_or(fallback_age, |time| runtime.environment.now - time);
-        runtime.environment.events.push_back(Event::InputsRead { round, age, inputs });
-    }
-
-    /// Reports this device's own read of a round that was decided without it. Other regions settle such a round's
-    /// first stage from the summary alone.
-    fn report_missed_round(&mut self, runtime: &mut Runtime, computations: &Computations) {
-        if let Some((summary, table)) =
-            self.unreported_read.take_if(|(summary, _)| summary.collection.round < runtime.get_next_round())
-        {
-            let round = summary.collection.round;
-            let decided = computations.0.iter().find(|computation| {
-                computation.decision.is_some() && computation.basis.header.round == round
-            });
-            match decided.and_then(|computation| Some((computation, computation.regions.get(&self.region)?)))
-            {
-                Some((computation, state)) => {
-                    if self.reported.insert(computation.digest) {
-                        self.report_inputs(
-                            runtime,
-                            round,
-                            &state.table,
-                            &computation.basis.header.membership,
-                            state.read_s,
-                        );
-                    }
-                }
-                None => self.report_inputs(runtime, round, &table, &summary.membership, summary.read_s),
-            }
-        }
-        if let Some(summary) = self.collector.get_latest_summary()
-            && summary.collection.round == runtime.get_next_round()
-            && self.unreported_read.as_ref().is_none_or(|(held, _)| held != summary)
-        {
-            self.unreported_read = self
-                .replica
-                .find_snapshot(runtime, summary.table.to_prefix())
-                .map(|table| (summary.clone(), table));
-        }
+        runtime.environment.events.push_back(Event::InputsRead { round: header.round, age, inputs });
     }
 
     /// Does the work that is due. Returns the nonce for the next round, if the region needs that round.
@@ -395,16 +350,14 @@ impl RegionRole {
             driver.advance_round(runtime, computation);
             // Other regions settle a decided round even if this one never releases it.
             if computation.decision.is_some()
-                && let Some(state) = computation.regions.get(&self.region)
+                && computation.regions.contains_key(&self.region)
                 && self.reported.insert(*digest)
             {
-                let header = &computation.basis.header;
-                self.report_inputs(runtime, header.round, &state.table, &header.membership, state.read_s);
+                self.report_inputs(runtime, computation);
             }
             true
         });
-        self.report_missed_round(runtime, computations);
-        self.reported.retain(|digest| computations.find_by_basis(*digest).is_some());
+        self.reported.retain(|digest| drivers.contains_key(digest));
         self.drivers = drivers;
         let configuration = runtime.get_configuration();
         let rank = runtime.find_rank(
