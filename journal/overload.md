@@ -32,3 +32,35 @@ Wrong guesses: sending records at the link's coalescing priority changed nothing
 
 `storm` at 1,000 devices recovers, but takes from 31 s to over a minute after the last fault, with about 1 MB at the busiest device. Hundreds of devices repeat their records while their
 region lacks a quorum, the first round after the outage misses some inputs and replaces the members that were absent, and the second then waits for the handover.
+
+## Floods from a corrupt device
+
+Without a limit, the flood tests took minutes of wall time. Each relay now gives each neighbor a budget for the kinds of item that an honest device seldom
+originates: 100 at once, and one more in 16 hop times. A neighbor that exceeds it counts as failed for half a period. The busiest honest device of 40, in kB
+for its worst cycle, against about 115 without a flood:
+
+| variant | item flood | start flood | huge rounds |
+| --- | --- | --- | --- |
+| every item costs 1 | 412 | 1,053 | 590 |
+| a start request that contradicts the last costs 25 | 499 | under 400 | under 400 |
+| the same with a budget of 64 and a cost of 16 | 462 | 531 | under 400 |
+| budget 100, and a commit costs 3 | 420 | under 400 | under 400 |
+
+The figures move by a quarter with any unrelated change, so the commit's cost of 6 is tuned, not derived. Charging confirmations was a mistake: other devices
+decide how many a device sends, and in search seed 6 competing leaders made a device exceed its budget that way. The budget does not cover votes, records,
+confirmations or forged trails, and it is off on the `unlimited` radio.
+
+## Seeds that were not tuned to
+
+`valley` at 4,000 devices took 25 to 28 s on the seeds used for tuning, and 23 to 55 s on seeds 101 to 103. Switching the flood budget off changed nothing, and
+neither larger parts nor another placement weight helped consistently. One `field` hour of 1,000 devices (seed 101 of another generator) was on time for six cycles,
+took 280 s in the seventh, and had no settling time in the other five. It is not diagnosed. Search seed 6 may be the small case: after three of 11 disks are damaged,
+up to eight devices lead each region at once, and their writes and repairs keep each other's timeouts firing.
+Doubling a request's timeout from its first repetition made that seed recover. It was one of seven backoff rules tried, and the only one that also passed the flood
+and misrouting tests, so it is tuned to those tests.
+
+## Reads that the history lacks
+
+A region reports its read when its leader sees the decision. Other regions settle the first stage from its summary alone, so a region that is cut off in between
+leaves a history that cannot be checked. Reporting the leader's own last summary for a missed round failed: another leader's read may be the decided one, and 15 of
+1,200 search seeds then showed a wrong value. The fix is to log every read with its digest, and to let the testbed keep those that a decision names.

@@ -22,7 +22,7 @@ const RARE_ITEM_BUDGET: (u32, u32) = (100, 16);
 /// restart or when its link reorders them.
 const CONTRADICTION_COST: u32 = 25;
 /// A commit has several times the bytes of any other rare item.
-const COMMIT_COST: u32 = 4;
+const COMMIT_COST: u32 = 6;
 
 #[derive(Default)]
 pub(crate) struct Neighbor {

@@ -124,7 +124,10 @@ impl Slot {
         let airtime =
             timing.add_contention(environment.mesh.get_manifest().radio.get_airtime(3 * byte_count));
         let base_timeout = timing.get_timeout(3 * route.get_height()) + airtime + *response_time;
-        let timeout = base_timeout * (1 << (self.timeout_count / 2).min(MAX_DOUBLING_COUNT));
+        // A repeated request can add a leader and all its traffic, so requests back off one timeout sooner.
+        let is_request = matches!(items.last(), Some(Item::Request(_)));
+        let doubling_count = if is_request { self.timeout_count.div_ceil(2) } else { self.timeout_count / 2 };
+        let timeout = base_timeout * (1 << doubling_count.min(MAX_DOUBLING_COUNT));
         self.first_timeout = (environment.now, environment.now + base_timeout);
         self.deadline = Some(environment.now + timeout + environment.generate_jitter(timeout / 4));
         self.route = Some(route);
