@@ -50,10 +50,7 @@ def build_sum_case(kind: str, size: int, method: str) -> Case:
 
 CASES = [
     Case("large", "valley 40000 direct", Scenario("valley", 40_000, 1), max_seed_count=1),
-    *(
-        Case("continual", name, scenario, max_seed_count=3)
-        for name, scenario in CONTINUAL_SCENARIOS.items()
-    ),
+    *(Case("continual", name, scenario, max_seed_count=3) for name, scenario in CONTINUAL_SCENARIOS.items()),
     *(
         Case("media", f"valley {size} {medium}", Scenario("valley", size, 2, medium=medium), max_seed_count=2)
         for size, medium in MEDIA
@@ -95,7 +92,9 @@ CASES = [
         Scenario("ideal", 256, 3, "direct", "grid", "unlimited", cycle_s=8, input_window_s=1),
         processes.measure_grid,
     ),
-    build_exclusive_case("agent", Scenario("valley", 4000, 1, cycle_s=120), processes.measure_agent_resources),
+    build_exclusive_case(
+        "agent", Scenario("valley", 4000, 1, cycle_s=120), processes.measure_agent_resources
+    ),
     build_exclusive_case("throughput", Scenario("ideal", 3, 1), processes.measure_throughput),
     build_exclusive_case(
         "wall", Scenario("valley", 4000, method="auto"), partial(measure_simulation, is_exclusive=True)

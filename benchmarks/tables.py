@@ -173,7 +173,15 @@ def render_on_time_shares(results: Results) -> str:
         ]
         for case, scenario in CONTINUAL_SCENARIOS.items()
     )
-    header = ["case", "deadline", "seeds x cycles", "on time", "acknowledged in 10 s", "median kB", "busiest kB"]
+    header = [
+        "case",
+        "deadline",
+        "seeds x cycles",
+        "on time",
+        "acknowledged in 10 s",
+        "median kB",
+        "busiest kB",
+    ]
     return format_table(header, rows)
 
 
