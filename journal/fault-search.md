@@ -163,3 +163,19 @@ mark set wins against a later lineage, which takes a wipe, an input before any n
 
 In a mesh of more than 128 devices, those that all lose their disks while cut off, and see a scheduled round 1 begin while the rest
 of the mesh is still in its own round 1, sign unmarked second records.
+
+## 8,076 new seeds on ea19019
+
+7,697 passed, and 30 did not finish in 30 s of wall time. No settled value differed from the central solver's, given the inputs that its round read.
+
+| failure | count | first seeds |
+| --- | --- | --- |
+| `History(Absence)` | 10 | 20045, 20841, 22148, 90124, 90258, 91064, 92353, 110120, 110187, 111333 |
+| `History(MissingRecord)` | 18 | 20828, 21569, 22322, 90379, 91082, 91165, 91353, 91969, 92525, 92772 |
+| `History(StaleInput)` | 8 | 20239, 20400, 20920, 21530, 22236, 91894, 92472, 110342 |
+| `LastCycle` | 24 | 20842, 22150, 22154, 22179, 22369, 90003, 91646, 92027, 92032, 92084 |
+| `Monitor` | 2 | 22111, 92480 |
+| `Recovery` | 287 | 20051, 20084, 20089, 20114, 20140, 20148, 20150, 20156, 20157, 20167 |
+
+Seeds 20239, 20400 and 20920 minimize to three of four disks lost at once, as 2232 does. `MissingRecord` matches [the gap in the history](overload.md#reads-that-the-history-lacks),
+but was not traced seed by seed. The other failures are not diagnosed, so each `StaleInput`, `Absence` and `Monitor` seed is a possible safety defect.

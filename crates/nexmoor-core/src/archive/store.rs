@@ -31,7 +31,7 @@ pub(crate) struct Archive {
 
 impl Archive {
     pub fn count_bytes(&self) -> usize {
-        self.parts.iter().map(|part| part.bytes.len()).sum()
+        self.parts.iter().map(|part| size_of::<Part>() + part.bytes.len()).sum()
     }
 
     /// Stores the parts of the binding rounds that have become complete.
