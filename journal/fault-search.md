@@ -177,5 +177,6 @@ of the mesh is still in its own round 1, sign unmarked second records.
 | `Monitor` | 2 | 22111, 92480 |
 | `Recovery` | 287 | 20051, 20084, 20089, 20114, 20140, 20148, 20150, 20156, 20157, 20167 |
 
-Seeds 20239, 20400 and 20920 minimize to three of four disks lost at once, as 2232 does. `MissingRecord` matches [the gap in the history](overload.md#reads-that-the-history-lacks),
+Seeds 20239, 20400, 20920, 21530, 22111, 22236 and 91894 minimize to three of four disks lost at once, as 2232 does.
+Seed 92472 needs only three of seven clocks set back by 1,000,000 s, which is within the assumptions. `MissingRecord` matches [the gap in the history](overload.md#reads-that-the-history-lacks),
 but was not traced seed by seed. The other failures are not diagnosed, so each `StaleInput`, `Absence` and `Monitor` seed is a possible safety defect.
