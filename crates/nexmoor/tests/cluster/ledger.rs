@@ -1,7 +1,11 @@
 //! `nexmoor record`, `export` and `verify` on real agents. The ledger's crate tests faults in the simulator.
 
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
 use nexmoor::testbed::generate::write_scenario;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::{
     Background, assert_error, build_scenario, get_json, run_command, send_request, wait_until,
@@ -34,4 +38,39 @@ fn a_recorded_cycle_holds_the_binding_answer_of_another_device_and_verifies() {
     let output = run_command(&["--json", "verify", ledger, "--manifest", &manifest]);
     assert!(output.status.success(), "{output:?}");
     assert!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["valid_cycle_count"].as_u64() > Some(0));
+}
+
+/// Returns the columns of a CSV text without quoted fields.
+fn parse_columns(text: &str) -> BTreeMap<&str, Vec<&str>> {
+    let rows = Vec::from_iter(text.lines().map(|line| Vec::from_iter(line.split(','))));
+    let list_fields = |index: usize| rows[1..].iter().map(|row| row[index]).collect();
+    rows[0].iter().enumerate().map(|(index, name)| (*name, list_fields(index))).collect()
+}
+
+#[test]
+fn the_ledgers_of_commit_7fad743_verify_and_export_the_same_figures() {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/7fad743");
+    for (subdirectory, manifest, cycle_count, groupings) in [
+        (".", "plan/manifest.bin", 10, &["device", "farm", "cycle"][..]),
+        ("jacobi", "manifest.bin", 6, &["device"]),
+    ] {
+        let (stored, directory) = (fixture.join(subdirectory), tempfile::tempdir().unwrap());
+        let ledger = &format!("{}/ledger.sqlite", directory.path().display());
+        fs::copy(stored.join("ledger.sqlite"), ledger).unwrap();
+        let output =
+            run_command(&["--json", "verify", ledger, "--manifest", stored.join(manifest).to_str().unwrap()]);
+        assert!(output.status.success(), "{output:?}");
+        assert_eq!(
+            serde_json::from_slice::<Value>(&output.stdout).unwrap()["valid_cycle_count"],
+            json!(cycle_count)
+        );
+        for grouping in groupings {
+            let text = String::from_utf8(run_command(&["export", ledger, "--by", grouping]).stdout).unwrap();
+            let expected_text = fs::read_to_string(stored.join(format!("export_by_{grouping}.csv"))).unwrap();
+            let columns = parse_columns(&text);
+            for (name, expected) in parse_columns(&expected_text) {
+                assert_eq!(columns[name], expected, "{name} by {grouping}");
+            }
+        }
+    }
 }
