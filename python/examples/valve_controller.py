@@ -7,6 +7,7 @@ Usage: python valve_controller.py MOISTURE_FILE [--agent HOST:PORT] [--outage-m3
 """
 
 import argparse
+import contextlib
 import logging
 import math
 import signal
@@ -110,24 +111,35 @@ def wait_for_schedule(agent: nexmoor.Agent) -> nexmoor.Schedule:
             time.sleep(RETRY_INTERVAL_S)
 
 
+def wait_for_cycle(agent: nexmoor.Agent, schedule: nexmoor.Schedule, after_s: float) -> nexmoor.Schedule:
+    """Waits for a cycle that starts after `after_s`, and returns the schedule, which a fleet change may extend."""
+    while True:
+        with contextlib.suppress(nexmoor.NexmoorError):
+            schedule = agent.get_schedule()
+        now_s = time.time()
+        if schedule.get_cycle(now_s) > schedule.get_cycle(after_s):
+            return schedule
+        time.sleep(min(max(schedule.get_cycle_end(after_s) - now_s, 0.0), RETRY_INTERVAL_S))
+
+
 def run_controller(agent: nexmoor.Agent, device: Device, outage: OutageSchedule) -> None:
     try:
         device.close_valve()
-        schedule = wait_for_schedule(agent)
         # Starting at the next cycle keeps a restarted controller from delivering twice in one.
-        cycle, outage_s = schedule.get_cycle(time.time()) + 1, 0.0
+        schedule, handled_s, outage_s = wait_for_schedule(agent), time.time(), 0.0
         while True:
-            while (remaining_s := schedule.get_cycle_start(cycle) - time.time()) > 0:
-                time.sleep(min(remaining_s, RETRY_INTERVAL_S))
+            schedule = wait_for_cycle(agent, schedule, handled_s)
+            handled_s = time.time()
+            cycle = schedule.get_cycle(handled_s)
+            start_s, end_s = schedule.get_cycle_start(cycle), schedule.get_cycle_start(cycle + 1)
             volume_m3 = request_allocation(agent, device, schedule, cycle)
-            outage_s = outage_s + schedule.period_s if volume_m3 is None else 0.0
+            outage_s = outage_s + end_s - start_s if volume_m3 is None else 0.0
             if volume_m3 is None and outage_s >= outage.after_s:
                 volume_m3 = outage.volume_m3
             if volume_m3:
                 device.deliver_water(volume_m3)
             else:
                 device.close_valve()
-            cycle = max(cycle + 1, schedule.get_cycle(time.time()))
     finally:
         device.close_valve()
 

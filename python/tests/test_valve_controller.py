@@ -7,6 +7,9 @@ from types import SimpleNamespace
 
 import pytest
 import valve_controller
+from conftest import FAST_SETTINGS
+
+from nexmoor.binary import run_command
 
 FIRST, LAST = (0, 0), (1, 2)
 
@@ -91,3 +94,21 @@ def test_the_script_delivers_in_an_outage_only_if_asked_to(mesh, tmp_path):
         assert (next(default), next(scheduled)) == ("close", "deliver 0.500 m3")
         mesh.kill_agent(FIRST)
         assert (next(default), next(scheduled)) == ("close", "deliver 0.500 m3")
+
+
+def test_a_change_of_period_keeps_the_cycle_numbers_and_the_deliveries(mesh, tmp_path):
+    agent, plan = mesh.agents[FIRST], mesh.operator_key_path.parent
+    with run_script(agent, tmp_path, "--outage-m3=0.5", "--outage-after-s=0") as commands:
+        assert "deliver 2.000 m3" in commands
+        settings = FAST_SETTINGS | {"period": "6s", "input_window": "1s"}
+        options = [f"--set={key}={value}" for key, value in settings.items()]
+        run_command("plan", plan.parent / "input", f"--out={plan}", "--schedule-delay=20s", *options)
+        agent.update_manifest(plan / "manifest.bin")
+        while len((schedule := agent.get_schedule()).segments) < 2:
+            next(commands)
+        cycle = schedule.segments[1].first_cycle - 1
+        for expected_cycle in range(cycle, cycle + 3):
+            answer = agent.wait_for_binding_answer("allocation", min_cycle=expected_cycle)
+            assert answer.binding_cycle == expected_cycle == schedule.get_cycle(time.time())
+        assert schedule.get_cycle_end(time.time()) == schedule.segments[1].start_unix_s + 12
+        assert set(commands) == {"deliver 2.000 m3"}

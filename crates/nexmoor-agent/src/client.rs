@@ -19,9 +19,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::types::{
-    AnswerList, AnswerReport, ArchiveReport, BindingWaitOptions, DeliveryReport, ErrorReport, ManifestReport,
-    MeshReport, ParameterRequest, PartReport, PublicationReport, ReadOptions, StatusReport,
-    SubmissionOptions, SubmissionReport, SuspensionRequest, TagList, WaitOptions, WorkflowReport,
+    AnswerList, AnswerReport, ArchiveReport, BindingWaitOptions, DeliveryReport, ErrorReport,
+    ManifestOptions, ManifestReport, MeshReport, ParameterRequest, PartReport, PublicationReport,
+    ReadOptions, StatusReport, SubmissionOptions, SubmissionReport, SuspensionRequest, TagList, WaitOptions,
+    WorkflowReport,
 };
 
 /// Longer than the agent's write timeout, so that the agent's own error arrives first.
@@ -151,7 +152,18 @@ impl Client {
 
     /// Hands the content of a `manifest.bin` file to the agent, which stores it and spreads it to the mesh.
     pub async fn update_manifest(&self, signed_manifest: Vec<u8>) -> Result<ManifestReport, ClientError> {
-        self.send_request(Method::PUT, "/v1/manifest", "application/octet-stream", signed_manifest).await
+        self.submit_manifest(signed_manifest, ManifestOptions::default()).await
+    }
+
+    /// Like [`Self::update_manifest`], with `options`.
+    pub async fn submit_manifest(
+        &self,
+        signed_manifest: Vec<u8>,
+        options: ManifestOptions,
+    ) -> Result<ManifestReport, ClientError> {
+        // An earlier release refuses the parameter, so the default is left out.
+        let path = if options.renumber { "/v1/manifest?renumber=true" } else { "/v1/manifest" };
+        self.send_request(Method::PUT, path, "application/octet-stream", signed_manifest).await
     }
 
     /// Returns which cycles can be fetched through the agent.

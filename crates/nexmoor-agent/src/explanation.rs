@@ -78,6 +78,10 @@ pub fn explain_reason(reason: Reason) -> Explanation {
             "The stage's processor returned an error or a non-finite value.",
             "Read the answer's detail, and correct the stage's settings or the processor.",
         ),
+        Reason::OutOfRange => (
+            "The head at this well is outside the range in which the aquifer model is valid. The well may run dry.",
+            "Lower the quota or the cap of its group, or import the model again with the actual pumping.",
+        ),
     };
     Explanation { cause, remedy }
 }

@@ -20,7 +20,7 @@ use tracing::{error, info};
 
 use crate::driver::Driver;
 use crate::server::bind_links;
-use crate::types::UpdateReport;
+use crate::types::{ManifestOptions, UpdateReport};
 use crate::verifier::SIGNATURE_CACHE_ENTRY_COUNT;
 use crate::{
     AgentOptions, CachingVerifier, DeviceDirectory, DeviceIdentity, FileError, ServerError, generate_secret,
@@ -54,6 +54,25 @@ pub(crate) enum StoreError {
     Write(#[from] io::Error),
     #[error("another manifest is being stored; try again")]
     Busy,
+    #[error(
+        "the manifest's schedule starts before the mesh can switch to it, so cycle numbers would repeat or skip; run \
+         `nexmoor plan` again with --running-version {0} and a sufficient --schedule-delay. If the rest of the mesh \
+         already runs this manifest, pass --renumber instead"
+    )]
+    LateSchedule(u32),
+}
+
+/// A running mesh, and the Unix time at which a client submitted its next manifest.
+struct ScheduleCheck(Arc<Mesh>, Duration);
+
+impl ScheduleCheck {
+    /// Refuses `mesh` unless it has the running mesh's cycles until the switch, which takes about two round timeouts.
+    fn check_mesh(self, mesh: &Mesh) -> Result<(), StoreError> {
+        let Self(running, unix_time) = self;
+        let times = [unix_time, unix_time + running.get_round_timeout() * 2];
+        let is_same = times.iter().all(|time| running.get_policy().has_same_cycle(mesh.get_policy(), *time));
+        is_same.then_some(()).ok_or(StoreError::LateSchedule(running.get_manifest().version))
+    }
 }
 
 type Reply = oneshot::Sender<Result<(), StoreError>>;
@@ -163,10 +182,17 @@ impl Fleet {
     }
 
     /// Builds and writes `signed` on another thread, after `delay`.
-    fn start_write(&mut self, signed: Arc<SignedManifest>, reply: Option<Reply>, delay: Duration) {
+    fn start_write(
+        &mut self,
+        signed: Arc<SignedManifest>,
+        reply: Option<Reply>,
+        check: Option<ScheduleCheck>,
+        delay: Duration,
+    ) {
         let (registry, directory, input) = (self.registry.clone(), self.directory.clone(), signed.clone());
         let store_manifest = move || {
             let manifest = RunnableManifest::build(input, &registry)?;
+            check.map(|check| check.check_mesh(&manifest.mesh)).transpose()?;
             write_manifest(&directory, &manifest.signed)?;
             Ok(manifest)
         };
@@ -188,11 +214,18 @@ impl Fleet {
 
 impl Driver {
     /// Stores a client's manifest, and returns a receiver for the outcome.
-    pub fn submit_manifest(&mut self, signed: SignedManifest) -> oneshot::Receiver<Result<(), StoreError>> {
+    pub fn submit_manifest(
+        &mut self,
+        signed: SignedManifest,
+        options: ManifestOptions,
+    ) -> oneshot::Receiver<Result<(), StoreError>> {
         let (reply, receiver) = oneshot::channel();
         match self.agent.check_manifest(signed.get_header()) {
             Ok(true) if self.fleet.writes.is_empty() => {
-                self.fleet.start_write(Arc::new(signed), Some(reply), Duration::ZERO);
+                let unix_time = self.agent.get_mesh_time(self.get_now());
+                let check =
+                    (!options.renumber).then(|| ScheduleCheck(self.agent.get_mesh().clone(), unix_time));
+                self.fleet.start_write(Arc::new(signed), Some(reply), check, Duration::ZERO);
             }
             Ok(true) => drop(reply.send(Err(StoreError::Busy))),
             result => drop(reply.send(result.map(drop).map_err(Into::into))),
@@ -204,7 +237,7 @@ impl Driver {
         if self.fleet.writes.is_empty()
             && let Some(signed) = self.agent.poll_manifest()
         {
-            self.fleet.start_write(signed, None, Duration::ZERO);
+            self.fleet.start_write(signed, None, None, Duration::ZERO);
         }
     }
 
@@ -228,7 +261,7 @@ impl Driver {
                 if matches!(cause, StoreError::Write(_))
                     && self.agent.check_manifest(signed.get_header()).is_ok()
                 {
-                    self.fleet.start_write(signed, None, RETRY_INTERVAL);
+                    self.fleet.start_write(signed, None, None, RETRY_INTERVAL);
                 }
             }
         }

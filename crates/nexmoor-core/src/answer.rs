@@ -55,6 +55,8 @@ pub enum Reason {
     NotConverged,
     /// The processor returned an error or a non-finite value.
     ProcessorError,
+    /// The value at this device is outside the range in which the stage's model is valid.
+    OutOfRange,
 }
 
 /// One stage's answer at one device.
@@ -64,7 +66,7 @@ pub struct Answer {
     pub stage_index: usize,
     /// The round that the answer belongs to.
     pub round: Round,
-    /// The cycle whose binding round this is, counted in periods since the Unix epoch.
+    /// The cycle whose binding round this is.
     pub binding_cycle: Option<u64>,
     /// The Unix time at which the round began to fix its inputs, rounded down to seconds.
     pub inputs_fixed_at: Option<Duration>,

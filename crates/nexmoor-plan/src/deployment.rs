@@ -17,7 +17,8 @@ use crate::files::{
 use crate::graph::Graph;
 use crate::workflow::{DerivedFile, FileReference, SystemReader, parse_document};
 use crate::{
-    IRRIGATION_WORKFLOW, LayoutSettings, NewEpoch, PlanError, RADIO_PROFILES, RadioSettings, WorkflowLines,
+    IRRIGATION_WORKFLOW, LayoutSettings, NewEpoch, PlanError, RADIO_PROFILES, RadioSettings, ScheduleChange,
+    WorkflowLines,
 };
 
 /// The largest mesh that is planned.
@@ -64,6 +65,8 @@ pub struct Deployment {
     pub workflow_lines: WorkflowLines,
     /// Set if the plan starts a new epoch of an existing mesh.
     pub new_epoch: Option<NewEpoch>,
+    /// It applies if the plan changes the schedule of an existing mesh.
+    pub schedule_change: ScheduleChange,
 }
 
 impl Deployment {
@@ -80,6 +83,7 @@ impl Deployment {
             layout,
             workflow_lines,
             new_epoch,
+            schedule_change: ScheduleChange::default(),
         }
     }
 
@@ -162,6 +166,7 @@ impl Deployment {
             layout: document.layout,
             workflow_lines: document.lines,
             new_epoch: None,
+            schedule_change: ScheduleChange::default(),
         };
         Ok((deployment, derived_file))
     }

@@ -31,9 +31,8 @@ pub(crate) fn build_lineage(
     let (epoch, lost): (_, NodeSet) = match new_epoch {
         None => (previous.lineage.epoch, previous.lineage.lost.iter().filter_map(convert_node).collect()),
         Some(NewEpoch { unix_time, lost }) => {
-            let policy = &previous.workflow.policy;
-            let start_time =
-                policy.get_window_end(policy.locate_cycle(*unix_time).0 + 1) - policy.input_window;
+            let policy = &manifest.workflow.policy;
+            let start_time = policy.get_cycle_start(policy.locate_cycle(*unix_time).0 + 1);
             let lost = lost.iter().map(|name| find_lost_device(manifest, name)).collect::<Result<_, _>>()?;
             (Some(Epoch { first_version: manifest.version, start_time }), lost)
         }

@@ -12,7 +12,7 @@ use crate::deployment::check_device_count;
 use crate::keys::{DeviceKeyPairs, KeyRole, Keys, get_public_key};
 use crate::layout::build_zones;
 use crate::lineage::{build_lineage, check_committees};
-use crate::{Deployment, DeviceSpec, KeySource, PlanError};
+use crate::{Deployment, DeviceSpec, GroupNames, KeySource, PlanError};
 
 /// The sizes of a manifest's chunks. `journal/fleet-changes.md` compares others.
 const MIN_CHUNK_BYTES: usize = 256;
@@ -61,6 +61,8 @@ pub fn build_plan(
     let keys = key_source.issue_keys(&deployment.devices)?;
     let mut manifest = build_manifest(deployment, &keys);
     if let KeySource::Previous { manifest: previous, .. } = key_source {
+        manifest = index_manifest(manifest)?.into_manifest();
+        deployment.schedule_change.continue_schedule(previous, &mut manifest);
         manifest.lineage = build_lineage(previous, &manifest, deployment.new_epoch.as_ref())?;
     }
     // Indexing a manifest with one zone validates the links and the policy, on which the layout relies.
@@ -114,9 +116,10 @@ fn check_devices(devices: &[DeviceSpec]) -> Result<(), PlanError> {
 }
 
 fn build_manifest(deployment: &Deployment, keys: &Keys) -> Manifest {
+    let mut group_names = GroupNames::default();
     let build_device = |(device, keys): (&DeviceSpec, &DeviceKeyPairs)| Device {
         name: device.name.as_str().into(),
-        group: device.group.as_str().into(),
+        group: group_names.unify_name(&device.group).into(),
         position: device.position,
         address: device.address.as_deref().map(Into::into),
         signing_key: keys.signing_key,
@@ -126,6 +129,8 @@ fn build_manifest(deployment: &Deployment, keys: &Keys) -> Manifest {
             .collect(),
     };
     let members = (0..deployment.devices.len() as u32).map(NodeId).collect();
+    let mut workflow = deployment.workflow.clone();
+    workflow.policy.segments.clear();
     Manifest {
         version: keys.version,
         operator_key: get_public_key(&keys.operator_key),
@@ -135,6 +140,6 @@ fn build_manifest(deployment: &Deployment, keys: &Keys) -> Manifest {
         devices: deployment.devices.iter().zip(&keys.devices).map(build_device).collect(),
         links: deployment.links.clone(),
         zones: vec![Zone { children: Vec::new(), members, site: vec![NodeId(0)] }],
-        workflow: deployment.workflow.clone(),
+        workflow,
     }
 }

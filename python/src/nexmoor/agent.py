@@ -6,7 +6,7 @@ from pathlib import Path
 from urllib.parse import quote, urlencode
 
 from .binary import run_command
-from .documents import Answer, Delivery, DeviceName, Receipt, Schedule, Status, Version, select_fields
+from .documents import Answer, Delivery, DeviceName, Receipt, Schedule, Status, Version
 from .errors import RefusedError
 from .transport import Transport, encode_value
 from .values import InputValues, flatten_input
@@ -145,7 +145,7 @@ class Agent:
 
     def get_schedule(self) -> Schedule:
         """Returns the workflow's schedule."""
-        return Schedule(**select_fields(Schedule, self._transport.request_json("GET", "/v1/workflow")))
+        return Schedule.from_json(self._transport.request_json("GET", "/v1/workflow"))
 
 
 def format_path(*segments: str | int) -> str:

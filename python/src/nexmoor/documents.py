@@ -124,25 +124,55 @@ class Status:
         return cls(**select_fields(cls, document | converted))
 
 
+class ScheduleSegment(NamedTuple):
+    """Cycles of one length. The last of them lasts until the next segment starts."""
+
+    first_cycle: int
+    start_unix_s: float
+    period_s: float
+    input_window_s: float
+
+
 @dataclass(frozen=True)
 class Schedule:
-    """Cycles start when Unix time is `schedule_offset_s` modulo `period_s`."""
+    """The cycles' numbers and times. A fleet change may add a segment, so read it again in every cycle."""
 
     period_s: float
     schedule_offset_s: float
     input_window_s: float
+    segments: tuple[ScheduleSegment, ...] = ()
+    """One for each period that the mesh has had. The last, which the other fields describe, may be in the future."""
+
+    @classmethod
+    def from_json(cls, document: dict[str, Any]) -> Self:
+        segments = tuple(
+            ScheduleSegment(*(entry[name] for name in ScheduleSegment._fields))
+            for entry in document.get("segments", ())
+        )
+        return cls(**select_fields(cls, document | {"segments": segments}))
+
+    def _list_segments(self) -> tuple[ScheduleSegment, ...]:
+        offset_s = self.schedule_offset_s % self.period_s
+        return self.segments or (ScheduleSegment(0, offset_s, self.period_s, self.input_window_s),)
 
     def get_cycle(self, unix_time_s: float) -> int:
         """Returns the number of the cycle that holds `unix_time_s`, as in `Answer.binding_cycle`."""
-        return int((unix_time_s - self.get_cycle_start(0)) // self.period_s)
+        segment, *later = self._list_segments()
+        while later and later[0].start_unix_s <= unix_time_s:
+            segment = later.pop(0)
+        cycle = segment.first_cycle + int((unix_time_s - segment.start_unix_s) // segment.period_s)
+        return min(cycle, later[0].first_cycle - 1) if later else cycle
 
     def get_cycle_start(self, cycle: int) -> float:
         """Returns the Unix time at which `cycle` starts."""
-        return cycle * self.period_s + self.schedule_offset_s % self.period_s
+        segment, *later = self._list_segments()
+        while later and later[0].first_cycle <= cycle:
+            segment = later.pop(0)
+        return segment.start_unix_s + (cycle - segment.first_cycle) * segment.period_s
 
     def get_cycle_end(self, unix_time_s: float) -> float:
         """Returns the Unix time at which the cycle that holds `unix_time_s` ends."""
-        return unix_time_s + self.period_s - (unix_time_s - self.schedule_offset_s) % self.period_s
+        return self.get_cycle_start(self.get_cycle(unix_time_s) + 1)
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::{Request, State};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, Request, State};
 use axum::http::{StatusCode, header};
 use http_body_util::BodyExt;
 use nexmoor_core::crypto::PublicKey;
@@ -15,7 +16,7 @@ use utoipa_axum::routes;
 use super::{ApiError, Routes};
 use crate::fleet::StoreError;
 use crate::handle::{AgentHandle, Stopping};
-use crate::types::{ErrorReport, ManifestReport};
+use crate::types::{ErrorReport, ManifestOptions, ManifestReport};
 
 /// Covers the upload and the write.
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -28,22 +29,26 @@ pub(super) fn build_routes() -> Routes {
 }
 
 /// Submit a newer signed manifest of at most 32 MiB, which spreads to the whole mesh.
-#[utoipa::path(put, path = "/v1/manifest",
+#[utoipa::path(put, path = "/v1/manifest", params(ManifestOptions),
     request_body(content = String, content_type = "application/octet-stream", description = "The file manifest.bin"),
     responses(
         (status = 200, description = "Durable at this device", body = ManifestReport),
-        (status = "4XX", description = "Invalid, too large, not the operator's, or not the newest", body = ErrorReport),
+        (status = "4XX", description = "Invalid, too large, not the operator's, not the newest, or too late for its schedule", body = ErrorReport),
         (status = "5XX", description = "Not confirmed as durable", body = ErrorReport),
     ),
 )]
 async fn update_manifest(
     State(handle): State<AgentHandle>,
+    options: Result<Query<ManifestOptions>, QueryRejection>,
     request: Request,
 ) -> Result<Json<ManifestReport>, ApiError> {
-    tokio::time::timeout(UPDATE_TIMEOUT, store_manifest(&handle, request)).await.unwrap_or_else(|_| {
-        let message = format!("the upload and the write took over {UPDATE_TIMEOUT:?}; repeat the request");
-        Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "write_timeout", message))
-    })
+    tokio::time::timeout(UPDATE_TIMEOUT, store_manifest(&handle, options?.0, request)).await.unwrap_or_else(
+        |_| {
+            let message =
+                format!("the upload and the write took over {UPDATE_TIMEOUT:?}; repeat the request");
+            Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "write_timeout", message))
+        },
+    )
 }
 
 /// Buffers `body` if `trusted_key` vouches for its header. Otherwise it discards the rest as it arrives, because
@@ -68,7 +73,11 @@ async fn read_body(mut body: Body, trusted_key: &PublicKey) -> Result<Vec<u8>, M
     header.transpose().map(|_| bytes)
 }
 
-async fn store_manifest(handle: &AgentHandle, request: Request) -> Result<Json<ManifestReport>, ApiError> {
+async fn store_manifest(
+    handle: &AgentHandle,
+    options: ManifestOptions,
+    request: Request,
+) -> Result<Json<ManifestReport>, ApiError> {
     let length = request.headers().get(header::CONTENT_LENGTH);
     if length.and_then(|value| value.to_str().ok()?.parse::<u64>().ok()) > Some(MAX_MANIFEST_BYTES as u64) {
         return Err(ManifestError::TooLarge.into());
@@ -77,7 +86,11 @@ async fn store_manifest(handle: &AgentHandle, request: Request) -> Result<Json<M
     let recovery_key = handle.call_driver(|driver| driver.fleet.get_recovery_key()).await?;
     let signed = SignedManifest::decode(read_body(request.into_body(), &recovery_key).await?, &recovery_key)?;
     let version = signed.get_header().version;
-    handle.call_driver(|driver| driver.submit_manifest(signed)).await?.await.map_err(|_| Stopping)??;
+    handle
+        .call_driver(move |driver| driver.submit_manifest(signed, options))
+        .await?
+        .await
+        .map_err(|_| Stopping)??;
     let update = handle.call_driver(|driver| driver.report_update()).await?;
     Ok(Json(ManifestReport { version, activation_in_s: update.and_then(|update| update.activation_in_s) }))
 }
@@ -97,6 +110,7 @@ impl From<StoreError> for ApiError {
     fn from(error: StoreError) -> Self {
         let (status, code) = match error {
             StoreError::Refused(_) => (StatusCode::CONFLICT, "stale_version"),
+            StoreError::LateSchedule(_) => (StatusCode::CONFLICT, "late_schedule"),
             StoreError::Invalid(_) => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_manifest"),
             StoreError::Write(_) => (StatusCode::INSUFFICIENT_STORAGE, "write_failed"),
             StoreError::Busy => (StatusCode::SERVICE_UNAVAILABLE, "busy"),

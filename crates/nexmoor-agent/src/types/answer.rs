@@ -73,7 +73,7 @@ pub struct AnswerReport {
     pub error_bound: Option<f64>,
     /// The round that the answer belongs to.
     pub round: u64,
-    /// The cycle whose binding round this is, in periods since the Unix epoch, or null for any other round.
+    /// The cycle whose binding round this is, or null for any other round.
     pub binding_cycle: Option<u64>,
     /// The Unix time at which the round began to fix its inputs, rounded down.
     pub inputs_fixed_unix_s: Option<u64>,

@@ -1,7 +1,7 @@
 //! The public parts of the manifest.
 
 use nexmoor_core::Mesh;
-use nexmoor_core::manifest::{WeakNodePolicy, Workflow};
+use nexmoor_core::manifest::{ScheduleSegment, WeakNodePolicy, Workflow};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -59,6 +59,9 @@ pub struct WorkflowReport {
     pub schedule_offset_s: f64,
     /// The scheduled round starts this long into each cycle.
     pub input_window_s: f64,
+    /// The cycle numbers: one segment for each `period_s` that the mesh has had, in order. The last may be in the future.
+    #[serde(default)]
+    pub segments: Vec<SegmentReport>,
     /// The time after which a missing device is suspended, or null for never.
     pub absence_timeout_s: Option<f64>,
     /// The age after which an input no longer counts, or null for no limit.
@@ -66,6 +69,31 @@ pub struct WorkflowReport {
     /// How weak devices label their answers.
     #[schema(value_type = String)]
     pub weak_nodes: WeakNodePolicy,
+}
+
+/// Cycles of one length. The last of them lasts until the next segment starts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SegmentReport {
+    /// The number of the first cycle.
+    pub first_cycle: u64,
+    /// The Unix time at which that cycle starts.
+    pub start_unix_s: f64,
+    /// The cycle length.
+    pub period_s: f64,
+    /// The scheduled round starts this long into each cycle.
+    pub input_window_s: f64,
+}
+
+impl SegmentReport {
+    /// Describes `segment`.
+    pub fn from_segment(segment: &ScheduleSegment) -> Self {
+        Self {
+            first_cycle: segment.first_cycle,
+            start_unix_s: segment.start_time.as_secs_f64(),
+            period_s: segment.period.as_secs_f64(),
+            input_window_s: segment.input_window.as_secs_f64(),
+        }
+    }
 }
 
 /// An input field or a parameter.
@@ -141,6 +169,7 @@ impl WorkflowReport {
             period_s: policy.period.as_secs_f64(),
             schedule_offset_s: policy.schedule_offset.as_secs_f64(),
             input_window_s: policy.input_window.as_secs_f64(),
+            segments: policy.list_segments().iter().map(SegmentReport::from_segment).collect(),
             absence_timeout_s: policy.absence_timeout.map(|timeout| timeout.as_secs_f64()),
             max_input_age_s: policy.max_input_age.map(|age| age.as_secs_f64()),
             weak_nodes: policy.weak_nodes,

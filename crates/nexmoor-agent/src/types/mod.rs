@@ -16,7 +16,9 @@ use utoipa::ToSchema;
 pub use self::answer::{AnswerList, AnswerReport, AnswerValue, BindingWaitOptions, WaitOptions};
 pub use self::archive::{ArchiveReport, PartReport};
 pub use self::device_name::DeviceName;
-pub use self::mesh::{DeviceReport, FieldReport, LinkReport, MeshReport, StageReport, WorkflowReport};
+pub use self::mesh::{
+    DeviceReport, FieldReport, LinkReport, MeshReport, SegmentReport, StageReport, WorkflowReport,
+};
 pub(crate) use self::pubsub::parse_json_text;
 pub use self::pubsub::{
     DeliveryReport, PublicationReport, ReadOptions, SubscriptionReport, TagList, TagReport, ValueEncoding,
@@ -29,7 +31,7 @@ pub use self::status::{
 pub use self::submission::{
     ParameterRequest, SubmissionOptions, SubmissionReceipt, SubmissionReport, SuspensionRequest,
 };
-pub use self::update::{ManifestReport, UpdateReport};
+pub use self::update::{ManifestOptions, ManifestReport, UpdateReport};
 
 /// The body of every 4xx and 5xx response.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

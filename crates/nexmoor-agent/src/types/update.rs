@@ -1,7 +1,7 @@
 //! The progress of a fleet change.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 /// A newer manifest that the device does not run yet.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -25,4 +25,13 @@ pub struct ManifestReport {
     pub version: u32,
     /// The seconds until the device switches, or null if it already runs this version.
     pub activation_in_s: Option<f64>,
+}
+
+/// How to treat a submitted manifest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ManifestOptions {
+    /// Accepts a manifest that numbers the current cycle differently, as at a device that missed a change of period.
+    pub renumber: bool,
 }

@@ -50,7 +50,7 @@ impl ManifestSummary {
             hash_part(inputs),
             hash_part(parameters),
             hash_part(stages),
-            hash_part(policy),
+            hash_part(&(policy, &policy.segments)),
         ])
     }
 

@@ -132,6 +132,7 @@ impl From<PolicyV1> for Policy {
             assume_no_corrupt_devices: policy.assume_no_corrupt_devices,
             tolerance: policy.tolerance,
             deadline: policy.deadline,
+            segments: Vec::new(),
         }
     }
 }

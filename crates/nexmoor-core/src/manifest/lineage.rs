@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::Manifest;
+use super::{Manifest, Policy};
 use crate::time::Duration;
 use crate::wire::{NodeSet, UsedCycles};
 use crate::{NodeId, Round};
@@ -47,6 +47,22 @@ impl Manifest {
     pub(super) fn compute_base_round(&self) -> Round {
         let offset = if self.lineage.is_format_1 { ROUNDS_PER_MANIFEST / 2 } else { 0 };
         Round(u64::from(self.version - 1) * ROUNDS_PER_MANIFEST + offset)
+    }
+
+    /// Returns the cycles that get no binding round because the manifest of `version`, with that `period` and
+    /// `schedule_offset`, used `cycles`: those that overlap one in time, and those that would repeat its number.
+    pub(crate) fn convert_cycles(
+        &self,
+        cycles: &UsedCycles,
+        version: u32,
+        (period, schedule_offset): (Duration, Duration),
+    ) -> UsedCycles {
+        let policy = &self.workflow.policy;
+        let convert = |earlier: &Policy| UsedCycles::from_intervals(policy, cycles.list_intervals(earlier));
+        match policy.to_earlier_schedule(version) {
+            Some(earlier) => convert(&earlier).merge_cycles(cycles),
+            None => convert(&Policy { period, schedule_offset, ..Policy::default() }),
+        }
     }
 
     /// Returns the cycles that begin before the epoch.

@@ -4,11 +4,13 @@ mod configuration;
 mod delegation;
 mod extent;
 mod format_v1;
+mod format_v3;
 mod lineage;
 mod mesh;
 mod paths;
 mod placement;
 mod radio;
+mod schedule;
 mod signed;
 mod workflow;
 
@@ -26,6 +28,7 @@ pub use self::lineage::{Epoch, Lineage};
 pub use self::mesh::{Mesh, Neighbor};
 pub use self::paths::PathSearch;
 pub use self::radio::{Medium, Radio};
+pub use self::schedule::ScheduleSegment;
 pub use self::signed::{MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES, ManifestHeader, SignedManifest};
 pub(crate) use self::signed::{compute_chunk_digest, list_children};
 pub use self::workflow::{
@@ -35,7 +38,7 @@ use crate::crypto::PublicKey;
 use crate::{NodeId, ZoneId};
 
 /// The format in which manifests are written. Every earlier format is still read.
-pub const MANIFEST_FORMAT_VERSION: u8 = 2;
+pub const MANIFEST_FORMAT_VERSION: u8 = 3;
 /// The largest number of radio neighbors of one device.
 pub const MAX_NEIGHBOR_COUNT: usize = 16;
 /// The largest length of [`Zone::site`], and the largest [`Policy::witness_count`].
@@ -69,7 +72,7 @@ pub struct Manifest {
 pub struct Device {
     /// The operator's unique name for the device, such as `17` or `V-0412`.
     pub name: CompactString,
-    /// The operator's group for the device, such as a farm. For display only.
+    /// The operator's group for the device, such as a farm. `nexmoor_plan::build_group_key` compares two.
     pub group: CompactString,
     /// The position in meters. For display only.
     pub position: [f32; 2],

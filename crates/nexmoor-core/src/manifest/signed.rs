@@ -11,6 +11,7 @@ use core::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::format_v1::ManifestV1;
+use super::format_v3::FieldsV3;
 use super::{Link, MANIFEST_FORMAT_VERSION, Manifest, ManifestError, OperatorCertificate};
 use crate::NodeId;
 use crate::crypto::{
@@ -63,7 +64,7 @@ impl ManifestHeader {
                     Self { format_version, version, chunk_count, root, signature, certificate: None }
                 })
             }
-            MANIFEST_FORMAT_VERSION => postcard::from_bytes(bytes),
+            2..=MANIFEST_FORMAT_VERSION => postcard::from_bytes(bytes),
             format_version => return Err(ManifestError::UnsupportedFormat(format_version)),
         };
         let header = header.map_err(|_| ManifestError::Malformed)?;
@@ -151,8 +152,8 @@ impl SignedManifest {
     ) -> Result<Self, ManifestError> {
         let (ends, qualities) =
             manifest.links.iter().map(|link| (link.nodes, [link.loss, link.delay_ms])).unzip();
-        let content =
-            encode_value::<Content>(&(Manifest { links: Vec::new(), ..manifest.clone() }, ends, qualities));
+        let content: Content = (Manifest { links: Vec::new(), ..manifest.clone() }, ends, qualities);
+        let content = encode_value(&(content, FieldsV3::from_manifest(manifest)));
         let (mut rest, mut level) = (&content[..], Vec::new());
         while !rest.is_empty() {
             let length = find_boundary(rest).clamp(1, MAX_CHUNK_BYTES.min(rest.len()));
@@ -226,7 +227,10 @@ impl SignedManifest {
         let content = match self.header.format_version {
             1 => decode_value::<Content<ManifestV1>>(&parts.concat())
                 .map(|(manifest, ends, qualities)| (manifest.into(), ends, qualities)),
-            MANIFEST_FORMAT_VERSION => decode_value::<Content>(&parts.concat()),
+            2 => decode_value::<Content>(&parts.concat()),
+            MANIFEST_FORMAT_VERSION => decode_value::<(Content, FieldsV3)>(&parts.concat()).map(
+                |((manifest, ends, qualities), fields)| (fields.apply_fields(manifest), ends, qualities),
+            ),
             format_version => return Err(ManifestError::UnsupportedFormat(format_version)),
         };
         let (manifest, ends, qualities) = content

@@ -7,6 +7,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use super::ScheduleSegment;
 use crate::time::Duration;
 
 /// A configured pipeline.
@@ -183,28 +184,17 @@ pub struct Policy {
     pub tolerance: f64,
     /// The time in which a round should settle. Processors use it to choose a method.
     pub deadline: Duration,
+    /// The mesh's schedules, of which the last is this policy's. It is empty if `period` and `schedule_offset` have
+    /// never changed. The planner sets it. Before the last one starts, `period` and `input_window` do not describe the
+    /// current cycle, so use [`Self::get_cycle_lengths`].
+    #[serde(skip)]
+    pub segments: Vec<ScheduleSegment>,
 }
 
 impl Policy {
     /// Returns the size of a region's committee. It computes for the region even if inputs need no replicas.
     pub fn get_replica_count(&self) -> usize {
         if self.input_replicas == 0 { Self::default().input_replicas } else { self.input_replicas }.into()
-    }
-
-    /// Returns the number of the cycle that holds `unix_time`, and the time since its start.
-    pub fn locate_cycle(&self, unix_time: Duration) -> (u64, Duration) {
-        let period_us = self.period.as_micros();
-        let time_us = unix_time.as_micros().saturating_sub(self.schedule_offset.as_micros() % period_us);
-        ((time_us / period_us) as u64, Duration::from_micros((time_us % period_us) as u64))
-    }
-
-    /// Returns the Unix time at which the input window of `cycle` ends.
-    pub fn get_window_end(&self, cycle: u64) -> Duration {
-        let period_us = self.period.as_micros();
-        let start_us = period_us
-            .saturating_mul(cycle.into())
-            .saturating_add(self.schedule_offset.as_micros() % period_us);
-        Duration::from_micros(start_us.try_into().unwrap_or(u64::MAX)).saturating_add(self.input_window)
     }
 }
 
@@ -226,6 +216,7 @@ impl Default for Policy {
             assume_no_corrupt_devices: false,
             tolerance: 1e-6,
             deadline: Duration::from_secs(30),
+            segments: Vec::new(),
         }
     }
 }

@@ -18,6 +18,7 @@ mod singularity;
 mod solver;
 mod sparse;
 mod system;
+mod valid_range;
 mod varying;
 mod wells;
 
@@ -35,6 +36,7 @@ use self::plan::{MAX_OVERLAP, Plan, build_plan};
 use self::real::DoubleDouble;
 use self::solver::LinearSolve;
 use self::system::{System, get_level_count};
+use self::valid_range::ValidRanges;
 use self::varying::check_varying_part;
 
 /// The setting in which the planner stores the encoded [`Plan`], one byte per element.
@@ -75,6 +77,7 @@ struct Options {
     /// exact decimal entries. It is off because a rounded singular matrix then gives a meaningless solution; see
     /// `journal/singular-within-precision.md`.
     is_matrix_exact: bool,
+    valid_ranges: Option<ValidRanges>,
 }
 
 struct LinearSolveFactory;
@@ -91,6 +94,7 @@ fn read_settings(mesh: &Mesh, spec: &StageSpec) -> Result<(Arc<System>, Options)
         cancels_echo: settings.get_flag("echo_cancellation")?.unwrap_or(true),
         is_cell_answer: settings.get_choice("answer", &[("device", false), ("cell", true)])?.unwrap_or(false),
         is_matrix_exact: settings.get_flag("assume_exact_matrix")?.unwrap_or(false),
+        valid_ranges: ValidRanges::read(&mut settings)?,
     };
     if spec.settings.contains_key(PLAN_KEY) {
         settings.get_setting(PLAN_KEY);

@@ -268,15 +268,17 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         let (method, accuracy) = decode_result(result)?;
         let list_answer_rows =
             || self.system.get_zone_rows(mesh, cell).filter(|row| self.system.is_answer_row(*row));
-        let (mut values, error) = decode_answers(cell_result, list_answer_rows().count())
+        let (cell_values, error) = decode_answers(cell_result, list_answer_rows().count())
             .ok_or("the cell's result does not match its rows")?;
-        let accuracy = accuracy.add_error(error).include_values(&values);
+        let accuracy = accuracy.add_error(error).include_values(&cell_values);
         let (method, absolute_error) = (METHODS[method as usize].0, accuracy.absolute_error);
-        if !self.options.is_cell_answer {
-            let own_rows = self.system.get_device_rows(member.node);
-            let mut cell_rows = list_answer_rows();
-            values.retain(|_| cell_rows.next().is_some_and(|row| own_rows.binary_search(&row).is_ok()));
+        let own_rows = self.system.get_device_rows(member.node);
+        let own = list_answer_rows().zip(&cell_values).filter(|(row, _)| own_rows.binary_search(row).is_ok());
+        let own_values: Vec<f64> = own.map(|(_, value)| *value).collect();
+        if let Some(ranges) = &self.options.valid_ranges {
+            ranges.check_values(member.node, &own_values)?;
         }
+        let values = if self.options.is_cell_answer { cell_values } else { own_values };
         let relative_error =
             values.iter().map(|value| accuracy.get_relative_error(*value)).fold(0.0, f64::max);
         Ok(Estimate { values, absolute_error, relative_error, method })

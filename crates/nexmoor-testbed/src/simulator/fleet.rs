@@ -157,7 +157,10 @@ impl Simulation {
         let previous = &fleets[fleets.len() - 1];
         let (operator_key, manifest) = (&previous.plan.operator_key, previous.plan.mesh.get_manifest());
         let key_source = KeySource::Previous { operator_key, manifest, replaced };
-        let plan = Arc::new(build_plan(deployment, &self.environment.options.registry, key_source)?);
+        let mut deployment = deployment.clone();
+        let unix_time = self.environment.epoch + std::time::Duration::from_micros(self.now.max(0) as u64);
+        deployment.schedule_change.unix_time.get_or_insert(unix_time);
+        let plan = Arc::new(build_plan(&deployment, &self.environment.options.registry, key_source)?);
         let known: HashMap<PublicKey, NodeId> =
             manifest.devices.iter().map(|device| device.signing_key).zip(previous.devices.clone()).collect();
         let device_count = self.scheduler.get_device_count() as u32;

@@ -204,3 +204,21 @@ async fn a_new_epoch_continues_without_a_quorum() {
     mesh.run_checked(&suspension, 0, "suspended devices: 3, 4, 5");
     assert_settled(&agents[1].wait_for_fresh_answer().await, 0.5, 3);
 }
+
+#[tokio::test]
+async fn a_plan_whose_new_period_has_begun_is_refused_until_it_is_planned_again() {
+    let mesh = TestMesh::with_settings(3, &[]);
+    mesh.run_checked("plan . --out plan --set period=1s", 0, "Wrote plan");
+    let agents = ["0", "1", "2"].map(|name| mesh.install_device(name, &format!("device{name}")));
+    mesh.run_checked("plan . --out plan --set period=2s --schedule-delay 0s", 0, "the period of 2 s starts");
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let update = format!("update-manifest plan --agent {}", agents[0].address);
+    mesh.run_checked(&update, 1, "--running-version 1");
+    mesh.run_checked("plan . --out plan --set period=2s", 0, "Manifest version 3");
+    mesh.run_checked(&update, 1, "--running-version 1");
+    mesh.run_checked("plan . --out plan --set period=2s --running-version 1", 0, "the period of 2 s starts");
+    mesh.update_manifest("plan", &agents, 4).await;
+    mesh.run_checked("plan . --out plan --set period=3s --running-version 2", 0, "Manifest version 5");
+    mesh.run_checked(&update, 1, "--running-version 4");
+    mesh.run_checked(&format!("{update} --renumber"), 0, "is stored");
+}

@@ -30,7 +30,7 @@ async fn suspending_a_missing_device_lets_the_others_settle() {
 async fn suspensions_of_farms_and_devices_accumulate_and_survive_a_key_rotation() {
     let mesh = TestMesh::new(9);
     let nodes = std::fs::read_to_string(mesh.get_path("nodes.csv")).unwrap();
-    let farms = ["farm", "South", "North", "North"].into_iter().chain(std::iter::repeat("South"));
+    let farms = ["farm", "South", "North", "north"].into_iter().chain(std::iter::repeat("South"));
     let lines: String = nodes.lines().zip(farms).map(|(line, farm)| format!("{line},{farm}\n")).collect();
     std::fs::write(mesh.get_path("nodes.csv"), lines).unwrap();
     let agents = mesh.install_devices();
@@ -41,7 +41,7 @@ async fn suspensions_of_farms_and_devices_accumulate_and_survive_a_key_rotation(
     mesh.run_checked(&format!("suspend 17 {options}"), 1, "no device named \"17\"");
     mesh.run_checked(&format!("suspend --farm East {options}"), 1, "no farm named \"East\"");
     mesh.run_checked(&format!("suspend 0 --key operator.key --agent {}", agents[0].address), 1, "not signed");
-    mesh.run_checked(&format!("suspend --farm North {options}"), 0, "suspended devices: 1, 2\n");
+    mesh.run_checked(&format!("suspend --farm NORTH {options}"), 0, "suspended devices: 1, 2\n");
     mesh.run_checked(&format!("suspend 3 {options}"), 0, "suspended devices: 1, 2, 3\n");
     mesh.run_checked(&format!("resume 2 {options}"), 0, "suspended devices: 1, 3\n");
     assert_settled(&agents[5].wait_for_fresh_answer().await, 0.5, 2);

@@ -111,6 +111,9 @@ impl SystemReader<'_> {
                 Setting::Vector(assign_rows(&matrix, &shares).into_iter().map(f64::from).collect())
             });
             spec.settings.insert("wells".into(), Setting::Matrix(Arc::new(shares)));
+            let ranges = wells.list_valid_ranges(self.devices.get_names());
+            spec.settings
+                .extend(ranges.map(|limits| ("valid_ranges".into(), Setting::Vector(limits.into()))));
         } else if is_implicit && row_count != device_count && !spec.settings.contains_key("row_devices") {
             let message = format!(
                 "the matrix has {row_count} rows and nodes.csv has {device_count} devices; list each node_id and its \

@@ -3,6 +3,7 @@
 mod changes;
 mod epochs;
 mod faults;
+mod schedule;
 mod succession;
 
 use std::collections::BTreeSet;

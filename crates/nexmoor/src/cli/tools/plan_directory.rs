@@ -115,6 +115,18 @@ impl PlanDirectory {
         }
     }
 
+    /// Returns the manifest of `version`, which is `latest` or one in the archive.
+    pub(super) fn read_version(&self, latest: &Manifest, version: u32) -> anyhow::Result<Manifest> {
+        if version == latest.version {
+            return Ok(latest.clone());
+        }
+        Ok(DeviceDirectory::new(self.get_archive_path(version)).read_manifest(&latest.get_recovery_key())?)
+    }
+
+    fn get_archive_path(&self, version: u32) -> PathBuf {
+        self.path.join("archive").join(version.to_string())
+    }
+
     /// Writes `plan`. `obsolete` names the devices of `previous` that were retired or replaced.
     pub(super) fn write_plan<'a>(
         &self,
@@ -172,7 +184,7 @@ impl PlanDirectory {
 
     /// Copies the manifest to `archive/VERSION`, and returns that path.
     fn archive_manifest(&self, version: u32) -> anyhow::Result<PathBuf> {
-        let archive_path = self.path.join("archive").join(version.to_string());
+        let archive_path = self.get_archive_path(version);
         let manifest_path = DeviceDirectory::new(&self.path).get_manifest_path();
         let bytes = fs::read(&manifest_path).with_context(describe_path(&manifest_path))?;
         DeviceDirectory::new(&archive_path).write_manifest(&bytes)?;

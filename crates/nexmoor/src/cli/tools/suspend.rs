@@ -8,6 +8,7 @@ use anyhow::ensure;
 use nexmoor_agent::types::{DeviceReport, SubmissionReport};
 use nexmoor_agent::{DeviceName, read_operator_key};
 use nexmoor_core::input::SignedSuspension;
+use nexmoor_plan::build_group_key;
 use serde::Serialize;
 
 use super::connection::{AcknowledgmentArguments, ConnectionArguments};
@@ -59,11 +60,13 @@ fn select_devices(arguments: &Arguments, devices: &[DeviceReport]) -> anyhow::Re
     }
     let farms: BTreeSet<_> =
         devices.iter().map(|device| &device.group).filter(|farm| !farm.is_empty()).collect();
-    for farm in &arguments.farms {
-        ensure!(farms.contains(farm), "the mesh has no farm named {farm:?}; its farms are {farms:?}");
+    let selected_keys: Vec<_> = arguments.farms.iter().map(|farm| build_group_key(farm)).collect();
+    for (farm, key) in arguments.farms.iter().zip(&selected_keys) {
+        let is_known = farms.iter().any(|other| build_group_key(other) == *key);
+        ensure!(is_known, "the mesh has no farm named {farm:?}; its farms are {farms:?}");
     }
     let is_selected = |device: &&DeviceReport| {
-        arguments.devices.contains(&device.name.0) || arguments.farms.contains(&device.group)
+        arguments.devices.contains(&device.name.0) || selected_keys.contains(&build_group_key(&device.group))
     };
     Ok(devices.iter().filter(is_selected).map(|device| device.name.clone()).collect())
 }

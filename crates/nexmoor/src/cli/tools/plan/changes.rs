@@ -2,8 +2,10 @@
 
 use std::collections::HashMap;
 use std::fmt;
+use std::time::Duration;
 
 use nexmoor_agent::DeviceName;
+use nexmoor_agent::types::SegmentReport;
 use nexmoor_core::manifest::{Device, Manifest, Setting, StageSpec};
 use nexmoor_plan::format_list;
 use serde::Serialize;
@@ -18,10 +20,18 @@ pub(super) struct FleetChanges {
     added_input_fields: Vec<String>,
     /// The stages whose matrix is unchanged although devices changed their index, as after sorting nodes.csv.
     stale_matrix_stages: Vec<String>,
+    /// The schedule that starts in the future.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pending_schedule: Option<SegmentReport>,
+    /// The time until it starts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pending_schedule_in_s: Option<u64>,
 }
 
 impl FleetChanges {
-    pub(super) fn from_manifests(previous: &Manifest, current: &Manifest) -> Self {
+    pub(super) fn from_manifests(previous: &Manifest, current: &Manifest, unix_time: Duration) -> Self {
+        let pending =
+            current.workflow.policy.segments.last().filter(|segment| segment.start_time > unix_time);
         let field_names = current.workflow.inputs.iter().map(|field| field.name.clone());
         let added_input_fields = field_names
             .filter(|name| previous.workflow.inputs.iter().all(|field| field.name != *name))
@@ -42,6 +52,8 @@ impl FleetChanges {
         Self {
             added_input_fields,
             stale_matrix_stages,
+            pending_schedule: pending.map(SegmentReport::from_segment),
+            pending_schedule_in_s: pending.map(|segment| (segment.start_time - unix_time).as_secs()),
             added: select_names(current, &|device| !previous_keys.contains_key(&device.name)),
             replaced: select_names(current, &|device| {
                 previous_keys.get(&device.name).is_some_and(|key| *key != device.signing_key)
@@ -57,6 +69,15 @@ impl fmt::Display for FleetChanges {
             [("Added", &self.added), ("Replaced", &self.replaced), ("Retired", &self.retired)]
         {
             writeln!(formatter, "{label}: {}", format_list(names.iter()))?;
+        }
+        if let Some((SegmentReport { first_cycle, start_unix_s, period_s, .. }, delay_s)) =
+            self.pending_schedule.zip(self.pending_schedule_in_s)
+        {
+            writeln!(
+                formatter,
+                "Schedule: the period of {period_s} s starts with cycle {first_cycle}, in {delay_s} s, at Unix time \
+                 {start_unix_s}. The mesh must switch to this plan before then; --schedule-delay sets that time."
+            )?;
         }
         if !self.added_input_fields.is_empty() {
             let names = self.added_input_fields.join(", ");

@@ -5,12 +5,12 @@ mod changes;
 use std::collections::{HashMap, HashSet};
 use std::num::NonZeroU16;
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, ensure};
 use nexmoor_agent::DeviceName;
 use nexmoor_core::manifest::Device;
-use nexmoor_plan::{DerivedFile, DeviceSpec, KeySource, NewEpoch, Report, build_plan};
+use nexmoor_plan::{DerivedFile, DeviceSpec, KeySource, NewEpoch, Report, ScheduleChange, build_plan};
 use serde::Serialize;
 
 use self::changes::FleetChanges;
@@ -37,6 +37,12 @@ pub(super) struct Arguments {
     /// Keep these devices out of all committees, until they are replaced or another epoch begins
     #[arg(long, value_name = "NAME", num_args = 1.., requires = "new_epoch")]
     lost: Vec<String>,
+    /// Keep the former period and schedule_offset for this long, in which the mesh must get the plan [default: 5m]
+    #[arg(long, value_name = "DURATION", value_parser = nexmoor_plan::parse_duration)]
+    schedule_delay: Option<Duration>,
+    /// Continue the cycle numbers of this manifest version, because the later plans never took effect
+    #[arg(long, value_name = "VERSION")]
+    running_version: Option<u32>,
     /// Give devices without an address the loopback ports from PORT up, to run the mesh on one machine
     #[arg(long, value_name = "PORT")]
     base_port: Option<NonZeroU16>,
@@ -124,15 +130,24 @@ fn fill_addresses(
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let Arguments { input_directory, output_directory, input, replaced, new_epoch, lost, base_port, dry_run } =
-        arguments;
+    let Arguments {
+        input_directory,
+        output_directory,
+        input,
+        replaced,
+        new_epoch,
+        lost,
+        base_port,
+        dry_run,
+        ..
+    } = arguments;
     let spinner = start_spinner("planning");
     let output = output_directory.as_deref().map(PlanDirectory::open).transpose()?;
     let previous = output.as_ref().map(PlanDirectory::read_plan).transpose()?.flatten();
     let previous = previous.as_ref();
     ensure!(
-        previous.is_some() || (replaced.is_empty() && !new_epoch),
-        "--replace and --new-epoch need an earlier plan in the directory that --out names"
+        previous.is_some() || (replaced.is_empty() && !new_epoch && arguments.running_version.is_none()),
+        "--replace, --new-epoch and --running-version need an earlier plan in the directory that --out names"
     );
     let (mut deployment, derived_wells, input_notes) =
         input.read_deployment(&input_directory, previous.map(|(_, manifest)| manifest))?;
@@ -140,6 +155,12 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     fill_addresses(&mut deployment.devices, previous_devices.unwrap_or_default(), base_port)?;
     let unix_time = SystemTime::UNIX_EPOCH.elapsed()?;
     deployment.new_epoch = new_epoch.then_some(NewEpoch { unix_time, lost });
+    let running = (output.as_ref().zip(previous).zip(arguments.running_version))
+        .map(|((output, (_, previous)), version)| output.read_version(previous, version));
+    deployment.schedule_change = ScheduleChange {
+        unix_time: arguments.schedule_delay.map(|delay| unix_time.saturating_add(delay)),
+        running_policy: running.transpose()?.map(|manifest| manifest.workflow.policy),
+    };
 
     let key_source = previous.map_or(KeySource::Random, |(operator_key, manifest)| KeySource::Previous {
         operator_key,
@@ -147,8 +168,8 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         replaced: &replaced,
     });
     let plan = build_plan(&deployment, &context.registry, key_source)?;
-    let changes =
-        previous.map(|(_, manifest)| FleetChanges::from_manifests(manifest, plan.mesh.get_manifest()));
+    let changes = previous
+        .map(|(_, manifest)| FleetChanges::from_manifests(manifest, plan.mesh.get_manifest(), unix_time));
     if let Some(output) = output.as_ref().filter(|_| !dry_run) {
         derived_wells.iter().try_for_each(DerivedFile::write_file)?;
         let obsolete = changes.iter().flat_map(|changes| changes.replaced.iter().chain(&changes.retired));
