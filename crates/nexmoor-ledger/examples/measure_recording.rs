@@ -38,7 +38,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let path = directory.path().join("ledger.sqlite");
     simulation.run_until(start_s.min(scenario.get_end_s()));
     let events = SimulatedAgent::new(&mut simulation, node)
-        .record_until(&mut Recorder::new(Ledger::open_for_writing(&path)?), scenario.get_end_s());
+        .record_until(&mut Recorder::open(&path)?, scenario.get_end_s());
     for cycle in 0..scenario.cycle_count {
         let (mut first_times_s, mut round) = (BTreeMap::new(), 0);
         for event in simulation.get_history() {
@@ -74,6 +74,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             &mut Ledger::open_for_reading(&path)?,
             manifest.to_vec(),
             &nexmoor_processors::build_registry(),
+            &(0.0..f64::MAX),
         )?;
         let query = "SELECT sum(length(content)) FROM (SELECT content FROM regions UNION ALL SELECT content FROM certificates)";
         let fetched_bytes: u64 = rusqlite::Connection::open(&path)?.query_row(query, [], |row| row.get(0))?;

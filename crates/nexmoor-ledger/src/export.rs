@@ -1,19 +1,22 @@
 //! Writes a ledger as CSV, one cycle at a time.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use nexmoor_core::manifest::Workflow;
+use nexmoor_core::stage::Registry;
 use rusqlite::types::Value;
 
+use crate::rows::format_variant;
+use crate::spreadsheet::protect_text;
 use crate::totals::Totals;
-use crate::{CycleRow, DeviceRow, Ledger, LedgerError, find_allocation_stage};
+use crate::{CycleRow, DeviceRow, Gap, Ledger, LedgerError, find_allocation_stage, list_cycles_and_gaps};
 
 /// The last second that RFC 3339 can state.
 const MAX_UNIX_S: f64 = 253_402_300_799.0;
+const GAP_COLUMNS: [&str; 2] = ["gap_state", "gap_cycle_count"];
 const COUNT_COLUMNS: [&str; 8] = [
     "device_count",
     "settled_count",
@@ -23,20 +26,6 @@ const COUNT_COLUMNS: [&str; 8] = [
     "excluded_count",
     "no_input_count",
     "stale_input_count",
-];
-const MONTH_NAMES: [&str; 12] = [
-    "january",
-    "february",
-    "march",
-    "april",
-    "may",
-    "june",
-    "july",
-    "august",
-    "september",
-    "october",
-    "november",
-    "december",
 ];
 
 /// What one line of an export covers, in one cycle.
@@ -83,22 +72,6 @@ pub fn parse_time(text: &str) -> Result<f64, &'static str> {
         .find_map(|suffix| humantime::parse_rfc3339_weak(&format!("{text}{suffix}")).ok());
     time.and_then(|time| Some(time.duration_since(UNIX_EPOCH).ok()?.as_secs_f64()))
         .ok_or("expected a UTC date or time, such as 2027-06-01 or 2027-06-01T14:30:00Z")
-}
-
-/// Puts an apostrophe before a name that a spreadsheet would run as a formula, or change into a number or a date.
-fn protect_text(text: &str) -> Cow<'_, str> {
-    let word =
-        text.split(|character: char| !character.is_alphabetic()).next().unwrap_or_default().to_lowercase();
-    let is_exact_integer = text.parse::<u32>().is_ok_and(|number| number.to_string() == text);
-    let is_date = word.len() >= 3
-        && word.len() < text.len()
-        && MONTH_NAMES.iter().any(|month| month.starts_with(&word));
-    let is_boolean = word.len() == text.len() && ["true", "false"].contains(&word.as_str());
-    if text.is_empty() || is_exact_integer || !(word.is_empty() || is_date || is_boolean) {
-        text.into()
-    } else {
-        format!("'{text}").into()
-    }
 }
 
 /// Returns the names of the columns after `cycle` and `start_utc`.
@@ -157,10 +130,33 @@ fn write_line(
         Value::Integer(integer) => integer.to_string(),
         Value::Real(real) => real.to_string(),
         Value::Text(text) if is_plain => text,
-        Value::Text(text) => protect_text(&text).into(),
+        Value::Text(text) => protect_text(&text),
         Value::Null | Value::Blob(_) => String::new(),
     });
     writer.write_record(fields).map_err(convert_csv_error)
+}
+
+/// Writes the line that starts with `cycle` and `start_unix_s`.
+fn write_cycle_line(
+    writer: &mut csv::Writer<impl Write>,
+    (cycle, start_unix_s): (u64, f64),
+    values: impl IntoIterator<Item = Value>,
+    is_plain: bool,
+) -> io::Result<()> {
+    for field in [cycle.to_string(), format_time(start_unix_s)] {
+        writer.write_field(field).map_err(convert_csv_error)?;
+    }
+    write_line(writer, values, is_plain)
+}
+
+/// Writes one line for `gap`, with `column_count` empty fields before [`GAP_COLUMNS`].
+fn write_gap(writer: &mut csv::Writer<impl Write>, gap: &Gap, column_count: usize) -> io::Result<()> {
+    let mut values = vec![Value::Null; column_count];
+    values.extend([
+        format_variant(gap.state).into(),
+        Value::Integer((gap.cycles.end - gap.cycles.start) as i64),
+    ]);
+    write_cycle_line(writer, (gap.cycles.start, gap.start_unix_s), values, true)
 }
 
 /// Keeps the kind of an I/O error, by which a closed pipe is recognized.
@@ -172,13 +168,15 @@ fn convert_csv_error(error: csv::Error) -> io::Error {
     }
 }
 
-/// Writes the selected rows of `ledger` to `output`. The columns are the union over the cycles' manifests.
+/// Writes the selected rows of `ledger` to `output`, and a line for each gap. The columns are the union over the
+/// cycles' manifests. Returns the gaps.
 pub fn export_csv(
     ledger: &mut Ledger,
+    registry: &Registry,
     options: &ExportOptions,
     mut output: impl Write,
-) -> Result<(), LedgerError> {
-    let cycles = ledger.list_cycles(options.interval_s.clone())?;
+) -> Result<Vec<Gap>, LedgerError> {
+    let (cycles, gaps) = list_cycles_and_gaps(ledger, registry, &options.interval_s)?;
     let (mut columns, mut has_match) = (Vec::new(), false);
     for version in BTreeSet::from_iter(cycles.iter().map(|cycle| cycle.manifest_version)) {
         let mesh = ledger.read_manifest(version)?.mesh.clone();
@@ -196,9 +194,16 @@ pub fn export_csv(
     }
     output.write_all(if options.is_plain { "" } else { "\u{feff}" }.as_bytes())?;
     let mut writer = csv::Writer::from_writer(output);
-    let header = ["cycle".into(), "start_utc".into()].into_iter().chain(columns.clone());
+    let header = ["cycle".into(), "start_utc".into()]
+        .into_iter()
+        .chain(columns.clone())
+        .chain(GAP_COLUMNS.map(String::from));
     write_line(&mut writer, header.map(Value::Text), options.is_plain)?;
+    let mut unwritten_gaps = gaps.iter().peekable();
     for CycleRow { cycle, manifest_version, start_unix_s, .. } in cycles {
+        while let Some(gap) = unwritten_gaps.next_if(|gap| gap.start_unix_s < start_unix_s) {
+            write_gap(&mut writer, gap, columns.len())?;
+        }
         let mesh = ledger.read_manifest(manifest_version)?.mesh.clone();
         let workflow = &mesh.get_manifest().workflow;
         let ((row, mut devices), own_columns) =
@@ -207,46 +212,19 @@ pub fn export_csv(
         let indexes =
             Vec::from_iter(columns.iter().map(|column| own_columns.iter().position(|own| own == column)));
         for line in list_lines(workflow, options.grouping, &row, &devices) {
-            for field in [cycle.to_string(), format_time(start_unix_s)] {
-                writer.write_field(field).map_err(convert_csv_error)?;
-            }
-            write_line(
-                &mut writer,
-                indexes.iter().map(|index| index.map_or(Value::Null, |index| line[index].clone())),
-                options.is_plain,
-            )?;
+            let values = indexes.iter().map(|index| index.map_or(Value::Null, |index| line[index].clone()));
+            let values = values.chain(GAP_COLUMNS.map(|_| Value::Null));
+            write_cycle_line(&mut writer, (cycle, start_unix_s), values, options.is_plain)?;
         }
     }
-    Ok(writer.flush()?)
+    unwritten_gaps.try_for_each(|gap| write_gap(&mut writer, gap, columns.len()))?;
+    writer.flush()?;
+    Ok(gaps)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn protects_only_the_names_that_a_spreadsheet_would_change() {
-        for name in [
-            "=1+1",
-            "+1",
-            "-2",
-            "@SUM(A1)",
-            "\t=1",
-            " =1",
-            "0412",
-            "1E5",
-            "3-4",
-            "MAR-1",
-            "Sept2",
-            "TRUE",
-            "12345678901234567",
-        ] {
-            assert_eq!(protect_text(name), format!("'{name}"));
-        }
-        for name in ["", "17", "V-0412", "Martin 2", "May", "مزرعة", "北"] {
-            assert_eq!(protect_text(name), name);
-        }
-    }
 
     #[test]
     fn parses_dates_and_times_in_utc_only() {

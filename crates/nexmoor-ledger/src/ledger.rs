@@ -7,39 +7,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nexmoor_core::ZoneId;
+use nexmoor_core::archive::RoundReplay;
 use nexmoor_core::crypto::PublicKey;
 use nexmoor_core::manifest::Workflow;
+use nexmoor_core::stage::Registry;
 use rusqlite::types::Value;
-use rusqlite::{
-    Connection, OpenFlags, OptionalExtension, Params, Row, TransactionBehavior, params_from_iter,
-};
+use rusqlite::{Connection, OptionalExtension, Params, Row, TransactionBehavior, params_from_iter};
 
+use crate::connection::open_connection;
 use crate::rows::{CYCLE_COLUMNS, quote_columns};
 use crate::{CycleRow, DeviceRow, LedgerError, LedgerManifest};
 
-/// "NXML" in ASCII.
-const APPLICATION_ID: u32 = 0x4e58_4d4c;
-const FORMAT_VERSION: u32 = 1;
-const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CACHED_MANIFEST_COUNT: usize = 2;
-const SCHEMA: &str = "
-    CREATE TABLE mesh (recovery_key BLOB NOT NULL);
-    CREATE TABLE manifests (version INTEGER PRIMARY KEY, content BLOB NOT NULL);
-    CREATE TABLE cycles (
-        cycle INTEGER NOT NULL, start_unix_s REAL NOT NULL, round INTEGER NOT NULL, manifest_version INTEGER NOT NULL,
-        inputs_fixed_unix_s INTEGER NOT NULL, duration_s REAL NOT NULL, PRIMARY KEY (cycle)
-    );
-    CREATE INDEX cycles_by_time ON cycles (start_unix_s);
-    CREATE TABLE devices (
-        cycle INTEGER NOT NULL, device_index INTEGER NOT NULL, device TEXT NOT NULL, farm TEXT NOT NULL,
-        state TEXT NOT NULL, reason TEXT, input_state TEXT NOT NULL, input_age_s INTEGER,
-        PRIMARY KEY (cycle, device_index)
-    ) WITHOUT ROWID;
-    CREATE TABLE certificates (cycle INTEGER PRIMARY KEY, content BLOB NOT NULL);
-    CREATE TABLE regions (
-        cycle INTEGER NOT NULL, region INTEGER NOT NULL, content BLOB NOT NULL, PRIMARY KEY (cycle, region)
-    );
-";
+/// The most memory for the rows of one cycle in one table.
+const MAX_CYCLE_BYTES: usize = 128 << 20;
 
 /// The archived parts from which a cycle's rows are recomputed.
 pub(crate) struct Evidence {
@@ -47,41 +29,18 @@ pub(crate) struct Evidence {
     pub regions: Vec<(ZoneId, Vec<u8>)>,
 }
 
-/// An open ledger. Several processes may read and write one file.
+/// Everything that is stored for one cycle.
+pub(crate) struct CycleRecord {
+    pub manifest: Arc<LedgerManifest>,
+    pub row: CycleRow,
+    pub devices: Vec<DeviceRow>,
+    pub evidence: Evidence,
+}
+
+/// An open ledger. Several processes may read and write one file. It holds no lock between calls.
 pub struct Ledger {
     connection: Connection,
     manifests: BTreeMap<u32, Arc<LedgerManifest>>,
-}
-
-fn open_connection(path: &Path, is_writable: bool) -> Result<Connection, Box<dyn std::error::Error>> {
-    if !is_writable {
-        path.metadata()?;
-    }
-    // A reader also opens for writing where it may, so that it removes the write-ahead log when it closes.
-    let create_flag = if is_writable { OpenFlags::SQLITE_OPEN_CREATE } else { OpenFlags::empty() };
-    let mut connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE | create_flag)?;
-    connection.busy_timeout(BUSY_TIMEOUT)?;
-    let behavior = if is_writable { TransactionBehavior::Immediate } else { TransactionBehavior::Deferred };
-    let transaction = connection.transaction_with_behavior(behavior)?;
-    let read_number = |query| transaction.query_row(query, [], |row| row.get::<_, i64>(0));
-    if is_writable && read_number("SELECT count(*) FROM sqlite_schema")? == 0 {
-        transaction.execute_batch(SCHEMA)?;
-        transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
-        transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
-    }
-    if read_number("PRAGMA application_id")? != i64::from(APPLICATION_ID) {
-        return Err("it was not written by `nexmoor record`".into());
-    }
-    let version = read_number("PRAGMA user_version")?;
-    if version != i64::from(FORMAT_VERSION) {
-        return Err(format!("its format version is {version}; this release reads {FORMAT_VERSION}").into());
-    }
-    transaction.commit()?;
-    let (pragma, value) = if is_writable { ("journal_mode", "wal") } else { ("query_only", "on") };
-    connection.pragma_update(None, pragma, value)?;
-    // The main file then holds every cycle, for those who copy it alone.
-    connection.pragma_update(None, "wal_autocheckpoint", 1)?;
-    Ok(connection)
 }
 
 /// Inserts `rows` into `table`, after adding the `columns` that it lacks.
@@ -104,20 +63,35 @@ fn insert_rows(
 }
 
 impl Ledger {
-    fn open(path: &Path, is_writable: bool) -> Result<Self, LedgerError> {
-        let connection = open_connection(path, is_writable)
-            .map_err(|cause| LedgerError::Open { path: path.into(), cause: cause.to_string() })?;
+    pub(crate) fn open(path: &Path, is_writable: bool, lock_timeout: Duration) -> Result<Self, LedgerError> {
+        let connection = open_connection(path, is_writable, lock_timeout).map_err(|error| match error {
+            LedgerError::Locked => error,
+            LedgerError::Database(cause) => LedgerError::Open { path: path.into(), cause },
+            error => LedgerError::Open { path: path.into(), cause: error.to_string() },
+        })?;
         Ok(Self { connection, manifests: BTreeMap::new() })
     }
 
     /// Opens the ledger at `path`, which must exist.
     pub fn open_for_reading(path: &Path) -> Result<Self, LedgerError> {
-        Self::open(path, false)
+        Self::open(path, false, LOCK_TIMEOUT)
     }
 
     /// Opens the ledger at `path`, and creates it if there is none.
     pub fn open_for_writing(path: &Path) -> Result<Self, LedgerError> {
-        Self::open(path, true)
+        Self::open(path, true, LOCK_TIMEOUT)
+    }
+
+    /// Switches to the file that is at `path` now, for reading. It keeps the decoded manifests that this file holds too.
+    pub fn reopen_for_reading(&mut self, path: &Path, lock_timeout: Duration) -> Result<(), LedgerError> {
+        let mut ledger = Self::open(path, false, lock_timeout)?;
+        for (version, manifest) in &self.manifests {
+            if ledger.compare_manifest(manifest)? == Some(true) {
+                ledger.manifests.insert(*version, manifest.clone());
+            }
+        }
+        *self = ledger;
+        Ok(())
     }
 
     pub(crate) fn query_rows<T>(
@@ -127,6 +101,33 @@ impl Ledger {
         read_row: impl FnMut(&Row<'_>) -> rusqlite::Result<T>,
     ) -> Result<Vec<T>, LedgerError> {
         Ok(self.connection.prepare(query)?.query_map(parameters, read_row)?.collect::<Result<_, _>>()?)
+    }
+
+    /// Runs `query`, whose parameter is `cycle`, and refuses a result above [`MAX_CYCLE_BYTES`].
+    pub(crate) fn query_cycle_rows<T>(
+        &self,
+        query: &str,
+        cycle: u64,
+        mut read_row: impl FnMut(&Row<'_>) -> rusqlite::Result<T>,
+    ) -> Result<Vec<T>, LedgerError> {
+        let (mut statement, mut byte_count) = (self.connection.prepare(query)?, 0);
+        let column_count = statement.column_count();
+        let rows = statement.query_and_then([cycle], |row| {
+            for index in 0..column_count {
+                byte_count += size_of::<Value>() + row.get_ref(index)?.as_bytes().map_or(0, <[u8]>::len);
+            }
+            if byte_count > MAX_CYCLE_BYTES { Err(LedgerError::Oversized) } else { Ok(read_row(row)?) }
+        })?;
+        rows.collect()
+    }
+
+    /// Returns the first fault in the file's pages and indexes.
+    pub(crate) fn find_damage(&self) -> Result<Option<String>, LedgerError> {
+        match self.query_rows("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0)) {
+            Ok(lines) => Ok(lines.into_iter().find(|line| line != "ok")),
+            Err(LedgerError::Locked) => Err(LedgerError::Locked),
+            Err(error) => Ok(Some(error.to_string())),
+        }
     }
 
     pub(crate) fn read_recovery_key(&self) -> Result<PublicKey, LedgerError> {
@@ -139,26 +140,34 @@ impl Ledger {
         })
     }
 
-    /// Stores the manifest `bytes`. The first one ties the ledger to the mesh with `recovery_key`.
-    pub(crate) fn insert_manifest(
-        &mut self,
-        recovery_key: PublicKey,
-        bytes: Vec<u8>,
-    ) -> Result<Arc<LedgerManifest>, LedgerError> {
-        let manifest = LedgerManifest::decode(bytes, &recovery_key)?;
+    /// Returns whether the stored manifest with the version of `manifest` equals it, if there is one.
+    fn compare_manifest(&self, manifest: &LedgerManifest) -> Result<Option<bool>, LedgerError> {
+        let parameters = (manifest.signed.get_bytes(), manifest.get_version());
+        Ok(self
+            .query_rows("SELECT content IS ? FROM manifests WHERE version = ?", parameters, |row| row.get(0))?
+            .pop())
+    }
+
+    /// Stores `manifest`, without a write lock if it is there. The first one ties the ledger to its mesh.
+    pub(crate) fn insert_manifest(&mut self, manifest: &LedgerManifest) -> Result<(), LedgerError> {
+        let (version, recovery_key) =
+            (manifest.get_version(), manifest.mesh.get_manifest().get_recovery_key());
+        if self.compare_manifest(manifest)? == Some(true) {
+            return Ok(());
+        }
         self.connection
             .execute("INSERT INTO mesh SELECT ? WHERE NOT EXISTS (SELECT * FROM mesh)", [recovery_key])?;
         if self.read_recovery_key()? != recovery_key {
             return Err(LedgerError::OtherMesh("agent"));
         }
-        let version = manifest.get_version();
         self.connection.execute(
             "INSERT OR IGNORE INTO manifests VALUES (?, ?)",
             (version, manifest.signed.get_bytes()),
         )?;
-        Some(self.read_manifest(version)?)
-            .filter(|stored| stored.mesh.get_digest() == manifest.mesh.get_digest())
-            .ok_or(LedgerError::ManifestConflict(version, "agent"))
+        if self.read_manifest(version)?.mesh.get_digest() != manifest.mesh.get_digest() {
+            return Err(LedgerError::ManifestConflict(version, "agent"));
+        }
+        Ok(())
     }
 
     /// Returns the stored manifest with `version`, verified against the ledger's recovery key.
@@ -182,27 +191,32 @@ impl Ledger {
         Ok(self.manifests.entry(version).or_insert(Arc::new(manifest)).clone())
     }
 
-    /// Returns the cycles that began at a Unix time in `interval_s`, oldest first and without their parameters.
-    pub fn list_cycles(&self, interval_s: Range<f64>) -> Result<Vec<CycleRow>, LedgerError> {
-        let query = format!(
-            "SELECT {} FROM cycles WHERE start_unix_s >= ? AND start_unix_s < ? ORDER BY start_unix_s",
-            quote_columns(&CYCLE_COLUMNS)
-        );
-        self.query_rows(&query, [interval_s.start, interval_s.end], CycleRow::read_row)
+    /// Returns the rows of `cycles` that `clause` selects, without their parameters.
+    fn select_cycles(&self, clause: &str, parameters: impl Params) -> Result<Vec<CycleRow>, LedgerError> {
+        let query = format!("SELECT {} FROM cycles WHERE {clause}", quote_columns(&CYCLE_COLUMNS));
+        self.query_rows(&query, parameters, CycleRow::read_row)
     }
 
-    /// Returns the Unix time at which the oldest cycle began.
-    pub fn find_first_time(&self) -> Result<Option<f64>, LedgerError> {
-        Ok(self.connection.query_row("SELECT min(start_unix_s) FROM cycles", [], |row| row.get(0))?)
+    /// Returns the cycles that began at a Unix time in `interval_s`, oldest first and without their parameters.
+    pub fn list_cycles(&self, interval_s: Range<f64>) -> Result<Vec<CycleRow>, LedgerError> {
+        let clause = "start_unix_s >= ? AND start_unix_s < ? ORDER BY start_unix_s";
+        self.select_cycles(clause, [interval_s.start, interval_s.end])
+    }
+
+    /// Returns the earliest cycle that began no earlier than `unix_s`, without its parameters.
+    pub fn find_next_cycle(&self, unix_s: f64) -> Result<Option<CycleRow>, LedgerError> {
+        Ok(self.select_cycles("start_unix_s >= ? ORDER BY start_unix_s LIMIT 1", [unix_s])?.pop())
     }
 
     /// Returns the latest cycle that began no later than `unix_s`, without its parameters.
     pub fn find_cycle(&self, unix_s: f64) -> Result<Option<CycleRow>, LedgerError> {
-        let query = format!(
-            "SELECT {} FROM cycles WHERE start_unix_s <= ? ORDER BY start_unix_s DESC LIMIT 1",
-            quote_columns(&CYCLE_COLUMNS)
-        );
-        Ok(self.query_rows(&query, [unix_s], CycleRow::read_row)?.pop())
+        Ok(self.select_cycles("start_unix_s <= ? ORDER BY start_unix_s DESC LIMIT 1", [unix_s])?.pop())
+    }
+
+    /// Returns the stored cycles from `first_cycle` on, with their rounds.
+    pub(crate) fn list_rounds(&self, first_cycle: u64) -> Result<BTreeMap<u64, Option<u64>>, LedgerError> {
+        let query = "SELECT cycle, round FROM certificates LEFT JOIN cycles USING (cycle) WHERE cycle >= ?";
+        Ok(self.query_rows(query, [first_cycle], |row| Ok((row.get(0)?, row.get(1)?)))?.into_iter().collect())
     }
 
     /// Returns the rows of `cycle`, whose manifest has `workflow`. The devices are in the manifest's order.
@@ -221,33 +235,45 @@ impl Ledger {
         );
         Ok((
             self.connection.query_row(&cycle_query, [cycle], CycleRow::read_row)?,
-            self.query_rows(&device_query, [cycle], |row| DeviceRow::read_row(row, workflow))?,
+            self.query_cycle_rows(&device_query, cycle, |row| DeviceRow::read_row(row, workflow))?,
         ))
     }
 
-    pub(crate) fn read_evidence(&self, cycle: u64) -> Result<Evidence, LedgerError> {
-        let certificates = self
-            .query_rows("SELECT content FROM certificates WHERE cycle = ?", [cycle], |row| row.get(0))?
-            .pop();
-        Ok(Evidence {
-            certificates: certificates
-                .ok_or_else(|| LedgerError::Invalid("the cycle has rows but no certificates".into()))?,
-            regions: self.query_rows(
-                "SELECT region, content FROM regions WHERE cycle = ?",
-                [cycle],
-                |row| Ok((ZoneId(row.get(0)?), row.get(1)?)),
-            )?,
-        })
+    fn read_certificates(&mut self, cycle: u64) -> Result<(Arc<LedgerManifest>, Vec<u8>), LedgerError> {
+        let certificates: Vec<u8> = self
+            .query_cycle_rows("SELECT content FROM certificates WHERE cycle = ?", cycle, |row| row.get(0))?
+            .pop()
+            .ok_or_else(|| LedgerError::Invalid("the cycle has rows but no certificates".into()))?;
+        Ok((self.read_manifest(RoundReplay::read_manifest_version(&certificates)?)?, certificates))
     }
 
-    /// Stores a cycle, unless another recorder has.
-    pub(crate) fn insert_cycle(
+    /// Verifies the certificates of `cycle`, and returns them with their manifest.
+    pub fn start_replay(
         &mut self,
-        workflow: &Workflow,
-        row: &CycleRow,
-        devices: &[DeviceRow],
-        evidence: &Evidence,
-    ) -> Result<(), LedgerError> {
+        registry: &Registry,
+        cycle: u64,
+    ) -> Result<(Arc<LedgerManifest>, RoundReplay), LedgerError> {
+        let (manifest, certificates) = self.read_certificates(cycle)?;
+        Ok((manifest.clone(), manifest.start_replay(registry, cycle, &certificates)?))
+    }
+
+    pub(crate) fn read_regions(&self, cycle: u64) -> Result<Vec<(ZoneId, Vec<u8>)>, LedgerError> {
+        let query = "SELECT region, content FROM regions WHERE cycle = ?";
+        self.query_cycle_rows(query, cycle, |row| Ok((ZoneId(row.get(0)?), row.get(1)?)))
+    }
+
+    pub(crate) fn read_record(&mut self, cycle: u64) -> Result<CycleRecord, LedgerError> {
+        let (manifest, certificates) = self.read_certificates(cycle)?;
+        let (row, devices) = self.read_cycle(&manifest.mesh.get_manifest().workflow, cycle)?;
+        let evidence = Evidence { certificates, regions: self.read_regions(cycle)? };
+        Ok(CycleRecord { manifest, row, devices, evidence })
+    }
+
+    /// Stores a cycle and its manifest, unless another recorder has.
+    pub(crate) fn insert_cycle(&mut self, record: &CycleRecord) -> Result<(), LedgerError> {
+        let CycleRecord { manifest, row, devices, evidence } = record;
+        let workflow = &manifest.mesh.get_manifest().workflow;
+        self.insert_manifest(manifest)?;
         let (transaction, cycle) =
             (self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?, row.cycle);
         if transaction

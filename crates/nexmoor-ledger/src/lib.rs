@@ -2,20 +2,25 @@
 //!
 //! A [`Recorder`] fetches each round through any agent, verifies and recomputes it, and stores it in a [`Ledger`].
 
+mod connection;
 mod export;
 mod fetch;
+mod gaps;
 mod ledger;
 mod manifest;
 mod record;
 mod recorder;
 mod rows;
 mod source;
+mod spreadsheet;
 mod totals;
 mod verification;
+mod writer;
 
 use std::path::PathBuf;
 
 pub use self::export::{ExportOptions, Grouping, export_csv, format_time, parse_time};
+pub use self::gaps::{Gap, GapState, list_cycles_and_gaps};
 pub use self::ledger::Ledger;
 pub use self::manifest::LedgerManifest;
 pub use self::record::{CycleRow, DeviceRow, DeviceState, InputState, list_weaknesses};
@@ -40,6 +45,12 @@ pub enum LedgerError {
     Invalid(String),
     #[error("the ledger cannot be read or written: {0}")]
     Database(String),
+    #[error("another program has locked the ledger")]
+    Locked,
+    #[error(
+        "the ledger holds a value above 32 MiB or a cycle above 128 MiB, which `nexmoor record` never writes"
+    )]
+    Oversized,
     #[error(transparent)]
     Manifest(#[from] nexmoor_core::manifest::ManifestError),
     #[error(transparent)]
@@ -50,10 +61,4 @@ pub enum LedgerError {
     Agent(#[from] nexmoor_agent::ClientError),
     #[error(transparent)]
     System(#[from] std::io::Error),
-}
-
-impl From<rusqlite::Error> for LedgerError {
-    fn from(error: rusqlite::Error) -> Self {
-        Self::Database(error.to_string())
-    }
 }

@@ -2,7 +2,8 @@
 //!
 //! Invariant: nothing is stored that has not been verified and recomputed, so no agent or replica is trusted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,9 +15,10 @@ use nexmoor_core::{Mesh, NodeId, ZoneId};
 use serde::Serialize;
 
 use crate::fetch::PartFetch;
-use crate::ledger::Evidence;
+use crate::ledger::{CycleRecord, Evidence};
 use crate::record::compute_rows;
-use crate::{ArchiveSource, CycleRow, Ledger, LedgerError, LedgerManifest};
+use crate::writer::LedgerWriter;
+use crate::{ArchiveSource, CycleRow, LedgerError, LedgerManifest};
 
 /// The time between two calls of [`Recorder::advance_recording`].
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -30,6 +32,14 @@ pub enum RecorderEvent {
     /// A cycle's binding round cannot be fetched now. The recorder keeps trying while the replicas may hold it.
     #[allow(missing_docs)]
     Delayed { cycle: u64, cause: String },
+    /// The mesh had no binding round in these cycles, as when a round outlasts the period.
+    #[allow(missing_docs)]
+    NoRound { first_cycle: u64, last_cycle: u64 },
+    /// The file cannot be written now. The recorder keeps trying.
+    #[allow(missing_docs)]
+    FileUnavailable { cause: String },
+    /// The file has lost cycles, since it was deleted, moved or overwritten. The recorder fetches the recent ones again.
+    FileReplaced,
 }
 
 /// A cycle whose certificates have been verified.
@@ -55,11 +65,18 @@ struct LatestRound {
 
 /// Fills a ledger through one agent.
 pub struct Recorder {
-    ledger: Ledger,
+    writer: LedgerWriter,
     /// The agent's manifest.
     manifest: Option<Arc<LedgerManifest>>,
     latest_round: Option<LatestRound>,
+    /// The oldest cycle that the replicas may hold.
+    first_cycle: u64,
+    /// The cycle whose holders are being asked while there is no `latest_round`.
+    probed_cycle: Option<u64>,
+    /// The cycles that provably had no binding round. A later decision may not show that, since its list is a superset.
+    roundless_cycles: BTreeSet<u64>,
     fetches: BTreeMap<u64, CycleFetch>,
+    events: VecDeque<RecorderEvent>,
 }
 
 fn find_agent_region(mesh: &Mesh, report: &ArchiveReport) -> ZoneId {
@@ -69,33 +86,50 @@ fn find_agent_region(mesh: &Mesh, report: &ArchiveReport) -> ZoneId {
 }
 
 impl Recorder {
-    /// Returns a recorder that writes to `ledger`.
-    pub fn new(ledger: Ledger) -> Self {
-        Self { ledger, manifest: None, latest_round: None, fetches: BTreeMap::new() }
+    /// Returns a recorder that writes to the ledger at `path`, and creates that if there is none.
+    pub fn open(path: &Path) -> Result<Self, LedgerError> {
+        Ok(Self {
+            writer: LedgerWriter::open(path)?,
+            manifest: None,
+            latest_round: None,
+            first_cycle: 0,
+            probed_cycle: None,
+            roundless_cycles: BTreeSet::new(),
+            fetches: BTreeMap::new(),
+            events: VecDeque::new(),
+        })
     }
 
-    /// Returns the ledger.
-    pub fn get_ledger(&mut self) -> &mut Ledger {
-        &mut self.ledger
-    }
-
-    fn follow_manifest(
+    /// Reads the agent's report, and its manifest if that has changed.
+    fn follow_agent(
         &mut self,
         source: &mut impl ArchiveSource,
-        report: &ArchiveReport,
-    ) -> Result<Arc<LedgerManifest>, LedgerError> {
-        let is_current = |manifest: &&Arc<LedgerManifest>| {
-            (manifest.get_version(), manifest.mesh.get_manifest().get_recovery_key())
-                == (report.manifest_version, report.recovery_key)
+    ) -> Result<(ArchiveReport, Arc<Mesh>), LedgerError> {
+        let report = source.read_archive()?;
+        let manifest = match self.manifest.clone().filter(|manifest| report.has_manifest(&manifest.mesh)) {
+            Some(manifest) => manifest,
+            None => {
+                let manifest =
+                    Arc::new(LedgerManifest::decode(source.read_manifest()?, &report.recovery_key)?);
+                self.writer.cache_manifest(manifest.clone());
+                self.latest_round = None;
+                self.manifest.insert(manifest).clone()
+            }
         };
-        if let Some(manifest) = self.manifest.as_ref().filter(is_current) {
-            return Ok(manifest.clone());
+        // After the clocks were set back, cycles before the latest round's may still get a round.
+        let current_cycle = Some(report.finished_cycle.saturating_add(1));
+        if self.latest_round.take_if(|latest| latest.proposal.binding_cycle > current_cycle).is_some() {
+            self.roundless_cycles.clear();
         }
-        self.latest_round = None;
-        Ok(self
-            .manifest
-            .insert(self.ledger.insert_manifest(report.recovery_key, source.read_manifest()?)?)
-            .clone())
+        let retained_count = RETENTION_TIME.div_duration_f64(manifest.mesh.get_policy().period).ceil() as u64;
+        self.first_cycle = report.finished_cycle.saturating_sub(retained_count);
+        self.roundless_cycles = self.roundless_cycles.split_off(&self.first_cycle);
+        Ok((report, manifest.mesh.clone()))
+    }
+
+    fn synchronize_file(&mut self) -> Result<(), LedgerError> {
+        let Some(manifest) = &self.manifest else { return Ok(()) };
+        self.writer.synchronize_file(manifest, self.first_cycle, &mut self.events)
     }
 
     /// Every replica holds the certificates, so the nearest are asked first.
@@ -108,29 +142,42 @@ impl Recorder {
         CycleFetch { parts: vec![certificates], verified: None, is_delay_reported: false }
     }
 
-    /// Returns the cycles, ascending, that the replicas may hold and the ledger lacks.
-    fn list_missing_cycles(&self, mesh: &Mesh, report: &ArchiveReport) -> Result<Vec<u64>, LedgerError> {
-        let first_cycle = report
-            .finished_cycle
-            .saturating_sub(RETENTION_TIME.div_duration_f64(mesh.get_policy().period).ceil() as u64);
-        let recorded: Vec<u64> = self.ledger.query_rows(
-            "SELECT cycle FROM certificates WHERE cycle >= ? ORDER BY cycle",
-            [first_cycle],
-            |row| row.get(0),
-        )?;
+    /// Returns the cycles, ascending, that the replicas may hold and the ledger lacks. It reports those among the
+    /// saved ones that had no binding round.
+    fn poll_missing_cycles(&mut self, report: &ArchiveReport) -> Vec<u64> {
+        let (saved, mut missing) = (self.writer.list_saved_cycles(), Vec::new());
         // A decision lists the cycles that have had a binding round, but only those under its own manifest.
         let mut is_under_manifest = report.manifest_version == 1;
-        let mut may_have_round = |cycle: u64| {
-            self.latest_round.as_ref().is_none_or(|LatestRound { proposal, .. }| {
+        for cycle in self.first_cycle..=report.finished_cycle {
+            let is_unlisted = self.latest_round.as_ref().is_some_and(|LatestRound { proposal, .. }| {
                 is_under_manifest |= proposal.used_cycles.contains(cycle);
-                proposal.used_cycles.contains(cycle)
-                    || Some(cycle) > proposal.binding_cycle
-                    || !is_under_manifest
-            })
-        };
-        Ok((first_cycle..=report.finished_cycle)
-            .filter(|cycle| may_have_round(*cycle) && recorded.binary_search(cycle).is_err())
-            .collect())
+                is_under_manifest
+                    && !proposal.used_cycles.contains(cycle)
+                    && Some(cycle) < proposal.binding_cycle
+            });
+            if saved.contains_key(&cycle) || self.roundless_cycles.contains(&cycle) {
+                continue;
+            }
+            let (previous, next) = (saved.range(..cycle).next_back(), saved.range(cycle..).next());
+            let is_between_consecutive_rounds = matches!(
+                (previous, next),
+                (Some((_, Some(round))), Some((_, Some(next_round)))) if round + 1 == *next_round
+            );
+            if !is_unlisted && !is_between_consecutive_rounds {
+                missing.push(cycle);
+            } else if previous.is_some() {
+                self.roundless_cycles.insert(cycle);
+                match self.events.back_mut() {
+                    Some(RecorderEvent::NoRound { last_cycle, .. }) if *last_cycle + 1 == cycle => {
+                        *last_cycle = cycle
+                    }
+                    _ => self
+                        .events
+                        .push_back(RecorderEvent::NoRound { first_cycle: cycle, last_cycle: cycle }),
+                }
+            }
+        }
+        missing
     }
 
     fn poll_certificates(
@@ -141,7 +188,7 @@ impl Recorder {
     ) -> Result<(), LedgerError> {
         let cycle = fetch.parts[0].key.cycle;
         let verify_part = |bytes: &[u8]| {
-            let manifest = self.ledger.read_manifest(RoundReplay::read_manifest_version(bytes)?)?;
+            let manifest = self.writer.read_manifest(RoundReplay::read_manifest_version(bytes)?)?;
             Ok((manifest.start_replay(registry, cycle, bytes)?, manifest))
         };
         let Some((certificates, (replay, manifest))) =
@@ -181,6 +228,7 @@ impl Recorder {
             }
             // Until a decision shows which cycles have had a round, they are tried one by one.
             *poll_budget = if self.latest_round.is_some() { *poll_budget - 1 } else { 0 };
+            self.probed_cycle = Some(fetch.parts[0].key.cycle);
             return self.poll_certificates((source, registry), report, fetch);
         };
         for index in (0..fetch.parts.len()).rev() {
@@ -214,43 +262,50 @@ impl Recorder {
         Some(RecorderEvent::Delayed { cycle, cause })
     }
 
-    /// Polls the agent once, and returns the next event if there is one. After [`LedgerError::Agent`], a later call
-    /// continues where this one stopped.
+    /// Advances the fetches until one is complete.
+    fn poll_cycles(
+        &mut self,
+        (source, registry): (&mut impl ArchiveSource, &Registry),
+        report: &ArchiveReport,
+        agent_mesh: &Mesh,
+    ) -> Result<(), LedgerError> {
+        let mut cycles = self.poll_missing_cycles(report);
+        self.fetches.retain(|cycle, _| cycles.binary_search(cycle).is_ok());
+        // If each new cycle displaced the probed one, a fetch that takes longer than the period would never end.
+        if self.latest_round.is_none() {
+            cycles.sort_by_key(|cycle| Some(*cycle) == self.probed_cycle);
+        }
+        // Half of the agent's downloads stay free for another observer.
+        let mut poll_budget = MAX_DOWNLOAD_COUNT / 2;
+        while let Some(cycle) = cycles.pop().filter(|_| poll_budget > 0 && self.writer.has_capacity()) {
+            let mut fetch =
+                self.fetches.remove(&cycle).unwrap_or_else(|| self.create_fetch(agent_mesh, report, cycle));
+            let result = self.poll_parts((source, registry), report, &mut fetch, &mut poll_budget);
+            if let Some(verified) = fetch.verified.take_if(|_| fetch.parts.is_empty()) {
+                let RegionFetches { manifest, replay, evidence } = *verified;
+                let (row, devices) = compute_rows(&manifest.mesh, cycle, replay)?;
+                self.writer.enqueue_cycle(CycleRecord { manifest, row, devices, evidence });
+                return self.synchronize_file();
+            }
+            let event = self.report_delay(cycle, &mut fetch);
+            self.events.extend(event);
+            self.fetches.insert(cycle, fetch);
+            result?;
+        }
+        Ok(())
+    }
+
+    /// Polls the file and the agent once, and returns the next event if there is one. After [`LedgerError::Agent`], a
+    /// later call continues where this one stopped.
     pub fn advance_recording(
         &mut self,
         source: &mut impl ArchiveSource,
         registry: &Registry,
     ) -> Result<Option<RecorderEvent>, LedgerError> {
-        let report = source.read_archive()?;
-        let agent_mesh = self.follow_manifest(source, &report)?.mesh.clone();
-        let cycles = self.list_missing_cycles(&agent_mesh, &report)?;
-        self.fetches.retain(|cycle, _| cycles.binary_search(cycle).is_ok());
-        // Half of the agent's downloads stay free for another observer.
-        let mut poll_budget = MAX_DOWNLOAD_COUNT / 2;
-        for cycle in cycles.into_iter().rev() {
-            if poll_budget == 0 {
-                break;
-            }
-            let mut fetch =
-                self.fetches.remove(&cycle).unwrap_or_else(|| self.create_fetch(&agent_mesh, &report, cycle));
-            let result = self.poll_parts((source, registry), &report, &mut fetch, &mut poll_budget);
-            if let Some(verified) = fetch.verified.take_if(|_| fetch.parts.is_empty()) {
-                let RegionFetches { manifest, replay, evidence } = *verified;
-                let (row, devices) = compute_rows(&manifest.mesh, cycle, replay)?;
-                self.ledger.insert_cycle(
-                    &manifest.mesh.get_manifest().workflow,
-                    &row,
-                    &devices,
-                    &evidence,
-                )?;
-                return Ok(Some(RecorderEvent::Recorded(row)));
-            }
-            let event = result.map(|()| self.report_delay(cycle, &mut fetch));
-            self.fetches.insert(cycle, fetch);
-            if let Some(event) = event? {
-                return Ok(Some(event));
-            }
-        }
-        Ok(None)
+        let agent = self.follow_agent(source);
+        self.synchronize_file()?;
+        let (report, agent_mesh) = agent?;
+        self.poll_cycles((source, registry), &report, &agent_mesh)?;
+        Ok(self.events.pop_front())
     }
 }

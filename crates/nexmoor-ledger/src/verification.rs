@@ -1,16 +1,19 @@
 //! Checks a ledger offline: recomputes every cycle from its certificates, and compares every stored value.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use nexmoor_core::archive::RoundReplay;
 use nexmoor_core::manifest::ManifestError;
 use nexmoor_core::stage::Registry;
-use nexmoor_core::wire::UsedCycles;
 use rusqlite::types::Value;
 use serde::Serialize;
 
+use crate::gaps::list_gaps;
 use crate::record::compute_rows;
-use crate::{CycleRow, DeviceRow, Ledger, LedgerError, LedgerManifest};
+use crate::{CycleRow, DeviceRow, GapState, Ledger, LedgerError, LedgerManifest};
+
+/// A failure may quote a stored value of any length.
+const MAX_FAILURE_CHARACTERS: usize = 500;
 
 /// The result of [`verify_ledger`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -21,6 +24,12 @@ pub struct Verification {
     pub failures: BTreeMap<u64, String>,
     /// The first and last cycle of each gap in which the mesh may have had a binding round.
     pub gaps: Vec<[u64; 2]>,
+    /// The first and last cycle of each gap in which it provably had none.
+    pub gaps_without_round: Vec<[u64; 2]>,
+    /// The Unix times at which the first and the last valid cycle began.
+    pub interval_unix_s: Option<[f64; 2]>,
+    /// The first fault in the file's structure, as in a copy that was made during a write.
+    pub damage: Option<String>,
 }
 
 fn format_value(value: &Value) -> String {
@@ -52,8 +61,8 @@ fn compare_rows(
         names.iter().map(|name| columns.iter().position(|column| column.eq_ignore_ascii_case(name))),
     );
     let query = format!("SELECT * FROM {table} WHERE cycle = ? ORDER BY {order}");
-    let rows: Vec<Vec<Value>> =
-        ledger.query_rows(&query, [cycle], |row| (0..names.len()).map(|index| row.get(index)).collect())?;
+    let rows: Vec<Vec<Value>> = ledger
+        .query_cycle_rows(&query, cycle, |row| (0..names.len()).map(|index| row.get(index)).collect())?;
     if rows.len() != expected_rows.len() {
         return Err(LedgerError::Invalid(format!(
             "the table {table} has {} rows; expected {}",
@@ -76,26 +85,23 @@ fn compare_rows(
     Ok(())
 }
 
-/// Returns the cycles that had had a binding round by `cycle`, if its rows are right.
+/// Returns the row of `cycle`, if all its rows are right.
 fn verify_cycle(
     ledger: &mut Ledger,
     registry: &Registry,
     trusted: &LedgerManifest,
     cycle: u64,
-) -> Result<UsedCycles, LedgerError> {
-    let evidence = ledger.read_evidence(cycle)?;
-    let manifest = ledger.read_manifest(RoundReplay::read_manifest_version(&evidence.certificates)?)?;
+) -> Result<CycleRow, LedgerError> {
+    let (manifest, mut replay) = ledger.start_replay(registry, cycle)?;
     if manifest.get_version() == trusted.get_version()
         && manifest.mesh.get_digest() != trusted.mesh.get_digest()
     {
         return Err(LedgerError::ManifestConflict(trusted.get_version(), "given one"));
     }
-    let mut replay = manifest.start_replay(registry, cycle, &evidence.certificates)?;
-    for (region, content) in &evidence.regions {
-        replay.insert_region(*region, content)?;
+    for (region, content) in ledger.read_regions(cycle)? {
+        replay.insert_region(region, &content)?;
     }
-    let (used_cycles, workflow) =
-        (replay.get_proposal().used_cycles.clone(), &manifest.mesh.get_manifest().workflow);
+    let workflow = &manifest.mesh.get_manifest().workflow;
     let (row, devices) = compute_rows(&manifest.mesh, cycle, replay)?;
     compare_rows(
         ledger,
@@ -115,14 +121,16 @@ fn verify_cycle(
         &DeviceRow::list_columns(workflow),
         &Vec::from_iter(device_rows),
     )?;
-    Ok(used_cycles)
+    Ok(row)
 }
 
 /// Verifies `ledger` against `manifest_bytes`, which are any signed manifest of the mesh, from a trusted copy.
+/// Gaps count within `interval_s`, where 0 and `f64::MAX` stand for the ledger's first and last cycle.
 pub fn verify_ledger(
     ledger: &mut Ledger,
     manifest_bytes: Vec<u8>,
     registry: &Registry,
+    interval_s: &Range<f64>,
 ) -> Result<Verification, LedgerError> {
     let trusted =
         LedgerManifest::decode(manifest_bytes, &ledger.read_recovery_key()?).map_err(
@@ -134,24 +142,30 @@ pub fn verify_ledger(
     let query = ["cycles", "devices", "certificates", "regions"]
         .map(|table| format!("SELECT cycle FROM {table}"))
         .join(" UNION ");
-    let (mut verification, mut previous_cycle) = (Verification::default(), None::<u64>);
+    let (mut verification, mut rows) =
+        (Verification { damage: ledger.find_damage()?, ..Verification::default() }, Vec::new());
     for cycle in ledger.query_rows(&format!("{query} ORDER BY cycle"), [], |row| row.get(0))? {
         match verify_cycle(ledger, registry, &trusted, cycle) {
-            Ok(used_cycles) => {
-                verification.valid_cycle_count += 1;
-                // A list that lacks the previous cycle began under a later manifest, so it proves nothing.
-                let has_gap = |previous: &u64| {
-                    (previous + 1..cycle)
-                        .any(|other| used_cycles.contains(other) || !used_cycles.contains(*previous))
-                };
+            Ok(row) => rows.push(row),
+            Err(error @ (LedgerError::Setting(_) | LedgerError::Locked)) => return Err(error),
+            Err(error) => {
                 verification
-                    .gaps
-                    .extend(previous_cycle.filter(has_gap).map(|previous| [previous + 1, cycle - 1]));
+                    .failures
+                    .insert(cycle, error.to_string().chars().take(MAX_FAILURE_CHARACTERS).collect());
             }
-            Err(error @ LedgerError::Setting(_)) => return Err(error),
-            Err(error) => _ = verification.failures.insert(cycle, error.to_string()),
         }
-        previous_cycle = Some(cycle);
+    }
+    rows.sort_by(|left, right| left.start_unix_s.total_cmp(&right.start_unix_s));
+    verification.valid_cycle_count = rows.len();
+    verification.interval_unix_s =
+        rows.first().zip(rows.last()).map(|(first, last)| [first.start_unix_s, last.start_unix_s]);
+    for gap in list_gaps(ledger, registry, &rows, interval_s)? {
+        let bounds = [gap.cycles.start, gap.cycles.end - 1];
+        match gap.state {
+            _ if gap.cycles.clone().all(|cycle| verification.failures.contains_key(&cycle)) => {}
+            GapState::NotRecorded => verification.gaps.push(bounds),
+            GapState::NoRound => verification.gaps_without_round.push(bounds),
+        }
     }
     Ok(verification)
 }

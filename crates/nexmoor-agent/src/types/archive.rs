@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use nexmoor_core::archive::PartStatus;
 use nexmoor_core::crypto::PublicKey;
-use nexmoor_core::{Agent, Instant};
+use nexmoor_core::{Agent, Instant, Mesh};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -17,6 +17,8 @@ pub struct ArchiveReport {
     pub device: DeviceName,
     /// The version of the manifest in use.
     pub manifest_version: u32,
+    /// The hash of that manifest, as 64 hexadecimal digits. Earlier releases do not send it.
+    pub manifest_digest: Option<String>,
     /// The public key that identifies the mesh, as 64 hexadecimal digits.
     #[serde(with = "hex")]
     #[schema(value_type = String)]
@@ -34,10 +36,18 @@ impl ArchiveReport {
         Self {
             device: DeviceName::from_node(agent.get_mesh(), agent.get_node()),
             manifest_version: manifest.version,
+            manifest_digest: Some(hex::encode(agent.get_mesh().get_digest().0)),
             recovery_key: manifest.get_recovery_key(),
             mesh_unix_s: agent.get_mesh_time(now).as_secs_f64(),
             finished_cycle: agent.get_finished_cycle(now),
         }
+    }
+
+    /// Returns whether the agent runs the manifest of `mesh`.
+    pub fn has_manifest(&self, mesh: &Mesh) -> bool {
+        let manifest = mesh.get_manifest();
+        (self.manifest_version, self.recovery_key) == (manifest.version, manifest.get_recovery_key())
+            && self.manifest_digest.as_ref().is_none_or(|digest| *digest == hex::encode(mesh.get_digest().0))
     }
 }
 

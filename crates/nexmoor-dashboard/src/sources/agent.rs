@@ -1,5 +1,6 @@
 //! Observes the mesh through one agent: the figures from a temporary ledger, and the lists from the agent's latest round.
 
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::Duration;
 
@@ -33,27 +34,28 @@ pub(super) struct AttachedAgent {
 
 /// Polls the agent once, and deletes the cycles that neither the history shows nor the recorder would fetch again.
 fn advance_recorder(
-    recorder: &mut Recorder,
+    (recorder, path): (&mut Recorder, &Path),
     source: &mut AgentSource,
     registry: &Registry,
 ) -> Result<(), LedgerError> {
     let Some(RecorderEvent::Recorded(row)) = recorder.advance_recording(source, registry)? else {
         return Ok(());
     };
-    let period = recorder.get_ledger().read_manifest(row.manifest_version)?.mesh.get_policy().period;
-    recorder.get_ledger().delete_cycles(
+    let mut ledger = Ledger::open_for_writing(path)?;
+    let period = ledger.read_manifest(row.manifest_version)?.mesh.get_policy().period;
+    ledger.delete_cycles(
         row.start_unix_s - (RETENTION_TIME + period * HISTORY_CYCLE_COUNT as u32).as_secs_f64(),
     )
 }
 
 fn run_recorder(
-    mut recorder: Recorder,
+    (mut recorder, path): (Recorder, PathBuf),
     mut source: AgentSource,
     registry: &Registry,
     shared_error: &Weak<RecorderError>,
 ) {
     while let Some(shared_error) = shared_error.upgrade() {
-        let error = advance_recorder(&mut recorder, &mut source, registry).err();
+        let error = advance_recorder((&mut recorder, &path), &mut source, registry).err();
         // The page's own requests report a silent agent.
         *shared_error.lock().unwrap_or_else(PoisonError::into_inner) =
             error.filter(|error| !matches!(error, LedgerError::Agent(_))).map(|error| error.to_string());
@@ -113,8 +115,7 @@ impl AttachedAgent {
     pub fn new(client: Client, registry: Registry) -> Result<Self, DashboardError> {
         let directory = tempfile::Builder::new().prefix("nexmoor-dashboard-").tempdir()?;
         let (path, recorder_error) = (directory.path().join("ledger.sqlite"), Arc::default());
-        let (recorder, source) =
-            (Recorder::new(Ledger::open_for_writing(&path)?), AgentSource::new(client.clone())?);
+        let (recorder, source) = ((Recorder::open(&path)?, path.clone()), AgentSource::new(client.clone())?);
         let shared_error = Arc::downgrade(&recorder_error);
         std::thread::Builder::new()
             .name("recorder".into())

@@ -108,7 +108,8 @@ impl LedgerReader {
         &mut self,
         time_s: Option<f64>,
     ) -> Result<(Arc<Layout>, Observation), DashboardError> {
-        let (Some(first_s), Some(last)) = (self.ledger.find_first_time()?, self.ledger.find_cycle(f64::MAX)?)
+        let (Some(CycleRow { start_unix_s: first_s, .. }), Some(last)) =
+            (self.ledger.find_next_cycle(0.0)?, self.ledger.find_cycle(f64::MAX)?)
         else {
             return Err(DashboardError::Unavailable("The ledger holds no cycle yet.".into()));
         };

@@ -2,9 +2,9 @@
 
 use nexmoor_core::NodeId;
 use nexmoor_ledger::{ExportOptions, Grouping, Ledger, export_csv};
+use nexmoor_processors::build_registry;
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
-use rusqlite::Connection;
 
 use crate::simulated_agent::SimulatedAgent;
 use crate::{TemporaryLedger, build_scenario};
@@ -14,13 +14,6 @@ fn record_scenario(scenario: &Scenario) -> (Simulation, TemporaryLedger) {
     SimulatedAgent::new(&mut simulation, NodeId(0))
         .record_until(&mut file.create_recorder(), scenario.get_end_s());
     (simulation, file)
-}
-
-fn copy_and_alter(file: &TemporaryLedger, statements: &str) -> TemporaryLedger {
-    let copy = TemporaryLedger::new();
-    std::fs::copy(&file.path, &copy.path).unwrap();
-    Connection::open(&copy.path).unwrap().execute_batch(statements).unwrap();
-    copy
 }
 
 #[test]
@@ -55,21 +48,47 @@ fn every_alteration_fails_verification() {
             "valid certificate",
         ),
     ] {
-        let verification = copy_and_alter(&file, &format!("{statement} cycle = {cycle}"))
-            .verify_against(&simulation)
-            .unwrap();
+        let verification =
+            file.copy_and_alter(&format!("{statement} cycle = {cycle}")).verify_against(&simulation).unwrap();
         assert_eq!(verification.valid_cycle_count, 2, "{statement}");
         assert!(verification.failures[&cycle].contains(expected), "{statement}: {verification:?}");
     }
-    let deletions = ["cycles", "devices", "regions", "certificates"]
-        .map(|table| format!("DELETE FROM {table} WHERE cycle = {cycle};"));
-    assert_eq!(
-        copy_and_alter(&file, &deletions.concat()).verify_against(&simulation).unwrap().gaps,
-        [[cycle; 2]]
-    );
+    let shortened = file.copy_without_cycles(&format!("cycle = {cycle}"));
+    assert_eq!(shortened.verify_against(&simulation).unwrap().gaps, [[cycle; 2]]);
     assert!(
         file.verify_against(&Simulation::new(&scenario, 2).unwrap()).unwrap_err().contains("another mesh")
     );
+}
+
+#[test]
+fn oversized_values_rows_and_cycles_fail_verification_without_being_loaded() {
+    let (simulation, file) = record_scenario(&build_scenario(9, 2, &[]));
+    let cycle = file.open_ledger().find_cycle(f64::MAX).unwrap().unwrap().cycle;
+    for statement in [
+        "UPDATE certificates SET content = zeroblob(34e6) WHERE",
+        "UPDATE devices SET allocation = zeroblob(34e6) WHERE device = '4' AND",
+        "UPDATE devices SET allocation = zeroblob(16e6) WHERE",
+    ] {
+        let verification =
+            file.copy_and_alter(&format!("{statement} cycle = {cycle}")).verify_against(&simulation).unwrap();
+        assert_eq!(verification.valid_cycle_count, 1, "{statement}");
+        assert!(verification.failures[&cycle].contains("above 32 MiB"), "{statement}: {verification:?}");
+    }
+    let long_name = file.copy_and_alter("UPDATE devices SET farm = hex(zeroblob(1e5))");
+    assert_eq!(long_name.verify_against(&simulation).unwrap().failures[&cycle].len(), 500);
+}
+
+#[test]
+fn an_index_that_hides_a_cycle_from_the_export_fails_verification() {
+    let (simulation, file) = record_scenario(&build_scenario(9, 2, &[]));
+    let altered = file.copy_and_alter(
+        "DROP INDEX cycles_by_time;
+         CREATE INDEX cycles_by_time ON cycles (start_unix_s) WHERE cycle % 2;
+         PRAGMA writable_schema = on;
+         UPDATE sqlite_schema SET sql = replace(sql, 'WHERE cycle % 2', '')",
+    );
+    assert_eq!(altered.open_ledger().list_cycles(0.0..f64::MAX).unwrap().len(), 1);
+    assert!(altered.verify_against(&simulation).unwrap().damage.unwrap().contains("cycles_by_time"));
 }
 
 #[test]
@@ -80,7 +99,7 @@ fn refuses_a_foreign_database_and_a_later_format() {
     for (statement, expected) in
         [("PRAGMA application_id = 0", "not written by"), ("PRAGMA user_version = 2", "format version is 2")]
     {
-        let error = Ledger::open_for_writing(&copy_and_alter(&file, statement).path).err().unwrap();
+        let error = Ledger::open_for_writing(&file.copy_and_alter(statement).path).err().unwrap();
         assert!(error.to_string().contains(expected), "{error}");
     }
 }
@@ -91,13 +110,7 @@ fn each_grouping_adds_up_to_the_quota_and_keeps_names_as_text() {
     scenario.deployment.devices[0].name = "0412".into();
     scenario.deployment.devices[0].group = "=SUM(1,2) \"北\"".into();
     let (_, file) = record_scenario(&scenario);
-    let read_column = |options: &ExportOptions, name: &str| {
-        let mut bytes = Vec::new();
-        export_csv(&mut file.open_ledger(), options, &mut bytes).unwrap();
-        let mut reader = csv::Reader::from_reader(&bytes[..]);
-        let index = reader.headers().unwrap().iter().position(|header| header == name).unwrap();
-        Vec::from_iter(reader.records().map(|record| record.unwrap()[index].to_owned()))
-    };
+    let read_column = |options: &ExportOptions, name: &str| file.export_column(options, name);
     let start_s = file.open_ledger().find_cycle(f64::MAX).unwrap().unwrap().start_unix_s;
     let options = ExportOptions {
         grouping: Grouping::Device,
@@ -119,6 +132,7 @@ fn each_grouping_adds_up_to_the_quota_and_keeps_names_as_text() {
     assert_eq!(read_column(&ExportOptions { is_plain: true, ..options.clone() }, "device"), ["0412"]);
     let error = export_csv(
         &mut file.open_ledger(),
+        &build_registry(),
         &ExportOptions { farm: Some("none".into()), ..options },
         Vec::new(),
     );

@@ -30,8 +30,10 @@ fn a_recorded_cycle_holds_the_binding_answer_of_another_device_and_verifies() {
     );
     wait_until("the export holds the binding answer", || {
         let text = String::from_utf8(run_command(&["export", ledger, "--device", "4"]).stdout).unwrap();
-        let line = text.lines().find(|line| line.starts_with(&format!("{},", answer["binding_cycle"])));
-        line.is_some_and(|line| line.split(',').nth_back(1).unwrap().parse().ok() == answer["value"].as_f64())
+        let columns = parse_columns(text.trim_start_matches('\u{feff}'));
+        let mut cycles = columns.get("cycle").into_iter().flatten();
+        let index = cycles.position(|cycle| cycle.parse().ok() == answer["binding_cycle"].as_u64());
+        index.is_some_and(|index| columns["allocation"][index].parse().ok() == answer["value"].as_f64())
     });
     drop(recorder);
     let manifest = format!("{}/manifest.bin", cluster["work_directory"].as_str().unwrap());
@@ -44,7 +46,7 @@ fn a_recorded_cycle_holds_the_binding_answer_of_another_device_and_verifies() {
 fn parse_columns(text: &str) -> BTreeMap<&str, Vec<&str>> {
     let rows = Vec::from_iter(text.lines().map(|line| Vec::from_iter(line.split(','))));
     let list_fields = |index: usize| rows[1..].iter().map(|row| row[index]).collect();
-    rows[0].iter().enumerate().map(|(index, name)| (*name, list_fields(index))).collect()
+    rows.first().into_iter().flatten().enumerate().map(|(index, name)| (*name, list_fields(index))).collect()
 }
 
 #[test]
@@ -72,5 +74,23 @@ fn the_ledgers_of_commit_7fad743_verify_and_export_the_same_figures() {
                 assert_eq!(columns[name], expected, "{name} by {grouping}");
             }
         }
+    }
+}
+
+#[test]
+fn a_ledger_that_ends_before_the_requested_time_fails_export_and_verification() {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/7fad743");
+    let (directory, manifest) = (tempfile::tempdir().unwrap(), fixture.join("plan/manifest.bin"));
+    let ledger = &format!("{}/ledger.sqlite", directory.path().display());
+    fs::copy(fixture.join("ledger.sqlite"), ledger).unwrap();
+    for (command, expected) in [
+        (&["export", ledger][..], ",not_recorded,10\n"),
+        (&["verify", ledger, "--manifest", manifest.to_str().unwrap()], "cycles 359879714 to 359879723 may"),
+    ] {
+        let run_until = |time| run_command(&[command, &["--before", time]].concat());
+        assert_eq!(run_until("2027-01-08T08:56:10Z").status.code(), Some(0));
+        let output = run_until("2027-01-08T08:57:00Z");
+        assert_eq!(output.status.code(), Some(3));
+        assert!(String::from_utf8_lossy(&output.stdout).contains(expected), "{output:?}");
     }
 }

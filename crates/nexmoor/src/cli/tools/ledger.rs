@@ -1,14 +1,15 @@
 //! `nexmoor record`, `export` and `verify`: the ledger of binding rounds.
 
 use std::fmt::Write as _;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::{fs, io};
 
 use anyhow::Context as _;
 use nexmoor_agent::ClientError;
 use nexmoor_ledger::{
-    AgentSource, ExportOptions, Grouping, Ledger, LedgerError, POLL_INTERVAL, Recorder, RecorderEvent,
-    Verification, export_csv, format_time, parse_time,
+    AgentSource, ExportOptions, GapState, Grouping, Ledger, LedgerError, POLL_INTERVAL, Recorder,
+    RecorderEvent, Verification, export_csv, format_time, parse_time,
 };
 
 use super::connection::ConnectionArguments;
@@ -26,18 +27,35 @@ pub(super) struct RecordArguments {
     connection: ConnectionArguments,
 }
 
+fn format_cycles([first, last]: [u64; 2]) -> String {
+    if first == last { format!("cycle {first}") } else { format!("cycles {first} to {last}") }
+}
+
+fn format_roundless_cycles(bounds: [u64; 2]) -> String {
+    format!("{} had no binding round, so nothing was handed out", format_cycles(bounds))
+}
+
 fn format_event(event: &RecorderEvent) -> String {
     match event {
         RecorderEvent::Recorded(row) => {
             format!("recorded cycle {}, which began at {}", row.cycle, format_time(row.start_unix_s))
         }
         RecorderEvent::Delayed { cycle, cause } => format!("cycle {cycle} is delayed: {cause}"),
+        RecorderEvent::NoRound { first_cycle, last_cycle } => {
+            format_roundless_cycles([*first_cycle, *last_cycle])
+        }
+        RecorderEvent::FileUnavailable { cause } => format!("warning: {cause}"),
+        RecorderEvent::FileReplaced => {
+            "warning: the ledger was deleted, moved or overwritten; recording continues \
+            under the same name, from the oldest cycle that the replicas hold"
+                .into()
+        }
     }
 }
 
 pub(super) fn record_rounds(arguments: RecordArguments, context: &Context) -> anyhow::Result<Outcome> {
     let mut source = AgentSource::new(arguments.connection.build_client()?)?;
-    let mut recorder = Recorder::new(Ledger::open_for_writing(&arguments.ledger)?);
+    let mut recorder = Recorder::open(&arguments.ledger)?;
     let (interruption, mut is_agent_down) = (Interruption::register_handlers()?, false);
     eprintln!("recording to {}; press Ctrl-C to stop", arguments.ledger.display());
     while !interruption.is_requested() {
@@ -70,18 +88,32 @@ enum GroupingArgument {
 }
 
 #[derive(clap::Args)]
+struct IntervalArguments {
+    /// The start of the interval to cover, as a UTC date or time such as 2027-06-01 [default: the first cycle]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    from: Option<f64>,
+    /// The end of that interval, which is not part of it [default: after the last cycle]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    before: Option<f64>,
+}
+
+impl IntervalArguments {
+    fn get_interval(&self) -> anyhow::Result<Range<f64>> {
+        let interval_s = self.from.unwrap_or(0.0)..self.before.unwrap_or(f64::MAX);
+        anyhow::ensure!(!interval_s.is_empty(), "--from must be earlier than --before");
+        Ok(interval_s)
+    }
+}
+
+#[derive(clap::Args)]
 pub(super) struct ExportArguments {
     /// The file that `nexmoor record` wrote
     ledger: PathBuf,
     /// What one line covers, in one cycle
     #[arg(long, value_enum, default_value = "device")]
     by: GroupingArgument,
-    /// Only the cycles that began at or after this UTC date or time, such as 2027-06-01
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    from: Option<f64>,
-    /// Only the cycles that began before this UTC date or time
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    before: Option<f64>,
+    #[command(flatten)]
+    interval: IntervalArguments,
     /// Only the devices of this farm
     #[arg(long)]
     farm: Option<String>,
@@ -101,17 +133,25 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
             GroupingArgument::Farm => Grouping::Farm,
             GroupingArgument::Cycle => Grouping::Cycle,
         },
-        interval_s: arguments.from.unwrap_or(0.0)..arguments.before.unwrap_or(f64::MAX),
+        interval_s: arguments.interval.get_interval()?,
         farm: arguments.farm,
         device: arguments.device,
         is_plain: arguments.plain,
     };
-    match export_csv(&mut Ledger::open_for_reading(&arguments.ledger)?, &options, io::stdout().lock()) {
-        Ok(()) => Ok(Outcome::Success),
+    let mut ledger = Ledger::open_for_reading(&arguments.ledger)?;
+    let gaps = match export_csv(&mut ledger, &context.registry, &options, io::stdout().lock()) {
         // Only an unwrapped I/O error is recognized as a closed pipe.
-        Err(LedgerError::System(error)) => Err(error.into()),
-        Err(error) => Err(error.into()),
-    }
+        Err(LedgerError::System(error)) => return Err(error.into()),
+        result => result?,
+    };
+    let unrecorded = Vec::from_iter(gaps.iter().filter(|gap| gap.state == GapState::NotRecorded));
+    let Some(first) = unrecorded.first() else { return Ok(Outcome::Success) };
+    eprintln!(
+        "the export is incomplete: the ledger lacks {} of its cycles, the first at {}; see the column gap_state",
+        unrecorded.iter().map(|gap| gap.cycles.end - gap.cycles.start).sum::<u64>(),
+        format_time(first.start_unix_s)
+    );
+    Ok(Outcome::Unmet)
 }
 
 #[derive(clap::Args)]
@@ -121,20 +161,38 @@ pub(super) struct VerifyArguments {
     /// The operator's own copy of manifest.bin, in any version
     #[arg(long, value_name = "FILE")]
     manifest: PathBuf,
+    #[command(flatten)]
+    interval: IntervalArguments,
 }
 
-fn format_verification(Verification { valid_cycle_count, failures, gaps }: &Verification) -> String {
+fn format_verification(verification: &Verification) -> String {
+    let Verification { valid_cycle_count, failures, gaps, gaps_without_round, interval_unix_s, damage } =
+        verification;
     let mut text = String::new();
+    if let Some(damage) = damage {
+        let _ = writeln!(text, "the file is damaged, or was copied during a write: {damage}");
+    }
     for (cycle, cause) in failures.iter().take(MAX_LISTED_COUNT) {
         let _ = writeln!(text, "cycle {cycle} is invalid: {cause}");
     }
-    for [first, last] in gaps.iter().take(MAX_LISTED_COUNT) {
-        let _ = writeln!(text, "cycles {first} to {last} were never recorded, or were deleted");
+    for bounds in gaps.iter().take(MAX_LISTED_COUNT) {
+        let _ = writeln!(
+            text,
+            "{} may have had a binding round that was never recorded, or was deleted",
+            format_cycles(*bounds)
+        );
+    }
+    for bounds in gaps_without_round.iter().take(MAX_LISTED_COUNT) {
+        let _ = writeln!(text, "{}", format_roundless_cycles(*bounds));
+    }
+    if let Some([first, last]) = interval_unix_s.map(|bounds| bounds.map(format_time)) {
+        let _ = writeln!(text, "the first valid cycle began at {first}, and the last at {last}");
     }
     text + &format!(
-        "valid cycles: {valid_cycle_count}, invalid cycles: {}, gaps: {}",
+        "valid cycles: {valid_cycle_count}, invalid cycles: {}, gaps: {}, cycles without a binding round: {}",
         failures.len(),
-        gaps.len()
+        gaps.len(),
+        gaps_without_round.iter().map(|[first, last]| last - first + 1).sum::<u64>()
     )
 }
 
@@ -142,12 +200,16 @@ pub(super) fn verify_ledger(arguments: VerifyArguments, context: &Context) -> an
     let manifest = fs::read(&arguments.manifest).with_context(|| arguments.manifest.display().to_string())?;
     let (mut ledger, spinner) =
         (Ledger::open_for_reading(&arguments.ledger)?, start_spinner("recomputing the ledger"));
-    let verification = nexmoor_ledger::verify_ledger(&mut ledger, manifest, &context.registry)?;
+    let verification = nexmoor_ledger::verify_ledger(
+        &mut ledger,
+        manifest,
+        &context.registry,
+        &arguments.interval.get_interval()?,
+    )?;
     spinner.finish_and_clear();
     context.print_result(&verification, || format_verification(&verification))?;
-    Ok(if verification.failures.is_empty() && verification.gaps.is_empty() {
-        Outcome::Success
-    } else {
-        Outcome::Unmet
-    })
+    let is_valid =
+        verification.failures.is_empty() && verification.gaps.is_empty() && verification.damage.is_none();
+    anyhow::ensure!(!is_valid || verification.valid_cycle_count > 0, "the ledger holds no cycle");
+    Ok(if is_valid { Outcome::Success } else { Outcome::Unmet })
 }

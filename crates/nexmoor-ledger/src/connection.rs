@@ -1,0 +1,109 @@
+//! Opens the SQLite file, and bounds the memory that its content can take.
+//!
+//! Invariant: the file alone holds every committed cycle, since it has a rollback journal and no write-ahead log.
+
+use std::path::Path;
+use std::time::Duration;
+
+use nexmoor_core::manifest::MAX_MANIFEST_BYTES;
+use rusqlite::config::DbConfig;
+use rusqlite::limits::Limit;
+use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
+
+use crate::LedgerError;
+
+/// "NXML" in ASCII.
+const APPLICATION_ID: u32 = 0x4e58_4d4c;
+const FORMAT_VERSION: u32 = 1;
+/// The largest value is a manifest. SQLite applies the limit to a written row, which has a header too.
+const MAX_VALUE_BYTES: usize = MAX_MANIFEST_BYTES + 1024;
+/// SQLite loads all columns of a row at once. This limit is for all connections of the process together.
+const MAX_HEAP_BYTES: usize = 256 << 20;
+const SCHEMA: &str = "
+    CREATE TABLE mesh (recovery_key BLOB NOT NULL);
+    CREATE TABLE manifests (version INTEGER PRIMARY KEY, content BLOB NOT NULL);
+    CREATE TABLE cycles (
+        cycle INTEGER NOT NULL, start_unix_s REAL NOT NULL, round INTEGER NOT NULL, manifest_version INTEGER NOT NULL,
+        inputs_fixed_unix_s INTEGER NOT NULL, duration_s REAL NOT NULL, PRIMARY KEY (cycle)
+    );
+    CREATE INDEX cycles_by_time ON cycles (start_unix_s);
+    CREATE TABLE devices (
+        cycle INTEGER NOT NULL, device_index INTEGER NOT NULL, device TEXT NOT NULL, farm TEXT NOT NULL,
+        state TEXT NOT NULL, reason TEXT, input_state TEXT NOT NULL, input_age_s INTEGER,
+        PRIMARY KEY (cycle, device_index)
+    ) WITHOUT ROWID;
+    CREATE TABLE certificates (cycle INTEGER PRIMARY KEY, content BLOB NOT NULL);
+    CREATE TABLE regions (
+        cycle INTEGER NOT NULL, region INTEGER NOT NULL, content BLOB NOT NULL, PRIMARY KEY (cycle, region)
+    );
+";
+
+impl From<rusqlite::Error> for LedgerError {
+    fn from(error: rusqlite::Error) -> Self {
+        match error.sqlite_error_code() {
+            Some(ErrorCode::DatabaseBusy) => Self::Locked,
+            Some(ErrorCode::TooBig | ErrorCode::OutOfMemory) => Self::Oversized,
+            _ => Self::Database(error.to_string()),
+        }
+    }
+}
+
+fn read_number(connection: &Connection, query: &str) -> rusqlite::Result<i64> {
+    connection.query_row(query, [], |row| row.get(0))
+}
+
+/// Creates the tables in an empty file. It takes the write lock only for such a file.
+fn create_schema(connection: &mut Connection) -> rusqlite::Result<()> {
+    let is_empty = |connection: &Connection| {
+        read_number(connection, "SELECT count(*) FROM sqlite_schema").map(|count| count == 0)
+    };
+    if !is_empty(connection)? {
+        return Ok(());
+    }
+    let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+    if is_empty(&transaction)? {
+        transaction.execute_batch(SCHEMA)?;
+        transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
+        transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+    }
+    transaction.commit()
+}
+
+/// Opens the ledger at `path`. A statement waits up to `lock_timeout` for another program's lock.
+pub(crate) fn open_connection(
+    path: &Path,
+    is_writable: bool,
+    lock_timeout: Duration,
+) -> Result<Connection, LedgerError> {
+    if !is_writable {
+        path.metadata()?;
+    }
+    // A reader also opens for writing where it may, so that it can roll back the transaction of a killed writer.
+    let create_flag = if is_writable { OpenFlags::SQLITE_OPEN_CREATE } else { OpenFlags::empty() };
+    let mut connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE | create_flag)?;
+    connection.busy_timeout(lock_timeout)?;
+    connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES as i32)?;
+    connection.pragma_update(None, "hard_heap_limit", MAX_HEAP_BYTES)?;
+    // A view in place of a table could run without end.
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_VIEW, false)?;
+    if is_writable {
+        create_schema(&mut connection)?;
+    }
+    if read_number(&connection, "PRAGMA application_id")? != i64::from(APPLICATION_ID) {
+        return Err(LedgerError::Invalid("it was not written by `nexmoor record`".into()));
+    }
+    let version = read_number(&connection, "PRAGMA user_version")?;
+    if version != i64::from(FORMAT_VERSION) {
+        return Err(LedgerError::Invalid(format!(
+            "its format version is {version}; this release reads {FORMAT_VERSION}"
+        )));
+    }
+    if is_writable {
+        // This also merges and removes the write-ahead log of an earlier release.
+        connection.pragma_update(None, "journal_mode", "delete")?;
+        connection.pragma_update(None, "synchronous", "extra")?;
+    } else {
+        connection.pragma_update(None, "query_only", "on")?;
+    }
+    Ok(connection)
+}

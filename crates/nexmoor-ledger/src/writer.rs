@@ -1,0 +1,206 @@
+//! Gets verified cycles into the file at the ledger's path, while other programs lock, move, replace or delete it.
+//!
+//! Invariant: a cycle is reported as recorded only once that file holds it. The file is opened anew for each
+//! access. A cycle that it cannot take waits in the directory `PATH.pending`, as a ledger of its own.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::ledger::CycleRecord;
+use crate::{Ledger, LedgerError, LedgerManifest, RecorderEvent};
+
+/// A waiting writer blocks new readers, so it gives up soon.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
+/// The calls of [`LedgerWriter::synchronize_file`] that leave the file alone after a failure.
+const RETRY_CALL_COUNT: u32 = 25;
+const MAX_MANIFEST_COUNT: usize = 4;
+
+pub(crate) struct LedgerWriter {
+    path: PathBuf,
+    pending_directory: PathBuf,
+    /// They outlive the file, so that their cycles can be fetched again after a deletion.
+    manifests: BTreeMap<u32, Arc<LedgerManifest>>,
+    /// The recent cycles of the file when it was last read, with their rounds.
+    rounds: BTreeMap<u64, Option<u64>>,
+    /// A cycle that is on no disk yet.
+    unsaved_cycle: Option<CycleRecord>,
+    /// The latest failure that has been reported.
+    failure: Option<String>,
+    retry_countdown: u32,
+}
+
+/// Returns whether `error` shows that the file is the ledger of another mesh, which no retry changes.
+fn is_foreign(error: &LedgerError) -> bool {
+    matches!(error, LedgerError::OtherMesh(_) | LedgerError::ManifestConflict(..))
+}
+
+impl LedgerWriter {
+    /// Creates the ledger at `path` if there is none. A lock is no error.
+    pub fn open(path: &Path) -> Result<Self, LedgerError> {
+        if let Err(error) = Ledger::open(path, true, LOCK_TIMEOUT)
+            && !matches!(error, LedgerError::Locked)
+        {
+            return Err(error);
+        }
+        Ok(Self {
+            path: path.into(),
+            pending_directory: path.with_added_extension("pending"),
+            manifests: BTreeMap::new(),
+            rounds: BTreeMap::new(),
+            unsaved_cycle: None,
+            failure: None,
+            retry_countdown: 0,
+        })
+    }
+
+    pub fn cache_manifest(&mut self, manifest: Arc<LedgerManifest>) {
+        if self.manifests.len() >= MAX_MANIFEST_COUNT {
+            self.manifests.pop_first();
+        }
+        self.manifests.insert(manifest.get_version(), manifest);
+    }
+
+    pub fn read_manifest(&mut self, version: u32) -> Result<Arc<LedgerManifest>, LedgerError> {
+        if let Some(manifest) = self.manifests.get(&version) {
+            return Ok(manifest.clone());
+        }
+        let manifest = Ledger::open(&self.path, false, LOCK_TIMEOUT)
+            .and_then(|mut ledger| ledger.read_manifest(version))
+            .map_err(|_| LedgerError::UnknownManifest(version))?;
+        self.cache_manifest(manifest.clone());
+        Ok(manifest)
+    }
+
+    fn get_pending_path(&self, cycle: u64) -> PathBuf {
+        self.pending_directory.join(format!("{cycle}.sqlite"))
+    }
+
+    fn list_pending_cycles(&self) -> impl Iterator<Item = u64> {
+        let entries = fs::read_dir(&self.pending_directory).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.strip_suffix(".sqlite")?.parse().ok())
+    }
+
+    /// Returns the recent cycles that are on disk, with their rounds where those are known.
+    pub fn list_saved_cycles(&self) -> BTreeMap<u64, Option<u64>> {
+        self.list_pending_cycles().map(|cycle| (cycle, None)).chain(self.rounds.clone()).collect()
+    }
+
+    /// Returns whether [`Self::enqueue_cycle`] may be called.
+    pub fn has_capacity(&self) -> bool {
+        self.unsaved_cycle.is_none()
+    }
+
+    /// Takes a cycle for the next [`Self::synchronize_file`].
+    pub fn enqueue_cycle(&mut self, record: CycleRecord) {
+        assert!(self.has_capacity(), "the previous cycle has not been saved");
+        (self.unsaved_cycle, self.retry_countdown) = (Some(record), 0);
+    }
+
+    fn write_pending_cycle(&self, record: &CycleRecord) -> Result<(), LedgerError> {
+        if let Err(error) = fs::create_dir(&self.pending_directory)
+            && error.kind() != ErrorKind::AlreadyExists
+        {
+            return Err(error.into());
+        }
+        let file = tempfile::NamedTempFile::new_in(&self.pending_directory)?.into_temp_path();
+        Ledger::open_for_writing(&file)?.insert_cycle(record)?;
+        file.persist(self.get_pending_path(record.row.cycle)).map_err(|error| error.error)?;
+        for directory in [self.pending_directory.clone(), self.pending_directory.join("..")] {
+            File::open(directory)?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// Moves a pending cycle into `ledger`. A file that is damaged or of another mesh is renamed and kept.
+    fn move_pending_cycle(&self, ledger: &mut Ledger, cycle: u64) -> Result<RecorderEvent, LedgerError> {
+        let path = self.get_pending_path(cycle);
+        let error = match Ledger::open_for_reading(&path).and_then(|mut pending| pending.read_record(cycle)) {
+            Ok(record) => match ledger.insert_cycle(&record) {
+                Ok(()) => {
+                    // Another recorder may have removed the file, and the directory may hold further ones.
+                    let _ = (fs::remove_file(&path), fs::remove_dir(&self.pending_directory));
+                    return Ok(RecorderEvent::Recorded(record.row));
+                }
+                Err(error) if is_foreign(&error) => error,
+                Err(error) => return Err(error),
+            },
+            Err(error) => error,
+        };
+        let rejected_path = path.with_added_extension("rejected");
+        fs::rename(&path, &rejected_path)?;
+        Ok(RecorderEvent::Delayed {
+            cycle,
+            cause: format!("{} was refused: {error}", rejected_path.display()),
+        })
+    }
+
+    fn update_file(
+        &mut self,
+        manifest: &LedgerManifest,
+        first_cycle: u64,
+        events: &mut VecDeque<RecorderEvent>,
+    ) -> Result<(), LedgerError> {
+        let (has_file, mut ledger) = (self.path.exists(), Ledger::open(&self.path, true, LOCK_TIMEOUT)?);
+        ledger.insert_manifest(manifest)?;
+        let previous_rounds = std::mem::replace(&mut self.rounds, ledger.list_rounds(first_cycle)?);
+        if !has_file
+            || previous_rounds.range(first_cycle..).any(|(cycle, _)| !self.rounds.contains_key(cycle))
+        {
+            events.push_back(RecorderEvent::FileReplaced);
+        }
+        let event = match (&self.unsaved_cycle, self.list_pending_cycles().min()) {
+            (Some(record), _) => {
+                ledger.insert_cycle(record)?;
+                self.unsaved_cycle.take().map(|record| RecorderEvent::Recorded(record.row))
+            }
+            (None, Some(cycle)) => Some(self.move_pending_cycle(&mut ledger, cycle)?),
+            (None, None) => None,
+        };
+        if let Some(RecorderEvent::Recorded(row)) = &event {
+            self.rounds.insert(row.cycle, Some(row.round));
+        }
+        events.extend(event);
+        Ok(())
+    }
+
+    /// Stores `manifest` and one waiting cycle, and reads which cycles the file holds from `first_cycle` on. It fails
+    /// only if the file belongs to another mesh.
+    pub fn synchronize_file(
+        &mut self,
+        manifest: &LedgerManifest,
+        first_cycle: u64,
+        events: &mut VecDeque<RecorderEvent>,
+    ) -> Result<(), LedgerError> {
+        if self.retry_countdown > 0 {
+            self.retry_countdown -= 1;
+            return Ok(());
+        }
+        let mut cause = match self.update_file(manifest, first_cycle, events) {
+            Ok(()) => {
+                self.failure = None;
+                return Ok(());
+            }
+            Err(error) if is_foreign(&error) => return Err(error),
+            Err(error) => error.to_string(),
+        };
+        self.retry_countdown = RETRY_CALL_COUNT;
+        let directory = self.pending_directory.display();
+        match self.unsaved_cycle.as_ref().map_or(Ok(()), |record| self.write_pending_cycle(record)) {
+            Ok(()) => {
+                cause += &format!("; new cycles wait in {directory}");
+                self.unsaved_cycle = None;
+            }
+            Err(error) => {
+                cause += &format!("; {directory} cannot be written either, so recording pauses: {error}")
+            }
+        }
+        if self.failure.replace(cause.clone()).as_ref() != Some(&cause) {
+            events.push_back(RecorderEvent::FileUnavailable { cause });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,102 @@
+//! Cycles that a ledger lacks: those without a binding round, and those that were not recorded.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use nexmoor_core::NodeId;
+use nexmoor_ledger::{ExportOptions, Grouping, RecorderEvent};
+use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
+use nexmoor_testbed::history::HistoryEvent;
+use nexmoor_testbed::simulator::Simulation;
+
+use crate::simulated_agent::SimulatedAgent;
+use crate::{TemporaryLedger, build_short_scenario};
+
+/// Returns the lines of an export by cycle, as the offset from `first_cycle`, the gap's state and its length.
+fn export_gap_columns(file: &TemporaryLedger, interval_s: Range<f64>, first_cycle: u64) -> Vec<String> {
+    let options =
+        ExportOptions { grouping: Grouping::Cycle, interval_s, farm: None, device: None, is_plain: true };
+    let [cycles, states, counts] =
+        ["cycle", "gap_state", "gap_cycle_count"].map(|name| file.export_column(&options, name));
+    let format_line = |index: usize| {
+        let offset = cycles[index].parse::<i64>().unwrap() - first_cycle as i64;
+        format!("{offset} {} {}", states[index], counts[index]).trim().to_owned()
+    };
+    (0..cycles.len()).map(format_line).collect()
+}
+
+#[test]
+fn record_verify_and_export_tell_cycles_without_a_round_from_unrecorded_ones() {
+    let scenario = build_short_scenario(4, 8, 60.0).add_fault(FaultKind::Pause, 1..4, 60.0, 180.5);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    let events =
+        SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 480.0);
+    let first = file.open_ledger().find_next_cycle(0.0).unwrap().unwrap();
+    let (cycle, start_s) = (first.cycle, first.start_unix_s);
+    let expected_event = RecorderEvent::NoRound { first_cycle: cycle + 1, last_cycle: cycle + 2 };
+    assert_eq!(events.iter().filter(|(_, event)| *event == expected_event).count(), 1, "{events:?}");
+
+    let file = file.copy_without_cycles(&format!("cycle IN ({}, {})", cycle + 4, cycle + 7));
+    let verification = file.verify_against(&simulation).unwrap();
+    assert_eq!(verification.gaps_without_round, [[cycle + 1, cycle + 2]]);
+    assert_eq!(verification.gaps, [[cycle + 4; 2]]);
+    assert_eq!(verification.interval_unix_s, Some([start_s, start_s + 360.0]));
+    assert_eq!(
+        export_gap_columns(&file, 0.0..f64::MAX, cycle),
+        ["0", "1 no_round 2", "3", "4 not_recorded 1", "5", "6"]
+    );
+    assert_eq!(
+        export_gap_columns(&file, start_s + 61.0..start_s + 241.0, cycle),
+        ["2 no_round 1", "3", "4 not_recorded 1"]
+    );
+    let file = file.copy_without_cycles(&format!("cycle < {}", cycle + 5));
+    assert_eq!(
+        export_gap_columns(&file, start_s + 120.0..start_s + 480.0, cycle),
+        ["2 no_round 1", "3 not_recorded 2", "5", "6", "7 not_recorded 1"]
+    );
+}
+
+/// Records 100 cycles of a lossy mesh, and asserts that the ledger holds each binding round that settled in the first
+/// 90, and that `verify` lists every other cycle. Returns the number of those rounds.
+#[track_caller]
+fn record_lossy_mesh(radio_profile: &str, cycle_duration_s: f64) -> usize {
+    let options = GenerateOptions {
+        cycle_count: 1,
+        cycle_duration_s,
+        input_window_s: 1.0,
+        radio_profile: radio_profile.into(),
+        ..GenerateOptions::new(Kind::Calm, 12, 1)
+    };
+    let mut scenario = generate_scenario(&options).unwrap();
+    // Rounds at this rate leave nothing of the default airtime budget for a recorder.
+    scenario.deployment.radio.duty_cycle_ppm = Some(1_000_000);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    SimulatedAgent::new(&mut simulation, NodeId(0))
+        .record_until(&mut file.create_recorder(), 100.0 * cycle_duration_s);
+    let settled_rounds =
+        BTreeSet::from_iter(simulation.get_history().iter().filter_map(|event| match event {
+            HistoryEvent::Answer(answer) if answer.is_settled() && answer.stage_index == 2 => {
+                answer.binding_cycle.filter(|cycle| *cycle < 90).map(|_| answer.round.0)
+            }
+            _ => None,
+        }));
+    let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
+    let recorded_rounds = BTreeSet::from_iter(rows.iter().map(|row| row.round));
+    assert!(settled_rounds.is_subset(&recorded_rounds), "{settled_rounds:?}; recorded {recorded_rounds:?}");
+    let verification = file.verify_against(&simulation).unwrap();
+    let gaps = verification.gaps.iter().chain(&verification.gaps_without_round);
+    let gap_cycle_count: u64 = gaps.map(|[first, last]| last - first + 1).sum();
+    assert_eq!(rows.len() as u64 + gap_cycle_count, rows.last().unwrap().cycle - rows[0].cycle + 1);
+    settled_rounds.len()
+}
+
+#[test]
+fn records_a_mesh_in_which_the_first_fetch_outlasts_a_cycle() {
+    assert!(record_lossy_mesh("wisun_fsk_150", 4.0) > 80);
+}
+
+#[test]
+fn accounts_for_every_cycle_of_a_mesh_whose_rounds_outlast_the_period() {
+    assert!((10..80).contains(&record_lossy_mesh("wisun_ofdm_1200", 2.0)));
+}
