@@ -15,7 +15,7 @@ use crate::totals::Totals;
 use crate::{CycleRow, DeviceRow, Gap, Ledger, LedgerError, find_allocation_stage, list_cycles_and_gaps};
 
 /// The last second that RFC 3339 can state.
-const MAX_UNIX_S: f64 = 253_402_300_799.0;
+pub(crate) const MAX_UNIX_S: f64 = 253_402_300_799.0;
 const GAP_COLUMNS: [&str; 2] = ["gap_state", "gap_cycle_count"];
 const COUNT_COLUMNS: [&str; 8] = [
     "device_count",

@@ -1,15 +1,20 @@
 //! Finds the cycles that a ledger lacks, and proves for which of them the mesh had no binding round.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
+use nexmoor_core::Mesh;
 use nexmoor_core::stage::Registry;
 use nexmoor_core::wire::UsedCycles;
 use serde::Serialize;
 
+use crate::export::MAX_UNIX_S;
 use crate::{CycleRow, Ledger, LedgerError};
 
 /// A longer gap is not examined cycle by cycle, and counts as not recorded.
 const MAX_EXAMINED_CYCLE_COUNT: u64 = 1 << 20;
+const TIME_TOLERANCE_S: f64 = 1e-3;
 
 /// Why a ledger lacks some cycles.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -36,56 +41,50 @@ pub struct Gap {
 struct Span<'a> {
     neighbors: [Option<&'a CycleRow>; 2],
     cycles: Range<u64>,
-    start_unix_s: f64,
-    period_s: f64,
+    /// Its schedule numbers `cycles`.
+    mesh: Arc<Mesh>,
 }
 
-/// Returns the number of whole periods in `duration_s`, despite rounding errors of Unix times.
-fn count_periods(duration_s: f64, period_s: f64) -> u64 {
-    ((duration_s + 1e-3) / period_s) as u64
+fn convert_time(unix_s: f64) -> Duration {
+    Duration::try_from_secs_f64(unix_s.max(0.0)).unwrap_or(Duration::MAX)
 }
 
-fn read_period(ledger: &mut Ledger, row: &CycleRow) -> Result<f64, LedgerError> {
-    Ok(ledger.read_manifest(row.manifest_version)?.mesh.get_policy().period.as_secs_f64())
+/// Returns the first cycle that begins at or after `unix_s`, within the rounding error of such a time.
+fn find_first_cycle(mesh: &Mesh, unix_s: f64) -> u64 {
+    mesh.get_policy().locate_cycle(convert_time(unix_s - TIME_TOLERANCE_S)).0.saturating_add(1)
 }
 
 impl<'a> Span<'a> {
-    /// Returns the cycles before `next` that began at or after `start_s`.
-    fn from_next(ledger: &mut Ledger, next: &'a CycleRow, start_s: f64) -> Result<Self, LedgerError> {
-        let period_s = read_period(ledger, next)?;
-        let count = count_periods(next.start_unix_s - start_s, period_s).min(next.cycle);
-        let start_unix_s = next.start_unix_s - count as f64 * period_s;
-        Ok(Self {
-            neighbors: [None, Some(next)],
-            cycles: next.cycle - count..next.cycle,
-            start_unix_s,
-            period_s,
-        })
-    }
-
-    /// Returns the cycles after `previous` that have ended by `next`, if there is one. They are counted by time too,
-    /// since a change of `period` renumbered the cycles of earlier releases.
-    fn from_previous(
-        ledger: &mut Ledger,
-        previous: &'a CycleRow,
-        next: Option<&'a CycleRow>,
-    ) -> Result<Self, LedgerError> {
-        let previous_period_s = read_period(ledger, previous)?;
-        let period_s = previous_period_s.min(read_period(ledger, next.unwrap_or(previous))?);
-        let (first, start_unix_s) = (previous.cycle + 1, previous.start_unix_s + previous_period_s);
-        let end_s = next.map_or(f64::MAX, |next| next.start_unix_s);
-        let end = first.saturating_add(count_periods(end_s - start_unix_s, period_s));
-        let end = next.filter(|next| next.cycle >= first).map_or(end, |next| end.min(next.cycle));
-        Ok(Self { neighbors: [Some(previous), next], cycles: first..end, start_unix_s, period_s })
+    fn new(ledger: &mut Ledger, neighbors: [Option<&'a CycleRow>; 2]) -> Result<Option<Self>, LedgerError> {
+        let mut read_mesh =
+            |row: &CycleRow| ledger.read_manifest(row.manifest_version).map(|manifest| manifest.mesh.clone());
+        let (mesh, cycles) = match neighbors {
+            [None, None] => return Ok(None),
+            [None, Some(next)] => (read_mesh(next)?, 0..next.cycle),
+            [Some(previous), None] => (read_mesh(previous)?, previous.cycle + 1..u64::MAX),
+            [Some(previous), Some(next)] => {
+                let (earlier, later) = (read_mesh(previous)?, read_mesh(next)?);
+                let [start, end] =
+                    [0, 1].map(|offset| earlier.get_policy().get_cycle_start(previous.cycle + offset));
+                if later.get_policy().get_cycle_start(previous.cycle) == start {
+                    (later, previous.cycle + 1..next.cycle)
+                // In earlier releases a change of `period` renumbered the cycles. The shorter ones are counted.
+                } else if later.get_policy().period < earlier.get_policy().period {
+                    (later.clone(), find_first_cycle(&later, end.as_secs_f64())..next.cycle)
+                } else {
+                    let end_cycle = earlier.get_policy().locate_cycle(convert_time(next.start_unix_s)).0;
+                    (earlier, previous.cycle + 1..end_cycle)
+                }
+            }
+        };
+        Ok(Some(Self { neighbors, cycles, mesh }))
     }
 
     /// Returns the cycles that began at a Unix time in `interval_s`.
     fn select_cycles(&self, interval_s: &Range<f64>) -> Range<u64> {
-        let find_cycle = |time_s: f64| {
-            let count = ((time_s - 1e-3 - self.start_unix_s) / self.period_s).ceil() as u64;
-            self.cycles.start.saturating_add(count).min(self.cycles.end)
-        };
-        find_cycle(interval_s.start)..find_cycle(interval_s.end)
+        let [first, end] = [interval_s.start, interval_s.end]
+            .map(|time_s| find_first_cycle(&self.mesh, time_s.min(MAX_UNIX_S)));
+        first.max(self.cycles.start)..end.min(self.cycles.end)
     }
 
     /// Returns a superset of the span's cycles that had a binding round, if the certificates give one.
@@ -111,7 +110,7 @@ impl<'a> Span<'a> {
             return Vec::new();
         }
         let build_gap = |cycles: Range<u64>, state| {
-            let start_unix_s = self.start_unix_s + (cycles.start - self.cycles.start) as f64 * self.period_s;
+            let start_unix_s = self.mesh.get_policy().get_cycle_start(cycles.start).as_secs_f64();
             Gap { cycles, start_unix_s, state }
         };
         let is_short = cycles.end - cycles.start <= MAX_EXAMINED_CYCLE_COUNT;
@@ -139,15 +138,10 @@ pub(crate) fn list_gaps(
     interval_s: &Range<f64>,
 ) -> Result<Vec<Gap>, LedgerError> {
     let mut gaps = Vec::new();
-    if let Some(first) = rows.first().filter(|_| interval_s.start > 0.0) {
-        gaps.extend(
-            Span::from_next(ledger, first, interval_s.start)?.list_gaps(ledger, registry, interval_s),
-        );
-    }
-    for (index, row) in rows.iter().enumerate() {
-        let next = rows.get(index + 1);
-        if next.is_some() || interval_s.end < f64::MAX {
-            gaps.extend(Span::from_previous(ledger, row, next)?.list_gaps(ledger, registry, interval_s));
+    for index in usize::from(interval_s.start <= 0.0)..rows.len() + usize::from(interval_s.end < f64::MAX) {
+        let neighbors = [index.checked_sub(1).map(|previous| &rows[previous]), rows.get(index)];
+        if let Some(span) = Span::new(ledger, neighbors)? {
+            gaps.extend(span.list_gaps(ledger, registry, interval_s));
         }
     }
     Ok(gaps)
