@@ -27,3 +27,26 @@ and 3% at twice the pumping. We do not turn Newton on for the user, since its up
 
 The planner factors each cell of the mesh densely, up to 1,800 rows, so a small district cannot hold a regional model. The importer then eliminates all cells without a well.
 That is exact but dense, so it is the default only where the result is smaller.
+
+## Valid heads
+
+A head settled 3.6 m above the bottom of a cell that MODFLOW dries, so the cell's bottom is no usable limit. By Dupuit, a thickness b with a linear drawdown s becomes
+sqrt(b² − 2bs), which is 0 at s = b/2. At s = 0.2 b the linear head is 0.025 b too high.
+
+| option | assessment |
+| --- | --- |
+| a warning beside a settled head | Clients act on the label alone. Not built. |
+| search each well's limit with MODFLOW | About 8 runs for each well, and the limit still depends on the other wells. Not built. |
+| a fraction of the saturated thickness, and a partial answer outside it | Chosen. It needs no run, and no change to the protocol. |
+
+On the unconfined test valley, with 60 log-normal allocations and 29 wells' cells:
+
+| model | heads in range | cells that MODFLOW dries, and those in range | largest error in range; of all wet cells |
+| --- | --- | --- | --- |
+| fixed thicknesses | 1,335 of 1,740 | 53, 0 | 0.60 m, or 3.2 m while another well's cell is dry; 13.7 m |
+| `NEWTON` (6 runs did not converge) | 1,312 of 1,566 | 5, 0 | 0.45 m; 7.7 m |
+
+## Faults of the first importer
+
+It advanced by time, which does not identify a stress period of length 0; it now reads MODFLOW's period counter. Terms that MODFLOW keeps on the right-hand side
+(XT3D `RHS`, explicit ghost nodes) did not respond to pumping, which cost 0.13 m; the temporary copy makes them implicit.

@@ -4,9 +4,10 @@ import shutil
 from dataclasses import replace
 from pathlib import Path
 
+import flopy
 import numpy
 import pytest
-from modflow_valley import GRAPH, REFERENCE_M3, Valley
+from modflow_valley import DEVICE_CELLS, GRAPH, REFERENCE_M3, ROW_COUNT, Valley
 
 import nexmoor
 from nexmoor.modflow import ModflowError, Well, import_model
@@ -131,3 +132,121 @@ def test_invalid_input_is_refused_with_the_cause(tmp_path):
     model.npf.write()
     with pytest.raises(ModflowError, match=r"(?i)hydraulic property K is <= 0"):
         import_model(tmp_path, [well], length_unit="meters")
+
+
+def run_model(model):
+    """Returns the heads of the mf6 program for a model of one stress period."""
+    model.simulation.write_simulation(silent=True)
+    assert model.simulation.run_simulation(silent=True)[0]
+    return model.output.head().get_data()
+
+
+def assert_heads(aquifer, allocations_m3, expected):
+    actual = aquifer.compute_heads_m(allocations_m3)
+    assert actual == pytest.approx([expected[cell] for cell in aquifer.cells], abs=1e-5)
+
+
+@pytest.mark.parametrize("lengths", [(0, 1, 1), (1, 0, 1), (0, 0, 0), (1e9, 1e-6, 1)])
+def test_each_stress_period_is_imported_whatever_the_lengths(tmp_path, lengths):
+    model = Valley().write_model(tmp_path)
+    model.simulation.tdis.nper = 3
+    model.simulation.tdis.perioddata = [(length, 1, 1.0) for length in lengths]
+    model.rcha.recharge = {period: (1 + period) * 1.6e-9 for period in range(3)}
+    model.simulation.write_simulation(silent=True)
+    for period in range(3):
+        reference = Valley().write_model(tmp_path / str(period))
+        reference.rcha.recharge = (1 + period) * 1.6e-9
+        aquifer = import_model(tmp_path, Valley().list_wells(model), stress_period=period)
+        assert_heads(aquifer, REFERENCE_M3, run_model(reference))
+
+
+def add_xt3d_on_the_right_hand_side(model):
+    model.npf.xt3doptions = [("rhs",)]
+    model.simulation.ims.outer_maximum = 1000
+
+
+def add_explicit_ghost_nodes(model):
+    model.npf.xt3doptions = None
+    nodes = [((0, row, 10), (0, row, 11), (0, row + 1, 10), 0.3) for row in range(ROW_COUNT - 2)]
+    flopy.mf6.ModflowGwfgnc(model, explicit=True, numgnc=len(nodes), numalphaj=1, gncdata=nodes)
+
+
+@pytest.mark.parametrize("add_terms", [add_xt3d_on_the_right_hand_side, add_explicit_ghost_nodes])
+def test_terms_on_the_right_hand_side_respond_to_pumping(tmp_path, add_terms):
+    valley = Valley(has_xt3d=True)
+    for name, allocations_m3 in [("model", REFERENCE_M3), ("reference", ALLOCATIONS_M3)]:
+        model = valley.write_model(tmp_path / name, allocations_m3)
+        add_terms(model)
+        expected = run_model(model)
+    assert_heads(import_model(tmp_path / "model", valley.list_wells(model)), ALLOCATIONS_M3, expected)
+
+
+@pytest.mark.parametrize("has_newton", [False, True])
+def test_a_well_in_a_dry_cell_is_refused(tmp_path, has_newton):
+    valley = Valley(is_confined=False, has_newton=has_newton)
+    model = valley.write_model(tmp_path, dict.fromkeys(GRAPH, 0.0))
+    bottoms = model.dis.botm.array
+    bottoms[0, *DEVICE_CELLS[2]] = 35
+    model.dis.botm, model.rcha.recharge = bottoms, 0.0
+    model.simulation.write_simulation(silent=True)
+    with pytest.raises(ModflowError, match=r"device=2.*\(0, 3, 13\).* dry"):
+        import_model(tmp_path, valley.list_wells(model))
+
+
+def test_a_failure_of_modflow_is_reported_with_its_cause_alone(tmp_path):
+    valley = Valley(is_transient=True)
+    for index, (edit_model, cause) in enumerate(
+        [
+            (lambda model: model.npf.k.set_data(-1.0), "(?i)hydraulic property K is <= 0"),
+            (lambda model: model.wel.stress_period_data.set_data({1: [((0, 10, 3), -1.0)]}), "(?i)active"),
+            (lambda model: model.simulation.ims.outer_dvclose.set_data(1e-300), "period 0 did not converge"),
+        ]
+    ):
+        model = valley.write_model(tmp_path / str(index))
+        edit_model(model)
+        model.simulation.write_simulation(silent=True)
+        with pytest.raises(ModflowError, match=cause) as error:
+            import_model(tmp_path / str(index), valley.list_wells(model), stress_period=1)
+        assert "USGS" not in str(error.value) and "Government" not in str(error.value)
+
+
+def test_the_files_are_refused_under_another_period(tmp_path):
+    deployment = import_valley(Valley(), tmp_path).to_deployment(GRAPH)
+    with pytest.raises(nexmoor.CommandError, match="imported for a period of 300 s, but the period is 20 s"):
+        nexmoor.simulate(deployment, INPUTS, {"quota_m3": 25}, duration_s=20, input_window_s=5)
+
+
+@pytest.mark.parametrize("has_newton", [False, True])
+def test_a_head_in_a_cell_that_modflow_dries_does_not_settle(tmp_path, has_newton):
+    valley = Valley(is_confined=False, has_newton=has_newton)
+    aquifer = import_valley(valley, tmp_path)
+    device, volume_m3 = 5, 20
+    allocations_m3 = REFERENCE_M3 | {device: volume_m3}
+    row = next(well.row for well in aquifer.wells if well.device == device)
+    assert aquifer.compute_heads_m(allocations_m3)[row] > 3
+    assert has_newton or aquifer.measure_error_m(allocations_m3) == numpy.inf
+    inputs = {
+        name: {"moisture": 0.3, "priority": 1, "min_m3": volume, "max_m3": volume}
+        for name, volume in allocations_m3.items()
+    }
+    answers = nexmoor.simulate(aquifer.to_deployment(GRAPH), inputs, {"quota_m3": 100}).answers
+    assert (answers["groundwater"][device].reason, answers["groundwater"][device].value) == (
+        "out_of_range",
+        None,
+    )
+    assert answers["groundwater"][29].is_settled and answers["allocation"][device].is_settled
+
+
+def test_the_valid_range_follows_the_type_of_the_cell(tmp_path):
+    assert (import_valley(Valley(), tmp_path / "confined").valid_heads_m == [0, numpy.inf]).all()
+    aquifer = import_valley(Valley(is_confined=False, length_unit=("feet", 0.3048)), tmp_path / "unconfined")
+    heads_m = aquifer.compute_heads_m(REFERENCE_M3)
+    assert aquifer.valid_heads_m == pytest.approx(numpy.outer(heads_m, [0.8, 1.2]), abs=1e-4)
+    valley = Valley(is_transient=True)
+    model = valley.write_model(tmp_path / "storage")
+    model.sto.iconvert, model.sto.sy, model.dis.top = 1, 0.1, 23.0
+    model.simulation.write_simulation(silent=True)
+    aquifer = import_model(tmp_path / "storage", valley.list_wells(model), stress_period=1)
+    is_confined = aquifer.compute_heads_m(REFERENCE_M3)[:, None] > 23
+    assert 0 < is_confined.mean() < 1
+    assert (aquifer.valid_heads_m == numpy.where(is_confined, [23, numpy.inf], [0, 23])).all()

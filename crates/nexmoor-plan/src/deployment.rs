@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use nexmoor_core::NodeId;
@@ -11,8 +11,8 @@ use nexmoor_core::manifest::{Link, Manifest, Radio, Setting, Workflow};
 
 use crate::address::check_addresses;
 use crate::files::{
-    Column, DeviceIndex, MAX_VALUE_COUNT, TableReader, Topology, read_device_column, read_matrix, read_text,
-    read_vector,
+    Column, DeviceIndex, FilePeriods, MAX_VALUE_COUNT, TableReader, Topology, find_input_file,
+    find_optional_file, read_device_column, read_matrix_with_period, read_text, read_vector,
 };
 use crate::graph::Graph;
 use crate::workflow::{DerivedFile, FileReference, SystemReader, parse_document};
@@ -63,6 +63,8 @@ pub struct Deployment {
     pub layout: LayoutSettings,
     /// Where the workflow's keys were written, for error messages.
     pub workflow_lines: WorkflowLines,
+    /// The periods that imported files state, which must equal the workflow's.
+    pub file_periods: FilePeriods,
     /// Set if the plan starts a new epoch of an existing mesh.
     pub new_epoch: Option<NewEpoch>,
     /// It applies if the plan changes the schedule of an existing mesh.
@@ -82,6 +84,7 @@ impl Deployment {
             maximum_columns,
             layout,
             workflow_lines,
+            file_periods: FilePeriods::default(),
             new_epoch,
             schedule_change: ScheduleChange::default(),
         }
@@ -131,17 +134,17 @@ impl Deployment {
     ) -> Result<(Self, Option<DerivedFile>), PlanError> {
         let mut topology = Topology::read_directory(directory, reader)?;
         let data_files = RefCell::new(BTreeMap::new());
+        let file_periods = RefCell::new(FilePeriods::default());
         let value_count = Cell::new(0);
         let load_file = |setting_path: &str, reference| {
             let (FileReference::Matrix { matrix_file: name }
             | FileReference::Vector { vector_file: name, .. }) = &reference;
-            let path = find_data_file(directory, name);
+            let path = find_input_file(directory, name)?;
             data_files.borrow_mut().insert(setting_path.into(), path.clone());
-            load_setting(reader, &path, reference, &topology.device_index)
+            load_setting(reader, &path, reference, &topology.device_index, &mut file_periods.borrow_mut())
                 .and_then(|setting| count_values(setting, &value_count))
         };
-        let workflow_path =
-            Some(directory.join("workflow.toml")).filter(|path| path.symlink_metadata().is_ok());
+        let workflow_path = find_optional_file(directory, "workflow.toml")?;
         let text = workflow_path
             .as_deref()
             .map(|path| read_text(path, MAX_WORKFLOW_BYTES))
@@ -151,7 +154,7 @@ impl Deployment {
             parse_document(&text, workflow_path.as_deref(), IRRIGATION_WORKFLOW, overrides, &load_file)?;
         document.lines.data_files = data_files.take();
         let derived_file = SystemReader { directory, reader, devices: &topology.device_index, previous }
-            .read_systems(&mut document)?;
+            .read_systems(&mut document, &mut file_periods.borrow_mut())?;
         topology.read_caps(directory, reader, &mut document.workflow)?;
         for (field_index, column) in &document.maximum_columns {
             topology.read_limit_column(column, &document.workflow.inputs[usize::from(*field_index)])?;
@@ -165,6 +168,7 @@ impl Deployment {
             maximum_columns: document.maximum_columns,
             layout: document.layout,
             workflow_lines: document.lines,
+            file_periods: file_periods.take(),
             new_epoch: None,
             schedule_change: ScheduleChange::default(),
         };
@@ -212,12 +216,6 @@ pub(crate) fn find_disconnected_device(names: &[impl Display], links: &[Link]) -
     Some((other[0], message))
 }
 
-/// Returns the path of the file `name`, or of `name.gz` if only that exists.
-pub(crate) fn find_data_file(directory: &Path, name: &str) -> PathBuf {
-    let (path, compressed_path) = (directory.join(name), directory.join(format!("{name}.gz")));
-    if !path.exists() && compressed_path.exists() { compressed_path } else { path }
-}
-
 /// Adds the numbers of `setting` to `value_count`, which bounds the memory of a workflow that names many files.
 fn count_values(setting: Setting, value_count: &Cell<usize>) -> Result<Setting, PlanError> {
     value_count.update(|count| match &setting {
@@ -238,9 +236,14 @@ fn load_setting(
     path: &Path,
     reference: FileReference,
     devices: &DeviceIndex,
+    file_periods: &mut FilePeriods,
 ) -> Result<Setting, PlanError> {
     Ok(match reference {
-        FileReference::Matrix { .. } => Setting::Matrix(Arc::new(read_matrix(path)?)),
+        FileReference::Matrix { .. } => {
+            let (matrix, period_s) = read_matrix_with_period(path)?;
+            file_periods.add_period(path, period_s);
+            Setting::Matrix(Arc::new(matrix))
+        }
         FileReference::Vector { column: Some(column), .. } => {
             Setting::Vector(read_device_column(reader, path, Column::new_number(&column), devices)?.into())
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use nexmoor_core::crypto::{DeviceKeys, SigningKey};
 use nexmoor_core::manifest::{Device, Lineage, MAX_CHUNK_BYTES, SignedManifest, Zone};
-use nexmoor_core::stage::{Algorithm, Registry, SettingError};
+use nexmoor_core::stage::{Algorithm, Registry, SettingError, StageCost};
 use nexmoor_core::{Manifest, Mesh, NodeId};
 
 use crate::deployment::check_device_count;
@@ -35,6 +35,8 @@ pub struct Plan {
     pub device_keys: Vec<DeviceKeys>,
     /// The lines that each stage's processor wrote for the [`Report`](crate::Report).
     pub stage_notes: Vec<Vec<String>>,
+    /// The cost that each stage's processor predicted.
+    pub stage_costs: Vec<Option<StageCost>>,
 }
 
 impl Plan {
@@ -68,14 +70,18 @@ pub fn build_plan(
     // Indexing a manifest with one zone validates the links and the policy, on which the layout relies.
     let mesh = index_manifest(manifest)?;
     deployment.check_links()?;
+    deployment.file_periods.check_period(mesh.get_policy().period)?;
     let zones = build_zones(&mesh, deployment.layout)?;
     let mesh = index_manifest(Manifest { zones, ..mesh.into_manifest() })?;
     check_committees(&mesh)?;
 
     let mut specs = deployment.workflow.stages.clone();
-    let mut stage_notes = Vec::new();
+    let (mut stage_notes, mut stage_costs) = (Vec::new(), Vec::new());
     for spec in &mut specs {
-        stage_notes.push(registry.get_factory(spec).map_err(locate)?.prepare(&mesh, spec).map_err(locate)?);
+        let factory = registry.get_factory(spec).map_err(locate)?;
+        let preparation = factory.prepare_with_cost(&mesh, spec).map_err(locate)?;
+        stage_notes.push(preparation.notes);
+        stage_costs.push(preparation.cost);
     }
     let mut manifest = mesh.into_manifest();
     manifest.workflow.stages = specs;
@@ -87,6 +93,7 @@ pub fn build_plan(
         issued_keys: keys.issued_keys,
         device_keys: keys.devices.into_iter().filter_map(|keys| keys.secrets).collect(),
         stage_notes,
+        stage_costs,
         mesh,
     })
 }

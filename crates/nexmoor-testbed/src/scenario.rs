@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
-use nexmoor_plan::files::{Column, Row, TableReader, read_text};
+use nexmoor_plan::files::{Column, Row, TableReader, find_input_file, find_optional_file, read_text};
 use nexmoor_plan::{Deployment, PlanError, RadioSettings};
 use serde::Deserialize;
 use serde_json::{Map, Value};
@@ -125,15 +125,14 @@ impl Scenario {
                 "{key} cannot be overridden; set cycle_duration_s and input_window_s in scenario.json"
             )));
         }
-        let settings_path = directory.join("scenario.json");
+        let settings_path = find_input_file(directory, "scenario.json")?;
         let settings_text = read_text(&settings_path, MAX_SETTINGS_BYTES)?;
         let mut scenario = Self::new(Deployment::read_with_reader(directory, overrides, reader)?);
         scenario
             .apply_settings(&settings_text, overrides)
             .map_err(|message| PlanError::from_file(&settings_path, message))?;
-        scenario.read_readings(reader, &directory.join("readings.csv"))?;
-        let faults_path = directory.join("faults.json");
-        if faults_path.symlink_metadata().is_ok() {
+        scenario.read_readings(reader, &find_input_file(directory, "readings.csv")?)?;
+        if let Some(faults_path) = find_optional_file(directory, "faults.json")? {
             scenario.faults =
                 parse_faults(&read_text(&faults_path, MAX_FAULTS_BYTES)?, &scenario.get_device_names())
                     .map_err(|error| PlanError::from_file(&faults_path, error))?;

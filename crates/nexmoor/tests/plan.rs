@@ -209,3 +209,96 @@ fn an_interrupted_plan_is_discarded_before_its_commit_and_finished_after_it() {
     project.run_plan(&[]).unwrap();
     assert_eq!((project.read_files(&key_files), project.read_device("2").0), (expected_keys, 2));
 }
+
+#[test]
+fn old_keys_stay_in_place_until_the_new_ones_are_committed() {
+    let project = Project::new(&["1", "2"]);
+    project.run_plan(&[]).unwrap();
+    let files = ["manifest.bin", "devices/2/device.key", "devices/2/manifest.bin"];
+    let expected = project.read_files(&files);
+    // A file in place of the staging directory fails the same write as a full disk.
+    project.write_file("mesh/.staging", "");
+    assert!(project.run_plan(&["--replace", "2"]).unwrap_err().contains(".staging"));
+    assert_eq!(project.read_files(&files), expected);
+
+    // A file in place of the archived directory interrupts the plan just after its commit.
+    fs::remove_file(project.get_path("mesh/.staging")).unwrap();
+    project.write_file("mesh/archive/1/2", "");
+    assert!(project.run_plan(&["--replace", "2"]).unwrap_err().contains(".committed"));
+    assert_eq!(project.read_files(&files), expected);
+    fs::remove_file(project.get_path("mesh/archive/1/2")).unwrap();
+    project.run_plan(&[]).unwrap();
+    assert_eq!(project.read_files(&["archive/1/2/device.key"]), expected[1..2]);
+    assert_eq!(project.read_device("2").0, 3);
+}
+
+#[test]
+fn the_report_lists_each_cap_with_its_devices_and_then_the_uncapped_ones() {
+    let project = Project::new(&["a", "b", "c", "d"]);
+    project.write_file("nodes.csv", "node_id,farm,canal\na,Mill,1\nb,MILL,1\nc,Ford,1\nd,Ford,-");
+    project.write_file("Caps.csv", "group_by,group,cap_m3\nfarm,mill,4\ncanal,1,9.5");
+    let expected = [
+        "cap_canal_1 = 9.5 limits 3 of 4 devices: a, b, c",
+        "cap_farm_mill = 4 limits 2 of 4 devices: a, b",
+        "no cap limits 1 of 4 devices: d",
+    ];
+    assert_eq!(project.run_plan(&[]).unwrap()["stages"][1]["notes"], json!(expected));
+    let directory = DeviceDirectory::new(project.get_path("mesh/devices/a"));
+    let manifest = directory.read_manifest(&directory.read_identity().unwrap().recovery_key).unwrap();
+    assert!(manifest.devices.iter().map(|device| &device.group).eq(["Mill", "Mill", "Ford", "Ford"]));
+}
+
+#[test]
+fn files_that_were_imported_for_another_period_are_refused() {
+    let project = Project::new(&["1"]);
+    let write_matrix = |comment: &str| {
+        project.write_file(
+            "aquifer.mtx",
+            &format!("%%MatrixMarket matrix array real general\n%{comment}\n1 1\n2"),
+        );
+    };
+    let plan_period = |period: &str| project.run_plan(&["--dry-run", "--set", &format!("period={period}")]);
+    write_matrix("nexmoor format_version=1 period_s=300.0");
+    assert!(plan_period("5m").is_ok());
+    let error = plan_period("30s").unwrap_err();
+    assert!(error.contains("aquifer.mtx: the file was imported for a period of 300 s"), "{error}");
+    project.write_file("recharge.csv", "row,recharge,period_s\n1,1,30");
+    let error = plan_period("5m").unwrap_err();
+    assert!(error.contains("recharge.csv: the file was imported for a period of 30 s"), "{error}");
+    write_matrix(" nexmoor format_version=2 period_s=30");
+    assert!(plan_period("30s").unwrap_err().contains("line 2: the comment is"));
+}
+
+#[test]
+fn the_prediction_and_its_warnings_include_an_iterative_solve() {
+    let names: Vec<_> = (1..=30).map(|row| row.to_string()).collect();
+    let project = Project::new(&Vec::from_iter(names.iter().map(String::as_str)));
+    let diagonal: String = (1..=30).map(|row| format!("{row} {row} 2.0001\n")).collect();
+    let couplings: String = (2..=30).map(|row| format!("{row} {} -1\n", row - 1)).collect();
+    let banner = "%%MatrixMarket matrix coordinate real symmetric";
+    project.write_file("aquifer.mtx", &format!("{banner}\n30 30 59\n{diagonal}{couplings}"));
+    let plan_method = |method: &str| {
+        let method = format!("groundwater.method={method}");
+        project
+            .run_plan(&["--dry-run", "--set", "period=10s", "--set", "input_window=2s", "--set", &method])
+            .unwrap()
+    };
+    let direct = plan_method("direct");
+    assert!(!direct["warnings"].to_string().contains("settle"), "{direct}");
+    for method in ["jacobi", "block_jacobi"] {
+        let report = plan_method(method);
+        let mut notes = report["stages"][2]["notes"].as_array().unwrap().iter().filter_map(Value::as_str);
+        let line = notes.find(|note| note.starts_with(method)).unwrap().split("predicted ").nth(1).unwrap();
+        let expected: Vec<f64> = line.split(' ').filter_map(|word| word.parse().ok()).collect();
+        let get_increase = |key: &str| {
+            report["prediction"][key].as_f64().unwrap() - direct["prediction"][key].as_f64().unwrap()
+        };
+        assert!((get_increase("round_s") - expected[0]).abs() < 0.1, "{report}");
+        assert!(
+            (get_increase("median_sent_bytes") / 1e3 - expected[1]).abs() < 0.1 * expected[1] + 0.1,
+            "{report}"
+        );
+        let has_warning = report["warnings"].to_string().contains("groundwater is not expected to settle");
+        assert_eq!(has_warning, method == "jacobi", "{report}");
+    }
+}

@@ -22,7 +22,7 @@ def format_table(columns: Iterable[str], rows: Iterable[Mapping[str, object]]) -
     return text.getvalue().encode()
 
 
-def format_array(array: Any) -> bytes:
+def format_array(array: Any, comment: str = "") -> bytes:
     """Returns a sparse or dense matrix, or a vector, in Matrix Market format."""
     import numpy
     import scipy
@@ -30,7 +30,9 @@ def format_array(array: Any) -> bytes:
     if not scipy.sparse.issparse(array):
         array = numpy.asarray(array)
     content = io.BytesIO()
-    scipy.io.mmwrite(content, array.reshape(-1, 1) if array.ndim == 1 else array, precision=17)
+    scipy.io.mmwrite(
+        content, array.reshape(-1, 1) if array.ndim == 1 else array, comment=comment, precision=17
+    )
     return content.getvalue()
 
 

@@ -24,5 +24,5 @@ pub use self::processor::{
     Candidate, Device, Forecast, Inbox, Message, Processor, Progress, Residual, Scope,
 };
 pub use self::reducer::{Outcome, Reducer};
-pub use self::registry::{Factory, Registry, SettingError};
+pub use self::registry::{Factory, Preparation, Registry, SettingError, StageCost};
 pub use self::settings::Settings;

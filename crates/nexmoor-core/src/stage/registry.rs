@@ -29,11 +29,36 @@ impl SettingError {
     }
 }
 
+/// A processor's own prediction for one round of a stage.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct StageCost {
+    /// The time from the stage's start until the slowest device has its answer.
+    pub time_s: f64,
+    /// The bytes that a device sends on average, besides those of every phase.
+    pub sent_bytes: f64,
+    /// Whether the stage iterates, which adds this cost to that of an ordinary round.
+    pub is_iterative: bool,
+}
+
+/// What the planner learns when it prepares a stage.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Preparation {
+    /// Lines for the report.
+    pub notes: Vec<String>,
+    /// The cost of the chosen method, unless the stage is an ordinary phase or has a [`Forecast`](super::Forecast).
+    pub cost: Option<StageCost>,
+}
+
 /// Builds a stage's algorithm from its settings.
 pub trait Factory: Send + Sync {
     /// Runs once, in the planner. It may add derived settings to `spec`, and returns lines for the report.
     fn prepare(&self, _mesh: &Mesh, _spec: &mut StageSpec) -> Result<Vec<String>, SettingError> {
         Ok(Vec::new())
+    }
+
+    /// Like [`Self::prepare`], for a processor that also predicts its cost. The planner calls only this method.
+    fn prepare_with_cost(&self, mesh: &Mesh, spec: &mut StageSpec) -> Result<Preparation, SettingError> {
+        Ok(Preparation { notes: self.prepare(mesh, spec)?, cost: None })
     }
 
     /// Runs in the planner, to validate the settings, and in every agent.

@@ -19,6 +19,7 @@ struct Entries {
     column_count: usize,
     size_line: usize,
     entries: Vec<(u32, u32, f64)>,
+    period_s: Option<f64>,
 }
 
 struct Banner {
@@ -109,6 +110,20 @@ fn parse_coordinate(line: &str, row_count: usize, column_count: usize) -> Result
     ))
 }
 
+/// Returns the period that a comment such as `% nexmoor format_version=1 period_s=300` states, if `line` is one.
+fn parse_period(line: &str) -> Result<Option<f64>, String> {
+    match split_fields(line.trim_start_matches('%'))[..] {
+        ["nexmoor", "format_version=1", field] if let Some(text) = field.strip_prefix("period_s=") => {
+            parse_value(text).map(Some)
+        }
+        ["nexmoor", field, ..] if field.starts_with("format_version=") => Err(format!(
+            "the comment is {}; expected \"% nexmoor format_version=1 period_s=SECONDS\"",
+            quote_text(line)
+        )),
+        _ => Ok(None),
+    }
+}
+
 fn read_entries(path: &Path) -> Result<Entries, PlanError> {
     // Only comments can hold other characters than ASCII, so their encoding does not matter.
     let (text, _) = decode_file(path, encoding_rs::UTF_8, MAX_DATA_FILE_BYTES)?;
@@ -117,6 +132,10 @@ fn read_entries(path: &Path) -> Result<Entries, PlanError> {
     let (banner_line, banner) =
         lines.next().ok_or_else(|| PlanError::from_file(path, "the file is empty"))?;
     let banner = parse_banner(banner).map_err(locate(banner_line))?;
+    let mut comments = lines.clone().take_while(|(_, line)| line.starts_with('%'));
+    let period_s = comments
+        .find_map(|(line, comment)| parse_period(comment).map_err(locate(line)).transpose())
+        .transpose()?;
     let mut lines = lines.filter(|(_, line)| !line.starts_with('%'));
     let (size_line, size) =
         lines.next().ok_or_else(|| PlanError::from_file(path, "there is no size line"))?;
@@ -164,22 +183,27 @@ fn read_entries(path: &Path) -> Result<Entries, PlanError> {
         is_duplicate
     });
     entries.retain(|entry| entry.2 != 0.0);
-    Ok(Entries { row_count, column_count, size_line, entries })
+    Ok(Entries { row_count, column_count, size_line, entries, period_s })
 }
 
 /// Reads a square matrix. Duplicate entries are summed, and zeros are dropped.
 pub fn read_matrix(path: &Path) -> Result<SparseMatrix, PlanError> {
-    let Entries { row_count, column_count, size_line, entries } = read_entries(path)?;
+    Ok(read_matrix_with_period(path)?.0)
+}
+
+/// Like [`read_matrix`], and returns the period in seconds for which the file was imported, if it states one.
+pub(crate) fn read_matrix_with_period(path: &Path) -> Result<(SparseMatrix, Option<f64>), PlanError> {
+    let Entries { row_count, column_count, size_line, entries, period_s } = read_entries(path)?;
     if row_count != column_count {
         let message = format!("the size is {row_count} x {column_count}; the matrix must be square");
         return Err(PlanError::from_line(path, size_line, message));
     }
-    Ok(SparseMatrix::from_entries(row_count, entries))
+    Ok((SparseMatrix::from_entries(row_count, entries), period_s))
 }
 
 /// Reads a matrix with one column or one row as a dense vector.
 pub fn read_vector(path: &Path) -> Result<Vec<f64>, PlanError> {
-    let Entries { row_count, column_count, size_line, entries } = read_entries(path)?;
+    let Entries { row_count, column_count, size_line, entries, .. } = read_entries(path)?;
     if row_count.min(column_count) != 1 {
         let message = format!("the size is {row_count} x {column_count}; a vector has one column or one row");
         return Err(PlanError::from_line(path, size_line, message));

@@ -1,6 +1,8 @@
 //! Readers for the operator's files. Every error names the file and, where there is one, the line.
 
+mod file_name;
 mod matrix_market;
+mod period;
 mod table;
 mod text;
 mod topology;
@@ -10,8 +12,10 @@ use std::path::Path;
 
 use nexmoor_core::NodeId;
 
-pub(crate) use self::matrix_market::MAX_VALUE_COUNT;
+pub use self::file_name::{find_input_file, find_optional_file};
+pub(crate) use self::matrix_market::{MAX_VALUE_COUNT, read_matrix_with_period};
 pub use self::matrix_market::{read_matrix, read_vector};
+pub use self::period::FilePeriods;
 pub use self::table::{Column, Encoding, Row, Table, TableReader};
 pub use self::text::read_text;
 pub(crate) use self::text::{count_lines, normalize_label, quote_text};

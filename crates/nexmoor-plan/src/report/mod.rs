@@ -148,7 +148,8 @@ impl<Name> Report<Name> {
         let stages: Vec<_> =
             (0..plan.stages.len()).map(|index| StageReport::from_plan(plan, index)).collect();
         let iterations: Vec<_> = stages.iter().filter_map(|stage| stage.iterations.as_ref()).collect();
-        let prediction = Prediction::compute(mesh, &graph, &iterations, get_name);
+        let costs: Vec<_> = plan.stage_costs.iter().flatten().copied().collect();
+        let prediction = Prediction::compute(mesh, &graph, &iterations, &costs, get_name);
 
         let mut warnings = Vec::new();
         let unaddressed_count = manifest.devices.iter().filter(|device| device.address.is_none()).count();
@@ -168,6 +169,16 @@ impl<Name> Report<Name> {
         }
         warnings
             .extend(stages.iter().filter_map(|stage| stage.iterations.as_ref()?.format_warning(&stage.name)));
+        let period_s = mesh.get_policy().period.as_secs_f64();
+        for (stage, cost) in stages.iter().zip(&plan.stage_costs) {
+            warnings.extend(cost.filter(|cost| cost.time_s > period_s).map(|cost| {
+                format!(
+                    "stage {} is not expected to settle: it takes about {:.0} s, and the period is {period_s} s; choose \
+                     a faster method or a longer period",
+                    stage.name, cost.time_s
+                )
+            }));
+        }
         let count_levels = |node| mesh.get_path_to_root(mesh.get_cell(node)).count();
         let configuration = mesh.get_first_configuration();
         let replicas = configuration.regions.iter().map(|terms| &terms[0].committee);

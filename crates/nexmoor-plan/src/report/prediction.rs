@@ -1,11 +1,13 @@
 //! A model of a round's time and airtime, from the planned routes and committees and the radio's medium.
 //!
 //! It assumes that one phase serves all stages, messages of typical size, and no failed device. Iterative stages
-//! without an upstream stage run side by side, so the slowest adds its time and all add their bytes. The constants are
+//! without an upstream stage run side by side, so the slowest adds its time and all add their bytes. An iterative solve
+//! adds its own predicted cost, and that of a direct one is a lower limit. The constants are
 //! fitted to simulations; see `journal/link-prediction.md`.
 
 use nexmoor_core::link::{compute_airtime_budget, estimate_occupancy};
 use nexmoor_core::manifest::Medium;
+use nexmoor_core::stage::StageCost;
 use nexmoor_core::{Mesh, NodeId};
 use serde::Serialize;
 
@@ -70,6 +72,7 @@ impl<Name> Prediction<Name> {
         mesh: &Mesh,
         graph: &Graph,
         iterations: &[&IterationPrediction],
+        costs: &[StageCost],
         get_name: impl Fn(usize) -> Name,
     ) -> Self {
         let manifest = mesh.get_manifest();
@@ -82,7 +85,13 @@ impl<Name> Prediction<Name> {
         let max_load_bytes = 1e3 * loads_kb.iter().copied().fold(0.0, f64::max);
         let backlog =
             radio.estimate_relay_time(max_load_bytes as u32).saturating_sub(mesh.get_policy().input_window);
-        let iteration_bytes = iterations.iter().map(|stage| stage.sent_bytes).sum::<u64>() as f64;
+        let sum_costs = |is_iterative: bool| {
+            let selected = costs.iter().filter(|cost| cost.is_iterative == is_iterative);
+            selected.fold((0.0, 0.0), |sum, cost| (sum.0 + cost.time_s, sum.1 + cost.sent_bytes))
+        };
+        let ((solve_s, solve_bytes), (min_transit_s, min_bytes)) = (sum_costs(true), sum_costs(false));
+        let iteration_bytes =
+            iterations.iter().map(|stage| stage.sent_bytes).sum::<u64>() as f64 + solve_bytes;
         let mean_degree = 2.0 * manifest.links.len().max(1) as f64 / mesh.get_node_count() as f64;
 
         let frame_bytes = radio.max_frame_bytes.clamp(2 * LINK_OVERHEAD_BYTES, TYPICAL_FRAME_BYTES);
@@ -92,7 +101,10 @@ impl<Name> Prediction<Name> {
             let degree = mesh.get_neighbors(node).len() as f64;
             // A device receives one half of its load and sends the other.
             let message_bytes = 1e3 * loads_kb[node.to_index()] / 2.0 + BYTES_PER_NEIGHBOR * degree;
-            (expansion * message_bytes + iteration_bytes * degree / mean_degree, node.to_index())
+            (
+                (expansion * message_bytes).max(min_bytes) + iteration_bytes * degree / mean_degree,
+                node.to_index(),
+            )
         };
         let mut transmissions: Vec<(f64, usize)> = mesh.get_nodes().map(count_sent_bytes).collect();
         transmissions.sort_by(|a, b| a.0.total_cmp(&b.0));
@@ -104,7 +116,8 @@ impl<Name> Prediction<Name> {
         Self {
             radius_s: radius_us as f64 / 1e6,
             sweep_s: 2.0 * radius_us as f64 / 1e6,
-            round_s: transit_s
+            round_s: transit_s.max(min_transit_s)
+                + solve_s
                 + backlog.as_secs_f64()
                 + iterations.iter().map(|stage| stage.time_s).fold(0.0, f64::max),
             median_sent_bytes: median.0 as u64,

@@ -3,13 +3,13 @@
 use nexmoor_core::manifest::Setting;
 use nexmoor_plan::{Deployment, PlanError};
 
-use crate::{assert_error, write_files};
+use crate::{assert_error, read_files, write_files};
 
 const STAGE: &str = "[[stage]]\nname = 'water'\nprocessor = 'allocation'\n";
 
 fn read_district(workflow: &str, caps: &str) -> Result<Deployment, PlanError> {
     let directory = write_files(&[
-        ("nodes.csv", "node_id,Farm,Canal\na,Old Mill,1\nb,old\u{a0}mill,1.0\nc,Mean Creek,1\nd,,\n"),
+        ("nodes.csv", "node_id,Farm,Canal\na,Old Mill,1\nb,old\u{a0}mill,1.0\nc,Mean Creek,1\nd,-,-\n"),
         ("links.csv", "node_a,node_b\na,b\nb,c\nc,d\n"),
         ("workflow.toml", workflow),
         ("caps.csv", caps),
@@ -49,4 +49,76 @@ fn a_bad_row_is_named() {
     }
     let two_stages = format!("{STAGE}{}", STAGE.replace("water", "power"));
     assert_error(read_district(&two_stages, "group_by,group,cap_m3").unwrap_err(), &["2 allocation stages"]);
+}
+
+/// Reads four devices of `farms`, and returns the devices under the first cap.
+fn read_capped_devices(farms: [&str; 4], file: (&str, &str)) -> Result<Vec<f64>, PlanError> {
+    let rows = ["a", "b", "c", "d"].iter().zip(farms).map(|(name, farm)| format!("{name},{farm}\n"));
+    let nodes = format!("node_id,farm\n{}", String::from_iter(rows));
+    let links = ("links.csv", "node_a,node_b\na,b\nb,c\nc,d\n");
+    let (deployment, _) = read_files(&[("nodes.csv", &nodes), links, ("workflow.toml", STAGE), file])?;
+    let Some(Setting::List(caps)) = deployment.workflow.stages[0].settings.get("caps") else {
+        return Ok(Vec::new());
+    };
+    let [Setting::List(cap)] = &caps[..] else { panic!("{caps:?}") };
+    let Setting::Vector(devices) = &cap[1] else { panic!("{cap:?}") };
+    Ok(devices.to_vec())
+}
+
+const FARM_CAP: &str = "group_by,group,cap_m3\nfarm,Peña Alta,4\n";
+
+#[test]
+fn a_device_whose_group_is_in_doubt_is_refused() {
+    let read_farm =
+        |farm: &str, caps: &str| read_capped_devices(["Peña Alta", farm, "Ford", "Ford"], ("caps.csv", caps));
+    for (farm, expected) in [
+        ("", "farm is empty, so the device would escape"),
+        ("#N/A", "would escape"),
+        ("''", "would escape"),
+        ("Pena Alta", "but line 2 has \"Peña Alta\""),
+        ("Peña Atla", "resembles the capped \"Peña Alta\""),
+        ("Peña Alta Farm", "resembles the capped"),
+    ] {
+        assert_error(read_farm(farm, FARM_CAP).unwrap_err(), &["nodes.csv, line 3", expected]);
+    }
+    assert_eq!(read_farm("PEÑA  ALTA", FARM_CAP).unwrap(), [0.0, 1.0]);
+    assert_eq!(read_farm("-", FARM_CAP).unwrap(), [0.0]);
+    assert_eq!(read_farm("Peña Atla", &format!("{FARM_CAP}farm,Peña Atla,None")).unwrap(), [0.0]);
+    assert_error(read_farm("-", &FARM_CAP.replace('4', "n/a")).unwrap_err(), &["cap_m3 is empty"]);
+}
+
+#[test]
+fn merged_cells_and_two_spellings_of_a_farm_are_refused_without_caps_too() {
+    let read_farms = |farms| read_capped_devices(farms, ("notes.txt", ""));
+    assert_error(read_farms(["Mill", "", "Ford", ""]).unwrap_err(), &["line 3", "merged cells"]);
+    assert_error(read_farms(["Peña", "Peña", "Pena", "-"]).unwrap_err(), &["line 4", "one spelling"]);
+    assert_eq!(read_farms(["Mill", "Mill", "Ford", ""]).unwrap(), [0.0; 0]);
+}
+
+#[test]
+fn a_file_is_read_in_any_letter_case_and_a_similar_name_is_refused() {
+    let read_file = |name| read_capped_devices(["Peña Alta", "Peña Alta", "-", "-"], (name, FARM_CAP));
+    for name in ["Caps.csv", "CAPS.CSV"] {
+        assert_eq!(read_file(name).unwrap(), [0.0, 1.0]);
+    }
+    for name in
+        ["caps.csv.txt", "caps.csv.csv", "Caps (1).csv", "caps - Copy.csv", "cap.csv", "caps.xlsx", "caps"]
+    {
+        assert_error(read_file(name).unwrap_err(), &[name, "resembles caps.csv"]);
+    }
+    for name in ["caps.csv.bak", "caps_old.csv", "capacity.csv"] {
+        assert_eq!(read_file(name).unwrap(), [0.0; 0]);
+    }
+    assert_error(read_file("Workflow.toml").unwrap_err(), &["differs only in letter case"]);
+    let (deployment, _) = read_files(&[
+        ("Nodes.csv", "node_id\na\n"),
+        ("LINKS.csv", "node_a,node_b\n"),
+        ("Workflow.toml", "period = '1m'"),
+        ("Aquifer.mtx", "%%MatrixMarket matrix array real general\n1 1\n2"),
+        ("Recharge.csv", "row,recharge\n1,1"),
+        ("Wells.csv", "node_id,row\na,1"),
+    ])
+    .unwrap();
+    assert_eq!(deployment.workflow.policy.period.as_secs(), 60);
+    assert!(deployment.workflow.stages[2].settings.contains_key("wells"));
 }

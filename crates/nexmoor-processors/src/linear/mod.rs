@@ -29,7 +29,7 @@ use alloc::vec::Vec;
 use nexmoor_core::Mesh;
 use nexmoor_core::crypto::{decode_value, encode_value};
 use nexmoor_core::manifest::{Setting, StageSpec};
-use nexmoor_core::stage::{Algorithm, Factory, Registry, SettingError, Settings};
+use nexmoor_core::stage::{Algorithm, Factory, Preparation, Registry, SettingError, Settings};
 
 use self::encoding::MAX_VALUE_BYTES;
 use self::plan::{MAX_OVERLAP, Plan, build_plan};
@@ -117,6 +117,10 @@ fn decode_plan(mut bytes: Vec<u8>) -> Option<Plan> {
 
 impl Factory for LinearSolveFactory {
     fn prepare(&self, mesh: &Mesh, spec: &mut StageSpec) -> Result<Vec<String>, SettingError> {
+        Ok(self.prepare_with_cost(mesh, spec)?.notes)
+    }
+
+    fn prepare_with_cost(&self, mesh: &Mesh, spec: &mut StageSpec) -> Result<Preparation, SettingError> {
         let (system, options) = read_settings(mesh, spec)?;
         check_varying_part(mesh, spec, &system)?;
         let (plan, report) = build_plan(mesh, spec, &system, &options)?;

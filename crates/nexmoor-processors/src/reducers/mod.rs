@@ -17,7 +17,7 @@ use nexmoor_core::stage::Registry;
 pub use self::ball::Ball;
 
 pub(crate) fn register(registry: &mut Registry) {
-    registry.register("allocation", allocation::build_allocation);
+    registry.register("allocation", allocation::AllocationFactory);
     registry.register("sum", moments::build_sum);
     registry.register("mean", moments::build_mean);
     registry.register("variance", moments::build_variance);

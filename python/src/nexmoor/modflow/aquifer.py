@@ -15,6 +15,8 @@ from .model import FlowModel
 if TYPE_CHECKING:
     import networkx
 
+RANGE_COLUMNS = ("min_head_m", "max_head_m")
+
 
 class WellRow(NamedTuple):
     """One line of wells.csv, except that `row` counts from 0."""
@@ -30,6 +32,8 @@ class Source:
 
     model: FlowModel
     nodes: NDArray[numpy.int_]
+    dry_nodes: NDArray[numpy.int_]
+    """The nodes that are dry with the model's own pumping, and have a row under NEWTON."""
     replaced_pumping_m3: NDArray[numpy.float64]
     unit_length_m: float
     unit_flow_m3: float
@@ -40,7 +44,8 @@ class Source:
         equations = self.model.compute_equations(
             {int(node): float(inflow) for node, inflow in zip(self.nodes, inflows, strict=True) if inflow}
         )
-        heads = dict(zip(equations.nodes, equations.heads, strict=True))
+        is_kept = ~equations.is_dry | numpy.isin(equations.nodes, self.dry_nodes)
+        heads = dict(zip(equations.nodes[is_kept], equations.heads[is_kept], strict=True))
         return numpy.array([self.unit_length_m * heads.get(node, numpy.inf) for node in self.nodes])
 
 
@@ -53,6 +58,9 @@ class Aquifer:
     cells: list[tuple[int, ...]] = field(repr=False)
     """flopy's cell id of each row."""
     wells: list[WellRow] = field(repr=False)
+    valid_heads_m: NDArray[numpy.float64] = field(repr=False)
+    """The minimum and the maximum head of each row. A device whose head is outside them gets a partial answer."""
+    period_s: float
     _source: Source = field(repr=False)
 
     @property
@@ -81,13 +89,22 @@ class Aquifer:
 
     def format_files(self) -> dict[str, bytes]:
         """Returns the content of aquifer.mtx, recharge.csv and wells.csv."""
-        recharges = ({"row": row, "recharge": float(value)} for row, value in enumerate(self.recharge, 1))
-        wells = ({"node_id": well.device, "row": well.row + 1, "share": well.share} for well in self.wells)
+        recharges = (
+            {"row": row, "recharge": float(value), "period_s": self.period_s}
+            for row, value in enumerate(self.recharge, 1)
+        )
         return {
-            "aquifer.mtx": format_array(self.matrix),
-            "recharge.csv": format_table(["row", "recharge"], recharges),
-            "wells.csv": format_table(["node_id", "row", "share"], wells),
+            "aquifer.mtx": format_array(self.matrix, f" nexmoor format_version=1 period_s={self.period_s}"),
+            "recharge.csv": format_table(["row", "recharge", "period_s"], recharges),
+            "wells.csv": format_table(
+                ["node_id", "row", "share", *RANGE_COLUMNS], map(self._format_well, self.wells)
+            ),
         }
+
+    def _format_well(self, well: WellRow) -> dict[str, object]:
+        limits = zip(RANGE_COLUMNS, self.valid_heads_m[well.row], strict=True)
+        cells = {column: float(limit) for column, limit in limits if numpy.isfinite(limit)}
+        return {"node_id": well.device, "row": well.row + 1, "share": well.share, **cells}
 
     def write_directory(self, directory: str | Path) -> None:
         """Writes the files of `format_files`, which `nexmoor plan` reads beside nodes.csv and links.csv."""

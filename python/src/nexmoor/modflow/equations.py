@@ -1,10 +1,11 @@
 """The equations that MODFLOW solves in one time step, as its shared library formulates them."""
 
+import re
 import shutil
 import subprocess
 import sys
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +20,7 @@ MAX_REPORTED_CHARACTERS = 1000
 
 @dataclass(frozen=True)
 class Equations:
-    """`matrix @ heads = inflows` in the model's units, without inactive, dry and constant-head cells."""
+    """`matrix @ heads = inflows` in the model's units, without inactive and constant-head cells."""
 
     matrix: Any
     inflows: NDArray[numpy.float64]
@@ -28,6 +29,17 @@ class Equations:
     """The extraction by WEL packages, which `inflows` includes."""
     nodes: NDArray[numpy.int_]
     """The node number of each row, from 0 and ascending."""
+    tops: NDArray[numpy.float64]
+    bottoms: NDArray[numpy.float64]
+    is_convertible: NDArray[numpy.bool_]
+    """Whether the cell's transmissivity follows its saturated thickness."""
+    has_convertible_storage: NDArray[numpy.bool_]
+    """Whether the cell's storage changes when the head crosses its top."""
+
+    @property
+    def is_dry(self) -> NDArray[numpy.bool_]:
+        """Under NEWTON, a dry cell keeps its row, with a head below its bottom."""
+        return self.is_convertible & (self.heads <= self.bottoms)
 
 
 def find_library(library: str | Path | None) -> Path:
@@ -40,6 +52,18 @@ def find_library(library: str | Path | None) -> Path:
             if path.exists():
                 return path
     raise ModflowError("libmf6.so was not found; put MODFLOW's mf6 on the PATH, or pass the path as library")
+
+
+def find_cause(directory: Path, process: subprocess.CompletedProcess[str]) -> str:
+    """Returns the start of MODFLOW's error report, or else the worker's message or the exit code."""
+    logs = [path.read_text(errors="replace") for path in directory.glob("mfsim.*") if path.suffix != ".nam"]
+    reports = (re.search(r"ERROR REPORT:(.*)", log, re.DOTALL) for log in [process.stdout, *logs])
+    cause = next((report[1] for report in reports if report), None)
+    if cause is None:
+        # The last line of a traceback is the exception, and a Fortran runtime error precedes its backtrace.
+        has_traceback = "Traceback (most recent call last)" in process.stderr
+        cause = process.stderr.strip().splitlines()[-1] if has_traceback else process.stderr
+    return " ".join(cause.split())[:MAX_REPORTED_CHARACTERS] or f"the exit code is {process.returncode}"
 
 
 def compute_equations(
@@ -56,14 +80,12 @@ def compute_equations(
         check=False,
     )
     if process.returncode != 0 or not output_path.exists():
-        logs = [path.read_text(errors="replace") for path in directory.glob("mfsim.stdout")]
-        output = "".join([*logs, process.stdout, process.stderr]).strip()[-MAX_REPORTED_CHARACTERS:]
-        raise ModflowError(f"MODFLOW exited with {process.returncode}; its output ends with:\n{output}")
+        raise ModflowError(f"MODFLOW failed: {find_cause(directory, process)}")
     with numpy.load(output_path) as arrays:
         # MODFLOW's diagonal is negative, and its right-hand side is the outflow.
         matrix = -scipy.sparse.csr_array((arrays["values"], arrays["columns"], arrays["row_offsets"]))
         is_unknown, heads = arrays["is_unknown"], arrays["heads"]
         matrix.eliminate_zeros()
         inflows = -arrays["right_hand_side"] - matrix[:, ~is_unknown] @ heads[~is_unknown]
-        vectors = (inflows, heads, arrays["pumping_rates"], arrays["nodes"])
+        vectors = (inflows, *(arrays[field.name] for field in fields(Equations)[2:]))
         return Equations(matrix[is_unknown][:, is_unknown], *(vector[is_unknown] for vector in vectors))

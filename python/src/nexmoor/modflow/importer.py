@@ -11,17 +11,18 @@ import scipy
 from numpy.typing import NDArray
 
 from .aquifer import Aquifer, Source, WellRow
-from .equations import find_library
+from .equations import Equations, find_library
 from .errors import ModflowError
 from .model import FlowModel, Well
+from .valid_range import compute_valid_ranges
 
 MAX_ROWS_PER_DEVICE = 64
 """A larger model is condensed by default, since the planner factors the rows of up to 24 devices densely."""
 
 
-def locate_wells(model: FlowModel, nodes: NDArray[numpy.int_], wells: Iterable[Well]) -> list[WellRow]:
-    """Returns each device's share at each row. `nodes` holds the node number of each row."""
-    rows = {int(node): row for row, node in enumerate(nodes)}
+def locate_wells(model: FlowModel, equations: Equations, wells: Iterable[Well]) -> list[WellRow]:
+    """Returns each device's share at each row."""
+    rows = {int(equations.nodes[row]): int(row) for row in numpy.flatnonzero(~equations.is_dry)}
     shares: dict[tuple[Hashable, int], float] = defaultdict(float)
     for well in wells:
         node = model.find_node(well)
@@ -71,6 +72,7 @@ def import_model(
     time_unit: str | None = None,
     replace_wells: bool = True,
     condense: bool | None = None,
+    max_thickness_change: float = 0.2,
     library: str | Path | None = None,
 ) -> Aquifer:
     """Imports the first time step of `stress_period`, from 0, linearized at MODFLOW's solution.
@@ -79,14 +81,20 @@ def import_model(
     are for a model that declares none. With `replace_wells`, the allocations replace the model's own extraction
     in the cells where devices pump, and otherwise add to it. `condense` keeps only the rows of the wells' cells;
     by default, a model is condensed if it is large and that makes it smaller. `library` is the path of libmf6.
+    A head is valid while the saturated thickness of its cell changes by at most the fraction `max_thickness_change`.
     """
     if not 0 < period_s < math.inf:
         raise ModflowError(f"period_s is {period_s}; expected a finite number above 0")
+    if not 0 < max_thickness_change < 0.5:
+        raise ModflowError(
+            f"max_thickness_change is {max_thickness_change}; expected a fraction above 0 and below 0.5, "
+            "at which the cell is dry"
+        )
     model = FlowModel(Path(simulation_directory), find_library(library), stress_period)
     unit_length_m = model.get_unit_length_m(length_unit)
     unit_flow_m3 = unit_length_m**3 * period_s / model.get_unit_time_s(time_unit)
     equations = model.compute_equations({})
-    well_rows = locate_wells(model, equations.nodes, wells)
+    well_rows = locate_wells(model, equations, wells)
     check_shares(well_rows)
 
     rows = numpy.arange(len(equations.nodes))
@@ -107,5 +115,14 @@ def import_model(
         recharge,
         [model.get_cell(node) for node in equations.nodes[rows]],
         [well._replace(row=int(rows.searchsorted(well.row))) for well in well_rows],
-        Source(model, equations.nodes[rows], replaced_pumping_m3[rows], unit_length_m, unit_flow_m3),
+        unit_length_m * compute_valid_ranges(equations, max_thickness_change)[rows],
+        float(period_s),
+        Source(
+            model,
+            equations.nodes[rows],
+            equations.nodes[equations.is_dry],
+            replaced_pumping_m3[rows],
+            unit_length_m,
+            unit_flow_m3,
+        ),
     )

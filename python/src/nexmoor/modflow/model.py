@@ -75,6 +75,19 @@ class FlowModel:
             if package.package_type == package_type
         ]
 
+    def _make_terms_implicit(self) -> bool:
+        """Moves flow terms from the right-hand side into the matrix, and returns whether there were any.
+
+        MODFLOW's solution stays the same. On the right-hand side, those terms would not respond to pumping.
+        """
+        has_new_terms = False
+        for package in self._model.packagelist:
+            if package.package_type == "npf" and "RHS" in package.xt3doptions.get_file_entry().upper():
+                package.xt3doptions, has_new_terms = True, True
+            if package.package_type == "gnc" and package.explicit.get_data():
+                package.explicit, has_new_terms = False, True
+        return has_new_terms
+
     def _prepare_copying(self) -> None:
         self._simulation.set_all_data_internal()
         self._simulation.simulation_data.float_precision = 16
@@ -83,8 +96,11 @@ class FlowModel:
         self._model.name_file.list = None
         for name in self._list_package_names("oc"):
             self._model.remove_package(name)
+        has_new_terms = self._make_terms_implicit()
         for package in self._simulation.sim_package_list:
             if package.package_type == "ims":
+                if has_new_terms:
+                    package.linear_acceleration = "bicgstab"
                 # The worker takes one more iteration after convergence.
                 package.outer_maximum = 1 + max(
                     package.outer_maximum.get_data() or 0, MIN_OUTER_ITERATION_COUNT

@@ -12,12 +12,16 @@ from xmipy import XmiWrapper
 
 def solve_time_step(modflow: XmiWrapper, solution_id: int, stress_period: int) -> None:
     """Solves the first time step of `stress_period`, and leaves its equations formulated at the solution."""
-    start_time = modflow.get_value("TDIS/PERLEN")[:stress_period].sum()
-    while modflow.get_current_time() < start_time * (1 - 1e-12):
-        modflow.update()
-        if not modflow.get_value(f"SLN_{solution_id}/ICNVG")[0]:
-            sys.exit(f"the time step that ends at {modflow.get_current_time()} did not converge")
     modflow.prepare_time_step(0)
+    # A stress period may have a length of 0, so the time does not identify it.
+    while (period := modflow.get_value("TDIS/KPER")[0] - 1) < stress_period:
+        modflow.do_time_step()
+        if not modflow.get_value(f"SLN_{solution_id}/ICNVG")[0]:
+            sys.exit(
+                f"time step {modflow.get_value('TDIS/KSTP')[0]} of stress period {period} did not converge"
+            )
+        modflow.finalize_time_step()
+        modflow.prepare_time_step(0)
     modflow.prepare_solve(solution_id)
     iteration_count = int(modflow.get_value(f"SLN_{solution_id}/MXITER")[0]) - 1
     if not any(modflow.solve(solution_id) for _ in range(iteration_count)):
@@ -42,6 +46,8 @@ def save_equations(
         rates = modflow.get_value(f"{model}/{package}/RHS")[:well_count]
         numpy.add.at(pumping_rates, rows, rates.clip(min=0))
     has_all_nodes = modflow.get_value(f"{model}/DIS/NODESUSER")[0] == len(heads)
+    has_storage = modflow.get_value(f"{model}/INSTO")[0] and not modflow.get_value(f"{model}/ISS")[0]
+    storage_types = modflow.get_value(f"{model}/STO/ICONVERT") if has_storage else numpy.zeros(len(heads))
     numpy.savez(
         output_path,
         values=modflow.get_value(f"SLN_{solution_id}/AMAT"),
@@ -52,6 +58,10 @@ def save_equations(
         is_unknown=modflow.get_value(f"{model}/IBOUND") > 0,
         heads=heads,
         pumping_rates=pumping_rates,
+        tops=modflow.get_value(f"{model}/DIS/TOP"),
+        bottoms=modflow.get_value(f"{model}/DIS/BOT"),
+        is_convertible=modflow.get_value(f"{model}/NPF/ICELLTYPE") != 0,
+        has_convertible_storage=storage_types != 0,
     )
 
 

@@ -58,6 +58,12 @@ impl<'a> Row<'a> {
         Some(self.find_cell(column)?.1)
     }
 
+    /// Returns the trimmed cell, even if it is a marker such as `n/a`. It is empty if the column is absent.
+    pub(crate) fn get_raw_text(&self, column: &str) -> &'a str {
+        let binding = self.table.find_binding(column);
+        binding.map_or("", |binding| self.table.cells.get_cell(self.record, binding.index))
+    }
+
     /// Returns the trimmed cell, which must not be empty.
     pub fn get_text(&self, column: &str) -> Result<&'a str, PlanError> {
         Ok(self.require_cell(column)?.1)

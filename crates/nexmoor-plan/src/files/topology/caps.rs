@@ -2,17 +2,22 @@
 //!
 //! Each row becomes a workflow parameter, whose default is the row's cap, and an item of the stage's `caps`.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
 use nexmoor_core::manifest::{ParameterField, Setting, Workflow};
 
 use super::Topology;
-use crate::PlanError;
-use crate::files::{Column, Row, TableReader, normalize_label, quote_text};
+use super::groups::{Group, check_every_cell, list_groups};
+use crate::files::{
+    Column, Row, Table, TableReader, find_input_file, find_optional_file, normalize_label, quote_text,
+};
 use crate::workflow::check_parameter_names;
+use crate::{PlanError, build_group_key};
 
 const DEFAULT_FILE_NAME: &str = "caps.csv";
+/// The `cap_m3` of a group that is meant to have no cap.
+const NO_CAP: &str = "none";
 
 /// Returns the row's `parameter`, or else a name such as `cap_farm_north_field`.
 fn build_parameter_name(row: &Row, column: &str, group: &str) -> String {
@@ -31,22 +36,23 @@ impl Topology<'_> {
         reader: &TableReader,
         workflow: &mut Workflow,
     ) -> Result<(), PlanError> {
-        let default_path = directory.join(DEFAULT_FILE_NAME);
         let stages: Vec<_> =
             workflow.stages.iter_mut().filter(|stage| stage.processor == "allocation").collect();
         let stage_count = stages.len();
         for stage in stages {
             let path = match stage.settings.get("caps") {
-                Some(Setting::Text(name)) => directory.join(name),
-                None if default_path.symlink_metadata().is_err() => continue,
-                None if stage_count == 1 => default_path.clone(),
-                None => {
-                    let remedy =
-                        format!("give stage {} caps = \"{DEFAULT_FILE_NAME}\" or caps = []", stage.name);
-                    let message = format!("the workflow has {stage_count} allocation stages; {remedy}");
-                    return Err(PlanError::from_file(&default_path, message));
-                }
+                Some(Setting::Text(name)) => find_input_file(directory, name)?,
                 Some(_) => continue,
+                None => match find_optional_file(directory, DEFAULT_FILE_NAME)? {
+                    None => continue,
+                    Some(path) if stage_count == 1 => path,
+                    Some(path) => {
+                        let remedy =
+                            format!("give stage {} caps = \"{DEFAULT_FILE_NAME}\" or caps = []", stage.name);
+                        let message = format!("the workflow has {stage_count} allocation stages; {remedy}");
+                        return Err(PlanError::from_file(&path, message));
+                    }
+                },
             };
             let columns = ["group_by", "group"].map(Column::new_name).into_iter();
             let columns =
@@ -59,43 +65,87 @@ impl Topology<'_> {
             let names: HashSet<String> =
                 caps.flat_map(|(column, group)| [column.into(), group.into()]).collect();
             table.remove_summary_rows(|cell| names.contains(cell));
-            let caps = table.get_rows().map(|row| self.read_cap(&row, &mut workflow.parameters));
-            stage.settings.insert("caps".into(), Setting::List(caps.collect::<Result<_, _>>()?));
+            let caps = self.read_cap_table(&table, &mut workflow.parameters)?;
+            if caps.is_empty() {
+                table.add_note("the file has no cap, so only the quota applies".into());
+            }
+            stage.settings.insert("caps".into(), Setting::List(caps));
         }
         Ok(())
     }
 
-    /// Appends the row's parameter to `parameters`, and returns its name with the indexes of the group's devices.
-    fn read_cap(&mut self, row: &Row, parameters: &mut Vec<ParameterField>) -> Result<Setting, PlanError> {
-        let (column, group) =
-            (&row.get_text("group_by")?.to_lowercase(), &normalize_label(row.get_name("group")?));
-        let (name, cap) = (build_parameter_name(row, column, group), row.get_number("cap_m3")?);
-        if cap < 0.0 {
-            return Err(row.build_error(format!("cap_m3 is {cap}; it must be at least 0")));
+    /// Appends each cap's parameter to `parameters`, and returns its name with the indexes of the group's devices.
+    fn read_cap_table(
+        &mut self,
+        table: &Table,
+        parameters: &mut Vec<ParameterField>,
+    ) -> Result<Vec<Setting>, PlanError> {
+        let mut columns = Vec::new();
+        for row in table.get_rows() {
+            let column = row.get_text("group_by")?.to_lowercase();
+            if !self.nodes_table.has_column(&column) {
+                self.nodes_table.add_column(Column::new_name(&column))?;
+            }
+            columns.push(column);
         }
-        parameters.push(ParameterField {
-            name: name.clone(),
-            minimum: 0.0,
-            maximum: f64::INFINITY,
-            default: Some(cap),
-        });
-        check_parameter_names(parameters)
-            .map_err(|error| row.build_error(format!("{error}; a column parameter overrides the name")))?;
-        if !self.nodes_table.has_column(column) {
-            self.nodes_table.add_column(Column::new_name(column))?;
-            self.nodes_table.add_default_note(column, &format!("no cap by {column} applies"));
+        let mut partitions = BTreeMap::new();
+        for column in columns.iter().collect::<BTreeSet<_>>() {
+            check_every_cell(&self.nodes_table, column)?;
+            partitions.insert(column, (list_groups(&self.nodes_table, column)?, BTreeMap::new()));
         }
-        let lowercase_group = group.to_lowercase();
-        let is_in_group = |device: &Row| {
-            device.get_name(column).is_ok_and(|cell| normalize_label(cell).to_lowercase() == lowercase_group)
-        };
-        let devices = self.nodes_table.get_rows().enumerate().filter(|(_, device)| is_in_group(device));
-        let indexes: Vec<f64> = devices.map(|(index, _)| index as f64).collect();
-        if indexes.is_empty() {
-            return Err(
-                row.build_error(format!("no device in nodes.csv has the {column} {}", quote_text(group)))
-            );
+        let mut caps = Vec::new();
+        for (row, column) in table.get_rows().zip(&columns) {
+            let Some((groups, is_capped)) = partitions.get_mut(column) else { continue };
+            let name = normalize_label(row.get_name("group")?);
+            let key = build_group_key(&name);
+            let index = groups.iter().position(|group| group.key == key).ok_or_else(|| {
+                row.build_error(format!("no device in nodes.csv has the {column} {}", quote_text(&name)))
+            })?;
+            let parameter = read_parameter(&row, column, &name)?;
+            *is_capped.entry(index).or_default() |= parameter.is_some();
+            let Some(parameter) = parameter else { continue };
+            let devices = groups[index].devices.iter().map(|device| *device as f64).collect();
+            caps.push(Setting::List(vec![Setting::Text(parameter.name.clone()), Setting::Vector(devices)]));
+            parameters.push(parameter);
+            check_parameter_names(parameters).map_err(|error| {
+                row.build_error(format!("{error}; a column parameter overrides the name"))
+            })?;
         }
-        Ok(Setting::List(vec![Setting::Text(name), Setting::Vector(indexes.into())]))
+        for (column, (groups, is_capped)) in &partitions {
+            check_unlisted_groups(column, groups, is_capped)?;
+        }
+        Ok(caps)
     }
+}
+
+/// Returns the row's cap as a parameter, or `None` if the row states that its group has no cap.
+fn read_parameter(row: &Row, column: &str, group: &str) -> Result<Option<ParameterField>, PlanError> {
+    if row.get_raw_text("cap_m3").eq_ignore_ascii_case(NO_CAP) {
+        return Ok(None);
+    }
+    let (name, cap) = (build_parameter_name(row, column, group), row.get_number("cap_m3")?);
+    if cap < 0.0 {
+        return Err(row.build_error(format!("cap_m3 is {cap}; it must be at least 0")));
+    }
+    Ok(Some(ParameterField { name, minimum: 0.0, maximum: f64::INFINITY, default: Some(cap) }))
+}
+
+/// Refuses a group without a row whose name resembles a capped group's. `is_capped` has the indexes of those with a row.
+fn check_unlisted_groups(
+    column: &str,
+    groups: &[Group],
+    is_capped: &BTreeMap<usize, bool>,
+) -> Result<(), PlanError> {
+    let capped = is_capped.iter().filter(|(_, is_capped)| **is_capped).map(|(index, _)| &groups[*index]);
+    for (_, group) in groups.iter().enumerate().filter(|(index, _)| !is_capped.contains_key(index)) {
+        if let Some(other) = capped.clone().find(|other| other.spelling.resembles(&group.spelling)) {
+            return Err(group.first_row.build_error(format!(
+                "{column} is {}, which has no cap but resembles the capped {}; correct the name, or give it a row in \
+                 the caps file, with a cap_m3 of {NO_CAP} if it has no cap",
+                quote_text(&group.name),
+                quote_text(&other.name)
+            )));
+        }
+    }
+    Ok(())
 }

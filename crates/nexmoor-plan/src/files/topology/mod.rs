@@ -1,6 +1,7 @@
 //! Reads nodes.csv and links.csv into a connected mesh.
 
 mod caps;
+mod groups;
 mod links;
 mod nodes;
 mod positions;
@@ -11,7 +12,7 @@ use std::path::Path;
 
 use nexmoor_core::manifest::{InputField, Link};
 
-use super::{Column, DeviceIndex, Table, TableReader};
+use super::{Column, DeviceIndex, Table, TableReader, find_input_file};
 use crate::deployment::check_device_count;
 use crate::{DeviceSpec, MAX_DEVICE_COUNT, PlanError};
 
@@ -25,7 +26,8 @@ pub(crate) struct Topology<'a> {
 
 impl<'a> Topology<'a> {
     pub(crate) fn read_directory(directory: &Path, reader: &'a TableReader) -> Result<Self, PlanError> {
-        let (nodes_path, links_path) = (directory.join("nodes.csv"), directory.join("links.csv"));
+        let (nodes_path, links_path) =
+            (find_input_file(directory, "nodes.csv")?, find_input_file(directory, "links.csv")?);
         let mut nodes_table = reader.read_table_with_summary_rows(&nodes_path, nodes::list_columns())?;
         let check_row_count = |table: &Table| {
             check_device_count(table.get_rows().len())

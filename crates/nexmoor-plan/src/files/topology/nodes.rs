@@ -2,9 +2,10 @@
 
 use std::collections::HashMap;
 
+use super::groups::{check_merged_cells, list_groups, read_group_name};
 use super::positions::read_positions;
 use crate::address::Address;
-use crate::files::{Column, Row, Table, normalize_label, quote_text};
+use crate::files::{Column, Row, Table, quote_text};
 use crate::{DeviceSpec, PlanError};
 
 const MAX_NAME_BYTES: usize = 64;
@@ -49,11 +50,15 @@ pub(super) fn read_devices(table: &mut Table) -> Result<Vec<DeviceSpec>, PlanErr
         }
         devices.push(DeviceSpec {
             name: name.into(),
-            group: normalize_label(group),
+            group: read_group_name(&row, "farm"),
             position,
             address: address.map(String::from),
             ..DeviceSpec::default()
         });
+    }
+    check_merged_cells(table, "farm", &list_groups(table, "farm")?)?;
+    if table.has_column("farm") {
+        table.add_default_note("farm", "the device is in no farm");
     }
     Ok(devices)
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use super::wells::{Wells, read_row_index};
 use crate::PlanError;
-use crate::files::{Column, DeviceIndex, TableReader, quote_text, read_device_column};
+use crate::files::{Column, DeviceIndex, FilePeriods, TableReader, quote_text, read_device_column};
 
 /// Returns the value of `column` at each of `row_count` rows. A `node_id` stands for the row of that device's well.
 pub(super) fn read_constant(
@@ -14,11 +14,17 @@ pub(super) fn read_constant(
     devices: &DeviceIndex,
     wells: Option<&Wells>,
     row_count: usize,
+    periods: &mut FilePeriods,
 ) -> Result<Vec<f64>, PlanError> {
     let keys = [Column::new_name("node_id"), Column::new_number("row")];
     let read_table =
         |keys: &[Column]| reader.read_table(path, [keys, &[Column::new_number(column)]].concat(), devices);
-    let header = read_table(&keys.clone().map(Column::make_optional))?;
+    let header = read_table(
+        &[keys[0].clone(), keys[1].clone(), Column::new_number("period_s")].map(Column::make_optional),
+    )?;
+    for record in header.get_rows() {
+        periods.add_period(path, record.get_optional_number("period_s")?);
+    }
     let is_by_row = header.has_column("row") && !header.has_column("node_id");
     let is_by_position = !is_by_row && wells.is_none();
     if is_by_position

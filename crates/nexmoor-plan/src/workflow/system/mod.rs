@@ -18,8 +18,7 @@ use self::wells::Wells;
 use super::WorkflowLines;
 use super::document::Document;
 use crate::PlanError;
-use crate::deployment::find_data_file;
-use crate::files::{DeviceIndex, TableReader};
+use crate::files::{DeviceIndex, FilePeriods, TableReader, find_input_file, find_optional_file};
 use crate::layout::assign_rows;
 
 const DEFAULT_WELLS_FILE: &str = "wells.csv";
@@ -51,7 +50,11 @@ impl DerivedFile {
     /// Creates the file durably. It replaces no other file.
     pub fn write_file(&self) -> Result<(), PlanError> {
         File::create_new(&self.path)
-            .and_then(|mut file| file.write_all(&self.bytes).and_then(|()| file.sync_all()))
+            .and_then(|mut file| {
+                // A truncated file would pass for the operator's own in the next plan.
+                let result = file.write_all(&self.bytes).and_then(|()| file.sync_all());
+                result.inspect_err(|_| drop(std::fs::remove_file(&self.path)))
+            })
             .map_err(|error| {
                 PlanError::from_file(&self.path, format!("cannot save the devices' matrix rows: {error}"))
             })
@@ -67,11 +70,16 @@ pub(crate) struct SystemReader<'a> {
 
 impl SystemReader<'_> {
     /// Adds the settings `wells`, `row_devices` and `constant` to the stages of `document`.
-    pub(crate) fn read_systems(&self, document: &mut Document) -> Result<Option<DerivedFile>, PlanError> {
+    pub(crate) fn read_systems(
+        &self,
+        document: &mut Document,
+        periods: &mut FilePeriods,
+    ) -> Result<Option<DerivedFile>, PlanError> {
         let mut derived_file = None;
         for spec in &mut document.workflow.stages {
             if let Some(files) = document.systems.get(&spec.name) {
-                derived_file = derived_file.or(self.read_system(spec, files, &mut document.lines)?);
+                derived_file =
+                    derived_file.or(self.read_system(spec, files, &mut document.lines, periods)?);
             }
         }
         Ok(derived_file)
@@ -82,13 +90,16 @@ impl SystemReader<'_> {
         spec: &mut StageSpec,
         files: &SystemFiles,
         lines: &mut WorkflowLines,
+        periods: &mut FilePeriods,
     ) -> Result<Option<DerivedFile>, PlanError> {
         // The processor refuses a stage without a matrix.
         let Some(Setting::Matrix(matrix)) = spec.settings.get("matrix").cloned() else { return Ok(None) };
         let (row_count, device_count) = (matrix.get_row_count(), self.devices.get_names().len());
         let path = match &files.wells {
-            Some(WellsReference::File { wells_file }) => find_data_file(self.directory, wells_file),
-            _ => find_data_file(self.directory, DEFAULT_WELLS_FILE),
+            Some(WellsReference::File { wells_file }) => find_input_file(self.directory, wells_file)?,
+            Some(WellsReference::Flag(false)) => self.directory.join(DEFAULT_WELLS_FILE),
+            _ => find_optional_file(self.directory, DEFAULT_WELLS_FILE)?
+                .unwrap_or_else(|| self.directory.join(DEFAULT_WELLS_FILE)),
         };
         let refuse = |cause: String| PlanError::from_file(&path, cause);
         let is_implicit = files.wells.is_none() && path.symlink_metadata().is_err();
@@ -122,8 +133,9 @@ impl SystemReader<'_> {
             return Err(lines.build_error(&format!("stage.{}.matrix", spec.name), message));
         }
         if let Some((name, column)) = &files.constant {
-            let path = find_data_file(self.directory, name);
-            let values = read_constant(self.reader, &path, column, self.devices, wells.as_ref(), row_count)?;
+            let path = find_input_file(self.directory, name)?;
+            let values =
+                read_constant(self.reader, &path, column, self.devices, wells.as_ref(), row_count, periods)?;
             spec.settings.insert("constant".into(), Setting::Vector(values.into()));
             lines.data_files.insert(format!("stage.{}.constant", spec.name), path);
         }

@@ -6,7 +6,6 @@ use alloc::vec::Vec;
 
 use nexmoor_core::{Mesh, ZoneId};
 
-use super::format_cost;
 use crate::linear::accuracy::RELATIVE_FLOOR;
 use crate::linear::block_jacobi::BlockJacobiPlan;
 use crate::linear::block_jacobi::subdomain::{Decomposition, Extent, Subdomain, build_subdomains};
@@ -79,14 +78,14 @@ fn select_overlap(
     Some((candidates[index], build_subdomains(mesh, system, candidates[index])?))
 }
 
-/// Returns the method's constants and a line for the report, or why it cannot run.
+/// Returns the method's constants, a line for the report and its cost, or why it cannot run.
 pub(super) fn plan_block_jacobi(
     mesh: &Mesh,
     model: &Model<'_>,
     system: &System,
     overlap: Option<u32>,
     JacobiPlan { residual_gain, expected_floor, .. }: JacobiPlan,
-) -> Result<(BlockJacobiPlan, String), String> {
+) -> Result<(BlockJacobiPlan, String, Cost), String> {
     // The contraction that the hosts are expected to need, in error budgets.
     let target_ratio = match (expected_floor > 0.0, system.has_varying_part()) {
         (true, true) => 10.0,
@@ -123,12 +122,11 @@ pub(super) fn plan_block_jacobi(
     let cost =
         Cost { seconds: iteration.cost.seconds + check.seconds, bytes: iteration.cost.bytes + check.bytes };
     let line = format!(
-        "{}{} exchanges between {} zones with overlap {}; {}",
+        "{}{} exchanges between {} zones with overlap {}",
         if iteration.exchange_count == MAX_EXCHANGE_COUNT { "over " } else { "" },
         iteration.exchange_count,
         units.get_units(mesh).count(),
         decomposition.overlap,
-        format_cost(cost)
     );
-    Ok((plan, line))
+    Ok((plan, line, cost))
 }

@@ -13,7 +13,7 @@ use alloc::vec::Vec;
 
 use nexmoor_core::Mesh;
 use nexmoor_core::manifest::StageSpec;
-use nexmoor_core::stage::SettingError;
+use nexmoor_core::stage::{Preparation, SettingError, StageCost};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::block_jacobi::MAX_OVERLAP;
@@ -66,6 +66,12 @@ fn format_cost(cost: Cost) -> String {
     format!("predicted {:.1} s and {:.1} kB per device", cost.seconds, cost.bytes / 1e3)
 }
 
+fn build_preparation(notes: Vec<String>, direct_cost: Cost, iteration_cost: Option<Cost>) -> Preparation {
+    let Cost { seconds, bytes } = iteration_cost.unwrap_or(direct_cost);
+    let cost = StageCost { time_s: seconds, sent_bytes: bytes, is_iterative: iteration_cost.is_some() };
+    Preparation { notes, cost: Some(cost) }
+}
+
 /// Returns the number of phases before a stage can start: one for input collection, and one for each level of
 /// upstream stages that themselves have upstream stages. The first level is usually a pre-aggregation.
 fn count_preceding_sweeps(mesh: &Mesh, spec: &StageSpec) -> usize {
@@ -77,13 +83,13 @@ fn count_preceding_sweeps(mesh: &Mesh, spec: &StageSpec) -> usize {
         .unwrap_or(1)
 }
 
-/// Analyzes the system of `spec`. Returns the plan and the lines of the report.
+/// Analyzes the system of `spec`. Returns the plan and its part of the report.
 pub(super) fn build_plan(
     mesh: &Mesh,
     spec: &StageSpec,
     system: &Arc<System>,
     options: &Options,
-) -> Result<(Plan, Vec<String>), SettingError> {
+) -> Result<(Plan, Preparation), SettingError> {
     let refuse_matrix = |message: String| SettingError::new(spec, "matrix", message);
     let (model, policy) = (Model::new(mesh), mesh.get_policy());
     let rounded_matrix = RoundedMatrix::new(mesh, system, options.is_matrix_exact);
@@ -141,7 +147,7 @@ pub(super) fn build_plan(
             "the matrix is not an H-matrix (diagonally dominant after scaling), so Jacobi may diverge";
         report.extend([format!("jacobi: {cause}"), "method: direct, as jacobi cannot run".into()]);
         return match options.method {
-            Method::Auto | Method::Direct => Ok((plan, report)),
+            Method::Auto | Method::Direct => Ok((plan, build_preparation(report, direct_cost, None))),
             _ => Err(refuse_method(cause)),
         };
     };
@@ -160,12 +166,14 @@ pub(super) fn build_plan(
     if options.overlap.is_some() && options.method != Method::BlockJacobi {
         report.push("warning: overlap has no effect unless method is block_jacobi".into());
     }
+    let mut block_jacobi_cost = None;
     let choice = match options.method {
         Method::Direct => "direct, as set",
         Method::BlockJacobi => {
-            let (block_jacobi, line) = plan_block_jacobi(mesh, &model, system, options.overlap, jacobi)
+            let (block_jacobi, line, cost) = plan_block_jacobi(mesh, &model, system, options.overlap, jacobi)
                 .map_err(|cause| refuse_method(&cause))?;
-            report.push(format!("block_jacobi: {line}"));
+            report.push(format!("block_jacobi: {line}; {}", format_cost(cost)));
+            block_jacobi_cost = Some(cost);
             plan.block_jacobi = Some(block_jacobi);
             "block_jacobi, as set"
         }
@@ -190,5 +198,6 @@ pub(super) fn build_plan(
         "method: {choice}; the deadline is {:?}, and earlier phases take about {preceding_seconds:.1} s",
         policy.deadline
     ));
-    Ok((plan, report))
+    let iteration_cost = plan.jacobi.map(|_| prediction.cost).or(block_jacobi_cost);
+    Ok((plan, build_preparation(report, direct_cost, iteration_cost)))
 }

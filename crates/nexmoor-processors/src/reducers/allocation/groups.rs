@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 use core::iter::successors;
 
-use nexmoor_core::manifest::Setting;
+use nexmoor_core::manifest::{ParameterField, Setting};
 use nexmoor_core::stage::{SettingError, Settings};
 use nexmoor_core::{Mesh, NodeId};
 
@@ -116,6 +116,27 @@ impl GroupTree {
     /// Returns the name of the parameter that holds the cap of `group`.
     pub(super) fn get_cap_name<'a>(&self, mesh: &'a Mesh, group: usize) -> &'a str {
         &mesh.get_manifest().workflow.parameters[self.groups[group].parameter_index].name
+    }
+
+    /// Returns the planner's lines: each cap with all its devices, and then the devices under the quota alone.
+    pub(super) fn describe_caps(&self, mesh: &Mesh) -> Vec<String> {
+        if !self.has_caps() {
+            return Vec::new();
+        }
+        let (devices, parameters) = (&mesh.get_manifest().devices, &mesh.get_manifest().workflow.parameters);
+        let list_devices = |is_listed: &dyn Fn(NodeId) -> bool| {
+            let nodes = mesh.get_nodes().filter(|node| is_listed(*node));
+            let names: Vec<_> = nodes.map(|node| devices[node.to_index()].name.as_str()).collect();
+            let separator = if names.is_empty() { "" } else { ": " };
+            format!("{} of {} devices{separator}{}", names.len(), devices.len(), names.join(", "))
+        };
+        let describe_cap = |group: usize| {
+            let ParameterField { name, default, .. } = &parameters[self.groups[group].parameter_index];
+            let value = default.map(|cap| format!(" = {cap}")).unwrap_or_default();
+            format!("{name}{value} limits {}", list_devices(&|node| self.is_in_group(node, group)))
+        };
+        let uncapped = list_devices(&|node| self.get_innermost_group(node) == ROOT_GROUP);
+        (1..self.groups.len()).map(describe_cap).chain([format!("no cap limits {uncapped}")]).collect()
     }
 
     pub(super) fn get_innermost_group(&self, node: NodeId) -> usize {

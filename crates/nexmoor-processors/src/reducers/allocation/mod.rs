@@ -18,21 +18,36 @@ mod sketch;
 mod solution;
 mod summary;
 
+use alloc::string::String;
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use nexmoor_core::Mesh;
 use nexmoor_core::manifest::StageSpec;
-use nexmoor_core::stage::{Algorithm, Reducer, SettingError, Settings};
+use nexmoor_core::stage::{Algorithm, Factory, Reducer, SettingError, Settings};
 
 use self::bisection::Bisection;
 use self::breakpoints::BreakpointSearch;
 use self::caps::CappedAllocation;
 pub use self::cost::{BuiltInCost, ConvexCost};
+use self::groups::GroupTree;
 use self::infeasibility::DiagnosedAllocation;
 pub use self::problem::Claim;
 use self::problem::Problem;
 
-pub(super) fn build_allocation(mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn Algorithm>, SettingError> {
+pub(super) struct AllocationFactory;
+
+impl Factory for AllocationFactory {
+    fn prepare(&self, mesh: &Mesh, spec: &mut StageSpec) -> Result<Vec<String>, SettingError> {
+        Ok(GroupTree::from_settings(&mut Settings::new(mesh, spec))?.describe_caps(mesh))
+    }
+
+    fn build(&self, mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn Algorithm>, SettingError> {
+        build_allocation(mesh, spec)
+    }
+}
+
+fn build_allocation(mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn Algorithm>, SettingError> {
     let mut settings = Settings::new(mesh, spec);
     let costs =
         [("quadratic", BuiltInCost::Quadratic), ("proportional_fairness", BuiltInCost::ProportionalFairness)];

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use nexmoor_core::Manifest;
-use nexmoor_plan::files::{Encoding, TableReader};
+use nexmoor_plan::files::{Encoding, TableReader, find_optional_file};
 use nexmoor_plan::{Deployment, DerivedFile, PlanError};
 use nexmoor_testbed::scenario::Scenario;
 
@@ -43,7 +43,7 @@ impl InputArguments {
 
     /// Like [`Self::read_scenario`], but a directory without scenario.json is a scenario of no cycles.
     pub fn read_scenario_or_deployment(&self, directory: &Path) -> Result<Scenario, PlanError> {
-        if directory.join("scenario.json").symlink_metadata().is_ok() {
+        if find_optional_file(directory, "scenario.json")?.is_some() {
             return self.read_scenario(directory);
         }
         let (deployment, _, notes) = self.read_deployment(directory, None)?;

@@ -1,8 +1,8 @@
 //! The planner's output: the operator's keys, `manifest.bin`, `devices/NAME` and `archive/VERSION`.
 //!
 //! No key is ever lost, and no version is issued twice. New keys and the manifest become durable in a staging
-//! directory, one rename commits them, and they then move to their final paths. The next command finishes an
-//! interrupted move.
+//! directory, one rename commits them, and they then move to their final paths. Old keys move to the archive only after the
+//! commit. The next command finishes an interrupted move.
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
@@ -19,6 +19,8 @@ use rayon::prelude::*;
 
 const STAGING_NAME: &str = ".staging";
 const COMMITTED_NAME: &str = ".committed";
+/// In a commit, each empty directory `.obsolete/VERSION/NAME` stands for a move of `devices/NAME` to the archive.
+const OBSOLETE_NAME: &str = ".obsolete";
 
 pub(super) struct PlanDirectory {
     path: PathBuf,
@@ -144,15 +146,14 @@ impl PlanDirectory {
             ensure!(directory.read_plan()?.is_none(), "another planner wrote {}", self.path.display());
             return directory.write_plan(plan, previous, obsolete);
         }
+        let mut markers = Vec::new();
         if let Some(previous) = previous {
-            let archive_path = self.archive_manifest(previous.version)?;
-            for DeviceName(name) in obsolete {
-                let source = DeviceDirectory::from_plan(&self.path, name);
-                if source.get_path().exists() {
-                    let target = archive_path.join(source.get_path().file_name().unwrap_or_default());
-                    fs::rename(source.get_path(), &target).with_context(describe_path(&target))?;
-                }
-            }
+            self.archive_manifest(previous.version)?;
+            markers.extend(obsolete.map(|DeviceName(name)| {
+                let directory = DeviceDirectory::from_plan(&self.path, name);
+                Path::new(&previous.version.to_string())
+                    .join(directory.get_path().file_name().unwrap_or_default())
+            }));
         }
         let manifest = plan.mesh.get_manifest();
         let identities = plan.list_device_keys().map(|(device, keys)| DeviceIdentity {
@@ -160,7 +161,7 @@ impl PlanDirectory {
             keys: keys.clone(),
             recovery_key: manifest.get_recovery_key(),
         });
-        self.commit_files(&plan.signed_manifest, &plan.issued_keys, identities)?;
+        self.commit_files(&plan.signed_manifest, &plan.issued_keys, identities, &markers)?;
         self.link_manifests(&plan.signed_manifest, &manifest.devices)
     }
 
@@ -178,7 +179,7 @@ impl PlanDirectory {
             }
         }
         sync_tree(&archive_path).with_context(describe_path(&archive_path))?;
-        self.commit_files(&rotation.signed_manifest, &rotation.issued_keys, std::iter::empty())?;
+        self.commit_files(&rotation.signed_manifest, &rotation.issued_keys, std::iter::empty(), &[])?;
         self.link_manifests(&rotation.signed_manifest, &previous.devices)
     }
 
@@ -196,6 +197,7 @@ impl PlanDirectory {
         manifest: &SignedManifest,
         keys: &[(KeyRole, SigningKey)],
         identities: impl Iterator<Item = DeviceIdentity>,
+        markers: &[PathBuf],
     ) -> anyhow::Result<()> {
         let staging_path = self.path.join(STAGING_NAME);
         if staging_path.exists() {
@@ -211,6 +213,10 @@ impl PlanDirectory {
                 DeviceDirectory::from_plan(&staging_path, &identity.name).write_identity(&identity)?;
             }
         }
+        for marker in markers {
+            let path = staging_path.join(OBSOLETE_NAME).join(marker);
+            fs::create_dir_all(&path).with_context(describe_path(&path))?;
+        }
         sync_tree(&staging_path)
             .and_then(|()| fs::rename(&staging_path, self.path.join(COMMITTED_NAME)))
             .and_then(|()| File::open(&self.path)?.sync_all())
@@ -218,8 +224,32 @@ impl PlanDirectory {
         self.finish_commit()
     }
 
+    /// Moves the device directories that `markers_path` names to the archive, and then removes the markers.
+    fn archive_devices(&self, markers_path: &Path) -> io::Result<()> {
+        for version in markers_path.read_dir()? {
+            let version = version?;
+            let archive_path = self.path.join("archive").join(version.file_name());
+            for marker in version.path().read_dir()? {
+                let name = marker?.file_name();
+                let source = self.path.join("devices").join(&name);
+                if source.exists() {
+                    move_tree(&source, &archive_path.join(name))?;
+                    File::open(self.path.join("devices"))?.sync_all()?;
+                }
+            }
+            File::open(archive_path)?.sync_all()?;
+        }
+        // A marker that outlived a crash would archive the new keys.
+        fs::remove_dir_all(markers_path)?;
+        File::open(self.path.join(COMMITTED_NAME))?.sync_all()
+    }
+
     fn finish_commit(&self) -> anyhow::Result<()> {
         let committed_path = self.path.join(COMMITTED_NAME);
+        let markers_path = committed_path.join(OBSOLETE_NAME);
+        if markers_path.exists() {
+            self.archive_devices(&markers_path).with_context(describe_path(&markers_path))?;
+        }
         if committed_path.exists() {
             move_tree(&committed_path, &self.path).with_context(describe_path(&committed_path))?;
         }
