@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use nexmoor_core::manifest::Workflow;
 use nexmoor_core::stage::Registry;
+use nexmoor_plan::{GroupNames, build_group_key};
 use rusqlite::types::Value;
 
 use crate::rows::format_variant;
@@ -55,7 +56,7 @@ pub struct ExportOptions {
 impl ExportOptions {
     fn is_selected(&self, device: &str, farm: &str) -> bool {
         self.device.as_ref().is_none_or(|name| name == device)
-            && self.farm.as_ref().is_none_or(|name| name == farm)
+            && self.farm.as_ref().is_none_or(|name| build_group_key(name) == build_group_key(farm))
     }
 }
 
@@ -95,14 +96,14 @@ fn list_lines(
     if grouping == Grouping::Device {
         return devices.iter().map(|device| device.list_values(cycle.cycle, 0).split_off(2)).collect();
     }
-    let mut groups = BTreeMap::<_, Totals>::new();
+    let (mut groups, mut farm_names) = (BTreeMap::<_, Totals>::new(), GroupNames::default());
     for device in devices {
         groups
-            .entry((grouping == Grouping::Farm).then_some(&device.farm))
+            .entry((grouping == Grouping::Farm).then(|| farm_names.unify_name(&device.farm).to_string()))
             .or_default()
             .add_device(workflow, device);
     }
-    let build_line = |(farm, totals): (Option<&String>, Totals)| {
+    let build_line = |(farm, totals): (Option<String>, Totals)| {
         let counts = [
             &[totals.device_count][..],
             &totals.state_counts,
@@ -114,7 +115,7 @@ fn list_lines(
         let values =
             counts.into_iter().map(|count| Value::Integer(count as i64)).chain(sums.into_iter().flatten());
         match farm {
-            Some(farm) => [farm.clone().into()].into_iter().chain(values).collect(),
+            Some(farm) => [farm.into()].into_iter().chain(values).collect(),
             None => values.chain(cycle.list_values().split_off(2)).collect(),
         }
     };

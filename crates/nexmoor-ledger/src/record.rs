@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// One binding round.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct CycleRow {
-    /// The number of periods since the Unix epoch.
+    /// The cycle's number in the mesh's schedule.
     pub cycle: u64,
     /// The Unix time at which the cycle began.
     pub start_unix_s: f64,
@@ -116,7 +116,7 @@ pub(crate) fn compute_rows(
     let (membership, window_end) = (&header.membership, policy.get_window_end(cycle));
     let cycle_row = CycleRow {
         cycle,
-        start_unix_s: (window_end - policy.input_window).as_secs_f64(),
+        start_unix_s: policy.get_cycle_start(cycle).as_secs_f64(),
         round: header.round.0,
         manifest_version: mesh.get_manifest().version,
         inputs_fixed_unix_s: header.inputs_fixed_s,

@@ -121,8 +121,9 @@ impl Recorder {
         if self.latest_round.take_if(|latest| latest.proposal.binding_cycle > current_cycle).is_some() {
             self.roundless_cycles.clear();
         }
-        let retained_count = RETENTION_TIME.div_duration_f64(manifest.mesh.get_policy().period).ceil() as u64;
-        self.first_cycle = report.finished_cycle.saturating_sub(retained_count);
+        let policy = manifest.mesh.get_policy();
+        let retention_start = policy.get_cycle_start(report.finished_cycle).saturating_sub(RETENTION_TIME);
+        self.first_cycle = policy.locate_cycle(retention_start).0;
         self.roundless_cycles = self.roundless_cycles.split_off(&self.first_cycle);
         Ok((report, manifest.mesh.clone()))
     }

@@ -1,5 +1,6 @@
 //! Records simulated meshes, and compares the ledger with what their devices reported.
 
+mod fleet;
 mod gaps;
 mod reading;
 mod recording;

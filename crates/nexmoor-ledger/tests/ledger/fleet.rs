@@ -1,0 +1,80 @@
+//! What the ledger takes from the manifest: cycle numbers, farm names and valid heads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use nexmoor_core::NodeId;
+use nexmoor_core::manifest::{Setting, SparseMatrix};
+use nexmoor_ledger::{ExportOptions, Grouping};
+use nexmoor_testbed::simulator::Simulation;
+
+use crate::simulated_agent::SimulatedAgent;
+use crate::{TemporaryLedger, build_scenario, build_short_scenario};
+
+fn create_options(grouping: Grouping, farm: Option<&str>) -> ExportOptions {
+    ExportOptions {
+        grouping,
+        interval_s: 0.0..f64::MAX,
+        farm: farm.map(Into::into),
+        device: None,
+        is_plain: true,
+    }
+}
+
+fn record_until(simulation: &mut Simulation, file: &TemporaryLedger, end_s: f64) {
+    SimulatedAgent::new(simulation, NodeId(0)).record_until(&mut file.create_recorder(), end_s);
+}
+
+#[test]
+fn cycles_are_consecutive_across_a_change_of_period() {
+    let scenario = build_short_scenario(9, 8, 60.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    record_until(&mut simulation, &file, 70.0);
+    let mut deployment = scenario.deployment.clone();
+    let policy = &mut deployment.workflow.policy;
+    (policy.period, policy.input_window) = (Duration::from_secs(30), Duration::from_secs(5));
+    let now = simulation.update_agent(NodeId(0), |agent, now| agent.get_mesh_time(now)).unwrap();
+    deployment.schedule_change.unix_time = Some(now + Duration::from_secs(70));
+    simulation.plan_update(&deployment, &[]).unwrap();
+    simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    record_until(&mut simulation, &file, 269.0);
+    let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
+    let actual = rows.iter().map(|row| (row.cycle - rows[0].cycle, row.start_unix_s - rows[0].start_unix_s));
+    assert_eq!(Vec::from_iter(actual), Vec::from_iter((0..).zip([0.0, 60.0, 120.0, 180.0, 210.0, 240.0])));
+    let verification = file.verify_against(&simulation).unwrap();
+    assert_eq!((verification.valid_cycle_count, verification.gaps.len()), (6, 0));
+}
+
+#[test]
+fn an_export_takes_farm_names_in_any_letter_case_as_one_farm() {
+    let (mut simulation, file) =
+        (Simulation::new(&build_scenario(9, 1, &[]), 1).unwrap(), TemporaryLedger::new());
+    record_until(&mut simulation, &file, 100.0);
+    // Earlier releases stored each device's own spelling.
+    let file = file.copy_and_alter(
+        "UPDATE devices SET farm = CASE device WHEN '0' THEN 'Peña' WHEN '4' THEN 'PEÑA' ELSE 'Ford' END",
+    );
+    assert_eq!(file.export_column(&create_options(Grouping::Farm, None), "device_count"), ["7", "2"]);
+    let spelling = &simulation.get_mesh().get_manifest().devices[0].group;
+    let file = file.copy_and_alter(&format!("UPDATE devices SET farm = iif(device = '0', '{spelling}', iif(device = '4', upper('{spelling}'), '-'))"));
+    let options = create_options(Grouping::Device, Some(&spelling.to_lowercase()));
+    assert_eq!(file.export_column(&options, "device"), ["0", "4"]);
+}
+
+#[test]
+fn a_head_outside_its_valid_range_is_recorded_as_such() {
+    let mut scenario = build_scenario(9, 1, &[]);
+    let wells = SparseMatrix::from_entries(9, Vec::from_iter((0..9).map(|device| (device, device, 1.0))));
+    let limits = (0..9).flat_map(|device| [if device == 4 { 1e6 } else { -1e6 }, 1e7]).collect();
+    scenario.deployment.workflow.stages[2].settings.extend([
+        ("wells".into(), Setting::Matrix(Arc::new(wells))),
+        ("valid_ranges".into(), Setting::Vector(limits)),
+    ]);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    record_until(&mut simulation, &file, 100.0);
+    let read_column = |name| file.export_column(&create_options(Grouping::Device, None), name);
+    assert_eq!(read_column("reason"), ["", "", "", "", "out_of_range", "", "", "", ""]);
+    let is_empty = |name| Vec::from_iter(read_column(name)[3..5].iter().map(String::is_empty));
+    assert_eq!((is_empty("allocation"), is_empty("groundwater")), (vec![false, false], vec![false, true]));
+    assert_eq!(file.verify_against(&simulation).unwrap().valid_cycle_count, 1);
+}
