@@ -176,6 +176,7 @@ impl Fleet {
             node,
             keys,
             stored_state: None,
+            is_first_start: true,
             seed,
             verifier,
         })

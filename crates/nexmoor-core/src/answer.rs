@@ -31,7 +31,7 @@ pub enum Reason {
     InProgress,
     /// An upstream stage is partial at this device.
     WaitingForUpstream,
-    /// Neither the devices in [`Answer::missing`] nor enough of their replicas can be reached.
+    /// The inputs of the devices in [`Answer::missing`] cannot be read, or too few other devices are present.
     MissingDevices,
     /// No device has an input.
     NoContributors,
@@ -86,7 +86,7 @@ pub struct Answer {
     pub excluded: Vec<NodeId>,
     /// The devices that the round still waits for, ascending.
     pub missing: Vec<NodeId>,
-    /// The devices that were silent, and whose inputs were read from their replicas, ascending.
+    /// The devices that were silent, and whose inputs still count, ascending.
     pub absent: Vec<NodeId>,
     /// The devices whose inputs the operator or `absence_timeout` has dropped, ascending.
     pub suspended: Vec<NodeId>,

@@ -58,18 +58,10 @@ pub struct Version {
     pub sequence: u64,
 }
 
-/// Keeps every incarnation above those of format version 1, which were Unix times in milliseconds.
-const MIN_GENERATION: u64 = 1 << 16;
-
 impl Version {
-    /// Returns the first version of an incarnation above `previous`. Its high half counts the starts, and its low half
-    /// is `random`, so that two starts from copies of one disk differ.
-    pub(crate) fn create_successor(previous: u64, random: u32) -> Self {
-        let generation = ((previous >> u32::BITS) + 1).clamp(MIN_GENERATION, u32::MAX.into());
-        Self { incarnation: generation << u32::BITS | u64::from(random), sequence: 0 }
-    }
-
-    pub(crate) fn get_generation(self) -> u64 {
-        self.incarnation >> u32::BITS
+    /// Returns the incarnation of a boot that `round` has confirmed. It exceeds those of stored-state versions 1 and 2,
+    /// and is exact in a JSON number.
+    pub(crate) fn compute_incarnation(round: Round) -> u64 {
+        round.0.saturating_add(1 << 52)
     }
 }

@@ -118,7 +118,7 @@ impl Recorder {
         };
         // After the clocks were set back, cycles before the latest round's may still get a round.
         let current_cycle = Some(report.finished_cycle.saturating_add(1));
-        if self.latest_round.take_if(|latest| latest.proposal.binding_cycle > current_cycle).is_some() {
+        if self.latest_round.take_if(|latest| latest.proposal.get_binding_cycle() > current_cycle).is_some() {
             self.roundless_cycles.clear();
         }
         let policy = manifest.mesh.get_policy();
@@ -137,8 +137,8 @@ impl Recorder {
     fn create_fetch(&self, mesh: &Mesh, report: &ArchiveReport, cycle: u64) -> CycleFetch {
         let planned = mesh.get_first_configuration();
         let holders = (self.latest_round.iter().flat_map(|round| &round.replicas))
-            .chain(&planned.get_terms(mesh, find_agent_region(mesh, report))[0].committee.members)
-            .chain(planned.regions.iter().map(|terms| &terms[0].committee.members[0]));
+            .chain(&planned.get_sites(mesh, find_agent_region(mesh, report)).0[0].members)
+            .chain(planned.regions.iter().map(|sites| &sites.0[0].members[0]));
         let certificates = PartFetch::new(PartKey { cycle, region: None }, mesh, holders.copied());
         CycleFetch { parts: vec![certificates], verified: None, is_delay_reported: false }
     }
@@ -154,7 +154,7 @@ impl Recorder {
                 is_under_manifest |= proposal.used_cycles.contains(cycle);
                 is_under_manifest
                     && !proposal.used_cycles.contains(cycle)
-                    && Some(cycle) < proposal.binding_cycle
+                    && Some(cycle) < proposal.get_binding_cycle()
             });
             if saved.contains_key(&cycle) || self.roundless_cycles.contains(&cycle) {
                 continue;

@@ -56,8 +56,7 @@ pub(crate) fn build_lineage(
 /// Refuses a mesh in which so many devices are lost that a committee could certify no value.
 pub(crate) fn check_committees(mesh: &Mesh) -> Result<(), PlanError> {
     let configuration = mesh.get_first_configuration();
-    let mut committees =
-        configuration.regions.iter().map(|terms| &terms[0].committee).chain(&configuration.roots);
+    let mut committees = configuration.regions.iter().flat_map(|sites| &sites.0).chain(&configuration.roots);
     if mesh.get_manifest().lineage.lost.is_empty()
         || committees
             .all(|committee| Threshold::for_computing_quorum(committee).is_met(mesh, &committee.members))

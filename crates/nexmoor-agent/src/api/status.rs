@@ -37,7 +37,8 @@ fn report_committee(mesh: &Mesh, role: CommitteeRole, committee: &Committee) -> 
 /// Reports the committees of which `node` is a member.
 fn report_memberships(mesh: &Mesh, configuration: &Configuration, node: NodeId) -> Vec<CommitteeReport> {
     let roots = configuration.roots.iter().map(|root| (CommitteeRole::Root, root));
-    let regions = configuration.regions.iter().map(|terms| (CommitteeRole::Replicas, &terms[0].committee));
+    let regions =
+        configuration.regions.iter().flat_map(|sites| &sites.0).map(|site| (CommitteeRole::Replicas, site));
     let committees =
         [(CommitteeRole::Council, &configuration.council)].into_iter().chain(roots).chain(regions);
     committees
@@ -77,7 +78,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
     });
     let suspects = status.neighbors.iter().filter(|neighbor| neighbor.has_sent_corrupt_data);
     let has_replicas = mesh.get_policy().input_replicas > 0;
-    let term = status.configuration.get_terms(mesh, mesh.get_node_region(driver.get_node())).first();
+    let term = status.configuration.get_sites(mesh, mesh.get_node_region(driver.get_node())).0.first();
     let mut report = StatusReport {
         device: DeviceName::from_node(mesh, driver.get_node()),
         release: env!("CARGO_PKG_VERSION").into(),
@@ -98,7 +99,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         suspension: status.suspension.map(Into::into),
         replicas: term
             .filter(|_| has_replicas)
-            .map(|term| report_committee(mesh, CommitteeRole::Replicas, &term.committee)),
+            .map(|term| report_committee(mesh, CommitteeRole::Replicas, term)),
         committees: report_memberships(mesh, &status.configuration, driver.get_node()),
         suspects: suspects.map(|neighbor| DeviceName::from_node(mesh, neighbor.node)).collect(),
         neighbors: neighbors.collect(),

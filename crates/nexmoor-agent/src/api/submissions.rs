@@ -177,7 +177,7 @@ async fn wait_for_receipt(
             SubmissionReceipt::Stored,
             "stored at this device and not yet acknowledged; the next round that reaches the device counts it",
         ),
-        Receipt::WriteFailed => {
+        Receipt::WriteFailed | Receipt::Superseded => {
             let cause = handle.call_driver(|driver| driver.storage.write_error.clone()).await?;
             let cause = cause.as_deref().unwrap_or("transient error");
             let message = format!("the data directory cannot be written ({cause}); the previous value stays");

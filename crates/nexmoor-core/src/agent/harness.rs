@@ -7,7 +7,7 @@ use crate::input::{Order, SignedParameter};
 use crate::protocol::Protocol;
 use crate::pubsub::TagValue;
 use crate::time::Duration;
-use crate::wire::{Message, Reading};
+use crate::wire::Message;
 use crate::{Instant, NodeId};
 
 /// Something that happens to a device.
@@ -53,9 +53,7 @@ impl Harness {
                 let message = Message::decode(&environment.mesh, &bytes).ok();
                 protocol.handle_message(index, message);
             }
-            Stimulus::Input(values) => {
-                store.submit_reading(Reading::new(Some(values), environment.get_mesh_time().as_secs()));
-            }
+            Stimulus::Input(values) => _ = protocol.submit_input(Some(values)),
             Stimulus::Parameter(parameter) => _ = store.submit_order(Order::Parameter(parameter)),
             Stimulus::Publication(tag, value) => {
                 _ = protocol.pubsub.publisher.insert_value(environment, tag, value)
@@ -66,11 +64,7 @@ impl Harness {
             Stimulus::Timeout => {}
         }
         protocol.advance_state();
-        while let Some(state) = protocol
-            .runtime
-            .store
-            .start_write(&protocol.runtime.environment, || protocol.participant.client.allocate_version())
-        {
+        while let Some(state) = protocol.runtime.store.start_write(&protocol.runtime.environment) {
             self.stored_state = Some(state);
             protocol.handle_write_result(true);
             protocol.advance_state();

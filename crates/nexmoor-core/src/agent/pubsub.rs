@@ -9,10 +9,10 @@ use crate::time::Duration;
 use crate::{Instant, NodeId, Version};
 
 impl Agent {
-    /// Returns the time since the start, or `None` once the replicas have confirmed this boot's incarnation.
+    /// Returns the time since the start, or `None` once a decided round holds this boot.
     pub fn get_unconfirmed_duration(&self, now: Instant) -> Option<Duration> {
         let Protocol { participant, pubsub, .. } = &self.protocol;
-        participant.client.get_confirmed_incarnation().is_none().then(|| now - pubsub.start_time)
+        participant.client.get_incarnation().is_none().then(|| now - pubsub.start_time)
     }
 
     /// Replaces the value of `tag`, and returns its version. Until the incarnation is confirmed, it returns `None` and

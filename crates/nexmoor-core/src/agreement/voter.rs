@@ -60,3 +60,21 @@ impl<V: PartialEq> Voter<V> {
         is_allowed
     }
 }
+
+/// What a member's disk shows about the votes that the member may have cast before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct DiskHistory {
+    /// Whether the disk was marked as the device's first.
+    pub is_founder: bool,
+    /// The disk has every vote of the member in this round and later ones.
+    pub complete_from: Option<crate::Round>,
+}
+
+impl DiskHistory {
+    /// Returns whether the member may vote in `round`, whose predecessor's decision it holds. Where no member can be
+    /// spared, the others remember for it. No number of empty disks may decide `first_round` again.
+    pub fn allows_vote(self, round: crate::Round, first_round: crate::Round, spare_count: usize) -> bool {
+        self.complete_from.is_some_and(|complete_from| complete_from <= round)
+            || if round == first_round { self.is_founder } else { round > first_round && spare_count == 0 }
+    }
+}

@@ -3,12 +3,12 @@
 //! Invariant: no round depends on this layer, and it sends nothing until an observer asks.
 
 mod download;
-mod records;
+
 mod store;
 
 pub(crate) use self::download::Downloads;
 pub use self::download::PartStatus;
-pub(crate) use self::records::{decode_table, encode_table};
+
 pub(crate) use self::store::Archive;
 use crate::Mesh;
 use crate::manifest::Medium;

@@ -4,21 +4,18 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Mesh, NodeId, Round, ZoneId};
+use crate::{Mesh, NodeId, ZoneId};
 
 /// A group of devices that signs together.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Committee {
     /// The members, in the order in which they are asked to lead.
     pub members: Vec<NodeId>,
-    /// The size of its read and write quorums.
+    /// The size of its quorums.
     pub quorum: u8,
 }
 
 impl Committee {
-    /// The quorum of a committee of an earlier manifest that has lost too many members to hand over its inputs.
-    pub const UNREACHABLE_QUORUM: u8 = u8::MAX;
-
     /// Returns a committee whose quorum is two thirds of `members`.
     pub fn new(members: Vec<NodeId>) -> Self {
         Self { quorum: (2 * members.len()).div_ceil(3) as u8, members }
@@ -40,19 +37,45 @@ impl Committee {
     }
 }
 
-/// The rounds for which one committee holds the inputs of a region.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Term {
-    /// The first of those rounds. The next term's first round ends them.
-    pub first_round: Round,
-    /// The replicas.
-    pub committee: Committee,
+/// Returns the members of `committees` without repetitions. Consecutive ones belong to different committees.
+fn interleave_members<'a>(committees: impl Iterator<Item = &'a Committee> + Clone) -> Vec<NodeId> {
+    let mut members = Vec::new();
+    for index in 0..committees.clone().map(|committee| committee.members.len()).max().unwrap_or(0) {
+        for member in committees.clone().filter_map(|committee| committee.members.get(index)) {
+            members.extend((!members.contains(member)).then_some(*member));
+        }
+    }
+    members
 }
 
-impl Term {
-    /// Returns a hash that tells this term from the others of its region.
-    pub fn get_id(&self) -> u64 {
-        crate::crypto::Digest::compute("term", self).to_short()
+/// The disjoint sites of one region: the collecting site, then the computing sites. Each can do any job.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sites(pub Vec<Committee>);
+
+impl Sites {
+    /// Returns the index of the site that holds `node`.
+    pub fn find_index(&self, node: NodeId) -> Option<usize> {
+        self.0.iter().position(|site| site.contains(node))
+    }
+
+    /// Returns the site that holds `node`.
+    pub fn find_site(&self, node: NodeId) -> Option<&Committee> {
+        self.0.iter().find(|site| site.contains(node))
+    }
+
+    /// Returns whether `node` is a member of a site.
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.find_index(node).is_some()
+    }
+
+    /// Returns all members, in the order in which they are asked to collect records and to release outcomes.
+    pub fn list_members(&self) -> Vec<NodeId> {
+        self.0.iter().flat_map(|site| &site.members).copied().collect()
+    }
+
+    /// Returns all members, in the order in which they are asked to summarize and to reduce.
+    pub fn list_computing_members(&self) -> Vec<NodeId> {
+        [interleave_members(self.0.iter().skip(1)), interleave_members(self.0.iter().take(1))].concat()
     }
 }
 
@@ -63,54 +86,42 @@ pub struct Configuration {
     pub council: Committee,
     /// Any of these computes the mesh-wide values.
     pub roots: Vec<Committee>,
-    /// For each of [`Mesh::get_regions`]: the current term, then the earlier ones whose inputs it takes over.
-    pub regions: Vec<Vec<Term>>,
+    /// The sites of each of [`Mesh::get_regions`].
+    pub regions: Vec<Sites>,
 }
 
-impl Configuration {
-    /// Returns the terms of `region`, newest first. There are none if that zone is not a region.
-    pub fn get_terms(&self, mesh: &Mesh, region: ZoneId) -> &[Term] {
-        let index = mesh.get_regions().binary_search(&region).ok();
-        index.and_then(|index| self.regions.get(index)).map_or(&[], Vec::as_slice)
-    }
+static NO_SITES: Sites = Sites(Vec::new());
 
-    /// Returns the term that is responsible for `region` in `round`.
-    pub fn find_term(&self, mesh: &Mesh, region: ZoneId, round: Round) -> Option<&Term> {
-        self.get_terms(mesh, region).iter().find(|term| term.first_round <= round)
+impl Configuration {
+    /// Returns the sites of `region`. There are none if that zone is not a region.
+    pub fn get_sites(&self, mesh: &Mesh, region: ZoneId) -> &Sites {
+        mesh.find_region_index(region).and_then(|index| self.regions.get(index)).unwrap_or(&NO_SITES)
     }
 
     /// Returns the devices that may propose, in order. Consecutive ones belong to different root committees.
     pub fn list_proposers(&self) -> Vec<NodeId> {
-        let mut proposers = Vec::new();
-        for index in 0..self.roots.iter().map(|root| root.members.len()).max().unwrap_or(0) {
-            for member in self.roots.iter().filter_map(|root| root.members.get(index)) {
-                proposers.extend((!proposers.contains(member)).then_some(*member));
-            }
-        }
-        proposers
+        interleave_members(self.roots.iter())
     }
 
-    /// Returns whether `node` is a member of a current committee.
+    /// Returns every site, every root and the council.
+    pub fn list_committees(&self) -> impl Iterator<Item = &Committee> {
+        self.regions.iter().flat_map(|sites| &sites.0).chain(&self.roots).chain([&self.council])
+    }
+
+    /// Returns whether `node` is a member of a committee.
     pub fn has_member(&self, node: NodeId) -> bool {
-        let replicas = self.regions.iter().map(|terms| &terms[0].committee);
-        replicas.chain(&self.roots).chain([&self.council]).any(|committee| committee.contains(node))
+        self.list_committees().any(|committee| committee.contains(node))
     }
 
-    /// Returns whether every region has a term, no current committee is empty, and every member is in `mesh`.
+    /// Returns whether every region has a site, no committee is empty, and every member is in `mesh`.
     pub fn is_well_formed(&self, mesh: &Mesh) -> bool {
-        let is_within = |committee: &Committee| committee.members.iter().all(|member| mesh.has_node(*member));
         let is_valid = |committee: &Committee| {
-            (1..=committee.members.len()).contains(&committee.quorum.into()) && is_within(committee)
+            (1..=committee.members.len()).contains(&committee.quorum.into())
+                && committee.members.iter().all(|member| mesh.has_node(*member))
         };
-        let replicas = self.regions.iter().filter_map(|terms| Some(&terms.first()?.committee));
         self.regions.len() == mesh.get_regions().len()
             && !self.roots.is_empty()
-            && !self.regions.iter().any(Vec::is_empty)
-            && self
-                .regions
-                .iter()
-                .flatten()
-                .all(|term| term.committee.quorum > 0 && is_within(&term.committee))
-            && replicas.chain(&self.roots).chain([&self.council]).all(is_valid)
+            && self.regions.iter().all(|sites| !sites.0.is_empty())
+            && self.list_committees().all(is_valid)
     }
 }

@@ -38,11 +38,6 @@ pub struct Lineage {
     pub is_format_1: bool,
 }
 
-/// Returns whether `round` is the base round of a manifest, in which its succession is decided.
-pub(crate) fn is_base_round(round: Round) -> bool {
-    round.0.is_multiple_of(ROUNDS_PER_MANIFEST / 2)
-}
-
 impl Manifest {
     pub(super) fn compute_base_round(&self) -> Round {
         let offset = if self.lineage.is_format_1 { ROUNDS_PER_MANIFEST / 2 } else { 0 };

@@ -20,10 +20,10 @@ use alloc::vec::Vec;
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
-pub use self::configuration::{Committee, Configuration, Term};
+pub use self::configuration::{Committee, Configuration, Sites};
 pub use self::delegation::{Delegation, OperatorCertificate, VERSIONS_PER_GENERATION};
 pub(crate) use self::extent::Extent;
-pub(crate) use self::lineage::is_base_round;
+
 pub use self::lineage::{Epoch, Lineage};
 pub use self::mesh::{Mesh, Neighbor};
 pub use self::paths::PathSearch;

@@ -165,8 +165,8 @@ pub struct Policy {
     pub max_input_age: Option<Duration>,
     /// The fraction of devices that must be present for a round to settle. At least 2/3.
     pub quorum: f64,
-    /// The replicas of each input in a mesh of more than 16 devices. With 0, an input is acknowledged after the local
-    /// write, and every round waits for every device.
+    /// Each region has one site for every 3, and at least two. With 0, an input is acknowledged after the local write,
+    /// and every round waits for every device.
     pub input_replicas: u8,
     /// The labels of weak devices.
     pub weak_nodes: WeakNodePolicy,
@@ -192,9 +192,12 @@ pub struct Policy {
 }
 
 impl Policy {
-    /// Returns the size of a region's committee. It computes for the region even if inputs need no replicas.
-    pub fn get_replica_count(&self) -> usize {
-        if self.input_replicas == 0 { Self::default().input_replicas } else { self.input_replicas }.into()
+    /// Returns the number of a region's sites in a mesh that is large enough. They compute for the region even if inputs
+    /// need no replicas.
+    pub fn get_site_count(&self) -> usize {
+        let replica_count =
+            if self.input_replicas == 0 { Self::default().input_replicas } else { self.input_replicas };
+        usize::from(replica_count / 3).max(2)
     }
 }
 

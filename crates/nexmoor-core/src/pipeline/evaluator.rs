@@ -32,7 +32,9 @@ impl Evaluator {
         let inactive = header.membership.excluded.iter().chain(header.membership.suspended.iter());
         Self {
             parameters: fields
-                .map(|(index, field)| header.parameters.get(index).copied().flatten().or(field.default))
+                .map(|(index, field)| {
+                    header.parameters.get(index).copied().flatten().map(|(_, value)| value).or(field.default)
+                })
                 .collect(),
             inactive: collect_unique_ids(inactive),
             stages: Vec::new(),

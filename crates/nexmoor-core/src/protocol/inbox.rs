@@ -16,10 +16,8 @@ const MAX_BYTES: usize = 256_000;
 pub(super) struct Pending {
     pub arrival: Arrival,
     pub time: Instant,
-    /// [`RequestHeader::is_reported`](crate::runtime::RequestHeader::is_reported).
-    pub is_reported: bool,
-    /// Whether its arrival made this device ask its source for the latest decisions.
-    has_fetched: bool,
+    /// Whether its source has been asked for what it lacks.
+    pub has_fetched: bool,
     /// The size, once the item has been deferred.
     byte_count: Option<usize>,
 }
@@ -39,16 +37,11 @@ fn is_superseded(old: &Item, new: &Item) -> bool {
 pub(super) struct Inbox(VecDeque<Pending>);
 
 impl Inbox {
-    pub fn push_arrival(&mut self, now: Instant, arrival: Arrival, has_fetched: bool) {
+    pub fn push_arrival(&mut self, now: Instant, arrival: Arrival) {
         self.0.retain(|pending| {
             pending.arrival.source != arrival.source || !is_superseded(&pending.arrival.item, &arrival.item)
         });
-        self.0.push_back(Pending { arrival, time: now, is_reported: false, has_fetched, byte_count: None });
-    }
-
-    /// Returns whether an item waits for which `source` has been asked for its decisions.
-    pub fn has_open_fetch(&self, source: crate::NodeId) -> bool {
-        self.0.iter().any(|pending| pending.arrival.source == source && pending.has_fetched)
+        self.0.push_back(Pending { arrival, time: now, has_fetched: false, byte_count: None });
     }
 
     /// Removes and returns the items that have not expired, oldest first.

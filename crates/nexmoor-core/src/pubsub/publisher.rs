@@ -245,7 +245,6 @@ impl Publisher {
                 (lease.topic, self.slots.get(&lease.tag))
             {
                 let slot = runtime.transport.publish_topic(topic, Digest::default(), || Publication {
-                    items: Vec::new(),
                     response_time,
                     ..Publication::new(Audience::Each, [lease.subscriber].into(), item.clone())
                 });

@@ -36,7 +36,13 @@ struct StatePrefix {
 pub(super) fn decode_state(bytes: &[u8]) -> Option<DeviceState> {
     let StatePrefix { owner, input_fields, input, parameters, .. } = postcard::from_bytes(bytes).ok()?;
     // An incarnation was the Unix time of a boot in milliseconds, so it bounds the time of the submission from below.
-    let reading = input.map(|input| Reading::new(Some(input.values), input.version.incarnation / 1000));
+    let input = input.map(|input| crate::wire::Input {
+        id: crate::wire::RecordStamp {
+            boot: crate::wire::Boot(Digest::compute("format 1 input", &input.version).to_prefix()),
+            sequence: 1,
+        },
+        reading: Reading::new(Some(input.values), input.version.incarnation / 1000),
+    });
     let orders = parameters.into_iter().map(|(parameter, _)| Order::Parameter(parameter)).collect();
-    Some(DeviceState { owner, input_fields, reading, orders, ..DeviceState::default() })
+    Some(DeviceState { owner, input_fields, input, orders, ..DeviceState::default() })
 }

@@ -77,6 +77,11 @@ impl Threshold {
         }
     }
 
+    /// For a batch. Where a region has no second site to store the table, a quorum of the first does.
+    pub fn for_batch(mesh: &Mesh, sites: &crate::manifest::Sites, site: &Committee) -> Self {
+        if sites.0.len() == 1 { Self::for_computing_quorum(site) } else { Self::for_region_value(mesh, site) }
+    }
+
     /// For a mesh-wide value that is a pure function of certified values.
     pub fn for_root_value(mesh: &Mesh, committee: &Committee) -> Self {
         Self {

@@ -181,7 +181,7 @@ impl<Name> Report<Name> {
         }
         let count_levels = |node| mesh.get_path_to_root(mesh.get_cell(node)).count();
         let configuration = mesh.get_first_configuration();
-        let replicas = configuration.regions.iter().map(|terms| &terms[0].committee);
+        let replicas = configuration.regions.iter().flat_map(|sites| &sites.0);
         let list_members =
             |committee: &Committee| committee.members.iter().map(|node| get_name(node.to_index())).collect();
         let committees = [

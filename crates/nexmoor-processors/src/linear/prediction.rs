@@ -88,7 +88,7 @@ fn find_slowest(routes: &[Route]) -> Route {
 /// Returns the planned leader of the region that holds `zone`.
 fn find_leader(mesh: &Mesh, zone: ZoneId) -> NodeId {
     let region = mesh.get_node_region(mesh.get_zone_nodes(zone)[0]);
-    mesh.get_first_configuration().get_terms(mesh, region)[0].committee.members[0]
+    mesh.get_first_configuration().get_sites(mesh, region).list_members()[0]
 }
 
 /// The routes of one region's leader.

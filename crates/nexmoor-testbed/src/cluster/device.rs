@@ -278,7 +278,12 @@ impl Hooks for DeviceHooks {
             return;
         };
         exit_on_error(self.history.append_events(format, &lines), "write the history");
-        if self.setup.syncs_history && matches!(event, Event::Sealed { .. } | Event::InputsRead { .. }) {
+        if self.setup.syncs_history
+            && matches!(
+                event,
+                Event::Sealed { .. } | Event::InputsSummarized { .. } | Event::RoundProposed { .. }
+            )
+        {
             self.finish_seal_sync(u64::MAX);
             let history = self.history.clone();
             self.seal_sync = Some((self.frame_count, thread::spawn(move || history.sync_events())));

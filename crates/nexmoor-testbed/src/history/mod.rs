@@ -2,6 +2,7 @@
 
 mod file;
 mod lists;
+mod reads;
 
 use std::fmt;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use nexmoor_core::{Answer, Event, NodeId, Reason, Round};
 use serde_json::json;
 
 pub use self::file::{HistoryError, HistoryFormat};
+pub use self::reads::ReadJoiner;
 use crate::cpu::CpuProfile;
 use crate::scenario::Scenario;
 
@@ -41,13 +43,6 @@ impl HistoryEvent {
     ) -> Result<Vec<Self>, Box<Event>> {
         Ok(match event {
             Event::Sealed { round, input } => vec![Self::Seal(SealEvent { node, round, time_s, input })],
-            Event::InputsRead { round, age, inputs } => {
-                let time_s = time_s - age.as_secs_f64();
-                inputs
-                    .into_iter()
-                    .map(|(node, input)| Self::ReplicaRead(SealEvent { node, round, time_s, input }))
-                    .collect()
-            }
             Event::BindingAnswer(answer) if !AnswerEvent::is_masked(&answer, current_answers) => Vec::new(),
             Event::Answer(answer) | Event::BindingAnswer(answer) => {
                 vec![Self::Answer(AnswerEvent::new(node, time_s, first_cycle, answer))]

@@ -18,7 +18,7 @@ pub fn are_faults_tolerated(mesh: &Mesh, faults: &[Fault]) -> bool {
     let faulty_nodes =
         &corrupt_nodes | &collect_nodes(faults, |kind| matches!(kind, FaultKind::StaleDisk { .. }));
     let Configuration { council, roots, regions } = &**mesh.get_first_configuration();
-    regions.iter().map(|terms| &terms[0].committee).chain(roots).chain([council]).all(|committee| {
+    regions.iter().flat_map(|sites| &sites.0).chain(roots).chain([council]).all(|committee| {
         let count_members =
             |nodes: &BTreeSet<NodeId>| nodes.iter().filter(|node| committee.contains(**node)).count();
         count_members(&faulty_nodes) <= committee.get_fault_tolerance()
@@ -34,5 +34,5 @@ pub(super) fn has_quorums(mesh: &Mesh, configuration: &Configuration, voters: &[
     };
     has_quorum(&configuration.council)
         && configuration.roots.iter().any(has_quorum)
-        && configuration.regions.iter().all(|terms| has_quorum(&terms[0].committee))
+        && configuration.regions.iter().all(|sites| sites.0.iter().any(has_quorum))
 }

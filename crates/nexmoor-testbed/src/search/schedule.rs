@@ -134,7 +134,7 @@ impl Builder<'_> {
                 self.mesh.get_nodes().collect(),
                 configuration.council.members.clone(),
                 configuration.list_proposers(),
-                choose_item(self.generator, &configuration.regions).remove(0).committee.members,
+                choose_item(self.generator, &configuration.regions).0.remove(0).members,
             ];
             let nodes = choose_item(self.generator, &groups);
             self.last_node = choose_item(self.generator, &nodes).0;

@@ -50,7 +50,7 @@ impl Client {
                 .for_each(|(.., deadline_s)| *deadline_s = deadline_s.or(Some(now_s + self.timeout_s)));
         }
         let is_answered = |(other, _, deadline_s): &mut (Ticket, _, Option<f64>)| {
-            other.is_answered_by(ticket) && (receipt == Receipt::Acknowledged || deadline_s.is_none())
+            other.is_answered_by(ticket) && (receipt != Receipt::WriteFailed || deadline_s.is_none())
         };
         for (ticket, mut event, _) in self.outstanding.extract_if(.., is_answered) {
             self.unanswered.take_if(|(other, _)| *other == Some(ticket));

@@ -1,9 +1,7 @@
 //! Every device's part in a round: receives the certified outcome, evaluates it, and labels the answers.
 
-mod freshness;
 mod labels;
 mod outcomes;
 
-pub(crate) use self::freshness::Freshness;
 pub(crate) use self::labels::Labels;
 pub(crate) use self::outcomes::Outcomes;

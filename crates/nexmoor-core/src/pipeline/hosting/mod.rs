@@ -66,10 +66,11 @@ impl Hosting {
         region: ZoneId,
         stage_index: usize,
     ) {
-        let configuration = runtime.get_configuration();
-        let mut terms = configuration.get_terms(&runtime.environment.mesh, region).iter();
+        let mesh = &runtime.environment.mesh;
+        let mut configurations = runtime.get_chain().list_configurations(mesh);
         if stage_index < runtime.environment.stages.len()
-            && terms.any(|term| term.committee.contains(header.author))
+            && configurations
+                .any(|(_, configuration)| configuration.get_sites(mesh, region).contains(header.author))
         {
             self.state.request_serial += 1;
             let request = (header.statement, self.state.request_serial);
@@ -122,7 +123,7 @@ impl Hosting {
             let (mesh, node) = (runtime.environment.mesh.clone(), runtime.environment.node);
             let (context, round) = (evaluator.get_context(&mesh), evaluator.header.round);
             let is_own = |unit: &u32| {
-                find_host(&mesh, &runtime.get_configuration(), evaluator, plan, *unit)
+                find_host(&mesh, &runtime.find_configuration(&evaluator.header), evaluator, plan, *unit)
                     .is_some_and(|(host, _)| host == node)
             };
             let numbers = (previous.assignments.remove(&(phase.id, zone)))
@@ -168,17 +169,17 @@ impl Hosting {
         }
     }
 
-    /// Runs the units of the latest decided round. `attested_round` is the one that the council attested in this boot.
+    /// Runs the units of the latest decided round. `confirmed_round` is the first that was seen to hold this boot.
     pub fn advance_units(
         &mut self,
         runtime: &mut Runtime,
         outcomes: &Outcomes,
         computations: &mut Computations,
-        incarnation: u64,
-        attested_round: Round,
+        confirmed_round: Round,
     ) {
         let mut previous = core::mem::take(&mut self.hosted);
-        (self.state.version.incarnation, self.state.first_own_round) = (incarnation, attested_round);
+        (self.state.version.incarnation, self.state.first_own_round) =
+            (crate::Version::compute_incarnation(confirmed_round), confirmed_round);
         if let Some(view) = outcomes.get_latest() {
             let source = (&view.evaluator, runtime.environment.mesh.get_cell(runtime.environment.node));
             self.state.inbox.set_min_round(view.evaluator.header.round);

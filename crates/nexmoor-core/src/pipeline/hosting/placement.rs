@@ -8,7 +8,7 @@ use crate::pipeline::evaluator::Evaluator;
 use crate::stage::{IterationPlan, Placement};
 use crate::{Mesh, NodeId, ZoneId};
 
-/// A device's unit tries this many other devices of its cell before its replicas.
+/// A device's unit tries this many other devices of its cell before its region's sites.
 const CELL_HOST_COUNT: usize = 2;
 
 /// Returns the units of `zone`, which is a region or, with a unit for each device, any zone.
@@ -69,7 +69,7 @@ fn list_cell_hosts(mesh: &Mesh, evaluator: &Evaluator, plan: &IterationPlan, nod
 }
 
 /// Returns the host of `unit` and its region. Each move takes the next candidate: for a device, itself and then other
-/// devices of its cell, which get its input with their outcome; for any unit, the region's replicas.
+/// devices of its cell, which get its input with their outcome; for any unit, the members of the region's sites.
 pub(crate) fn find_host(
     mesh: &Mesh,
     configuration: &Configuration,
@@ -85,7 +85,12 @@ pub(crate) fn find_host(
     } else if plan.placement.is_per_device() {
         return Some((node, region));
     }
-    let replicas = &configuration.find_term(mesh, region, evaluator.header.round)?.committee.members;
-    hosts.extend(replicas.iter().filter(|replica| is_working(evaluator, **replica)));
+    hosts.extend(
+        configuration
+            .get_sites(mesh, region)
+            .list_members()
+            .into_iter()
+            .filter(|member| is_working(evaluator, *member)),
+    );
     Some((*hosts.iter().cycle().nth(plan.get_move_count(unit).into())?, region))
 }

@@ -117,7 +117,8 @@ impl Unit {
     }
 
     fn start_phase(&mut self, runtime: &Runtime, RunningPhase { evaluator, phase, plan }: &RunningPhase<'_>) {
-        let (environment, configuration) = (&runtime.environment, runtime.get_configuration());
+        let (environment, configuration) =
+            (&runtime.environment, runtime.find_configuration(&evaluator.header));
         let build_peer = |unit| {
             let (host, _) = find_host(&environment.mesh, &configuration, evaluator, plan, unit)?;
             Some(Peer { unit, host, incarnation: None, is_send_due: true, routed: None })
@@ -273,8 +274,13 @@ impl Unit {
         RunningPhase { evaluator, phase, plan }: &RunningPhase<'_>,
     ) -> Option<SentCommit> {
         let (environment, iteration) = (&runtime.environment, self.iteration.as_ref().ok()?);
-        let (_, region) =
-            find_host(&environment.mesh, &runtime.get_configuration(), evaluator, plan, self.number)?;
+        let (_, region) = find_host(
+            &environment.mesh,
+            &runtime.find_configuration(&evaluator.header),
+            evaluator,
+            plan,
+            self.number,
+        )?;
         let payload = Some(iteration.get_commit()).filter(Payload::is_valid)?;
         host.saved_states.insert((self.stage_index, self.number), iteration.save_state());
         let commit = Commit { phase: phase.id, unit: self.number, host: environment.node, payload };
@@ -283,7 +289,12 @@ impl Unit {
     }
 
     /// Answers the requests for the commit. Without one, which a restart may have lost, it goes to the likely leader.
-    fn send_commit(&mut self, runtime: &mut Runtime, host: &HostState) -> Option<()> {
+    fn send_commit(
+        &mut self,
+        runtime: &mut Runtime,
+        host: &HostState,
+        header: &crate::wire::RoundHeader,
+    ) -> Option<()> {
         let SentCommit { item, region, answered_serial } = self.commit.as_mut()?;
         let answered_serial = answered_serial.replace(host.request_serial);
         let requests = host.commit_requests.iter().filter(|((stage_index, other, _), (phase, serial))| {
@@ -294,9 +305,11 @@ impl Unit {
         if !replicas.is_empty() {
             runtime.send_item(Audience::Each, &replicas, item);
         } else if answered_serial.is_none() {
-            let configuration = runtime.get_configuration();
-            let term = configuration.find_term(&runtime.environment.mesh, *region, self.round)?;
-            runtime.send_item(Audience::Any, &term.committee.members, item);
+            let members = runtime
+                .find_configuration(header)
+                .get_sites(&runtime.environment.mesh, *region)
+                .list_members();
+            runtime.send_item(Audience::Any, &members, item);
         }
         Some(())
     }
@@ -318,6 +331,6 @@ impl Unit {
         if self.commit.is_none() && (is_converged || runtime.environment.poll_deadline(deadline)) {
             self.commit = self.sign_commit(runtime, host, running);
         }
-        self.send_commit(runtime, host);
+        self.send_commit(runtime, host, &running.evaluator.header);
     }
 }

@@ -62,7 +62,11 @@ impl CommitStore {
     ) -> Verdict {
         let Commit { phase, unit, host, payload } = &signed.content;
         let Some(computation) = computations.find_by_phase(*phase) else {
-            return computations.judge_idle_phase(*phase);
+            return if computations.judge_idle_phase(*phase) == Verdict::Done {
+                Verdict::Done
+            } else {
+                Verdict::Deferred
+            };
         };
         if let Some(plan) = computation.find_iteration(*phase)
             && let Some((expected_host, region)) =
@@ -90,9 +94,7 @@ impl CommitStore {
             return computations.judge_idle_phase(*phase);
         };
         let Some(plan) = computation.find_iteration(*phase) else { return Verdict::Done };
-        let is_valid = computation
-            .get_committee(mesh, *region)
-            .is_some_and(|members| members.contains(author))
+        let is_valid = computation.configuration.get_sites(mesh, *region).contains(author)
             && batch.commits.iter().all(|(unit, payload, signature)| {
                 let found = find_host(mesh, &computation.configuration, &computation.evaluator, plan, *unit);
                 let Some((host, _)) = found.filter(|(_, other)| other == region) else { return false };
@@ -213,7 +215,7 @@ impl CommitCollector {
         }
         let hosts = self.awaited.iter().map(|(host, _)| *host);
         let slot = runtime.publish_request(
-            Topic::FetchCommits(computation.basis.header.round, region, stage_index, computation.digest),
+            Topic::FetchCommits(phase.id, region),
             phase.id,
             || RequestBody::FetchCommits { region, stage_index: stage_index as u16 },
             |item| Publication::new(Audience::Each, collect_unique_ids(hosts), item),

@@ -93,9 +93,10 @@ impl<T: Real> Direct<T> {
         let configuration = mesh.get_first_configuration();
         let is_solver = |zone: &ZoneId| match mesh
             .get_path_to_root(*zone)
-            .find_map(|zone| configuration.get_terms(mesh, zone).first())
+            .map(|zone| configuration.get_sites(mesh, zone))
+            .find(|sites| !sites.0.is_empty())
         {
-            Some(term) => term.committee.contains(node),
+            Some(sites) => sites.contains(node),
             None => configuration.roots.iter().any(|root| root.contains(node)),
         };
         let needed: BTreeSet<ZoneId> =

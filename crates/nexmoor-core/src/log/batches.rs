@@ -1,0 +1,219 @@
+//! A site member's part in a region's next table: signs batches, and stores those that another site has certified.
+//!
+//! Invariant: a member signs a batch only once its table is durable.
+
+use alloc::collections::{BTreeMap, VecDeque};
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use crate::crypto::{Digest, encode_value};
+use crate::environment::Environment;
+use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::table::Table;
+use crate::wire::{
+    Batch, BatchHeader, Certificate, Certified, ChunkId, Dependency, Item, Record, RecordChunk, Signed,
+    Statement, Threshold,
+};
+use crate::{Mesh, NodeId, Round, ZoneId};
+
+/// The records in one chunk, which then fills about one frame.
+pub(super) const CHUNK_SIZE: usize = 10;
+/// A larger record from a corrupt device could make the chunk that holds it too large to send.
+const MAX_RECORD_BYTES: usize = crate::link::MAX_MESSAGE_BYTES / (CHUNK_SIZE + 1);
+/// The records that are kept from one leader, for each device of the region.
+const MAX_RECORDS_PER_DEVICE: usize = 4;
+
+pub(super) fn compute_chunk_id(chunk: &RecordChunk) -> ChunkId {
+    Digest::compute("record chunk", chunk).to_prefix()
+}
+
+/// Returns whether the device of `signed` is in `region` and has signed it.
+pub(super) fn verify_record(environment: &Environment, region: ZoneId, signed: &Signed<Record>) -> bool {
+    let (mesh, node) = (&environment.mesh, signed.content.node);
+    mesh.has_node(node)
+        && mesh.is_in_zone(node, region)
+        && encode_value(signed).len() <= MAX_RECORD_BYTES
+        && environment.verify_value(signed)
+}
+
+/// Returns the table of `round` from the last record of each device in `chunks`.
+pub(super) fn apply_chunks<'a>(
+    mesh: &Mesh,
+    base: &Table,
+    round: Round,
+    chunks: impl Iterator<Item = &'a Arc<RecordChunk>>,
+) -> Table {
+    let records = chunks.flat_map(|chunk| chunk.iter()).map(|signed| (signed.content.node, &signed.content));
+    base.apply_records(mesh, round, BTreeMap::from_iter(records).into_values())
+}
+
+/// A certified batch whose table is stored.
+pub(super) struct HeldBatch {
+    pub batch: Certified<Batch>,
+    /// The index of the site that signed it.
+    site_index: usize,
+    record_count: u32,
+}
+
+/// The state for the next round.
+pub(crate) struct Batches {
+    region: ZoneId,
+    round: Round,
+    /// The verified chunks of each leader, oldest first.
+    chunks: BTreeMap<NodeId, VecDeque<(ChunkId, Arc<RecordChunk>)>>,
+    certified: Vec<HeldBatch>,
+}
+
+impl Batches {
+    pub fn new(region: ZoneId) -> Self {
+        Self { region, round: Round(0), chunks: BTreeMap::new(), certified: Vec::new() }
+    }
+
+    /// Drops the state of decided rounds.
+    pub fn follow_log(&mut self, runtime: &Runtime) {
+        if self.round != runtime.get_next_round() {
+            *self = Self { round: runtime.get_next_round(), ..Self::new(self.region) };
+        }
+    }
+
+    /// Stores a chunk of a leader, which is this device itself if it has verified the records already.
+    pub fn handle_records(
+        &mut self,
+        runtime: &Runtime,
+        leader: NodeId,
+        round: Round,
+        chunk: &Arc<RecordChunk>,
+    ) -> Verdict {
+        if round != self.round {
+            return if round > self.round { Verdict::Deferred } else { Verdict::Done };
+        }
+        let (environment, id) = (&runtime.environment, compute_chunk_id(chunk));
+        if !runtime.get_configuration().get_sites(&environment.mesh, self.region).contains(leader)
+            || chunk.len() > CHUNK_SIZE
+        {
+            return Verdict::Done;
+        }
+        let held = self.chunks.entry(leader).or_default();
+        if held.iter().all(|(other, _)| *other != id) {
+            if leader != environment.node
+                && !chunk.iter().all(|signed| verify_record(environment, self.region, signed))
+            {
+                return Verdict::Garbled;
+            }
+            held.push_back((id, chunk.clone()));
+        }
+        let capacity =
+            (MAX_RECORDS_PER_DEVICE * environment.mesh.get_zone_nodes(self.region).len()).max(4 * CHUNK_SIZE);
+        while held.iter().map(|(_, chunk)| chunk.len().max(1)).sum::<usize>() > capacity {
+            held.pop_front();
+        }
+        Verdict::Done
+    }
+
+    /// Votes for the batch of the chunks with `ids`, once its table is durable.
+    pub fn handle_sign_batch(
+        &mut self,
+        runtime: &mut Runtime,
+        request: &RequestHeader,
+        header: BatchHeader,
+        ids: &[ChunkId],
+    ) -> Verdict {
+        let (mesh, Self { region, round, .. }) = (runtime.environment.mesh.clone(), &*self);
+        let find_chunk =
+            |id: &ChunkId| Some(&self.chunks.get(&request.author)?.iter().find(|(other, _)| other == id)?.1);
+        let lacking = Vec::from_iter(
+            ids.iter().filter(|id| find_chunk(id).is_none()).map(|id| Dependency::Records(*id)),
+        );
+        let Some(base) = runtime.find_decided_table(*region).filter(|_| lacking.is_empty()) else {
+            return Verdict::Lacking(lacking);
+        };
+        let table = apply_chunks(&mesh, base, *round, ids.iter().filter_map(find_chunk));
+        let statement =
+            Batch { round: *round, region: *region, table: table.get_digest(), header }.get_digest(&mesh);
+        if (statement, header.leader) == (request.statement, request.author)
+            && runtime.store.modify_state().member.tables.insert_table(
+                Arc::new(table),
+                *round,
+                Some((*region, header.leader)),
+            )
+        {
+            runtime.send_durable_vote(request.author, statement);
+        }
+        Verdict::Done
+    }
+
+    /// Stores the table of a certified batch.
+    pub fn handle_batch(
+        &mut self,
+        runtime: &mut Runtime,
+        certificate: &Arc<Certificate<Batch>>,
+        delta: &[u8],
+    ) -> Verdict {
+        let (environment, configuration, batch) =
+            (&runtime.environment, runtime.get_configuration(), &certificate.content);
+        if batch.round < self.round || self.certified.iter().any(|held| *held.batch == *batch) {
+            return Verdict::Done;
+        }
+        let Some(base) = runtime.find_decided_table(self.region).filter(|_| batch.round == self.round) else {
+            return Verdict::Deferred;
+        };
+        let sites = configuration.get_sites(&environment.mesh, self.region);
+        let verify = |(site_index, site)| {
+            Some((
+                site_index,
+                environment
+                    .verify_certificate(&Threshold::for_batch(&environment.mesh, sites, site), certificate)?,
+            ))
+        };
+        let Some((site_index, batch)) = sites.0.iter().enumerate().find_map(verify) else {
+            return Verdict::Garbled;
+        };
+        let Some(table) = base.apply_delta(delta).filter(|table| table.get_digest() == batch.table) else {
+            return Verdict::Garbled;
+        };
+        let (record_count, origin) =
+            (table.count_records(self.round), Some((self.region, batch.header.leader)));
+        if runtime.store.modify_state().member.tables.insert_table(Arc::new(table), self.round, origin) {
+            // A leader can have one table certified under any number of headers.
+            self.certified.retain(|held| {
+                (held.batch.table, held.site_index) != (batch.table, site_index)
+                    || held.batch.header.closed_ms > batch.header.closed_ms
+            });
+            self.certified.push(HeldBatch { batch, site_index, record_count });
+        }
+        Verdict::Done
+    }
+
+    /// Returns the batches that this device may summarize: those of other sites, or all if there is only one site.
+    pub(super) fn list_eligible(&self, runtime: &Runtime) -> impl Iterator<Item = &HeldBatch> {
+        let configuration = runtime.get_configuration();
+        let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
+        let own_index = sites.find_index(runtime.environment.node).filter(|_| sites.0.len() > 1);
+        self.certified.iter().filter(move |held| Some(held.site_index) != own_index)
+    }
+
+    /// Returns the eligible batch with the most records, and of those the latest.
+    pub(super) fn find_best(&self, runtime: &Runtime) -> Option<&Certified<Batch>> {
+        Some(
+            &self
+                .list_eligible(runtime)
+                .max_by_key(|held| (held.record_count, held.batch.header.closed_ms))?
+                .batch,
+        )
+    }
+
+    /// Returns the certified batch with `digest` and its delta.
+    pub fn find_item(&self, runtime: &Runtime, digest: Digest) -> Option<Item> {
+        let HeldBatch { batch, .. } =
+            self.certified.iter().find(|held| held.batch.get_digest(&runtime.environment.mesh) == digest)?;
+        build_item(runtime, batch)
+    }
+}
+
+/// Returns `batch`, which is for the next round and whose table is stored, with its delta.
+pub(super) fn build_item(runtime: &Runtime, batch: &Certified<Batch>) -> Option<Item> {
+    let delta = runtime
+        .find_table(batch.region, batch.table)?
+        .encode_delta(runtime.find_decided_table(batch.region)?);
+    Some(Item::Batch(batch.to_certificate(), delta))
+}

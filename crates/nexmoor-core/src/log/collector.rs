@@ -1,0 +1,449 @@
+//! Leads a region's next batch: takes the devices' records, polls those that are silent, has the batch certified, and
+//! offers it to a computing site. No safety property rests on this module.
+
+use super::batches::{apply_chunks, build_item, verify_record};
+use super::pool::RecordPool;
+use crate::transport::ProbeTarget;
+use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use crate::crypto::Digest;
+use crate::environment::Environment;
+use crate::manifest::Sites;
+use crate::runtime::Runtime;
+use crate::table::{Entry, TableStore};
+use crate::time::Duration;
+use crate::transport::{Audience, Publication, Topic};
+use crate::wire::{
+    Batch, BatchHeader, ChunkId, Demand, Dependency, Item, Record, RecordChunk, RecordStamp, RequestBody,
+    Signed, Statement, Threshold,
+};
+use crate::{Instant, Mesh, NodeId, Round, ZoneId};
+
+/// The root's request to ask every device.
+struct RollCall {
+    /// The poll starts then, and no batch closes before `end`.
+    poll_time: Instant,
+    end: Instant,
+    is_closed: bool,
+}
+
+/// A closed batch.
+struct Draft {
+    batch: Batch,
+    chunks: Vec<(ChunkId, Arc<RecordChunk>)>,
+    certified: Option<(Digest, Item)>,
+}
+
+/// The state that ends with the round.
+#[derive(Default)]
+struct Attempt {
+    round: Round,
+    /// Whether the pool has been checked against the round's base table.
+    is_checked: bool,
+    roll_call: Option<RollCall>,
+    /// The most urgent demand of the pool.
+    demand: Demand,
+    /// When the first and the latest record with a demand arrived, of those that `draft` lacks.
+    demand_times: Option<[Instant; 2]>,
+    /// When the latest device was first heard.
+    last_arrival: Instant,
+    /// The time from the farthest device to this one.
+    transit_time: Option<Duration>,
+    draft: Option<Draft>,
+    draft_count: usize,
+}
+
+pub(crate) struct Collector {
+    region: ZoneId,
+    /// Without replicas, only a record that answers the poll makes its device present.
+    has_replicas: bool,
+    pool: RecordPool,
+    attempt: Attempt,
+    /// The content of the next [`RequestBody::Received`], and its earliest time.
+    sequences: BTreeMap<NodeId, u8>,
+    hints: BTreeMap<NodeId, RecordStamp>,
+    next_reply: Instant,
+    /// The cycle, and for each device the rounds that its clients have asked for in it and the latest of them.
+    budgets: (u64, BTreeMap<NodeId, (u16, Round)>),
+}
+
+impl Collector {
+    pub fn new(mesh: &Mesh, region: ZoneId) -> Self {
+        let (pool, attempt, sequences, hints, next_reply, budgets) = Default::default();
+        Self {
+            region,
+            has_replicas: mesh.get_policy().input_replicas > 0,
+            pool,
+            attempt,
+            sequences,
+            hints,
+            next_reply,
+            budgets,
+        }
+    }
+
+    /// Starts on the next round after a decision, with the records that the decided table still admits.
+    pub fn follow_log(&mut self, runtime: &Runtime) {
+        if self.attempt.round != runtime.get_next_round() {
+            self.attempt = Attempt { round: runtime.get_next_round(), ..Attempt::default() };
+            self.pool.forget_chunks();
+        }
+        if let Some(base) = runtime.find_decided_table(self.region).filter(|_| !self.attempt.is_checked) {
+            let mesh = &runtime.environment.mesh;
+            self.attempt.is_checked = true;
+            let refused = self.pool.take_records(|pooled| {
+                !base.get_entry(mesh, pooled.signed.content.node).admits_record(&pooled.signed.content)
+            });
+            refused.iter().for_each(|signed| {
+                self.queue_hint(base.get_entry(mesh, signed.content.node), &signed.content)
+            });
+            for record in Vec::from_iter(self.pool.list_records().cloned()) {
+                self.note_record(runtime, base.get_entry(mesh, record.node), &record);
+            }
+        }
+    }
+
+    fn queue_hint(&mut self, entry: &Entry, record: &Record) {
+        self.hints.extend((entry.stamp != record.stamp).then_some((record.node, entry.stamp)));
+    }
+
+    /// Asks for the next round.
+    pub fn add_demand(&mut self, now: Instant, demand: Demand) {
+        if demand > Demand::None {
+            self.attempt.demand = self.attempt.demand.max(demand);
+            self.attempt.demand_times.get_or_insert([now; 2])[1] = now;
+        }
+    }
+
+    /// Returns whether the clients of `node` may ask for the next round, which then counts against `rounds_per_device`.
+    fn charge_budget(&mut self, environment: &Environment, node: NodeId) -> bool {
+        let (round, cycle) = (self.attempt.round, environment.get_cycle_position().cycle);
+        if self.budgets.0 != cycle {
+            self.budgets = (cycle, BTreeMap::new());
+        }
+        let (count, last_round) = self.budgets.1.entry(node).or_default();
+        *count = count.saturating_add((core::mem::replace(last_round, round) != round).into());
+        *count <= environment.mesh.get_policy().rounds_per_device
+    }
+
+    /// Adds the demand of `record`, which `entry` admits.
+    fn note_record(&mut self, runtime: &Runtime, entry: &Entry, record: &Record) {
+        let (environment, mesh) = (&runtime.environment, &runtime.environment.mesh);
+        let is_missing = || {
+            runtime
+                .get_latest_proposal()
+                .get_header()
+                .is_some_and(|header| header.membership.missing.contains(record.node))
+        };
+        let has_new_input = || {
+            record
+                .input
+                .as_ref()
+                .is_some_and(|input| entry.input.as_ref().is_none_or(|held| held.id != input.id))
+        };
+        let is_recovery = entry.stamp.boot != record.stamp.boot || is_missing();
+        let demand = match () {
+            _ if record.proves_fault(mesh) => Demand::None,
+            _ if (record.demand > Demand::Input || is_recovery)
+                && self.charge_budget(environment, record.node) =>
+            {
+                record.demand.max(Demand::Recovery)
+            }
+            _ if is_recovery || entry.is_faulty || has_new_input() => Demand::Input,
+            _ => Demand::None,
+        };
+        self.add_demand(environment.now, demand);
+    }
+
+    /// Takes a device's record. Returns whether the decided table holds it, so that the device has missed its outcome.
+    pub fn handle_record(
+        &mut self,
+        runtime: &mut Runtime,
+        signed: &Arc<Signed<Record>>,
+        needs_reply: bool,
+        is_for_recipient: bool,
+    ) -> bool {
+        let (environment, record) = (&runtime.environment, &signed.content);
+        if self.pool.find_record(record.node) != Some(record)
+            && !verify_record(environment, self.region, signed)
+        {
+            return false;
+        }
+        let entry = runtime
+            .find_decided_table(self.region)
+            .map(|base| base.get_entry(&environment.mesh, record.node));
+        if let Some(entry) = entry.filter(|entry| !entry.admits_record(record)) {
+            self.queue_hint(entry, record);
+            return needs_reply && entry.stamp == record.stamp;
+        }
+        if self.pool.find_record(record.node).is_none() {
+            self.attempt.last_arrival = environment.now;
+        }
+        if self.pool.insert_record(signed, is_for_recipient)
+            && let Some(entry) = entry
+        {
+            self.note_record(runtime, entry, record);
+        }
+        self.sequences.extend(needs_reply.then_some((record.node, record.stamp.sequence as u8)));
+        if let Some(slot) =
+            runtime.transport.get_slot(Topic::Poll(self.region)).filter(|_| self.is_heard(record.node))
+        {
+            slot.remove_recipient(record.node);
+        }
+        false
+    }
+
+    /// Returns whether the pool has a record that makes `node` present in the next round.
+    fn is_heard(&self, node: NodeId) -> bool {
+        self.pool
+            .find_record(node)
+            .is_some_and(|record| self.has_replicas || record.polled_round == Some(self.attempt.round))
+    }
+
+    fn get_transit_time(&mut self, runtime: &mut Runtime) -> Duration {
+        let Runtime { environment, transport, .. } = runtime;
+        *self.attempt.transit_time.get_or_insert_with(|| {
+            transport.estimate_transit_time(environment, environment.mesh.get_zone_nodes(self.region))
+        })
+    }
+
+    /// Starts a roll call, which ends once the inputs from the last moment of the window of `cycle` have arrived.
+    pub fn handle_collect(&mut self, runtime: &mut Runtime, cycle: Option<u64>) {
+        let (transit_time, environment) = (self.get_transit_time(runtime), &runtime.environment);
+        let window_end = cycle.map(|cycle| environment.mesh.get_policy().get_window_end(cycle));
+        let remaining = window_end
+            .map_or(Duration::ZERO, |end| (end + transit_time).saturating_sub(environment.get_mesh_time()));
+        let (poll_time, end) =
+            (environment.now + remaining.saturating_sub(transit_time * 3), environment.now + remaining);
+        // A roll call that closed before this window ended has missed some of its inputs.
+        self.attempt.roll_call.take_if(|current| !remaining.is_zero() && end > current.end + transit_time);
+        self.attempt.roll_call.get_or_insert(RollCall { poll_time, end, is_closed: false });
+    }
+
+    pub fn find_item(&self, mesh: &Mesh, dependency: Dependency) -> Option<Item> {
+        let draft = self.attempt.draft.as_ref()?;
+        match dependency {
+            Dependency::Records(id) => Some(Item::Records(
+                draft.batch.round,
+                draft.chunks.iter().find(|(other, _)| *other == id)?.1.clone(),
+            )),
+            Dependency::Batch(digest) if draft.batch.get_digest(mesh) == digest => {
+                Some(draft.certified.as_ref()?.1.clone())
+            }
+            _ => None,
+        }
+    }
+
+    fn send_replies(&mut self, runtime: &mut Runtime) {
+        if !(self.sequences.is_empty() && self.hints.is_empty())
+            && runtime.environment.poll_deadline(self.next_reply)
+        {
+            self.next_reply = runtime.environment.now + runtime.environment.timing.get_timeout(0) / 2;
+            let recipients = Vec::from_iter(self.sequences.keys().chain(self.hints.keys()).copied());
+            let sequences = core::mem::take(&mut self.sequences).into_iter().collect();
+            let body = RequestBody::Received {
+                sequences,
+                hints: core::mem::take(&mut self.hints).into_iter().collect(),
+            };
+            let reply = runtime.sign_request(Digest::default(), body);
+            runtime.send_item(Audience::Each, &recipients, &reply);
+        }
+    }
+
+    /// Passes the records on to the first member that can lead, so that a stand-in yields at once.
+    fn yield_records(&mut self, runtime: &mut Runtime, sites: &Sites) {
+        let (node, members) = (runtime.environment.node, sites.list_members());
+        let can_lead = |member: &NodeId| runtime.can_lead(sites, *member);
+        let Some(leader) = members.iter().copied().find(can_lead).filter(|leader| *leader != node) else {
+            return;
+        };
+        // A later member must not pass them back, since it may not know why this one cannot lead.
+        let is_for_recipient = !can_lead(&node);
+        for record in self.pool.take_records(|pooled| is_for_recipient || !pooled.is_for_recipient) {
+            let needs_reply = self.sequences.remove(&record.content.node).is_some();
+            runtime.send_item(
+                Audience::Any,
+                &[leader],
+                &Item::Record { record, needs_reply, is_for_recipient },
+            );
+        }
+        if self.pool.list_records().next().is_none() && self.attempt.demand < Demand::RollCall {
+            (self.attempt.demand, self.attempt.demand_times) = (Demand::None, None);
+        }
+    }
+
+    /// Polls the silent devices during a roll call, and those that the stages wait for at any time.
+    fn poll_devices(&self, runtime: &mut Runtime, is_first_member: bool) {
+        let (mesh, round, previous) =
+            (runtime.environment.mesh.clone(), self.attempt.round, runtime.get_latest_proposal().clone());
+        let roll_call = self.attempt.roll_call.as_ref().filter(|roll_call| !roll_call.is_closed);
+        let is_open =
+            roll_call.is_some_and(|roll_call| runtime.environment.poll_deadline(roll_call.poll_time));
+        let missing = previous
+            .get_header()
+            .map(|header| &header.membership.missing)
+            .filter(|missing| is_first_member && !missing.is_empty());
+        if is_open || missing.is_some() {
+            let is_awaited = |node: &NodeId| {
+                !self.is_heard(*node) && (is_open || missing.is_some_and(|missing| missing.contains(*node)))
+            };
+            let list_awaited =
+                || mesh.get_zone_nodes(self.region).iter().copied().filter(is_awaited).collect();
+            let id = Digest::compute("poll", &(round, is_open));
+            runtime.publish_request(
+                Topic::Poll(self.region),
+                id,
+                || RequestBody::Poll { round },
+                |item| Publication::new(Audience::Each, list_awaited(), item),
+            );
+        }
+    }
+
+    /// Returns whether the roll call has heard every device that was present in the previous one, or hears no more.
+    fn poll_roll_call(&mut self, runtime: &mut Runtime) -> Option<bool> {
+        let RollCall { poll_time, end, .. } =
+            *self.attempt.roll_call.as_ref().filter(|roll_call| !roll_call.is_closed)?;
+        if !runtime.environment.poll_deadline(end) {
+            return Some(false);
+        }
+        let (transit_time, previous) = (self.get_transit_time(runtime), runtime.get_latest_proposal());
+        let (nodes, base) =
+            (runtime.environment.mesh.get_zone_nodes(self.region), runtime.find_decided_table(self.region)?);
+        let is_awaited = |(node, entry): (&NodeId, &Entry)| {
+            let was_present = entry.record_round >= previous.roll_call_round && !entry.is_faulty;
+            !self.is_heard(*node)
+                && (was_present || !self.has_replicas)
+                && !previous.operator_values.suspension.1.contains(*node)
+        };
+        let deadline = (poll_time + transit_time * 3).max(self.attempt.last_arrival + transit_time);
+        Some(
+            !nodes.iter().zip(base.get_entries()).any(is_awaited)
+                || runtime.environment.poll_deadline(deadline),
+        )
+    }
+
+    /// Returns whether the records since the latest batch call for another. Inputs wait until they stop arriving, since
+    /// the round would otherwise be outdated at once.
+    fn poll_demand(&mut self, runtime: &mut Runtime) -> bool {
+        let Attempt { demand, demand_times: Some([first, latest]), draft, draft_count, .. } = &self.attempt
+        else {
+            return false;
+        };
+        // The roll call keeps some of the batches that the signers allow.
+        let limit = TableStore::MAX_TABLES_PER_LEADER - if self.attempt.roll_call.is_some() { 1 } else { 3 };
+        if *draft_count >= limit || draft.as_ref().is_some_and(|draft| draft.certified.is_none()) {
+            return false;
+        }
+        let (demand, first, latest, backoff) = (*demand, *first, *latest, 1 << draft_count.saturating_sub(1));
+        let (quiet_time, environment) = (self.get_transit_time(runtime), &mut runtime.environment);
+        match demand {
+            Demand::None | Demand::Input => {
+                let quiet_time = quiet_time.max(environment.mesh.get_policy().min_round_interval);
+                environment.poll_due_cycle().is_some()
+                    && environment.poll_deadline(latest + quiet_time * backoff)
+            }
+            Demand::Recovery => environment
+                .poll_deadline((latest + quiet_time * backoff).min(first + quiet_time * 4 * backoff)),
+            Demand::Client | Demand::RollCall => {
+                environment.poll_deadline(first + environment.timing.get_batch_interval() / 4 * backoff)
+            }
+        }
+    }
+
+    fn send_chunks(&mut self, runtime: &mut Runtime, threshold: &Threshold, is_closing: bool) {
+        while let Some(chunk) = self.pool.take_chunk(is_closing) {
+            let signers = runtime.transport.select_signers(&runtime.environment, threshold);
+            runtime.send_item(Audience::Committee, &signers, &Item::Records(self.attempt.round, chunk));
+        }
+    }
+
+    fn close_batch(&mut self, runtime: &mut Runtime, threshold: &Threshold) -> Option<()> {
+        let base = runtime.find_decided_table(self.region)?.clone();
+        self.send_chunks(runtime, threshold, true);
+        let (environment, attempt, chunks) =
+            (&runtime.environment, &mut self.attempt, self.pool.get_chunks().to_vec());
+        let table =
+            apply_chunks(&environment.mesh, &base, attempt.round, chunks.iter().map(|(_, chunk)| chunk));
+        attempt.roll_call.iter_mut().for_each(|roll_call| roll_call.is_closed = true);
+        let header = BatchHeader {
+            leader: environment.node,
+            closed_ms: environment.get_mesh_time().as_millis() as u64,
+            is_roll_call: attempt.roll_call.is_some(),
+            demand: attempt.demand,
+        };
+        let batch = Batch { round: attempt.round, region: self.region, table: table.get_digest(), header };
+        (attempt.demand_times, attempt.draft_count) = (None, attempt.draft_count + 1);
+        attempt.draft = Some(Draft { batch, chunks, certified: None });
+        runtime.store.modify_state().member.tables.insert_table(Arc::new(table), attempt.round, None);
+        Some(())
+    }
+
+    /// Has the closed batch certified, sends it to every site, and asks one to summarize it.
+    fn advance_draft(&mut self, runtime: &mut Runtime, sites: &Sites, threshold: Threshold) -> Option<()> {
+        let (Draft { batch, chunks, certified }, node) =
+            (self.attempt.draft.as_mut()?, runtime.environment.node);
+        let (Batch { round, region, header, .. }, timing) = (*batch, runtime.environment.timing);
+        let is_other_site =
+            |member: &NodeId| sites.0.len() == 1 || sites.find_index(*member) != sites.find_index(node);
+        if certified.is_none() {
+            let build_body = || RequestBody::SignBatch {
+                round,
+                region,
+                header,
+                chunks: chunks.iter().map(|(id, _)| *id).collect(),
+            };
+            let signed = runtime.poll_certificate(Topic::SignBatch(region), threshold, batch, build_body)?;
+            let (_, item) = certified
+                .insert((batch.get_digest(&runtime.environment.mesh), build_item(runtime, &signed)?));
+            runtime.send_item(Audience::Each, &sites.list_members(), item);
+        }
+        let digest = certified.as_ref()?.0;
+        runtime.publish_request(
+            Topic::Offer(region),
+            digest,
+            || RequestBody::Offer { round, region },
+            |item| {
+                let mut members =
+                    Vec::from_iter(sites.list_computing_members().into_iter().filter(is_other_site));
+                members.sort_by_key(|member| *member != node);
+                let (work_time, failover_time) = (timing.get_phase_timeout(), timing.get_round_timeout());
+                Publication { work_time, failover_time, ..Publication::new(Audience::Any, members, item) }
+            },
+        );
+        Some(())
+    }
+
+    /// Does the work that is due.
+    pub fn advance_batch(&mut self, runtime: &mut Runtime, sites: &Sites) {
+        let (mesh, node) = (runtime.environment.mesh.clone(), runtime.environment.node);
+        if self.attempt.roll_call.is_none() && self.pool.list_records().next().is_some() {
+            self.yield_records(runtime, sites);
+        }
+        self.send_replies(runtime);
+        let Some(site) = sites.find_site(node) else { return };
+        self.poll_devices(runtime, runtime.find_rank(&sites.list_members()) == Some(0));
+        let threshold = Threshold::for_batch(&mesh, sites, site);
+        if let Some(roll_call) = &self.attempt.roll_call
+            && runtime.environment.now < roll_call.poll_time
+        {
+            let members = sites.list_computing_members().into_iter().take(sites.0.len() - 1).collect();
+            runtime.publish_probe(
+                ProbeTarget::Routes(Some(self.region)),
+                self.attempt.round.0,
+                Audience::Each,
+                || members,
+            );
+        }
+        if self.poll_roll_call(runtime).unwrap_or_else(|| self.poll_demand(runtime)) {
+            self.close_batch(runtime, &threshold);
+        } else if self.attempt.roll_call.is_some()
+            || self.attempt.demand > Demand::Input
+            || runtime.environment.get_due_cycle().is_none()
+        {
+            self.send_chunks(runtime, &threshold, false);
+        }
+        self.advance_draft(runtime, sites, threshold);
+    }
+}

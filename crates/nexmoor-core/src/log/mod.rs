@@ -1,0 +1,20 @@
+//! Takes a device's input into the log: from its record, through a batch and a summary, to the root.
+//!
+//! Invariant: a changed table reaches the root only once two sites have stored it (T3 in `docs/protocol.md`).
+
+mod batches;
+mod client;
+mod collector;
+mod orders;
+mod pool;
+mod requests;
+mod summarizer;
+mod tables;
+
+pub(crate) use self::batches::Batches;
+pub(crate) use self::client::{Client, EntryView};
+pub(crate) use self::collector::Collector;
+pub(crate) use self::orders::PendingOrders;
+pub(crate) use self::requests::RoundRequests;
+pub(crate) use self::summarizer::{Summarizer, is_recent};
+pub(crate) use self::tables::TableFetcher;

@@ -1,0 +1,125 @@
+//! The records that a leader holds for the next batch, and the chunks in which it has sent them to its site.
+//!
+//! Invariant: the pool has one record of each device, which is the device's last one in the listed chunks once sent.
+
+use super::batches::{CHUNK_SIZE, compute_chunk_id};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use crate::NodeId;
+use crate::wire::{ChunkId, Record, RecordChunk, Signed};
+
+pub(super) struct PooledRecord {
+    pub signed: Arc<Signed<Record>>,
+    /// Whether the device has asked this member to lead, whichever member is first.
+    pub is_for_recipient: bool,
+    chunk: Option<ChunkId>,
+}
+
+#[derive(Default)]
+pub(super) struct RecordPool {
+    records: BTreeMap<NodeId, PooledRecord>,
+    /// In the order in which they were sent.
+    chunks: Vec<(ChunkId, Arc<RecordChunk>)>,
+}
+
+impl RecordPool {
+    pub fn find_record(&self, node: NodeId) -> Option<&Record> {
+        Some(&self.records.get(&node)?.signed.content)
+    }
+
+    pub fn list_records(&self) -> impl Iterator<Item = &Record> {
+        self.records.values().map(|pooled| &pooled.signed.content)
+    }
+
+    /// Stores a verified record unless the held one is provably as new, and returns whether it did.
+    pub fn insert_record(&mut self, signed: &Arc<Signed<Record>>, is_for_recipient: bool) -> bool {
+        let Record { node, stamp, .. } = signed.content;
+        let is_new = self.find_record(node).is_none_or(|held| match held.stamp.boot == stamp.boot {
+            true => held.stamp.sequence < stamp.sequence,
+            false => !held.ancestry.has_boot(stamp.boot),
+        });
+        if is_new {
+            self.records.insert(node, PooledRecord { signed: signed.clone(), is_for_recipient, chunk: None });
+        }
+        self.records.entry(node).and_modify(|pooled| pooled.is_for_recipient |= is_for_recipient);
+        is_new
+    }
+
+    /// Removes and returns the records for which `predicate` holds. All others count as unsent.
+    pub fn take_records(
+        &mut self,
+        mut predicate: impl FnMut(&PooledRecord) -> bool,
+    ) -> Vec<Arc<Signed<Record>>> {
+        let taken = Vec::from_iter(
+            self.records.extract_if(.., |_, pooled| predicate(pooled)).map(|(_, pooled)| pooled.signed),
+        );
+        if !taken.is_empty() {
+            self.forget_chunks();
+        }
+        taken
+    }
+
+    /// Makes every record count as unsent.
+    pub fn forget_chunks(&mut self) {
+        self.chunks.clear();
+        self.records.values_mut().for_each(|pooled| pooled.chunk = None);
+    }
+
+    /// Returns the next chunk to send. It has fewer records than fit only if `is_closing`.
+    pub fn take_chunk(&mut self, is_closing: bool) -> Option<Arc<RecordChunk>> {
+        let mut unsent = Vec::from_iter(
+            self.records.values_mut().filter(|pooled| pooled.chunk.is_none()).take(CHUNK_SIZE),
+        );
+        (unsent.len() == CHUNK_SIZE || (is_closing && !unsent.is_empty())).then_some(())?;
+        let chunk = Arc::new(Vec::from_iter(unsent.iter().map(|pooled| pooled.signed.clone())));
+        let id = compute_chunk_id(&chunk);
+        unsent.iter_mut().for_each(|pooled| pooled.chunk = Some(id));
+        self.chunks.push((id, chunk.clone()));
+        let live = BTreeSet::from_iter(self.records.values().filter_map(|pooled| pooled.chunk));
+        self.chunks.retain(|(id, _)| live.contains(id));
+        Some(chunk)
+    }
+
+    pub fn get_chunks(&self) -> &[(ChunkId, Arc<RecordChunk>)] {
+        &self.chunks
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::crypto::Signature;
+    use crate::wire::{Ancestry, Boot, RecordStamp};
+
+    fn create_record(node: u32, boot: u8, sequence: u32, predecessor: u8) -> Arc<Signed<Record>> {
+        let create_stamp = |boot, sequence| RecordStamp { boot: Boot([boot; 6]), sequence };
+        let ancestry = Ancestry { boots: Vec::from([create_stamp(predecessor, 0)]), ..Ancestry::default() };
+        let content =
+            Record { node: NodeId(node), stamp: create_stamp(boot, sequence), ancestry, ..Record::default() };
+        Arc::new(Signed { content, signature: Signature::from_bytes(&[0; 64]) })
+    }
+
+    #[test]
+    fn a_delayed_record_does_not_replace_a_later_one() {
+        let mut pool = RecordPool::default();
+        let stamps = [(1, 5, 0), (1, 4, 0), (2, 1, 1), (1, 6, 0), (2, 1, 1), (3, 1, 0)];
+        let results = stamps.map(|(boot, sequence, predecessor)| {
+            pool.insert_record(&create_record(7, boot, sequence, predecessor), false)
+        });
+        assert_eq!(results, [true, false, true, false, false, true]);
+    }
+
+    #[test]
+    fn a_stream_of_records_leaves_only_the_chunks_with_a_latest_record() {
+        let mut pool = RecordPool::default();
+        for (sequence, node) in (1..=50).flat_map(|sequence| (0..20).map(move |node| (sequence, node))) {
+            pool.insert_record(&create_record(node, 1, sequence, 0), false);
+            pool.take_chunk(false);
+        }
+        let sent = Vec::from_iter(pool.get_chunks().iter().flat_map(|(_, chunk)| chunk.iter()));
+        assert!(sent.len() == 20 && sent.iter().all(|signed| signed.content.stamp.sequence == 50));
+        assert!(pool.take_chunk(true).is_none());
+    }
+}

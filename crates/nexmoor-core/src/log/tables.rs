@@ -1,0 +1,73 @@
+//! Fetches the tables that a site member needs and lacks, from the nearest member that holds them.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use crate::crypto::Digest;
+use crate::runtime::{Runtime, Verdict};
+use crate::table::Table;
+use crate::transport::{Audience, Publication, Topic};
+use crate::wire::{Dependency, Item};
+use crate::{Mesh, Round, ZoneId};
+
+pub(crate) struct TableFetcher {
+    region: ZoneId,
+    /// The digests of the two blank tables, which need no fetch.
+    blank_digests: [Digest; 2],
+    /// The tables that are being fetched, each with the round that names it.
+    lacking: Vec<(Digest, Round)>,
+}
+
+impl TableFetcher {
+    pub fn new(mesh: &Mesh, region: ZoneId) -> Self {
+        let blank_digests =
+            [false, true].map(|is_unknown| Table::create_blank(mesh, region, is_unknown).get_digest());
+        Self { region, blank_digests, lacking: Vec::new() }
+    }
+
+    /// Notes which of the `needed` tables are not stored, and stores the blank ones.
+    pub fn update_needs(&mut self, runtime: &mut Runtime, needed: impl Iterator<Item = (Digest, Round)>) {
+        self.lacking =
+            needed.filter(|(digest, _)| runtime.find_table(self.region, *digest).is_none()).collect();
+        for (digest, round) in self.lacking.extract_if(.., |(digest, _)| self.blank_digests.contains(digest))
+        {
+            let table =
+                Table::create_blank(&runtime.environment.mesh, self.region, digest == self.blank_digests[1]);
+            runtime.store.modify_state().member.tables.insert_table(Arc::new(table), round, None);
+        }
+    }
+
+    /// Stores the table in `bytes` if it is a lacking one.
+    pub fn handle_table(&mut self, runtime: &mut Runtime, digest: Digest, bytes: &[u8]) -> Verdict {
+        let Some(round) =
+            self.lacking.iter().filter(|(other, _)| *other == digest).map(|(_, round)| *round).max()
+        else {
+            return Verdict::Done;
+        };
+        let table = Table::create_blank(&runtime.environment.mesh, self.region, false).apply_delta(bytes);
+        let Some(table) = table.filter(|table| table.get_digest() == digest) else { return Verdict::Garbled };
+        runtime.store.modify_state().member.tables.insert_table(Arc::new(table), round, None);
+        Verdict::Done
+    }
+
+    /// Asks the own site, then the others, and then the former members, which may not have been superseded yet.
+    pub fn advance_fetches(&self, runtime: &mut Runtime) {
+        let Runtime { environment, transport, store, .. } = runtime;
+        let (mesh, node) = (&environment.mesh, environment.node);
+        for (digest, _) in &self.lacking {
+            transport.publish_topic(Topic::FetchTable(*digest), *digest, || {
+                let mut holders = Vec::new();
+                for (_, configuration) in store.get_state().member.chain.list_configurations(mesh) {
+                    let sites = configuration.get_sites(mesh, self.region);
+                    let own = sites.find_site(node).into_iter().flat_map(|site| site.members.clone());
+                    for member in own.chain(sites.list_computing_members()) {
+                        holders.extend((member != node && !holders.contains(&member)).then_some(member));
+                    }
+                }
+                let request = Item::Fetch(Vec::from([Dependency::Table(*digest)]));
+                let response_time = environment.timing.get_local_timeout();
+                Publication { response_time, ..Publication::new(Audience::Any, holders, request) }
+            });
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Leads a site through the phases of one basis, and returns the certified aggregates to the root.
+
+use super::commits::CommitCollector;
+use super::state::reduce_region;
+use crate::pipeline::computation::Computation;
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use crate::crypto::Digest;
+use crate::runtime::{RequestHeader, Runtime};
+use crate::transport::Topic;
+use crate::wire::{Aggregate, Certified, Item, RequestBody, Threshold};
+use crate::{NodeId, ZoneId};
+
+struct Reduction {
+    collector: CommitCollector,
+    aggregate: Option<Aggregate>,
+    certified: Option<Certified<Aggregate>>,
+}
+
+pub(super) struct Reducer {
+    region: ZoneId,
+    /// The proposer that has asked.
+    requester: NodeId,
+    /// By phase.
+    reductions: BTreeMap<Digest, Reduction>,
+}
+
+impl Reducer {
+    pub fn new(region: ZoneId, requester: NodeId) -> Self {
+        Self { region, requester, reductions: BTreeMap::new() }
+    }
+
+    /// Sends the aggregates again if the request is a repetition, or comes from another proposer.
+    pub fn handle_advance(&mut self, runtime: &mut Runtime, header: &RequestHeader) {
+        if core::mem::replace(&mut self.requester, header.author) != header.author || header.is_repetition {
+            for aggregate in self.reductions.values().filter_map(|reduction| reduction.certified.as_ref()) {
+                runtime.send_reply(header.author, &Item::Aggregate(aggregate.to_certificate()));
+            }
+        }
+    }
+
+    /// Returns the request that forwarded the batch of commits with `prefix`.
+    pub fn find_commits(&self, prefix: [u8; 8]) -> Option<Item> {
+        let collectors = self.reductions.values().map(|reduction| &reduction.collector);
+        let mut batches = collectors.flat_map(|collector| collector.prefixes.iter().zip(&collector.requests));
+        Some(batches.find(|(other, _)| **other == prefix)?.1.clone())
+    }
+
+    pub fn advance_phases(
+        &mut self,
+        runtime: &mut Runtime,
+        computation: &mut Computation,
+        threshold: &Threshold,
+    ) {
+        let region = self.region;
+        self.reductions.retain(|id, _| computation.find_phase(*id).is_some());
+        for (stage_index, phase) in
+            Vec::from_iter(computation.evaluator.list_phases().map(|(index, phase)| (index, phase.clone())))
+        {
+            let start_reduction = || Reduction {
+                collector: CommitCollector::new(&runtime.environment, computation, region, &phase),
+                aggregate: None,
+                certified: None,
+            };
+            let Reduction { collector, aggregate, certified } =
+                self.reductions.entry(phase.id).or_insert_with(start_reduction);
+            let running = (stage_index, &phase);
+            if aggregate.is_none()
+                && collector.advance_collection(runtime, computation, running, &threshold.members).is_some()
+            {
+                *aggregate =
+                    reduce_region(&runtime.environment, computation, region, running, &collector.prefixes);
+            }
+            let (Some(aggregate), None) = (aggregate, &certified) else { continue };
+            let build_body =
+                || RequestBody::Reduce { phase: phase.id, region, commits: collector.prefixes.clone() };
+            *certified = runtime.poll_certificate(
+                Topic::Reduce(phase.id, region),
+                threshold.clone(),
+                aggregate,
+                build_body,
+            );
+            certified.iter().for_each(|aggregate| {
+                runtime.send_reply(self.requester, &Item::Aggregate(aggregate.to_certificate()))
+            });
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Decides when the next round runs, and of which kind it is.
+//!
+//! The scheduled round depends only on the clock. Every other one has a demand, fits an airtime budget, and leaves the
+//! radio to the scheduled one.
+
+use super::summaries::Summaries;
+use crate::Instant;
+use crate::crypto::Digest;
+use crate::environment::Environment;
+use crate::runtime::Runtime;
+use crate::time::Duration;
+use crate::wire::Demand;
+
+/// The rounds that the budget allows in a row.
+const BURST_ROUND_COUNT: u32 = 3;
+/// The budget allows the busiest device the reciprocal of this as its share of the time.
+const BUDGET_DIVISOR: u32 = 5;
+
+/// The kind of the next round.
+#[derive(Clone, Copy)]
+pub(super) struct Plan {
+    pub is_roll_call: bool,
+    /// The cycle that it is to bind.
+    pub cycle: Option<u64>,
+    /// The time from which its summaries can arrive.
+    pub start: Instant,
+    /// `None` for the scheduled round.
+    pub demand: Option<Demand>,
+}
+
+#[derive(Default)]
+pub(super) struct Schedule {
+    plan: Option<Plan>,
+    /// The cycle in which a round of this proposer was decided, whether or not it could bind that cycle.
+    attempted_cycle: Option<u64>,
+    /// When the budget is whole again.
+    budget_end: Instant,
+    /// The digest of the operator's values, and when they last changed.
+    last_order: (Digest, Instant),
+}
+
+impl Schedule {
+    /// Ends the plan after a decision. `is_own` says that this proposer had a proposal for it.
+    pub fn handle_decision(&mut self, runtime: &Runtime, is_own: bool) {
+        let (environment, decided) = (&runtime.environment, runtime.get_latest_proposal());
+        let Some(plan) = self.plan.take() else { return };
+        // Another proposer may have left out readable regions, but cannot have hidden all inputs.
+        if plan.cycle.is_some()
+            && decided.roll_call_round == decided.round
+            && (is_own || decided.unreadable_regions.is_empty())
+        {
+            self.attempted_cycle = plan.cycle.filter(|_| environment.now >= plan.start);
+        }
+        if plan.demand.is_some() {
+            let has_stages = decided.get_header().is_some_and(|header| header.round == decided.round);
+            let cost =
+                environment.timing.get_round_airtime() * BUDGET_DIVISOR / if has_stages { 1 } else { 2 };
+            self.budget_end = self.budget_end.max(environment.now) + cost;
+        }
+    }
+
+    /// Returns the most urgent reason for a round, apart from failed members.
+    fn poll_demand(&mut self, runtime: &mut Runtime, summaries: &Summaries) -> Demand {
+        let (previous, values) = (runtime.get_latest_proposal().clone(), runtime.merge_operator_values());
+        let (mesh, environment) = (runtime.environment.mesh.clone(), &mut runtime.environment);
+        if self.last_order.0 != values.get_digest() {
+            self.last_order = (values.get_digest(), environment.now);
+        }
+        let has_order = previous.basis.is_some()
+            && values != previous.operator_values
+            && environment.poll_deadline(self.last_order.1 + mesh.get_policy().min_round_interval);
+        let (timeout, time) =
+            (mesh.get_policy().absence_timeout.unwrap_or_default(), environment.get_mesh_time());
+        let has_expired = previous.missing_since.iter().any(|(since_s, nodes)| {
+            let end =
+                Duration::from_secs(*since_s).saturating_add(timeout).saturating_add(Duration::from_secs(1));
+            previous.get_header().is_some_and(|header| {
+                header.inputs_fixed_s < end.as_secs()
+                    && !nodes.iter().all(|node| header.membership.suspended.contains(node))
+            }) && environment.poll_deadline(environment.now + end.saturating_sub(time))
+        });
+        let demands = summaries.list_summaries().map(|held| {
+            match previous.unreadable_regions.contains(&held.summary.region) {
+                true => held.summary.get_demand().max(Demand::Recovery),
+                false => held.summary.get_demand(),
+            }
+        });
+        demands
+            .chain(has_order.then_some(Demand::Input))
+            .chain(has_expired.then_some(Demand::Recovery))
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Returns whether a round with `demand` may start now. `earliest` is when the previous one leaves it the radio.
+    fn poll_admission(&self, environment: &mut Environment, demand: Demand, earliest: Instant) -> bool {
+        let (position, timing) = (environment.get_cycle_position(), environment.timing); let next_window_end = position.window + if position.is_in_window { Duration::ZERO } else { position.period };
+let burst_time = timing.get_round_airtime() * BUDGET_DIVISOR * (BURST_ROUND_COUNT - 1);
+        let budget_time = environment.now + (self.budget_end - environment.now).saturating_sub(burst_time);
+        demand > if position.is_in_window { Demand::Input } else { Demand::None }
+            && position.elapsed + timing.get_round_time() < next_window_end
+            && environment.poll_deadline(earliest.max(budget_time))
+    }
+
+    /// Returns the plan of the next round, once that round is needed. `member_demand` is that of failed members.
+    pub fn poll_plan(
+        &mut self,
+        runtime: &mut Runtime,
+        summaries: &Summaries,
+        member_demand: Demand,
+        earliest: Instant,
+    ) -> Option<Plan> {
+        let demand = self.poll_demand(runtime, summaries).max(member_demand);
+        let (position, previous) =
+            (runtime.environment.get_cycle_position(), runtime.get_latest_proposal().clone());
+        let needs_roll_call = runtime.needs_roll_call() || demand == Demand::RollCall;
+        let (environment, cycle) = (
+            &mut runtime.environment,
+            Some(position.cycle).filter(|cycle| !previous.used_cycles.contains(*cycle)),
+        );
+        let (now, timing, window) =
+            (environment.now, environment.timing, position.window);
+        let (remaining, due_cycle) = (window.saturating_sub(position.elapsed), environment.poll_due_cycle());
+        self.plan.take_if(|plan| {
+            plan.cycle.is_some_and(|planned| planned != position.cycle)
+                && now >= plan.start + timing.get_round_timeout()
+        });
+        // Clocks may be set back, so the scheduled round is also dropped if its window no longer ends at its start.
+        self.plan.take_if(|plan| plan.cycle.is_some_and(|planned| planned > position.cycle));
+
+        let lead = timing.get_round_time().min(timing.get_phase_timeout());
+        let is_scheduled = cycle.is_some()
+            && cycle != self.attempted_cycle
+            && environment.poll_deadline(now + remaining.saturating_sub(lead));
+        let is_admitted =
+            self.plan.is_none() && !is_scheduled && self.poll_admission(environment, demand, earliest);
+        match &mut self.plan {
+            Some(plan) if plan.cycle.is_some() || !is_scheduled => {
+                plan.demand = plan.demand.map(|planned| planned.max(demand));
+                if needs_roll_call && !core::mem::replace(&mut plan.is_roll_call, true) {
+                    plan.start = now;
+                }
+            }
+            _ if is_scheduled => {
+                self.plan = Some(Plan { is_roll_call: true, cycle, start: now + remaining, demand: None })
+            }
+            _ if is_admitted => {
+                let cycle = cycle.and(due_cycle);
+                self.plan = Some(Plan {
+                    is_roll_call: needs_roll_call || cycle.is_some(),
+                    cycle,
+                    start: now,
+                    demand: Some(demand),
+                });
+            }
+            _ => {}
+        }
+        self.plan
+    }
+}

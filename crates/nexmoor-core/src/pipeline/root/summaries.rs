@@ -1,0 +1,141 @@
+//! A root member's certified summaries for the next round, and its endorsement of a proposal on them.
+
+use super::proposal::build_proposal;
+use crate::log::is_recent;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use crate::environment::Environment;
+use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::time::Duration;
+use crate::wire::{
+    Certificate, Certified, Dependency, Endorsement, Item, ProposalChoice, Statement, Summary, SummaryQuery,
+};
+use crate::{Instant, NodeId, ZoneId};
+
+const MAX_SUMMARIES_PER_REGION: usize = 6;
+
+pub(super) struct HeldSummary {
+    /// The prefix of its digest.
+    pub prefix: [u8; 4],
+    pub summary: Certified<Summary>,
+    /// The site member that led it.
+    pub leader: NodeId,
+    pub arrival: Instant,
+}
+
+impl HeldSummary {
+    pub fn to_item(&self) -> Item {
+        Item::Summary(self.summary.to_certificate(), self.leader)
+    }
+}
+
+/// Oldest first.
+#[derive(Default)]
+pub(crate) struct Summaries(Vec<HeldSummary>);
+
+impl Summaries {
+    /// Drops the summaries of decided rounds.
+    pub fn follow_log(&mut self, runtime: &Runtime) {
+        self.0.retain(|held| held.summary.round == runtime.get_next_round());
+    }
+
+    /// Stores a summary for the next round.
+    pub fn handle_summary(
+        &mut self,
+        runtime: &Runtime,
+        certificate: &Arc<Certificate<Summary>>,
+        leader: NodeId,
+    ) -> Verdict {
+        let (environment, mesh, configuration) =
+            (&runtime.environment, &runtime.environment.mesh, runtime.get_configuration());
+        let (prefix, region) = (certificate.content.get_digest(mesh).to_prefix(), certificate.content.region);
+        if self.find_summary(prefix).is_some_and(|held| held.summary.region == region) {
+            return Verdict::Done;
+        }
+        let summary = environment.verify_site_certificate(configuration.get_sites(mesh, region), certificate);
+        let Some(summary) = summary.filter(|summary| summary.membership.is_within(mesh)) else {
+            return Verdict::Garbled;
+        };
+        let indexes =
+            Vec::from_iter((0..self.0.len()).filter(|index| self.0[*index].summary.region == region));
+        if indexes.len() >= MAX_SUMMARIES_PER_REGION {
+            self.0.remove(indexes[0]);
+        }
+        self.0.push(HeldSummary { prefix, summary, leader, arrival: environment.now });
+        Verdict::Done
+    }
+
+    pub(super) fn list_summaries(&self) -> impl Iterator<Item = &HeldSummary> {
+        self.0.iter()
+    }
+
+    fn find_summary(&self, prefix: [u8; 4]) -> Option<&HeldSummary> {
+        self.0.iter().find(|held| held.prefix == prefix)
+    }
+
+    pub fn find_item(&self, prefix: [u8; 4]) -> Option<Item> {
+        self.find_summary(prefix).map(HeldSummary::to_item)
+    }
+
+    /// Returns the best summary of `region` that answers `query`.
+    pub(super) fn find_best(
+        &self,
+        environment: &Environment,
+        region: ZoneId,
+        query: &SummaryQuery,
+    ) -> Option<&HeldSummary> {
+        let is_usable = |summary: &Summary| {
+            summary.region == region
+                && summary.answers_query(query)
+                && is_recent(environment, summary.read_s, 3)
+        };
+        self.0.iter().filter(|held| is_usable(&held.summary)).max_by_key(|held| held.summary.get_rank())
+    }
+
+    pub fn handle_endorse(
+        &self,
+        runtime: &mut Runtime,
+        header: &RequestHeader,
+        choice: &ProposalChoice,
+        prefixes: &[Option<[u8; 4]>],
+    ) -> Verdict {
+        let (environment, mesh) = (&runtime.environment, runtime.environment.mesh.clone());
+        let find_summary = |(prefix, region): (&Option<[u8; 4]>, &ZoneId)| {
+            Some(
+                &*self
+                    .0
+                    .iter()
+                    .find(|held| (Some(held.prefix), held.summary.region) == (*prefix, *region))?
+                    .summary,
+            )
+        };
+        let summaries = Vec::from_iter(prefixes.iter().zip(mesh.get_regions()).map(find_summary));
+        let lacking = prefixes
+            .iter()
+            .zip(&summaries)
+            .filter_map(|(prefix, summary)| prefix.filter(|_| summary.is_none()));
+        let lacking = Vec::from_iter(lacking.map(Dependency::Summary));
+        if !lacking.is_empty() {
+            return Verdict::Lacking(lacking);
+        }
+        // The leader may neither expire inputs late, nor suspend devices early.
+        let time_error = Duration::from_secs(environment.get_mesh_time().as_secs().abs_diff(choice.time_s));
+        if !summaries.iter().flatten().all(|summary| is_recent(environment, summary.read_s, 4))
+            || (mesh.get_policy().absence_timeout.is_some()
+                && time_error > environment.timing.get_local_timeout())
+            || !runtime
+                .get_configuration()
+                .roots
+                .get(usize::from(choice.root_index))
+                .is_some_and(|root| root.contains(environment.node))
+        {
+            return Verdict::Done;
+        }
+        let proposal = build_proposal(runtime, &summaries, choice);
+        runtime.vote_if_expected(
+            header,
+            proposal.map(|proposal| Endorsement { proposal: Arc::new(proposal) }.get_digest(&mesh)),
+        )
+    }
+}

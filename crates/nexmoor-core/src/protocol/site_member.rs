@@ -1,0 +1,149 @@
+//! A device's part in the sites of one region: dispatches the region's items to the modules that own them.
+
+use crate::log::{Batches, Collector, Summarizer, TableFetcher};
+use crate::pipeline::{Computations, RegionStages};
+use alloc::vec::Vec;
+
+use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::transport::Arrival;
+use crate::wire::{ConfirmationStatus, Demand, Dependency, Item, RequestBody};
+use crate::{Mesh, ZoneId};
+
+pub(super) struct SiteMember {
+    region: ZoneId,
+    pub tables: TableFetcher,
+    collector: Collector,
+    pub batches: Batches,
+    summarizer: Summarizer,
+    pub stages: RegionStages,
+}
+
+impl SiteMember {
+    pub fn new(mesh: &Mesh, region: ZoneId) -> Self {
+        Self {
+            region,
+            tables: TableFetcher::new(mesh, region),
+            collector: Collector::new(mesh, region),
+            batches: Batches::new(region),
+            summarizer: Summarizer::new(region),
+            stages: RegionStages::new(region),
+        }
+    }
+
+    /// Brings every module up to the latest decision.
+    pub fn follow_log(&mut self, runtime: &mut Runtime, computations: &mut Computations) {
+        let Some(index) = runtime.environment.mesh.find_region_index(self.region) else { return };
+        let (latest, cycle) =
+            (runtime.get_latest_proposal().clone(), runtime.environment.get_cycle_position().cycle);
+        let current = computations.list_mut().filter(|computation| {
+            computation.proposal.round > latest.round || computation.basis.header.binding_cycle == Some(cycle)
+        });
+        let proposals = current.map(|computation| &computation.proposal).chain([&latest]);
+        self.tables.update_needs(runtime, proposals.map(|proposal| (proposal.tables[index], proposal.round)));
+        self.collector.follow_log(runtime);
+        self.batches.follow_log(runtime);
+        self.summarizer.follow_log(runtime);
+        self.stages.attach_tables(runtime, computations);
+    }
+
+    pub fn find_item(&self, runtime: &Runtime, dependency: Dependency) -> Option<Item> {
+        self.collector.find_item(&runtime.environment.mesh, dependency).or_else(|| match dependency {
+            Dependency::Batch(digest) => self.batches.find_item(runtime, digest),
+            Dependency::Commits(prefix) => self.stages.find_commits(prefix),
+            _ => None,
+        })
+    }
+
+    pub fn handle_record(
+        &mut self,
+        runtime: &mut Runtime,
+        computations: &mut Computations,
+        arrival: &Arrival,
+    ) {
+        if let Item::Record { record, needs_reply, is_for_recipient } = &arrival.item
+            && self.collector.handle_record(runtime, record, *needs_reply, *is_for_recipient)
+        {
+            self.stages.handle_fetch(runtime, computations, record.content.node, &[], false);
+        }
+    }
+
+    /// Handles a request that names this region, and the next round if it names a round.
+    pub fn handle_request(
+        &mut self,
+        runtime: &mut Runtime,
+        computations: &mut Computations,
+        header: &RequestHeader,
+        body: &RequestBody,
+    ) -> Verdict {
+        let (configuration, node) = (runtime.get_configuration(), runtime.environment.node);
+        let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
+        let (is_from_site, is_from_root) =
+            (sites.contains(header.author), configuration.list_proposers().contains(&header.author));
+        match body {
+            RequestBody::Advance { basis, task, progress, .. } => {
+                return self.stages.handle_advance(runtime, computations, header, (*basis, *task, *progress));
+            }
+            RequestBody::Reduce { phase, commits, .. } => {
+                return self.stages.handle_reduce(runtime, computations, header, *phase, commits);
+            }
+            RequestBody::Release { basis, progress, cells, explicit, .. } => {
+                return self.stages.handle_release(
+                    runtime,
+                    computations,
+                    header,
+                    (*basis, *progress),
+                    (cells.as_deref(), explicit),
+                );
+            }
+            _ if !sites.contains(node) => return Verdict::Done,
+            RequestBody::SignBatch { header: batch_header, chunks, .. } if is_from_site => {
+                return self.batches.handle_sign_batch(runtime, header, *batch_header, chunks);
+            }
+            RequestBody::SignSummary { query, batch, read_s, .. } if is_from_site => {
+                return self.summarizer.handle_sign_summary(
+                    runtime,
+                    header,
+                    &self.batches,
+                    (query, *batch, *read_s),
+                );
+            }
+            RequestBody::Collect { .. } | RequestBody::Offer { .. } | RequestBody::Summarize { .. }
+                if !runtime.can_lead(sites, node) =>
+            {
+                runtime.send_confirmation(header.author, header.statement, ConfirmationStatus::Unable);
+                return Verdict::Done;
+            }
+            RequestBody::Collect { cycle, .. } if is_from_root => {
+                self.collector.handle_collect(runtime, *cycle)
+            }
+            RequestBody::Offer { .. } if is_from_site => {
+                if self.summarizer.handle_offer(runtime, &self.batches, header.statement).is_none() {
+                    return Verdict::Lacking(Vec::from([Dependency::Batch(header.statement)]));
+                }
+            }
+            RequestBody::Summarize { query, .. } if is_from_root => {
+                self.summarizer.handle_summarize(header.author, query);
+                if !header.is_repetition {
+                    return Verdict::Done;
+                }
+            }
+            _ => return Verdict::Done,
+        }
+        runtime.send_confirmation(header.author, header.statement, ConfirmationStatus::Working);
+        Verdict::Done
+    }
+
+    /// Does the work that is due. A former member only finishes the rounds in which it was one.
+    pub fn advance_member(&mut self, runtime: &mut Runtime, computations: &mut Computations) {
+        if self.stages.advance_tasks(runtime, computations) {
+            self.collector.add_demand(runtime.environment.now, Demand::RollCall);
+        }
+        let configuration = runtime.get_configuration();
+        let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
+        self.collector.advance_batch(runtime, sites);
+        if let Some(site) = sites.find_site(runtime.environment.node) {
+            self.tables.advance_fetches(runtime);
+            self.summarizer.advance_summary(runtime, &self.batches, site);
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! Encodes a table as its difference from another, column by column, in about 3 bytes for each new input.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Round;
+use crate::crypto::encode_value;
+use crate::table::{Entry, EntryInput, Table};
+use crate::wire::{Boot, RecordStamp, decode_integers, encode_integers};
+
+/// Sensors report few decimals, so most values are multiples of the reciprocal of this.
+const DECIMAL_SCALE: f64 = 1e6;
+/// The columns that precede those of the values, of which there are two for each.
+const FIXED_COLUMN_COUNT: usize = 9;
+/// Bounds what a stored or received table can make its reader allocate.
+const MAX_CELL_COUNT: usize = 1 << 19;
+
+fn encode_boot(boot: Boot) -> u64 {
+    boot.0.iter().fold(0, |bits, byte| bits << 8 | u64::from(*byte))
+}
+
+fn decode_boot(bits: u64) -> Boot {
+    Boot(core::array::from_fn(|index| bits.to_be_bytes()[index + 2]))
+}
+
+fn decode_real([scaled, residual]: [u64; 2]) -> f64 {
+    f64::from_bits((scaled as i64 as f64 / DECIMAL_SCALE).to_bits() ^ residual)
+}
+
+/// Returns a short decimal as its scaled value and 0, and any other real as 0 and its bits.
+fn encode_real(real: f64) -> [u64; 2] {
+    let decimal = [libm::round(real * DECIMAL_SCALE) as i64 as u64, 0];
+    if decode_real(decimal).to_bits() == real.to_bits() { decimal } else { [0, real.to_bits()] }
+}
+
+fn encode_row(entry: &Entry, field_count: usize) -> Vec<u64> {
+    let (input, boot) = (entry.input.as_ref(), encode_boot(entry.stamp.boot));
+    let values = input.and_then(|input| input.values.as_ref());
+    let flags =
+        [entry.is_faulty, entry.is_input_refused, entry.is_unknown, input.is_some(), values.is_some()];
+    let flags = flags.iter().rfold(0, |bits, flag| bits << 1 | u64::from(*flag));
+    let mut row =
+        Vec::from([flags, boot, entry.stamp.sequence.into(), entry.record_round.0, entry.accused.into()]);
+    row.extend(input.into_iter().flat_map(|input| {
+        [encode_boot(input.id.boot) ^ boot, input.id.sequence.into(), input.round.0, input.submitted_s]
+    }));
+    row.extend(values.into_iter().flatten().copied().flat_map(encode_real));
+    row.resize(FIXED_COLUMN_COUNT + 2 * field_count, 0);
+    row
+}
+
+fn decode_row(row: &[u64]) -> Option<Entry> {
+    let (
+        &[flags, boot, sequence, record_round, accused, input_boot, input_sequence, round, submitted_s],
+        values,
+    ) = row.split_first_chunk()?;
+    let has_flag = |index: u32| flags >> index & 1 == 1;
+    Some(Entry {
+        stamp: RecordStamp { boot: decode_boot(boot), sequence: sequence as u32 },
+        record_round: Round(record_round),
+        input: has_flag(3).then(|| EntryInput {
+            id: RecordStamp { boot: decode_boot(input_boot ^ boot), sequence: input_sequence as u32 },
+            round: Round(round),
+            values: has_flag(4).then(|| values.as_chunks().0.iter().copied().map(decode_real).collect()),
+            submitted_s,
+        }),
+        accused: accused as u16,
+        is_faulty: has_flag(0),
+        is_input_refused: has_flag(1),
+        is_unknown: has_flag(2),
+    })
+}
+
+fn compute_divisor(first: u64, second: u64) -> u64 {
+    if second == 0 { first } else { compute_divisor(second, first % second) }
+}
+
+/// Appends which of `differences` are not zero, and those as multiples of a common step above their minimum.
+fn encode_column(differences: &[i64], bytes: &mut Vec<u8>) {
+    encode_integers(&Vec::from_iter(differences.iter().map(|difference| u64::from(*difference != 0))), bytes);
+    let changes = differences.iter().copied().filter(|difference| *difference != 0);
+    if let Some(minimum) = changes.clone().min() {
+        let offsets = changes.map(|change| change.wrapping_sub(minimum) as u64);
+        let step = offsets.clone().fold(0, compute_divisor).max(1);
+        bytes.extend(encode_value(&(minimum, step)));
+        encode_integers(&Vec::from_iter(offsets.map(|offset| offset / step)), bytes);
+    }
+}
+
+fn apply_column(rows: &mut [Vec<u64>], column: usize, bytes: &mut &[u8]) -> Option<()> {
+    let is_changed = decode_integers(rows.len(), bytes)?;
+    let changed: Vec<_> = rows.iter_mut().zip(is_changed).filter(|(_, flag)| *flag != 0).collect();
+    if !changed.is_empty() {
+        let (minimum, step);
+        ((minimum, step), *bytes) = postcard::take_from_bytes::<(i64, u64)>(bytes).ok()?;
+        for (multiple, (row, _)) in decode_integers(changed.len(), bytes)?.into_iter().zip(changed) {
+            row[column] = row[column].wrapping_add_signed(minimum).wrapping_add(multiple.wrapping_mul(step));
+        }
+    }
+    Some(())
+}
+
+fn encode_rows(entries: &[Entry], field_count: usize) -> Vec<Vec<u64>> {
+    entries.iter().map(|entry| encode_row(entry, field_count)).collect()
+}
+
+fn encode_entries(entries: &[Entry], base: &[Entry]) -> Vec<u8> {
+    let field_count =
+        entries.iter().find_map(|entry| entry.input.as_ref()?.values.as_ref()).map_or(0, Vec::len);
+    let (rows, base_rows) = (encode_rows(entries, field_count), encode_rows(base, field_count));
+    let mut bytes = encode_value(&field_count);
+    for column in 0..FIXED_COLUMN_COUNT + 2 * field_count {
+        let pairs = rows.iter().zip(&base_rows);
+        let differences = pairs.map(|(row, base)| row[column].wrapping_sub(base[column]) as i64);
+        encode_column(&Vec::from_iter(differences), &mut bytes);
+    }
+    bytes
+}
+
+fn decode_entries(base: &[Entry], bytes: &[u8]) -> Option<Table> {
+    let (field_count, mut bytes) = postcard::take_from_bytes::<u16>(bytes).ok()?;
+    let column_count = FIXED_COLUMN_COUNT + 2 * usize::from(field_count);
+    (base.len().saturating_mul(column_count) <= MAX_CELL_COUNT).then_some(())?;
+    let mut rows = encode_rows(base, field_count.into());
+    (0..column_count).try_for_each(|column| apply_column(&mut rows, column, &mut bytes))?;
+    let entries = rows.iter().map(|row| decode_row(row)).collect::<Option<_>>()?;
+    bytes.is_empty().then(|| Table::new(entries))
+}
+
+impl Table {
+    /// Encodes the table as its difference from `base`, a table of the same region.
+    pub fn encode_delta(&self, base: &Self) -> Vec<u8> {
+        encode_entries(self.get_entries(), base.get_entries())
+    }
+
+    /// Encodes the table as its difference from a blank one.
+    pub fn encode_entries(&self) -> Vec<u8> {
+        encode_entries(self.get_entries(), &alloc::vec![Entry::default(); self.get_entries().len()])
+    }
+
+    /// Returns the table that `delta` encodes. The caller must compare its digest with a certified one.
+    pub fn apply_delta(&self, delta: &[u8]) -> Option<Self> {
+        decode_entries(self.get_entries(), delta)
+    }
+}
+
+/// The number of entries, and the difference from as many empty ones.
+#[derive(Serialize, Deserialize)]
+pub(super) struct EncodedTable(u16, Vec<u8>);
+
+impl From<Table> for EncodedTable {
+    fn from(table: Table) -> Self {
+        Self(table.get_entries().len() as u16, table.encode_entries())
+    }
+}
+
+impl TryFrom<EncodedTable> for Table {
+    type Error = &'static str;
+
+    fn try_from(EncodedTable(entry_count, bytes): EncodedTable) -> Result<Self, Self::Error> {
+        decode_entries(&alloc::vec![Entry::default(); entry_count.into()], &bytes)
+            .ok_or("a table is truncated or too large")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_table(round: u64, compute_value: impl Fn(u64) -> f64) -> Table {
+        let create_entry = |index: u64| {
+            let stamp = RecordStamp {
+                boot: Boot(Digest::compute("boot", &index).to_prefix()),
+                sequence: round as u32,
+            };
+            let (values, round) = (Some(Vec::from([compute_value(index), 2.5])), Round(round));
+            let input =
+                EntryInput { id: stamp, round, values, submitted_s: 300 * round.0 + index * round.0 % 20 };
+            Entry { stamp, record_round: round, input: Some(input), ..Entry::default() }
+        };
+        Table::new((0..250).map(create_entry).collect())
+    }
+
+    #[test]
+    fn a_steady_delta_takes_under_three_bytes_for_each_device() {
+        let base = create_table(7, |index| (30_000 + index) as f64 / 1e5);
+        let table = create_table(8, |index| (30_000 + index * 7919 % 2000) as f64 / 1e5);
+        let delta = table.encode_delta(&base);
+        assert!(delta.len() < 3 * 250, "{} bytes", delta.len());
+        assert_eq!(base.apply_delta(&delta), Some(table));
+    }
+
+    #[test]
+    fn every_real_and_every_kind_of_entry_keeps_its_bits() {
+        let reals = [0.0, -0.0, -1.5, 1e300, -1e-300, 1.0 / 3.0, 9.2e12, f64::MIN];
+        let mut entries = create_table(1, |index| reals[index as usize % reals.len()]).get_entries().to_vec();
+        entries[0] = Entry { is_unknown: true, ..Entry::default() };
+        entries[1].input.as_mut().unwrap().values = None;
+        entries[2].input.as_mut().unwrap().id = RecordStamp { boot: Boot([255; 6]), sequence: u32::MAX };
+        (entries[3].is_faulty, entries[4].is_input_refused, entries[5].accused) = (true, true, u16::MAX);
+        let (table, base) = (Table::new(entries), create_table(9, |index| index as f64));
+        assert_eq!(decode_value(&encode_value(&table)), Some(table.clone()));
+        assert_eq!(base.apply_delta(&table.encode_delta(&base)), Some(table));
+    }
+
+    #[test]
+    fn a_truncated_delta_is_refused() {
+        let (base, table) = (create_table(1, |_| 0.5), create_table(2, |index| index as f64));
+        let delta = table.encode_delta(&base);
+        assert!((0..delta.len()).all(|length| base.apply_delta(&delta[..length]).is_none()));
+    }
+}

@@ -1,0 +1,92 @@
+//! One device's entry, and the rules by which a record changes it.
+//!
+//! Invariant: neither the stamp nor the input ever goes back in real time (T1 and T2 in `docs/protocol.md`).
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use crate::wire::{Boot, Input, Reading, Record, RecordStamp};
+use crate::{Mesh, Round};
+
+/// An input in a table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EntryInput {
+    /// The id.
+    pub id: RecordStamp,
+    /// The round in which it entered the table.
+    pub round: Round,
+    /// [`Reading::values`].
+    pub values: Option<Vec<f64>>,
+    /// [`Reading::submitted_s`].
+    pub submitted_s: u64,
+}
+
+impl EntryInput {
+    /// Returns the input as its device stores it.
+    pub fn to_input(&self) -> Input {
+        Input { id: self.id, reading: Reading::new(self.values.clone(), self.submitted_s) }
+    }
+}
+
+/// What the log holds of one device.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The stamp of the latest admitted record.
+    pub stamp: RecordStamp,
+    /// The latest round in which a record showed the device to be present.
+    pub record_round: Round,
+    /// The latest input.
+    pub input: Option<EntryInput>,
+    /// [`Record::accused`].
+    pub accused: u16,
+    /// Whether the latest record proves its device's fault.
+    pub is_faulty: bool,
+    /// Whether the latest record had another input than `input`, which the device therefore has to be told.
+    pub is_input_refused: bool,
+    /// Whether the device may have an acknowledged input that the log has never held or has lost.
+    pub is_unknown: bool,
+}
+
+impl Entry {
+    /// Returns whether `record` was provably signed after the entry's.
+    pub fn admits_record(&self, record: &Record) -> bool {
+        match self.stamp.boot {
+            boot if boot == record.stamp.boot => record.stamp.sequence > self.stamp.sequence,
+            boot => boot == Boot::default() || record.ancestry.has_boot(boot),
+        }
+    }
+
+    /// Returns whether the input of the admissible `record` is provably at least as new as the entry's.
+    pub fn admits_input(&self, record: &Record) -> bool {
+        record.is_input_current
+            || self.input.as_ref().is_none_or(|input| record.ancestry.covers_input(input.id, input.round))
+    }
+
+    /// Applies `record` in `round`, if it is admissible.
+    pub fn apply_record(&mut self, mesh: &Mesh, round: Round, record: &Record) {
+        if !self.admits_record(record) {
+            return;
+        }
+        (self.stamp, self.accused, self.is_faulty) =
+            (record.stamp, record.accused, record.proves_fault(mesh));
+        // Without replicas, a record from before the round may precede an acknowledged input.
+        if mesh.get_policy().input_replicas > 0 || record.polled_round == Some(round) {
+            self.record_round = round;
+        }
+        let is_held = |entry: &Self| {
+            entry.input.as_ref().map(|input| (input.id, &input.values))
+                == record.input.as_ref().map(|input| (input.id, &input.reading.values))
+        };
+        if let Some(Input { id, reading }) = &record.input
+            && !self.is_faulty
+            && !is_held(self)
+            && self.admits_input(record)
+        {
+            let (values, submitted_s) = (reading.values.clone(), reading.submitted_s);
+            self.input = Some(EntryInput { id: *id, round, values, submitted_s });
+        }
+        self.is_input_refused = !is_held(self);
+        self.is_unknown &= self.is_faulty;
+    }
+}

@@ -1,0 +1,94 @@
+//! The tables on a member's disk.
+//!
+//! Invariant: a table that the member has signed stays until its round is decided, and then for as long as the latest
+//! decision or the latest binding one names it (T3 in `docs/protocol.md`).
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::Digest;
+use crate::table::Table;
+use crate::{NodeId, Round, ZoneId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct HeldTable {
+    table: Arc<Table>,
+    /// The round that may decide it.
+    round: Round,
+    /// The region and the leader whose limit it counts against.
+    origin: Option<(ZoneId, NodeId)>,
+}
+
+/// Tables by their digests.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TableStore(Vec<HeldTable>);
+
+impl TableStore {
+    /// The most tables that one leader can have a member store for one region and round.
+    pub const MAX_TABLES_PER_LEADER: usize = 8;
+
+    /// Returns the table with `digest`.
+    pub fn find_table(&self, digest: Digest) -> Option<&Arc<Table>> {
+        self.list_tables().find(|table| table.get_digest() == digest)
+    }
+
+    /// Returns all tables.
+    pub fn list_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.0.iter().map(|held| &held.table)
+    }
+
+    /// Keeps `table` until `round` is decided, unless that would exceed the limit of `origin`, a region and a leader.
+    /// Returns whether it is kept.
+    pub fn insert_table(
+        &mut self,
+        table: Arc<Table>,
+        round: Round,
+        origin: Option<(ZoneId, NodeId)>,
+    ) -> bool {
+        if let Some(held) = self.0.iter_mut().find(|held| held.table == table) {
+            held.round = held.round.max(round);
+            return true;
+        }
+        let count = self.0.iter().filter(|held| (held.round, held.origin) == (round, origin)).count();
+        let is_allowed = origin.is_none() || count < Self::MAX_TABLES_PER_LEADER;
+        self.0.extend(is_allowed.then_some(HeldTable { table, round, origin }));
+        is_allowed
+    }
+
+    /// Drops the tables of the rounds up to `decided_round`, except the `named` ones.
+    pub fn drop_tables(&mut self, decided_round: Round, named: &[Digest]) {
+        self.0.retain(|held| held.round > decided_round || named.contains(&held.table.get_digest()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::table::Entry;
+
+    fn create_table(accused: u16) -> Arc<Table> {
+        Arc::new(Table::new(Vec::from([Entry { accused, ..Entry::default() }])))
+    }
+
+    #[test]
+    fn a_leader_past_its_limit_evicts_nothing_and_blocks_no_other_leader() {
+        let (mut store, origin) = (TableStore::default(), |leader| Some((ZoneId(1), NodeId(leader))));
+        assert!((0..8).all(|index| store.insert_table(create_table(index), Round(5), origin(1))));
+        assert!(!store.insert_table(create_table(8), Round(5), origin(1)));
+        assert!(store.insert_table(create_table(0), Round(5), origin(1)));
+        assert!(store.insert_table(create_table(9), Round(5), origin(2)));
+        assert_eq!(store.list_tables().count(), 9);
+    }
+
+    #[test]
+    fn a_decision_drops_only_the_unnamed_tables_of_decided_rounds() {
+        let mut store = TableStore::default();
+        for (index, round) in [(0, 4), (1, 5), (2, 5), (3, 6)] {
+            store.insert_table(create_table(index), Round(round), None);
+        }
+        store.drop_tables(Round(5), &[create_table(2).get_digest()]);
+        assert_eq!(Vec::from_iter(store.list_tables().cloned()), [create_table(2), create_table(3)]);
+    }
+}

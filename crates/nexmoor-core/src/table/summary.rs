@@ -1,0 +1,112 @@
+//! Computes a region's summary from its table. It is a pure function, so every signer gets the same bits.
+
+use alloc::vec::Vec;
+
+use crate::crypto::Digest;
+use crate::environment::Environment;
+use crate::input::validate_input;
+use crate::stage::{Context, Member, Payload, StageError, sanitize_result};
+use crate::table::{Entry, Table};
+use crate::wire::{BatchHeader, Membership, NodeSet, Summary, SummaryQuery};
+use crate::{Mesh, NodeId, ZoneId};
+
+/// Returns the values of `node` that a round counts, given who is excluded and suspended and the time of the read.
+pub(crate) fn get_counted_values<'a>(
+    mesh: &Mesh,
+    membership: &Membership,
+    read_s: u64,
+    node: NodeId,
+    entry: &'a Entry,
+) -> Option<&'a [f64]> {
+    let (input, max_age) = (entry.input.as_ref()?, mesh.get_policy().max_input_age);
+    let is_expired = max_age.is_some_and(|age| read_s.saturating_sub(input.submitted_s) > age.as_secs());
+    let is_dropped = [&membership.excluded, &membership.suspended, &membership.missing]
+        .iter()
+        .any(|set| set.contains(node));
+    input
+        .values
+        .as_deref()
+        .filter(|values| !is_expired && !is_dropped && validate_input(mesh, node, values).is_ok())
+}
+
+/// Merges the terms of the pre-aggregation of one stage.
+pub(crate) fn merge_surveys(
+    environment: &Environment,
+    stage_index: usize,
+    terms: impl Iterator<Item = Result<Payload, StageError>>,
+) -> Option<Result<Payload, StageError>> {
+    let survey = environment.stages[stage_index].get_survey()?;
+    let terms = Some(terms.collect::<Result<Vec<_>, _>>())
+        .filter(|terms| !terms.as_ref().is_ok_and(Vec::is_empty))?;
+    let merge = |terms: Vec<Payload>| {
+        survey.merge(&Context::for_survey(&environment.mesh), &terms.iter().collect::<Vec<_>>())
+    };
+    Some(sanitize_result(terms.and_then(merge), Payload::is_valid))
+}
+
+fn classify_devices(mesh: &Mesh, region: ZoneId, table: &Table, query: &SummaryQuery) -> Membership {
+    let is_present = |entry: &Entry| entry.record_round >= query.roll_call_round;
+    let accuses = |accuser: NodeId, node: NodeId| {
+        let (entry, index) = (table.get_entry(mesh, accuser), mesh.find_neighbor_index(accuser, node));
+        is_present(entry) && index.is_some_and(|index| entry.accused >> index & 1 == 1)
+    };
+    let [mut excluded, mut missing, mut absent] = [const { Vec::new() }; 3];
+    for (&node, entry) in mesh.get_zone_nodes(region).iter().zip(table.get_entries()) {
+        let neighbors = mesh.get_neighbors(node).iter().map(|neighbor| neighbor.node);
+        let accuser_count =
+            neighbors.filter(|other| mesh.is_in_zone(*other, region) && accuses(*other, node)).count();
+        if query.suspended.contains(node) {
+            continue;
+        } else if accuser_count >= 2 || entry.is_faulty {
+            excluded.push(node);
+        } else if entry.is_unknown || (!is_present(entry) && mesh.get_policy().input_replicas == 0) {
+            missing.push(node);
+        } else if !is_present(entry) || (accuser_count, mesh.get_neighbors(node).len()) == (1, 1) {
+            // A device whose only neighbor accuses it has no link left. Its input still counts.
+            absent.push(node);
+        }
+    }
+    let [excluded, missing, absent] = [excluded, missing, absent].map(NodeSet::from_iter);
+    Membership { excluded, suspended: query.suspended.clone(), absent, missing, contributor_count: 0 }
+}
+
+/// Returns the summary of `table`, which `batch` has produced or the previous round has decided.
+pub(crate) fn compute_summary(
+    environment: &Environment,
+    (region, table): (ZoneId, &Table),
+    batch: Option<BatchHeader>,
+    query: &SummaryQuery,
+    read_s: u64,
+) -> Summary {
+    let mesh = &*environment.mesh;
+    let mut membership = classify_devices(mesh, region, table, query);
+    let entries = mesh.get_zone_nodes(region).iter().zip(table.get_entries());
+    let build_member = |(node, entry): (&NodeId, _)| {
+        let values = get_counted_values(mesh, &membership, read_s, *node, entry)?;
+        Some(Member { node: *node, input: Some(values), upstream: Vec::new() })
+    };
+    let members: Vec<Member<'_>> = entries.filter_map(build_member).collect();
+    let compute_survey = |stage_index: usize| {
+        let survey = environment.stages[stage_index].get_survey()?;
+        merge_surveys(
+            environment,
+            stage_index,
+            members.iter().map(|member| survey.map(&Context::for_survey(mesh), member)),
+        )
+    };
+    let inputs = Vec::from_iter(table.get_entries().iter().map(|entry| &entry.input));
+    let counted = NodeSet::from_iter(members.iter().map(|member| member.node));
+    membership.contributor_count = members.len() as u32;
+    Summary {
+        round: query.round,
+        roll_call_round: query.roll_call_round,
+        region,
+        batch,
+        table: table.get_digest(),
+        record_count: table.count_records(query.round),
+        read_s,
+        inputs: Digest::compute("inputs", &(region, inputs, counted, &query.suspended)),
+        surveys: (0..environment.stages.len()).map(compute_survey).collect(),
+        membership,
+    }
+}

@@ -1,0 +1,60 @@
+//! Derives the `replica_read` lines of a history.
+//!
+//! No single device knows all inputs of a decided round: sites summarize tables that may never be decided, and the root
+//! names them only by digest. An answer shows which proposal was decided, and joins the two.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use nexmoor_core::crypto::Digest;
+use nexmoor_core::{NodeId, Round};
+
+use super::{HistoryEvent, SealEvent};
+
+/// Summaries and proposals are kept until a round this much later is decided.
+const KEPT_ROUND_COUNT: u64 = 16;
+
+/// Joins the events of all devices. An answer must follow the summaries and the proposal that it rests on.
+#[derive(Default)]
+pub struct ReadJoiner {
+    summaries: BTreeMap<(Round, Digest), Vec<(NodeId, Option<Vec<f64>>)>>,
+    /// The time of the earliest proposal, and its regions.
+    proposals: BTreeMap<(Round, Digest), (f64, Vec<Digest>)>,
+    joined_rounds: BTreeSet<Round>,
+}
+
+impl ReadJoiner {
+    /// Notes an [`Event::InputsSummarized`](nexmoor_core::Event::InputsSummarized).
+    pub fn insert_summary(&mut self, round: Round, digest: Digest, inputs: Vec<(NodeId, Option<Vec<f64>>)>) {
+        self.summaries.insert((round, digest), inputs);
+    }
+
+    /// Notes an [`Event::RoundProposed`](nexmoor_core::Event::RoundProposed) at `time_s`.
+    pub fn insert_proposal(
+        &mut self,
+        time_s: f64,
+        round: Round,
+        inputs_digest: Digest,
+        regions: Vec<Digest>,
+    ) {
+        let (earliest_s, _) = self.proposals.entry((round, inputs_digest)).or_insert((time_s, regions));
+        *earliest_s = earliest_s.min(time_s);
+    }
+
+    /// Returns the reads of the round of an answer with `inputs_digest`, once for each round.
+    pub fn join_reads(&mut self, round: Round, inputs_digest: Digest) -> Vec<HistoryEvent> {
+        let Some((time_s, regions)) =
+            self.proposals.remove(&(round, inputs_digest)).filter(|_| self.joined_rounds.insert(round))
+        else {
+            return Vec::new();
+        };
+        let inputs =
+            regions.into_iter().filter_map(|digest| self.summaries.remove(&(round, digest))).flatten();
+        let reads = inputs
+            .map(|(node, input)| HistoryEvent::ReplicaRead(SealEvent { node, round, time_s, input }))
+            .collect();
+        let first_kept = (Round(round.0.saturating_sub(KEPT_ROUND_COUNT)), Digest::default());
+        (self.summaries, self.proposals) =
+            (self.summaries.split_off(&first_kept), self.proposals.split_off(&first_kept));
+        reads
+    }
+}
