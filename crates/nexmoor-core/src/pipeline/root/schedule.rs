@@ -94,8 +94,10 @@ impl Schedule {
 
     /// Returns whether a round with `demand` may start now. `earliest` is when the previous one leaves it the radio.
     fn poll_admission(&self, environment: &mut Environment, demand: Demand, earliest: Instant) -> bool {
-        let (position, timing) = (environment.get_cycle_position(), environment.timing); let next_window_end = position.window + if position.is_in_window { Duration::ZERO } else { position.period };
-let burst_time = timing.get_round_airtime() * BUDGET_DIVISOR * (BURST_ROUND_COUNT - 1);
+        let (position, timing) = (environment.get_cycle_position(), environment.timing);
+        let next_window_end =
+            position.window + if position.is_in_window { Duration::ZERO } else { position.period };
+        let burst_time = timing.get_round_airtime() * BUDGET_DIVISOR * (BURST_ROUND_COUNT - 1);
         let budget_time = environment.now + (self.budget_end - environment.now).saturating_sub(burst_time);
         demand > if position.is_in_window { Demand::Input } else { Demand::None }
             && position.elapsed + timing.get_round_time() < next_window_end
@@ -118,8 +120,7 @@ let burst_time = timing.get_round_airtime() * BUDGET_DIVISOR * (BURST_ROUND_COUN
             &mut runtime.environment,
             Some(position.cycle).filter(|cycle| !previous.used_cycles.contains(*cycle)),
         );
-        let (now, timing, window) =
-            (environment.now, environment.timing, position.window);
+        let (now, timing, window) = (environment.now, environment.timing, position.window);
         let (remaining, due_cycle) = (window.saturating_sub(position.elapsed), environment.poll_due_cycle());
         self.plan.take_if(|plan| {
             plan.cycle.is_some_and(|planned| planned != position.cycle)
