@@ -89,3 +89,13 @@ def test_a_new_manifest_reaches_every_agent(irrigation, mesh):
         assert time.monotonic() < deadline
         time.sleep(0.05)
     assert mesh.agents[LAST].wait_for_answer("mean_moisture", min_round=first_round).contributor_count == 1
+
+
+def test_a_parameter_follows_a_version_that_is_12_hours_ahead(mesh):
+    version = int(time.time() + 12 * 3600) * 1000
+    options = [f"--key={mesh.operator_key_path}", f"--agent={mesh.agents[LAST].address}"]
+    run_command("set-parameter", "quota_m3=18", f"--parameter-version={version}", *options)
+    agent = mesh.agents[FIRST]
+    assert agent.set_parameter("quota_m3", 2, mesh.operator_key_path) == "acknowledged"
+    status = agent.get_status()
+    assert (status.parameters, status.parameter_versions) == ({"quota_m3": 2}, {"quota_m3": version + 1})

@@ -104,6 +104,7 @@ impl Client {
     }
 
     /// Sets how long a submission waits for its acknowledgment. With zero, it returns after the local write.
+    /// The default is the agent's [`StatusReport::acknowledgment_timeout_s`].
     pub fn with_acknowledgment_timeout(self, timeout: Duration) -> Self {
         Self { submission_options: SubmissionOptions { timeout_s: Some(timeout.as_secs_f64()) }, ..self }
     }
@@ -114,7 +115,10 @@ impl Client {
         path: &str,
         body: Vec<u8>,
     ) -> Result<SubmissionReport, ClientError> {
-        let options = self.submission_options;
+        let mut options = self.submission_options;
+        if options.timeout_s.is_none() {
+            options.timeout_s = self.get_status().await?.acknowledgment_timeout_s;
+        }
         self.send_wait(method, path, &options, options.timeout_s.unwrap_or(0.0), body).await
     }
 

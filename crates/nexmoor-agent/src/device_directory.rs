@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-const KEY_FORMAT_VERSION: u32 = 1;
+pub(crate) const KEY_FORMAT_VERSION: u32 = 1;
 
 /// An error about one file.
 #[derive(Debug, thiserror::Error)]
@@ -62,7 +62,7 @@ struct OperatorKeyFile {
     operator_secret: [u8; 32],
 }
 
-/// A directory that holds `manifest.bin` and `device.key`. The agent only reads it.
+/// A directory that holds `manifest.bin` and `device.key`, and until the first start, the token `first-start`.
 #[derive(Clone, Debug)]
 pub struct DeviceDirectory {
     path: PathBuf,
@@ -123,7 +123,7 @@ impl DeviceDirectory {
 
     /// Reads the key file.
     pub fn read_identity(&self) -> Result<DeviceIdentity, FileError> {
-        let file: DeviceKeyFile = read_key_file(&self.get_key_path(), "device")?;
+        let file: DeviceKeyFile = read_key_file(&self.get_key_path(), "device key")?;
         let keys = DeviceKeys { signing_secret: file.signing_secret, link_secret: file.link_secret };
         Ok(DeviceIdentity { name: file.device_name, keys, recovery_key: file.recovery_key })
     }
@@ -191,22 +191,23 @@ pub fn write_operator_key(path: &Path, key: &SigningKey) -> Result<(), FileError
 
 /// Reads the file of a recovery, operator or daily key.
 pub fn read_operator_key(path: &Path) -> Result<SigningKey, FileError> {
-    read_key_file(path, "operator").map(|file: OperatorKeyFile| SigningKey::from_bytes(&file.operator_secret))
+    read_key_file(path, "operator key")
+        .map(|file: OperatorKeyFile| SigningKey::from_bytes(&file.operator_secret))
 }
 
-fn encode_key_file(file: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode_key_file(file: &impl Serialize) -> Vec<u8> {
     let mut content = serde_json::to_vec_pretty(file).expect("a key file has only string keys");
     content.push(b'\n');
     content
 }
 
-fn read_key_file<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T, FileError> {
+pub(crate) fn read_key_file<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T, FileError> {
     #[derive(Deserialize)]
     struct Header {
         format_version: u32,
     }
     let content = fs::read(path).map_err(|error| FileError::new(path, error))?;
-    let convert_error = |error| FileError::new(path, format!("not a valid {kind} key file: {error}"));
+    let convert_error = |error| FileError::new(path, format!("not a valid {kind} file: {error}"));
     let Header { format_version } = serde_json::from_slice(&content).map_err(convert_error)?;
     if format_version != KEY_FORMAT_VERSION {
         let message = format!("format_version is {format_version}; expected {KEY_FORMAT_VERSION}");
@@ -229,7 +230,7 @@ fn write_temporary_file(path: &Path, content: &[u8], mode: u32) -> io::Result<Na
     Ok(file)
 }
 
-fn replace_file(path: &Path, content: &[u8], mode: u32) -> Result<(), FileError> {
+pub(crate) fn replace_file(path: &Path, content: &[u8], mode: u32) -> Result<(), FileError> {
     let file = write_temporary_file(path, content, mode).map_err(|error| FileError::new(path, error))?;
     file.persist(path).map(drop).map_err(|error| FileError::new(path, error.error))
 }

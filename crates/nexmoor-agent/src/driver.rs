@@ -307,12 +307,12 @@ impl Driver {
                 );
             }
             Event::StoredInputSuperseded => {
-                warn!("the replicas' input has replaced a stored input that was never acknowledged");
+                warn!("the decided input has replaced a stored input that was never acknowledged");
                 self.submissions.is_input_superseded = true;
             }
             Event::StoredStateDamaged => {
                 self.report_damage(
-                    "the state failed its checksum, so the input is recovered from its replicas".into(),
+                    "the state failed its checksum, so the input is recovered from the mesh".into(),
                 );
             }
             _ => tracing::debug!(?event),

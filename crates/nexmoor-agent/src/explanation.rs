@@ -17,8 +17,8 @@ pub struct Explanation {
 pub fn explain_reason(reason: Reason) -> Explanation {
     let (cause, remedy) = match reason {
         Reason::CatchingUp => (
-            "The agent has started and is recovering its state from the mesh.",
-            "Wait a few seconds. If it persists, check that two thirds of the devices are running and reachable.",
+            "The agent has started and waits for a decided round that confirms it.",
+            "Wait for that round. If it persists, read the problems in `nexmoor status`.",
         ),
         Reason::NoRound => (
             "The round has not started, or its result has not arrived yet.",
@@ -30,8 +30,7 @@ pub fn explain_reason(reason: Reason) -> Explanation {
             "Read the reason of the first partial stage.",
         ),
         Reason::MissingDevices => (
-            "Neither the missing devices nor enough of their replicas can be reached, and they may hold \
-             acknowledged inputs.",
+            "The missing devices may hold acknowledged inputs that no reachable device has, or too few devices are present.",
             "Restore their power and radio, or drop their inputs with `nexmoor suspend DEVICE...` or \
              `nexmoor suspend --farm FARM`.",
         ),
@@ -49,7 +48,7 @@ pub fn explain_reason(reason: Reason) -> Explanation {
         ),
         Reason::RoundOverdue => (
             "The next scheduled round is late, so this answer is out of date.",
-            "Check this device's radio links and its clock, and that two thirds of the devices are connected.",
+            "Check this device's clock, and read the problems in `nexmoor status`.",
         ),
         Reason::CorruptNeighbor => (
             "A neighbor sends corrupt data, and this device has too few independent links to be guaranteed \

@@ -176,7 +176,7 @@ impl Fleet {
             node,
             keys,
             stored_state: None,
-            is_first_start: true,
+            is_first_start: false,
             seed,
             verifier,
         })

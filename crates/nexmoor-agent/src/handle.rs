@@ -20,7 +20,7 @@ pub(crate) struct AgentHandle {
     pub changes: watch::Receiver<()>,
     pub is_stopping: watch::Receiver<bool>,
     /// The replies to valid submissions, indexed by `Receipt as usize`.
-    pub reply_counts: Arc<[AtomicU64; 3]>,
+    pub reply_counts: Arc<[AtomicU64; 4]>,
 }
 
 impl AgentHandle {

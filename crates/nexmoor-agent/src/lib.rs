@@ -8,9 +8,11 @@ mod client;
 mod device_directory;
 mod driver;
 pub mod explanation;
+mod first_start;
 mod fleet;
 mod handle;
 mod hooks;
+mod orders;
 mod poller;
 mod problems;
 mod server;
@@ -27,6 +29,7 @@ pub use self::device_directory::{
     DeviceDirectory, DeviceIdentity, FileError, generate_secret, read_operator_key, write_operator_key,
 };
 pub use self::hooks::{Direction, Frame, Hooks, NoHooks};
+pub use self::orders::{MAX_PLAUSIBLE_VERSION, compute_next_version};
 pub use self::problems::STALE_PERIOD_COUNT;
 pub use self::server::{AgentOptions, ServerError, StartReport, run_agent};
 pub use self::types::DeviceName;

@@ -2,7 +2,7 @@
 
 use nexmoor_core::manifest::Workflow;
 
-use crate::types::{Problem, RefusalReport, StatusReport, UpdateReport};
+use crate::types::{CommitteeReport, Problem, RefusalReport, StatusReport, UpdateReport};
 
 /// An input is stale after this many periods.
 pub const STALE_PERIOD_COUNT: f64 = 3.0;
@@ -26,8 +26,7 @@ pub(crate) fn find_problems(
     if is_input_superseded {
         add_problem(
             "input_superseded",
-            "An input from before the restart was never acknowledged, and the acknowledged one at the replicas \
-             has replaced it.".into(),
+            "An input from before the restart was never acknowledged, and the acknowledged one has replaced it.".into(),
             "Submit the current input again.",
         );
     }
@@ -102,13 +101,27 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
             .any(|neighbor| neighbor.has_key_mismatch || !neighbor.manifest_conflicts.is_empty());
         add_problem(
             "out_of_contact",
-            "The device is out of contact with its replicas, so submissions are stored but not acknowledged."
+            "The device is catching up or cannot reach a quorum of the council, so submissions are stored but not acknowledged."
                 .into(),
             if has_mismatch {
                 "Give it the same plan as its neighbors. Stored values count once contact returns."
             } else {
                 "Check its radio and its neighbors. Stored values count once contact returns."
             },
+        );
+    }
+    if let Some(CommitteeReport { members, quorum, .. }) =
+        status.council.as_ref().filter(|_| status.is_log_stalled)
+    {
+        let names = members.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
+        add_problem(
+            "log_stalled",
+            format!(
+                "No round is being decided. The council ({names}) may have lost its quorum of {quorum}: a member \
+                 cannot vote if it is dead, cut off from this device, or has a wiped disk or no first-start token."
+            ),
+            "Restore the members' power and links. If that cannot give a quorum with intact disks, start a new epoch: \
+             `nexmoor plan --new-epoch`, with `--lost` for the dead devices, and then `nexmoor update-manifest`.",
         );
     }
     if status.is_airtime_exhausted {

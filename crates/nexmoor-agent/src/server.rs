@@ -19,6 +19,7 @@ use tracing::info;
 
 use crate::api::{self, AccessPolicy};
 use crate::driver::Driver;
+use crate::first_start::FirstStartTokens;
 use crate::fleet::Fleet;
 use crate::handle::AgentHandle;
 use crate::storage::{Store, Writer};
@@ -124,9 +125,13 @@ impl AgentServer {
         options.device_directory.warn_about_exposed_key();
         let (store, recovery) = Store::open(&options.data_directory)?;
         let device = DeviceName(identity.name.clone());
+        let tokens =
+            FirstStartTokens::find([options.device_directory.get_path(), &options.data_directory], &identity);
+        let is_first_start = !tokens.is_empty() && !recovery.has_completed_write;
         let fleet = Fleet::new(&options, identity, registry);
         let (newest, manifest_damage) = fleet.read_newest_manifest(&options.device_directory)?;
-        let config = AgentConfig { stored_state: recovery.state, ..fleet.build_config(newest)? };
+        let config =
+            AgentConfig { stored_state: recovery.state, is_first_start, ..fleet.build_config(newest)? };
         let (mesh, node) = (config.mesh.clone(), config.node);
         let links = bind_links(options.udp_address.clone(), &hooks, &mesh, node)?;
         let listener = api::bind_listener(options.api_address).map_err(|cause| ServerError::Bind {
@@ -142,7 +147,7 @@ impl AgentServer {
         let mut agent = Agent::new(config, Instant(0), hooks.get_unix_time())?;
         hooks.configure_agent(&mut agent, &mesh, node);
         let hook_routes = hooks.build_routes();
-        let mut driver = Driver::new(agent, fleet, links, Writer::spawn(store)?, Box::new(hooks));
+        let mut driver = Driver::new(agent, fleet, links, Writer::spawn(store, tokens)?, Box::new(hooks));
         if let Some(damage) = recovery.damage.or(manifest_damage) {
             driver.report_damage(damage);
         }

@@ -9,14 +9,15 @@ use crate::types::RefusalReport;
 pub(crate) struct Receipts {
     /// Whether the local write succeeded.
     pub is_stored: oneshot::Receiver<bool>,
-    pub acknowledgment: oneshot::Receiver<()>,
+    /// [`Receipt::Acknowledged`] or [`Receipt::Superseded`].
+    pub decision: oneshot::Receiver<Receipt>,
 }
 
 struct Waiter {
     ticket: Ticket,
     /// `None` once the submission is stored.
     is_stored: Option<oneshot::Sender<bool>>,
-    acknowledgment: oneshot::Sender<()>,
+    decision: oneshot::Sender<Receipt>,
 }
 
 #[derive(Default)]
@@ -24,7 +25,7 @@ pub(crate) struct Submissions {
     waiters: Vec<Waiter>,
     /// The inputs that were refused since the latest valid one.
     pub refused_inputs: Option<RefusalReport>,
-    /// Whether the replicas' input has replaced the stored one, and none was submitted since.
+    /// Whether the decided input has replaced the stored one, and none was submitted since.
     pub is_input_superseded: bool,
 }
 
@@ -33,11 +34,11 @@ impl Submissions {
     pub fn watch_ticket(&mut self, ticket: Ticket) -> Receipts {
         // Without contact no acknowledgment arrives, so answered requests would otherwise accumulate.
         if self.waiters.len() == self.waiters.capacity() {
-            self.waiters.retain(|waiter| !waiter.acknowledgment.is_closed());
+            self.waiters.retain(|waiter| !waiter.decision.is_closed());
         }
-        let ((write_sender, is_stored), (sender, acknowledgment)) = (oneshot::channel(), oneshot::channel());
-        self.waiters.push(Waiter { ticket, is_stored: Some(write_sender), acknowledgment: sender });
-        Receipts { is_stored, acknowledgment }
+        let ((write_sender, is_stored), (sender, decision)) = (oneshot::channel(), oneshot::channel());
+        self.waiters.push(Waiter { ticket, is_stored: Some(write_sender), decision: sender });
+        Receipts { is_stored, decision }
     }
 
     /// Returns whether a request waits for its local write.
@@ -47,8 +48,8 @@ impl Submissions {
 
     pub fn handle_receipt(&mut self, ticket: Ticket, receipt: Receipt) {
         let is_answered = |waiter: &mut Waiter| waiter.ticket.is_answered_by(ticket);
-        if receipt == Receipt::Acknowledged {
-            self.waiters.extract_if(.., is_answered).for_each(|waiter| _ = waiter.acknowledgment.send(()));
+        if matches!(receipt, Receipt::Acknowledged | Receipt::Superseded) {
+            self.waiters.extract_if(.., is_answered).for_each(|waiter| _ = waiter.decision.send(receipt));
             return;
         }
         let is_stored = receipt == Receipt::Stored;
@@ -81,11 +82,14 @@ mod tests {
         submissions.handle_receipt(Ticket::Input(1), Receipt::Stored);
         submissions.handle_receipt(Ticket::Input(3), Receipt::WriteFailed);
         assert_eq!((stored.is_stored.try_recv(), failed.is_stored.try_recv()), (Ok(true), Ok(false)));
-        assert!(stored.acknowledgment.try_recv().is_err());
+        assert!(stored.decision.try_recv().is_err());
         submissions.handle_receipt(Ticket::Input(4), Receipt::Acknowledged);
-        assert!(stored.acknowledgment.try_recv().is_ok());
+        assert_eq!(stored.decision.try_recv(), Ok(Receipt::Acknowledged));
+        let mut superseded = submissions.watch_ticket(Ticket::Parameter(6));
+        submissions.handle_receipt(Ticket::Parameter(6), Receipt::Superseded);
+        assert_eq!(superseded.decision.try_recv(), Ok(Receipt::Superseded));
         for receipts in [&mut parameter, &mut failed, &mut later] {
-            assert!(receipts.acknowledgment.try_recv().is_err());
+            assert!(receipts.decision.try_recv().is_err());
         }
     }
 

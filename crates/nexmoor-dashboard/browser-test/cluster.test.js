@@ -61,12 +61,6 @@ test("a test cluster", async (context) => {
       await page.getByRole("button", { name: action, exact: true }).waitFor({ state: "detached" });
       await waitForText(page, "#countdown", /Next scheduled round in \d+ min \d+ s/);
       await clickButton(page, "Run a round now");
-      if (action === "Kill") {
-        // The round that discovers the failure also lists the devices whose route passed the dead one.
-        await page.locator("#list-absent").getByText("5", { exact: true }).waitFor({ state: "attached" });
-        await waitForText(page, "#stages", "groundwater15 of 16");
-        await clickButton(page, "Run a round now");
-      }
       await waitForList(page, key, expected);
     });
   }

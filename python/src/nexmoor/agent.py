@@ -28,16 +28,19 @@ class Agent:
         return self._transport.address
 
     def _submit_value(self, method: str, path: str, body: object, timeout_s: float | None) -> Receipt:
-        query = "" if timeout_s is None else "?" + urlencode({"timeout_s": timeout_s})
+        if timeout_s is None:
+            timeout_s = self.get_status().acknowledgment_timeout_s
+        query = urlencode({"timeout_s": timeout_s})
         content = None if body is None else encode_value(body)
-        reply = self._transport.request_json(method, path + query, content, wait_s=timeout_s or 0.0)
+        reply = self._transport.request_json(method, f"{path}?{query}", content, wait_s=timeout_s)
         receipt: Receipt = reply["receipt"]
         return receipt
 
     def submit_input(self, values: InputValues, *, timeout_s: float | None = None) -> Receipt:
         """Replaces the device's input. An invalid one raises RefusedError.
 
-        Returns "stored" if no acknowledgment arrives within `timeout_s`. With 0, it waits only for the local write.
+        Returns "stored" if no acknowledgment arrives within `timeout_s`, whose default suffices in an ordinary
+        cycle. With 0, it waits only for the local write.
         """
         # JSON has no NaN. The agent refuses null with a message that names the field and its limits.
         body = {
@@ -54,9 +57,20 @@ class Agent:
         self, name: str, value: float, operator_key_path: str | Path, *, timeout_s: float | None = None
     ) -> Receipt:
         """Signs a parameter with the operator's key, which is not sent, and submits it for the whole mesh."""
-        key_option = f"--operator-key={operator_key_path}"
-        body = run_command("set-parameter", "--sign-only", key_option, "--", f"{name}={float(value)}")
-        return self._submit_value("POST", "/v1/parameters", body, timeout_s)
+
+        def submit_next_version() -> Receipt:
+            version = self.get_status().parameter_versions.get(name, 0)
+            options = ["--sign-only", f"--key={operator_key_path}", f"--after-version={version}"]
+            body = run_command("set-parameter", *options, "--", f"{name}={float(value)}")
+            return self._submit_value("POST", "/v1/parameters", body, timeout_s)
+
+        try:
+            return submit_next_version()
+        except RefusedError as error:
+            if error.code != "stale_version":
+                raise
+        # An agent that has restarted or missed a round has only now learned the version in force.
+        return submit_next_version()
 
     def update_manifest(self, path: str | Path) -> float | None:
         """Hands a newer manifest.bin to the agent, which stores it and spreads it to the mesh.

@@ -99,11 +99,15 @@ class Status:
     round: int
     is_catching_up: bool
     is_in_contact: bool
+    is_log_stalled: bool
+    acknowledgment_timeout_s: float
     input: dict[str, float] | None
     input_age_s: float | None
     stored_version: Version | None
     acknowledged_version: Version | None
     parameters: dict[str, float]
+    parameter_versions: dict[str, int]
+    """The highest stored or decided version of each parameter."""
     suspended: list[DeviceName]
     replicas: list[DeviceName]
     neighbors: list[Neighbor]
@@ -112,7 +116,11 @@ class Status:
     @classmethod
     def from_json(cls, document: dict[str, Any]) -> Self:
         stored, acknowledged = document["stored_version"], document["acknowledged_version"]
+        versions = dict(document["decided_parameter_versions"])
+        for parameter in document["parameters"]:
+            versions[parameter["name"]] = max(parameter["version"], versions.get(parameter["name"], 0))
         converted = {
+            "parameter_versions": versions,
             "stored_version": stored and Version(**stored),
             "acknowledged_version": acknowledged and Version(**acknowledged),
             "suspended": document["suspension"]["devices"] if document["suspension"] else [],

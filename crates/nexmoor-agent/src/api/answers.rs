@@ -30,7 +30,12 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(wait_for_binding_answer))
 }
 
-fn report_answer(driver: &Driver, answer: &Answer) -> AnswerReport {
+/// Reports a stage, given its current answer.
+type Reporter = fn(&Driver, &Answer) -> AnswerReport;
+type Stage = Result<Path<String>, PathRejection>;
+type Reply<T> = Result<Json<T>, ApiError>;
+
+pub(super) fn report_answer(driver: &Driver, answer: &Answer) -> AnswerReport {
     let mesh = driver.get_mesh();
     let last_settled =
         driver.agent.get_last_settled_answer(answer.stage_index).filter(|_| answer.reason.is_some());
@@ -40,12 +45,8 @@ fn report_answer(driver: &Driver, answer: &Answer) -> AnswerReport {
     }
 }
 
-pub(super) fn report_answers(driver: &Driver) -> Vec<AnswerReport> {
-    driver.agent.get_answers().iter().map(|answer| report_answer(driver, answer)).collect()
-}
-
-fn report_stage(driver: &Driver, name: &str) -> Result<AnswerReport, ApiError> {
-    Ok(report_answer(driver, find_answer(driver, name)?))
+pub(super) fn report_answers(driver: &Driver, report: Reporter) -> Vec<AnswerReport> {
+    driver.agent.get_answers().iter().map(|answer| report(driver, answer)).collect()
 }
 
 /// Reports the stage of `current` in this cycle's binding round. Until that is known, the report has no value.
@@ -60,10 +61,6 @@ fn report_binding_answer(driver: &Driver, current: &Answer) -> AnswerReport {
     AnswerReport::from_answer(driver.get_mesh(), &Answer { missing: current.missing.clone(), ..empty })
 }
 
-fn report_binding_stage(driver: &Driver, name: &str) -> Result<AnswerReport, ApiError> {
-    Ok(report_binding_answer(driver, find_answer(driver, name)?))
-}
-
 /// Returns the current answer of the stage `name`.
 fn find_answer<'a>(driver: &'a Driver, name: &str) -> Result<&'a Answer, ApiError> {
     let stages = &driver.get_mesh().get_manifest().workflow.stages;
@@ -75,14 +72,23 @@ fn find_answer<'a>(driver: &'a Driver, name: &str) -> Result<&'a Answer, ApiErro
     })
 }
 
-/// Read the current answer of every stage.
-#[utoipa::path(get, path = "/v1/answers", responses((status = 200, description = "The answers", body = AnswerList)))]
-async fn list_answers(State(handle): State<AgentHandle>) -> Result<Json<AnswerList>, ApiError> {
-    let report_list = |driver: &mut Driver| AnswerList {
+async fn read_all_stages(handle: AgentHandle, report: Reporter) -> Reply<AnswerList> {
+    let report_list = move |driver: &mut Driver| AnswerList {
         device: DeviceName::from_node(driver.get_mesh(), driver.get_node()),
-        answers: report_answers(driver),
+        answers: report_answers(driver, report),
     };
     Ok(Json(handle.call_driver(report_list).await?))
+}
+
+async fn read_stage(handle: AgentHandle, stage: Stage, report: Reporter) -> Reply<AnswerReport> {
+    let Path(stage) = stage?;
+    handle.call_driver(move |driver| Ok(Json(report(driver, find_answer(driver, &stage)?)))).await?
+}
+
+/// Read the current answer of every stage.
+#[utoipa::path(get, path = "/v1/answers", responses((status = 200, description = "The answers", body = AnswerList)))]
+async fn list_answers(State(handle): State<AgentHandle>) -> Reply<AnswerList> {
+    read_all_stages(handle, report_answer).await
 }
 
 /// Read the current answer of one stage.
@@ -90,12 +96,8 @@ async fn list_answers(State(handle): State<AgentHandle>) -> Result<Json<AnswerLi
     (status = 200, description = "The answer, settled or partial", body = AnswerReport),
     (status = 404, description = "Unknown stage", body = ErrorReport),
 ))]
-async fn get_answer(
-    State(handle): State<AgentHandle>,
-    stage: Result<Path<String>, PathRejection>,
-) -> Result<Json<AnswerReport>, ApiError> {
-    let Path(stage) = stage?;
-    handle.call_driver(move |driver| report_stage(driver, &stage)).await?.map(Json)
+async fn get_answer(State(handle): State<AgentHandle>, stage: Stage) -> Reply<AnswerReport> {
+    read_stage(handle, stage, report_answer).await
 }
 
 /// Wait for a settled answer of one stage.
@@ -106,9 +108,9 @@ async fn get_answer(
 ))]
 async fn wait_for_answer(
     State(handle): State<AgentHandle>,
-    stage: Result<Path<String>, PathRejection>,
+    stage: Stage,
     options: Result<Query<WaitOptions>, QueryRejection>,
-) -> Result<Json<AnswerReport>, ApiError> {
+) -> Reply<AnswerReport> {
     let (Path(stage), Query(WaitOptions { timeout_s, fresh, min_round })) = (stage?, options?);
     let deadline = compute_deadline(timeout_s)?;
     let name = stage.clone();
@@ -141,7 +143,7 @@ async fn wait_until_accepted(
     deadline: tokio::time::Instant,
     timeout_s: f64,
     mut read_answer: impl FnMut(&Driver) -> Result<(AnswerReport, bool), ApiError> + Send + 'static,
-) -> Result<Json<AnswerReport>, ApiError> {
+) -> Reply<AnswerReport> {
     loop {
         let result;
         (result, read_answer) = handle.call_driver(move |driver| (read_answer(driver), read_answer)).await?;
@@ -162,17 +164,8 @@ async fn wait_until_accepted(
 
 /// Read every stage's answer in the binding round of the current cycle.
 #[utoipa::path(get, path = "/v1/binding", responses((status = 200, description = "The answers", body = AnswerList)))]
-async fn list_binding_answers(State(handle): State<AgentHandle>) -> Result<Json<AnswerList>, ApiError> {
-    let report_list = |driver: &mut Driver| AnswerList {
-        device: DeviceName::from_node(driver.get_mesh(), driver.get_node()),
-        answers: driver
-            .agent
-            .get_answers()
-            .iter()
-            .map(|answer| report_binding_answer(driver, answer))
-            .collect(),
-    };
-    Ok(Json(handle.call_driver(report_list).await?))
+async fn list_binding_answers(State(handle): State<AgentHandle>) -> Reply<AnswerList> {
+    read_all_stages(handle, report_binding_answer).await
 }
 
 /// Read one stage's answer in the binding round of the current cycle.
@@ -180,12 +173,8 @@ async fn list_binding_answers(State(handle): State<AgentHandle>) -> Result<Json<
     (status = 200, description = "The answer; it is partial while that round is unknown", body = AnswerReport),
     (status = 404, description = "Unknown stage", body = ErrorReport),
 ))]
-async fn get_binding_answer(
-    State(handle): State<AgentHandle>,
-    stage: Result<Path<String>, PathRejection>,
-) -> Result<Json<AnswerReport>, ApiError> {
-    let Path(stage) = stage?;
-    handle.call_driver(move |driver| report_binding_stage(driver, &stage)).await?.map(Json)
+async fn get_binding_answer(State(handle): State<AgentHandle>, stage: Stage) -> Reply<AnswerReport> {
+    read_stage(handle, stage, report_binding_answer).await
 }
 
 /// Wait for one stage's settled answer in the binding round of the cycle that is then current.
@@ -196,12 +185,12 @@ async fn get_binding_answer(
 ))]
 async fn wait_for_binding_answer(
     State(handle): State<AgentHandle>,
-    stage: Result<Path<String>, PathRejection>,
+    stage: Stage,
     options: Result<Query<BindingWaitOptions>, QueryRejection>,
-) -> Result<Json<AnswerReport>, ApiError> {
+) -> Reply<AnswerReport> {
     let (Path(stage), Query(BindingWaitOptions { timeout_s, min_cycle })) = (stage?, options?);
     let read_answer = move |driver: &Driver| {
-        let answer = report_binding_stage(driver, &stage)?;
+        let answer = report_binding_answer(driver, find_answer(driver, &stage)?);
         let is_accepted = answer.is_settled() && answer.binding_cycle >= Some(min_cycle);
         Ok((answer, is_accepted))
     };
@@ -219,7 +208,7 @@ async fn stream_answers(
     handle.changes.mark_changed();
     let batches = stream::unfold((handle, Vec::new()), |(mut handle, sent_answers)| async move {
         handle.wait_for_change().await.ok()?;
-        let answers = handle.call_driver(|driver| report_answers(driver)).await.ok()?;
+        let answers = handle.call_driver(|driver| report_answers(driver, report_answer)).await.ok()?;
         let changed_answers = answers.iter().filter(|answer| !sent_answers.contains(*answer));
         let events: Vec<_> =
             changed_answers.map(|answer| Event::default().event("answer").json_data(answer)).collect();

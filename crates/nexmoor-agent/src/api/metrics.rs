@@ -33,7 +33,7 @@ async fn get_metrics(State(handle): State<AgentHandle>) -> Result<impl IntoRespo
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
 }
 
-fn add_counters(registry: &Registry, counters: &Counters, reply_counts: [u64; 3]) -> prometheus::Result<()> {
+fn add_counters(registry: &Registry, counters: &Counters, reply_counts: [u64; 4]) -> prometheus::Result<()> {
     let add_counter = |name: &str, help: &str, labels: &[&str]| {
         let counter = CounterVec::new(Opts::new(name, help).namespace("nexmoor"), labels)?;
         registry.register(Box::new(counter.clone())).map(|()| counter)
@@ -57,7 +57,9 @@ fn add_counters(registry: &Registry, counters: &Counters, reply_counts: [u64; 3]
         add_counter(name, help, &[])?.with_label_values::<&str>(&[]).inc_by(value);
     }
     let submissions = add_counter("submissions_total", "Valid submissions, by outcome", &["outcome"])?;
-    for (outcome, count) in ["acknowledged", "stored", "write_failed"].into_iter().zip(reply_counts) {
+    for (outcome, count) in
+        ["acknowledged", "stored", "write_failed", "superseded"].into_iter().zip(reply_counts)
+    {
         submissions.with_label_values(&[outcome]).inc_by(count as f64);
     }
     Ok(())

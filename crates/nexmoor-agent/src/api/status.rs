@@ -12,7 +12,7 @@ use nexmoor_core::manifest::{Committee, Configuration};
 use nexmoor_core::{Instant, Mesh, NodeId};
 use utoipa_axum::routes;
 
-use super::answers::report_answers;
+use super::answers::{report_answer, report_answers};
 use super::{ApiError, Routes};
 use crate::DeviceName;
 use crate::driver::Driver;
@@ -89,6 +89,18 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         incarnation: status.incarnation,
         is_catching_up: status.is_catching_up,
         is_in_contact: status.is_in_contact,
+        is_log_stalled: status.is_log_stalled,
+        acknowledgment_timeout_s: Some(driver.agent.get_acknowledgment_timeout().as_secs_f64()),
+        decided_parameter_versions: (mesh
+            .get_manifest()
+            .workflow
+            .parameters
+            .iter()
+            .zip(status.decided_parameter_versions))
+        .filter_map(|(field, version)| Some((field.name.clone(), version?)))
+        .collect(),
+        decided_suspension_version: status.decided_suspension_version,
+        council: Some(report_committee(mesh, CommitteeRole::Council, &status.configuration.council)),
         input: status.input.map(|values| field_names.zip(values).collect()),
         parameters: parameters.collect(),
         input_age_s: status.input_age.map(|age| age.as_secs_f64()),
@@ -107,7 +119,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         is_airtime_exhausted: status.pending_bytes > 0
             && status.neighbors.iter().any(|neighbor| neighbor.link.is_budget_exhausted),
         storage: driver.storage.clone(),
-        answers: report_answers(driver),
+        answers: report_answers(driver, report_answer),
         problems: Vec::new(),
     };
     report.problems =

@@ -1,4 +1,4 @@
-//! Submits inputs, parameters and suspensions. A 202 follows the local write, and a 200 the mesh's acknowledgment.
+//! Submits inputs, parameters and suspensions. A 202 follows the local write, and a 200 the decided round.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -9,14 +9,15 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use nexmoor_core::Mesh;
 use nexmoor_core::agent::{Receipt, Ticket};
-use nexmoor_core::crypto::{Digest, Signature, SoftwareVerifier};
-use nexmoor_core::input::{InputError, SignedParameter, SignedSuspension};
+use nexmoor_core::crypto::SoftwareVerifier;
+use nexmoor_core::input::{InputError, Order, SignedParameter, SignedSuspension};
 use nexmoor_core::manifest::InputField;
 use serde_json::{Map, Value};
 use tokio::time::Instant;
 use utoipa_axum::routes;
 
 use super::extract::{JsonBody, compute_deadline};
+use super::status::report_status;
 use super::{ApiError, Routes};
 use crate::driver::Driver;
 use crate::handle::{AgentHandle, Stopping};
@@ -25,11 +26,29 @@ use crate::types::{
 };
 
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Caps the default `timeout_s` below the clients' default timeout of 35 s.
+/// Caps the default `timeout_s`, so that a plain HTTP client with a timeout of 30 s gets a reply.
 const MAX_DEFAULT_TIMEOUT: Duration = Duration::from_secs(25);
 
 type Options = Result<Query<SubmissionOptions>, QueryRejection>;
 type Reply = Result<(StatusCode, Json<SubmissionReport>), ApiError>;
+
+/// The OpenAPI description of every submission's replies.
+#[derive(utoipa::IntoResponses)]
+#[expect(dead_code)]
+enum Responses {
+    /// Acknowledged: a decided round holds it
+    #[response(status = 200)]
+    Acknowledged(SubmissionReport),
+    /// Stored at this device, and not yet in a decided round
+    #[response(status = 202)]
+    Stored(SubmissionReport),
+    /// Invalid or superseded; another value is in force
+    #[response(status = "4XX")]
+    Refused(ErrorReport),
+    /// Not confirmed as durable
+    #[response(status = "5XX")]
+    Failed(ErrorReport),
+}
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
@@ -40,18 +59,13 @@ pub(super) fn build_routes() -> Routes {
 
 /// Submit this device's input, with one number for each field of the workflow.
 #[utoipa::path(post, path = "/v1/input", request_body = std::collections::HashMap<String, f64>,
-    params(SubmissionOptions), responses(
-    (status = 200, description = "Acknowledged", body = SubmissionReport),
-    (status = 202, description = "Stored at this device, and still replicating", body = SubmissionReport),
-    (status = "4XX", description = "Invalid; the previous value stays", body = ErrorReport),
-    (status = "5XX", description = "Not confirmed as durable", body = ErrorReport),
-))]
+    params(SubmissionOptions), responses(Responses))]
 async fn submit_input(
     State(handle): State<AgentHandle>,
     options: Options,
     body: Result<JsonBody<Map<String, Value>>, ApiError>,
 ) -> Reply {
-    wait_for_receipt(handle, options, move |driver| {
+    wait_for_receipt(handle, options, None, move |driver| {
         let result = body.and_then(|JsonBody(input)| {
             let values = order_input_values(&driver.get_mesh().get_manifest().workflow.inputs, &input)?;
             Ok(driver.agent.submit_input(driver.get_now(), &values)?)
@@ -63,14 +77,9 @@ async fn submit_input(
 }
 
 /// Withdraw this device's input, so that the device does not contribute until its next one.
-#[utoipa::path(delete, path = "/v1/input", params(SubmissionOptions), responses(
-    (status = 200, description = "Acknowledged", body = SubmissionReport),
-    (status = 202, description = "Stored at this device, and still replicating", body = SubmissionReport),
-    (status = "4XX", description = "Invalid; the previous value stays", body = ErrorReport),
-    (status = "5XX", description = "Not confirmed as durable", body = ErrorReport),
-))]
+#[utoipa::path(delete, path = "/v1/input", params(SubmissionOptions), responses(Responses))]
 async fn delete_input(State(handle): State<AgentHandle>, options: Options) -> Reply {
-    wait_for_receipt(handle, options, |driver| {
+    wait_for_receipt(handle, options, None, |driver| {
         driver.submissions.is_input_superseded = false;
         Ok(driver.agent.delete_input(driver.get_now()))
     })
@@ -78,50 +87,48 @@ async fn delete_input(State(handle): State<AgentHandle>, options: Options) -> Re
 }
 
 /// Submit an operator-signed parameter for the whole mesh.
-#[utoipa::path(post, path = "/v1/parameters", request_body = ParameterRequest, params(SubmissionOptions), responses(
-    (status = 200, description = "Acknowledged", body = SubmissionReport),
-    (status = 202, description = "Stored at this device, and still replicating", body = SubmissionReport),
-    (status = "4XX", description = "Invalid; the previous value stays", body = ErrorReport),
-    (status = "5XX", description = "Not confirmed as durable", body = ErrorReport),
-))]
+#[utoipa::path(post, path = "/v1/parameters", request_body = ParameterRequest, params(SubmissionOptions), responses(Responses))]
 async fn submit_parameter(
     State(handle): State<AgentHandle>,
     options: Options,
     JsonBody(parameter): JsonBody<ParameterRequest>,
 ) -> Reply {
-    wait_for_receipt(handle, options, move |driver| {
-        let parameter = SignedParameter::from(parameter);
-        let digest = SignedParameter::compute_digest(&parameter.name, parameter.version, parameter.value);
-        refuse_during_rotation(driver, digest, &parameter.signature)?;
-        Ok(driver.agent.submit_parameter(driver.get_now(), parameter)?)
-    })
-    .await
+    submit_order(handle, options, Order::Parameter(parameter.into())).await
 }
 
 /// Submit the complete operator-signed list of suspended devices.
-#[utoipa::path(post, path = "/v1/suspension", request_body = SuspensionRequest, params(SubmissionOptions), responses(
-    (status = 200, description = "Acknowledged", body = SubmissionReport),
-    (status = 202, description = "Stored at this device, and still replicating", body = SubmissionReport),
-    (status = "4XX", description = "Invalid; the previous value stays", body = ErrorReport),
-    (status = "5XX", description = "Not confirmed as durable", body = ErrorReport),
-))]
+#[utoipa::path(post, path = "/v1/suspension", request_body = SuspensionRequest, params(SubmissionOptions), responses(Responses))]
 async fn submit_suspension(
     State(handle): State<AgentHandle>,
     options: Options,
     JsonBody(suspension): JsonBody<SuspensionRequest>,
 ) -> Reply {
-    wait_for_receipt(handle, options, move |driver| {
-        let suspension = SignedSuspension::from(suspension);
-        let digest = SignedSuspension::compute_digest(suspension.version, &suspension.devices);
-        refuse_during_rotation(driver, digest, &suspension.signature)?;
-        Ok(driver.agent.submit_suspension(driver.get_now(), suspension)?)
+    submit_order(handle, options, Order::Suspension(suspension.into())).await
+}
+
+async fn submit_order(handle: AgentHandle, options: Options, order: Order) -> Reply {
+    let name = if let Order::Parameter(parameter) = &order { Some(parameter.name.clone()) } else { None };
+    wait_for_receipt(handle, options, name, move |driver| {
+        refuse_during_rotation(driver, &order)?;
+        Ok(match order {
+            Order::Parameter(parameter) => driver.agent.submit_parameter(driver.get_now(), parameter)?,
+            Order::Suspension(list) => driver.agent.submit_suspension(driver.get_now(), list)?,
+        })
     })
     .await
 }
 
 /// Refuses a signature that is valid under only one of the running and the pending manifest. The switch would
 /// drop a value of the former key after its acknowledgment.
-fn refuse_during_rotation(driver: &Driver, digest: Digest, signature: &Signature) -> Result<(), ApiError> {
+fn refuse_during_rotation(driver: &Driver, order: &Order) -> Result<(), ApiError> {
+    let (digest, signature) = match order {
+        Order::Parameter(SignedParameter { name, version, value, signature }) => {
+            (SignedParameter::compute_digest(name, *version, *value), signature)
+        }
+        Order::Suspension(SignedSuspension { version, devices, signature }) => {
+            (SignedSuspension::compute_digest(*version, devices), signature)
+        }
+    };
     let is_valid =
         |mesh: &Mesh| mesh.get_manifest().verify_daily_signature(digest, signature, &SoftwareVerifier);
     if driver.fleet.get_pending_mesh().is_some_and(|pending| is_valid(pending) != is_valid(driver.get_mesh()))
@@ -135,11 +142,16 @@ fn refuse_during_rotation(driver: &Driver, digest: Digest, signature: &Signature
 async fn wait_for_receipt(
     mut handle: AgentHandle,
     options: Options,
+    parameter_name: Option<String>,
     submit_value: impl FnOnce(&mut Driver) -> Result<Ticket, ApiError> + Send + 'static,
 ) -> Reply {
     let (start, deadline) = (Instant::now(), options?.timeout_s.map(compute_deadline).transpose()?);
-    let start_submission = |driver: &mut Driver| {
+    let is_waiting = deadline.is_none_or(|deadline| deadline > Instant::now());
+    let start_submission = move |driver: &mut Driver| {
         let ticket = submit_value(driver)?;
+        if is_waiting {
+            driver.agent.request_round(driver.get_now());
+        }
         Ok::<_, ApiError>((
             driver.submissions.watch_ticket(ticket),
             driver.agent.get_acknowledgment_timeout(),
@@ -155,29 +167,32 @@ async fn wait_for_receipt(
     let receipt = match is_stored.map_err(|_| Stopping)? {
         false => Receipt::WriteFailed,
         // An expired timer would still wait for the runtime's next tick.
-        true if deadline <= Instant::now() => {
-            receipts.acknowledgment.try_recv().map_or(Receipt::Stored, |()| Receipt::Acknowledged)
-        }
+        true if deadline <= Instant::now() => receipts.decision.try_recv().unwrap_or(Receipt::Stored),
         true => tokio::select! {
             biased;
-            Ok(()) = receipts.acknowledgment => Receipt::Acknowledged,
+            Ok(receipt) = receipts.decision => receipt,
             () = tokio::time::sleep_until(deadline) => Receipt::Stored,
             () = handle.wait_for_shutdown() => Receipt::Stored,
         },
     };
     handle.reply_counts[receipt as usize].fetch_add(1, Ordering::Relaxed);
     let (status, receipt, message) = match receipt {
-        Receipt::Acknowledged => (
-            StatusCode::OK,
-            SubmissionReceipt::Acknowledged,
-            "saved; every round that begins from now on reflects it",
-        ),
+        Receipt::Acknowledged => {
+            (StatusCode::OK, SubmissionReceipt::Acknowledged, "saved; a decided round holds it")
+        }
         Receipt::Stored => (
             StatusCode::ACCEPTED,
             SubmissionReceipt::Stored,
             "stored at this device and not yet acknowledged; the next round that reaches the device counts it",
         ),
-        Receipt::WriteFailed | Receipt::Superseded => {
+        Receipt::Superseded => {
+            let status = handle.call_driver(|driver| report_status(driver)).await?;
+            let version = status.find_highest_version(parameter_name.as_deref());
+            let name = parameter_name.as_deref().unwrap_or("the suspension list");
+            let message = format!("{name} was superseded by another value; version {version} is in force");
+            return Err(ApiError::new(StatusCode::CONFLICT, "stale_version", message).with_field(name));
+        }
+        Receipt::WriteFailed => {
             let cause = handle.call_driver(|driver| driver.storage.write_error.clone()).await?;
             let cause = cause.as_deref().unwrap_or("transient error");
             let message = format!("the data directory cannot be written ({cause}); the previous value stays");

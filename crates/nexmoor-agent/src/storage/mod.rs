@@ -29,6 +29,8 @@ pub(crate) struct Recovery {
     pub state: Option<Vec<u8>>,
     /// What failed its checksum.
     pub damage: Option<String>,
+    /// Whether any write has completed, even if its state is now unreadable.
+    pub has_completed_write: bool,
 }
 
 pub(crate) struct Store {
@@ -75,7 +77,9 @@ impl Store {
         }
         let damage = describe_damage(records.each_ref().map(Vec::len));
         store.needs_repair = damage.is_some();
-        Ok((store, Recovery { state: state.map(<[u8]>::to_vec), damage }))
+        // The second slot is created only once the first is durable.
+        let has_completed_write = state.is_some() || contents[1].is_some();
+        Ok((store, Recovery { state: state.map(<[u8]>::to_vec), damage, has_completed_write }))
     }
 
     /// Returns a slot's content, or `None` if it does not exist. Bytes after a device error are left out.
@@ -158,10 +162,10 @@ fn describe_damage(record_counts: [usize; 2]) -> Option<String> {
     let name = SLOT_NAMES[slot];
     Some(match (record_counts[slot], record_counts[1 - slot]) {
         (COPY_COUNT, _) => return None,
-        (0, 0) => "no slot is intact, so the input is recovered from the neighbors".into(),
+        (0, 0) => "no slot is intact, so the input is recovered from the mesh".into(),
         (0, _) => format!(
             "{name} is missing or unreadable, as after an interrupted write, so the other slot is used and any \
-             newer input is recovered from the neighbors"
+             newer input is recovered from the mesh"
         ),
         _ => format!("one of the two records in {name} is unreadable, and the other is intact"),
     })

@@ -29,7 +29,10 @@ fn newest_state_survives_each_reopen_while_its_size_changes() {
     let mut expected = None;
     for byte_count in [10, 9000, 0, 4063, 4064, 3, 20_000, 1] {
         let (mut store, recovery) = Store::open(directory.path()).unwrap();
-        assert_eq!(recovery, Recovery { state: expected, damage: None });
+        assert_eq!(
+            recovery,
+            Recovery { has_completed_write: expected.is_some(), state: expected, damage: None }
+        );
         store.write_state(&vec![7; byte_count]).unwrap();
         expected = Some(vec![7; byte_count]);
     }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 
 use super::Store;
+use crate::first_start::FirstStartTokens;
 
 /// The outcome of one write.
 pub(crate) struct WriteResult {
@@ -23,13 +24,14 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub fn spawn(mut store: Store) -> io::Result<Self> {
+    /// The first successful write removes `tokens`.
+    pub fn spawn(mut store: Store, mut tokens: FirstStartTokens) -> io::Result<Self> {
         let (states, mut state_receiver) = mpsc::unbounded_channel::<Vec<u8>>();
         let (result_sender, results) = mpsc::unbounded_channel();
         let thread = thread::Builder::new().name("storage".into()).spawn(move || {
             while let Some(state) = state_receiver.blocking_recv() {
                 let start = Instant::now();
-                let result = store.write_state(&state);
+                let result = store.write_state(&state).and_then(|()| tokens.remove_files());
                 let _ = result_sender.send(WriteResult { result, duration: start.elapsed() });
             }
         })?;

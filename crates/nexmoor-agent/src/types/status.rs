@@ -23,10 +23,16 @@ pub struct StatusReport {
     pub round: u64,
     /// The incarnation of this boot.
     pub incarnation: u64,
-    /// Whether the agent is still recovering its state from its replicas.
+    /// Whether the agent is still waiting for a decided round that holds this boot.
     pub is_catching_up: bool,
     /// Whether submissions are acknowledged rather than only stored.
     pub is_in_contact: bool,
+    /// Whether a round is due and none is being decided.
+    #[serde(default)]
+    pub is_log_stalled: bool,
+    /// The longest time from a submission to its acknowledgment in an ordinary cycle.
+    #[serde(default)]
+    pub acknowledgment_timeout_s: Option<f64>,
     /// The latest stored input.
     pub input: Option<IndexMap<String, f64>>,
     /// The seconds since `input` was submitted, to within one second.
@@ -39,13 +45,22 @@ pub struct StatusReport {
     pub refused_inputs: Option<RefusalReport>,
     /// The latest stored list of suspended devices.
     pub suspension: Option<SuspensionRequest>,
-    /// The committee that holds this device's input, or null with `input_replicas = 0`.
+    /// The version of the list of suspended devices in the latest decided round, or 0.
+    #[serde(default)]
+    pub decided_suspension_version: u64,
+    /// The site that collects this device's input, or null with `input_replicas = 0`.
     pub replicas: Option<CommitteeReport>,
+    /// The committee that decides the rounds.
+    #[serde(default)]
+    pub council: Option<CommitteeReport>,
     /// The committees of which this device is a member.
     #[serde(default)]
     pub committees: Vec<CommitteeReport>,
     /// The latest stored parameters.
     pub parameters: Vec<ParameterReport>,
+    /// The version of each parameter that has a value in the latest decided round.
+    #[serde(default)]
+    pub decided_parameter_versions: IndexMap<String, u64>,
     /// The neighbors that this device accuses of sending garbage.
     pub suspects: Vec<DeviceName>,
     /// The radio neighbors.
@@ -61,6 +76,23 @@ pub struct StatusReport {
     pub answers: Vec<AnswerReport>,
     /// The faults of this device and its links. The answers explain themselves.
     pub problems: Vec<Problem>,
+}
+
+impl StatusReport {
+    /// Returns the highest stored or decided version of a parameter, or with `None`, of the list of suspended devices.
+    /// It is 0 if there is none.
+    pub fn find_highest_version(&self, parameter_name: Option<&str>) -> u64 {
+        let Some(name) = parameter_name else {
+            return self
+                .suspension
+                .as_ref()
+                .map_or(0, |list| list.version)
+                .max(self.decided_suspension_version);
+        };
+        let stored = self.parameters.iter().filter(|parameter| parameter.name == name);
+        let decided = self.decided_parameter_versions.get(name).copied();
+        stored.map(|parameter| parameter.version).chain(decided).max().unwrap_or(0)
+    }
 }
 
 /// Consecutive refused inputs.
@@ -80,7 +112,7 @@ pub enum CommitteeRole {
     Council,
     /// Combines the regions' values.
     Root,
-    /// Stores the inputs of one region, and computes its values.
+    /// A site: collects or stores the inputs of one region, and computes its values.
     Replicas,
 }
 

@@ -79,7 +79,7 @@ pub struct SubmissionOptions {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SubmissionReceipt {
-    /// HTTP 200: every round that begins from now on reflects the value.
+    /// HTTP 200: a decided round holds the value, and every later round counts it or a newer one.
     Acknowledged,
     /// HTTP 202: the value survives a crash, and the next round that reaches the device counts it.
     Stored,

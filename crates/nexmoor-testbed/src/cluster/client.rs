@@ -1,24 +1,22 @@
 //! The clients that submit a scenario's inputs and parameters through the HTTP API, and record what they see.
 //!
 //! A client has one request in flight and no timeout, so an agent never handles an older input after a newer one.
-//! It stops waiting for an acknowledgment when its next input is due. A later acknowledgment covers that input too.
+//! It stops waiting for an acknowledgment when the cycle ends or its next input is due. A later acknowledgment in
+//! that cycle covers that input too.
 
 use std::time::Duration;
 
-use nexmoor_agent::ClientError;
-use nexmoor_agent::types::{SubmissionReceipt, SubmissionReport};
+use nexmoor_agent::types::{SubmissionReceipt, SubmissionReport, WaitOptions};
+use nexmoor_agent::{Client, ClientError};
 use nexmoor_core::crypto::SigningKey;
-use nexmoor_core::input::{SignedParameter, SignedSuspension};
 
 use super::handle::{Device, Shared};
 use super::{ClusterError, ProcessState, describe_path};
 use crate::history::{HistoryEvent, InputEvent, ParameterEvent};
-use crate::workload::{InputSubmission, ParameterSubmission};
+use crate::workload::{InputSubmission, ParameterSubmission, SuspensionSubmission};
 
 /// An input is skipped once the next has been due for this long, as after a pause or behind a slow disk.
 const MAX_BACKLOG_S: f64 = 1.0;
-/// The longest wait for the acknowledgment of a submission.
-const ACKNOWLEDGMENT_TIMEOUT_S: f64 = 25.0;
 const RETRY_INTERVAL_S: f64 = 0.1;
 const SERVICE_UNAVAILABLE: u16 = 503;
 
@@ -42,6 +40,17 @@ async fn wait_for_agent(shared: &Shared, device: &Device, at_s: f64, deadline_s:
         () = shared.wait_for_stop() => false,
         is_running = wait_until_running => is_running,
     }
+}
+
+fn compute_cycle_end_s(shared: &Shared, time_s: f64) -> f64 {
+    let period_s = shared.mesh.get_policy().period.as_secs_f64();
+    ((time_s / period_s).floor() + 1.0) * period_s
+}
+
+/// Returns a client that waits for an acknowledgment until `deadline_s`.
+fn build_client(shared: &Shared, device: &Device, deadline_s: f64) -> Client {
+    let timeout_s = (deadline_s - shared.get_time_s()).clamp(0.0, WaitOptions::MAX_TIMEOUT_S);
+    device.client.clone().with_acknowledgment_timeout(Duration::from_secs_f64(timeout_s))
 }
 
 fn has_reply(result: &Result<SubmissionReport, ClientError>) -> bool {
@@ -79,9 +88,10 @@ impl Recorder<'_> {
         if self.shared.setup.syncs_history { Ok(()) } else { self.append_events(events).await }
     }
 
-    /// Records the stored submissions whose timeout ends before `time_s` as unacknowledged.
+    /// Records the stored submissions whose cycle ends before `time_s` as unacknowledged.
     async fn expire_submissions(&mut self, time_s: f64) -> Result<(), ClusterError> {
-        let count = self.stored.partition_point(|(submit_s, _)| submit_s + ACKNOWLEDGMENT_TIMEOUT_S < time_s);
+        let count =
+            self.stored.partition_point(|(submit_s, _)| compute_cycle_end_s(self.shared, *submit_s) < time_s);
         let events: Vec<_> = self.stored.drain(..count).map(|(_, event)| event).collect();
         self.append_unacknowledged(&events).await
     }
@@ -144,9 +154,8 @@ pub(super) async fn submit_inputs(
         while shared.get_time_s() < next_s + MAX_BACKLOG_S
             && wait_for_agent(shared, device, at_s, deadline_s).await
         {
-            let timeout_s = (next_s - shared.get_time_s()).clamp(0.0, ACKNOWLEDGMENT_TIMEOUT_S);
             let client =
-                device.client.clone().with_acknowledgment_timeout(Duration::from_secs_f64(timeout_s));
+                build_client(shared, device, next_s.min(compute_cycle_end_s(shared, shared.get_time_s())));
             let has_reply = recorder.record_submission(client.submit_input(&body), build_event).await?;
             at_s = shared.get_time_s() + RETRY_INTERVAL_S;
             if has_reply || at_s >= deadline_s {
@@ -166,31 +175,38 @@ pub(super) async fn submit_parameter(
 ) -> Result<(), ClusterError> {
     let ParameterSubmission { mut at_s, parameter_index, value, .. } = submission;
     let name = &shared.mesh.get_manifest().workflow.parameters[parameter_index].name;
-    let parameter = SignedParameter::sign(operator_key, name, (at_s * 1e6) as u64 + 1, value);
     let deadline_s = at_s + shared.mesh.get_policy().period.as_secs_f64();
     let build_event =
         |submit_s| HistoryEvent::Parameter(ParameterEvent { parameter_index, submit_s, ack_s: None, value });
     let mut recorder = Recorder { shared, stored: Vec::new() };
-    let client =
-        device.client.clone().with_acknowledgment_timeout(Duration::from_secs_f64(ACKNOWLEDGMENT_TIMEOUT_S));
     while shared.get_time_s() < deadline_s
         && wait_for_agent(shared, device, at_s, deadline_s).await
-        && !recorder.record_submission(client.submit_parameter(parameter.clone()), build_event).await?
+        && !recorder
+            .record_submission(
+                build_client(shared, device, deadline_s).set_parameter(operator_key, name, value),
+                build_event,
+            )
+            .await?
     {
         at_s = shared.get_time_s() + RETRY_INTERVAL_S;
     }
     recorder.expire_submissions(f64::INFINITY).await
 }
 
-/// Submits one list of suspended devices at `at_s`, and retries until it gets a reply.
+/// Submits one list of suspended devices, and retries until it gets a reply or the next list is due at `deadline_s`.
 pub(super) async fn submit_suspension(
     shared: &Shared,
     device: &Device,
-    mut at_s: f64,
-    suspension: SignedSuspension,
+    operator_key: &SigningKey,
+    submission: SuspensionSubmission,
+    deadline_s: f64,
 ) {
-    while wait_for_agent(shared, device, at_s, f64::INFINITY).await
-        && !has_reply(&device.client.submit_suspension(suspension.clone()).await)
+    let SuspensionSubmission { mut at_s, devices, .. } = submission;
+    while shared.get_time_s() < deadline_s
+        && wait_for_agent(shared, device, at_s, deadline_s).await
+        && !has_reply(
+            &build_client(shared, device, deadline_s).set_suspension(operator_key, |_| devices.clone()).await,
+        )
     {
         at_s = shared.get_time_s() + RETRY_INTERVAL_S;
     }

@@ -219,11 +219,12 @@ impl Cluster {
                 submit_parameter(&shared, device, &operator_key, submission).await
             });
         }
-        for submission in workload.suspensions {
-            let suspension = submission.sign_list(&self.run.operator_key);
+        for (index, submission) in workload.suspensions.iter().cloned().enumerate() {
+            let operator_key = self.run.operator_key.clone();
+            let deadline_s = workload.suspensions.get(index + 1).map_or(f64::INFINITY, |next| next.at_s);
             self.spawn_task(|shared| async move {
                 if let Some(device) = shared.get_device(submission.node) {
-                    submit_suspension(&shared, device, submission.at_s, suspension).await;
+                    submit_suspension(&shared, device, &operator_key, submission, deadline_s).await;
                 }
                 Ok(())
             });

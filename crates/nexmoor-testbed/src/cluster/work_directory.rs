@@ -113,7 +113,12 @@ impl WorkDirectory {
     pub fn sync_files(&self, devices: &[Device]) -> Result<(), ClusterError> {
         let directories = devices.iter().map(|device| &device.directory);
         let paths = directories.flat_map(|directory| {
-            [directory.get_key_path(), directory.get_manifest_path(), directory.get_path().into()]
+            [
+                directory.get_key_path(),
+                directory.get_first_start_path(),
+                directory.get_manifest_path(),
+                directory.get_path().into(),
+            ]
         });
         let root_paths = [
             DeviceDirectory::new(&self.path).get_manifest_path(),
@@ -152,11 +157,9 @@ impl WorkDirectory {
         for (index, device) in manifest.devices.iter().enumerate().filter(|(index, _)| is_local(*index)) {
             let directory = DeviceDirectory::from_plan(&self.path, &device.name);
             let (name, keys) = (device.name.to_string(), plan.device_keys[index].clone());
-            directory.write_identity(&DeviceIdentity {
-                name,
-                keys,
-                recovery_key: manifest.get_recovery_key(),
-            })?;
+            let identity = DeviceIdentity { name, keys, recovery_key: manifest.get_recovery_key() };
+            directory.write_identity(&identity)?;
+            directory.write_first_start_token(&identity)?;
             directory.link_manifest(&root.get_manifest_path(), plan.signed_manifest.get_bytes())?;
         }
         Ok(())

@@ -12,12 +12,24 @@ use super::connection::TokenArguments;
 use super::{Context, Outcome, print_error};
 
 #[derive(clap::Args)]
-pub(super) struct Arguments {
+pub(super) struct DirectoryArguments {
     /// The directory that `nexmoor plan` wrote for this device
-    device_directory: PathBuf,
+    pub device_directory: PathBuf,
     /// The directory for durable state [default: DEVICE_DIRECTORY/data]
     #[arg(long, env = "NEXMOOR_DATA_DIRECTORY", value_name = "DIRECTORY")]
     data_directory: Option<PathBuf>,
+}
+
+impl DirectoryArguments {
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.data_directory.clone().unwrap_or_else(|| self.device_directory.join("data"))
+    }
+}
+
+#[derive(clap::Args)]
+pub(super) struct Arguments {
+    #[command(flatten)]
+    directories: DirectoryArguments,
     /// The address of the HTTP API. Any but a loopback address needs a token
     #[arg(long, env = "NEXMOOR_API_ADDRESS", value_name = "IP:PORT", default_value_t = DEFAULT_API_ADDRESS)]
     api_address: SocketAddr,
@@ -43,12 +55,12 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         .with_writer(io::stderr);
     // A user's binary may have installed its own subscriber, which then stays.
     let _ = if context.is_json { logger.json().flatten_event(true).try_init() } else { logger.try_init() };
-    let data_directory = arguments.data_directory.unwrap_or_else(|| arguments.device_directory.join("data"));
+    let data_directory = arguments.directories.get_data_directory();
     let options = AgentOptions {
         api_address: arguments.api_address,
         api_token: arguments.token.read_token()?,
         udp_address: arguments.udp_address,
-        ..AgentOptions::new(arguments.device_directory, data_directory)
+        ..AgentOptions::new(arguments.directories.device_directory, data_directory)
     };
     if arguments.exit_on_eof {
         std::thread::spawn(|| {

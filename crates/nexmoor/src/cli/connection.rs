@@ -51,7 +51,7 @@ impl ConnectionArguments {
 
 #[derive(clap::Args)]
 pub(super) struct AcknowledgmentArguments {
-    /// How long to wait for the mesh's acknowledgment [default: by the size of the mesh, at most 25]
+    /// How long to wait for the mesh's acknowledgment [default: as long as an ordinary cycle needs]
     #[arg(long, value_name = "SECONDS")]
     timeout_s: Option<f64>,
     /// Succeed once the agent has stored the value, without waiting for the acknowledgment

@@ -7,6 +7,7 @@ mod agent;
 mod answer;
 mod connection;
 mod device;
+mod init;
 mod publish;
 mod status;
 mod submit;

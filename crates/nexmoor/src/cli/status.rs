@@ -54,8 +54,10 @@ fn format_status(status: &StatusReport) -> String {
         format!("parameters: {}", format_list(parameters)),
         format!("neighbors: {}", format_list(status.neighbors.iter().map(format_neighbor))),
     ];
-    if let Some(CommitteeReport { members, quorum, .. }) = &status.replicas {
-        lines.push(format!("replicas: {} (quorum {quorum})", format_devices(members)));
+    for (label, committee) in [("replicas", &status.replicas), ("council", &status.council)] {
+        if let Some(CommitteeReport { members, quorum, .. }) = committee {
+            lines.push(format!("{label}: {} (quorum {quorum})", format_devices(members)));
+        }
     }
     let roles = status.committees.iter().map(|committee| format!("{:?}", committee.role).to_lowercase());
     lines.push(format!("member of: {}", format_list(roles)));

@@ -81,9 +81,9 @@ impl TestMesh {
         for (index, keys) in mesh.plan.device_keys.iter().cloned().enumerate() {
             let recovery_key = mesh.plan.mesh.get_manifest().get_recovery_key();
             let device_directory = DeviceDirectory::new(mesh.get_path(&index.to_string()));
-            device_directory
-                .write_identity(&DeviceIdentity { name: index.to_string(), keys, recovery_key })
-                .unwrap();
+            let identity = DeviceIdentity { name: index.to_string(), keys, recovery_key };
+            device_directory.write_identity(&identity).unwrap();
+            device_directory.write_first_start_token(&identity).unwrap();
             device_directory.write_manifest(mesh.plan.signed_manifest.get_bytes()).unwrap();
         }
         mesh

@@ -4,6 +4,7 @@
 //! directory, one rename commits them, and they then move to their final paths. Old keys move to the archive only after the
 //! commit. The next command finishes an interrupted move.
 
+use std::collections::HashSet;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
@@ -156,10 +157,14 @@ impl PlanDirectory {
             }));
         }
         let manifest = plan.mesh.get_manifest();
-        let identities = plan.list_device_keys().map(|(device, keys)| DeviceIdentity {
-            name: device.name.to_string(),
-            keys: keys.clone(),
-            recovery_key: manifest.get_recovery_key(),
+        let used_keys: HashSet<_> =
+            previous.iter().flat_map(|previous| &previous.devices).map(|device| device.signing_key).collect();
+        let identities = plan.list_device_keys().map(|(device, keys)| {
+            let (name, recovery_key) = (device.name.to_string(), manifest.get_recovery_key());
+            (
+                DeviceIdentity { name, keys: keys.clone(), recovery_key },
+                !used_keys.contains(&device.signing_key),
+            )
         });
         self.commit_files(&plan.signed_manifest, &plan.issued_keys, identities, &markers)?;
         self.link_manifests(&plan.signed_manifest, &manifest.devices)
@@ -192,11 +197,12 @@ impl PlanDirectory {
         Ok(archive_path)
     }
 
+    /// Each of `identities` comes with whether its keys are new. Only those get a first-start token.
     fn commit_files(
         &self,
         manifest: &SignedManifest,
         keys: &[(KeyRole, SigningKey)],
-        identities: impl Iterator<Item = DeviceIdentity>,
+        identities: impl Iterator<Item = (DeviceIdentity, bool)>,
         markers: &[PathBuf],
     ) -> anyhow::Result<()> {
         let staging_path = self.path.join(STAGING_NAME);
@@ -207,10 +213,14 @@ impl PlanDirectory {
         for (role, key) in keys {
             write_operator_key(&staging_path.join(role.get_file_name()), key)?;
         }
-        for identity in identities {
+        for (identity, is_new) in identities {
             let existing = DeviceDirectory::from_plan(&self.path, &identity.name).read_identity();
+            let staged = DeviceDirectory::from_plan(&staging_path, &identity.name);
             if !existing.is_ok_and(|existing| existing == identity) {
-                DeviceDirectory::from_plan(&staging_path, &identity.name).write_identity(&identity)?;
+                staged.write_identity(&identity)?;
+            }
+            if is_new {
+                staged.write_first_start_token(&identity)?;
             }
         }
         for marker in markers {

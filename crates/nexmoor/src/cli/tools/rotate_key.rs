@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
 use nexmoor_agent::types::{ParameterReport, StatusReport};
-use nexmoor_agent::{DeviceDirectory, DeviceName, read_operator_key};
+use nexmoor_agent::{DeviceDirectory, DeviceName, MAX_PLAUSIBLE_VERSION, read_operator_key};
 use nexmoor_core::Manifest;
 use nexmoor_core::crypto::{Digest, Signature, SoftwareVerifier};
 use nexmoor_core::input::{SignedParameter, SignedSuspension};
@@ -14,7 +14,6 @@ use serde::Serialize;
 
 use super::connection::ConnectionArguments;
 use super::plan_directory::PlanDirectory;
-use super::set_parameter::{MAX_CLOCK_LEAD_MS, get_unix_time_ms};
 use super::{Context, Outcome};
 use crate::cli::answer::format_devices;
 
@@ -57,18 +56,18 @@ fn format_parameters(parameters: &[ParameterReport]) -> String {
     assignments.reduce(|list, item| list + ", " + &item).unwrap_or_else(|| "none".into())
 }
 
-/// Returns `None` if the signature is invalid under `manifest`, or if the version exceeds `max_version` and would
-/// thus block later values.
+/// Returns `None` if the signature is invalid under `manifest`, or if the version exceeds [`MAX_PLAUSIBLE_VERSION`]
+/// and could thus block later values.
 fn compute_retention_digest(
     manifest: &Manifest,
     digest: Digest,
     signature: &[u8],
     version: u64,
-    max_version: u64,
 ) -> Option<Digest> {
     let signature = Signature::from_bytes(signature.try_into().ok()?);
-    (version <= max_version && manifest.verify_daily_signature(digest, &signature, &SoftwareVerifier))
-        .then(|| Delegation::compute_retention_digest(digest, &signature))
+    (version <= MAX_PLAUSIBLE_VERSION
+        && manifest.verify_daily_signature(digest, &signature, &SoftwareVerifier))
+    .then(|| Delegation::compute_retention_digest(digest, &signature))
 }
 
 fn fetch_status(connection: ConnectionArguments) -> anyhow::Result<StatusReport> {
@@ -97,13 +96,11 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
 
     let (mut summary, mut retained_signatures) = (Summary::default(), Vec::new());
     if !drop_parameters {
-        let max_version = get_unix_time_ms()? + MAX_CLOCK_LEAD_MS;
         let status = fetch_status(connection)
             .context("cannot read the parameters to retain; pass another --agent, or --drop-parameters")?;
         if let Some(SignedSuspension { version, devices, signature }) = status.suspension.map(Into::into) {
             let digest = SignedSuspension::compute_digest(version, &devices);
-            if let Some(digest) =
-                compute_retention_digest(&previous, digest, &signature.to_bytes(), version, max_version)
+            if let Some(digest) = compute_retention_digest(&previous, digest, &signature.to_bytes(), version)
             {
                 retained_signatures.push(digest);
                 summary.retained_suspensions = devices.into_iter().map(DeviceName).collect();
@@ -112,7 +109,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         for parameter in status.parameters {
             let ParameterReport { name, version, value, signature } = &parameter;
             let digest = SignedParameter::compute_digest(name, *version, *value);
-            let digest = compute_retention_digest(&previous, digest, signature, *version, max_version);
+            let digest = compute_retention_digest(&previous, digest, signature, *version);
             retained_signatures.extend(digest);
             match digest {
                 Some(_) => summary.retained_parameters.push(parameter),

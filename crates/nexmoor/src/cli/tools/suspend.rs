@@ -5,14 +5,12 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use nexmoor_agent::types::{DeviceReport, SubmissionReport};
+use nexmoor_agent::types::{DeviceReport, StatusReport, SubmissionReport};
 use nexmoor_agent::{DeviceName, read_operator_key};
-use nexmoor_core::input::SignedSuspension;
 use nexmoor_plan::build_group_key;
 use serde::Serialize;
 
 use super::connection::{AcknowledgmentArguments, ConnectionArguments};
-use super::set_parameter::{compute_next_version, get_unix_time_ms};
 use super::{Context, Outcome};
 use crate::cli::answer::format_devices;
 
@@ -91,16 +89,17 @@ pub(super) fn run_command(
              could undo later changes; pass another --agent, or --force",
             status.device
         );
-        let stored_version = status.suspension.as_ref().map(|suspension| suspension.version);
-        let previous: BTreeSet<_> = status.suspension.into_iter().flat_map(|suspension| suspension.devices).collect();
-        let names = match change {
-            Change::Suspend => &previous | &selected,
-            Change::Resume => &previous - &selected,
+        let mut suspended = Vec::new();
+        let list_devices = |status: &StatusReport| {
+            let previous: BTreeSet<_> = status.suspension.iter().flat_map(|list| list.devices.iter().cloned()).collect();
+            let names = match change {
+                Change::Suspend => &previous | &selected,
+                Change::Resume => &previous - &selected,
+            };
+            suspended = devices.iter().map(|device| device.name.clone()).filter(|name| names.contains(name)).collect();
+            suspended.iter().map(ToString::to_string).collect()
         };
-        let suspended: Vec<_> = devices.into_iter().map(|device| device.name).filter(|name| names.contains(name)).collect();
-        let version = compute_next_version(get_unix_time_ms()?, stored_version);
-        let suspension = SignedSuspension::sign(&key, version, suspended.iter().map(ToString::to_string).collect());
-        let report = arguments.acknowledgment.configure_client(client)?.submit_suspension(suspension).await?;
+        let report = arguments.acknowledgment.configure_client(client)?.set_suspension(&key, list_devices).await?;
         Ok(Summary { report, suspended })
     })?;
     context.print_result(&summary, || {

@@ -1,0 +1,129 @@
+//! Only devices that have never run found the log.
+
+use std::fs;
+
+use nexmoor::agent::types::WaitOptions;
+
+use crate::harness::{TestAgent, TestMesh, assert_settled, has_problem};
+
+/// Asserts that every agent names the council and the remedy, and that none has settled or acknowledged anything.
+async fn assert_log_stalls(agents: &[TestAgent]) {
+    agents.iter().for_each(|agent| agent.store_moisture(1.0));
+    let options = WaitOptions { fresh: true, timeout_s: 5.0, min_round: 0 };
+    agents[0].client.wait_for_answer("mean", options).await.unwrap_err();
+    for agent in agents {
+        let status = agent.wait_for_status(|status| has_problem(status, "log_stalled")).await;
+        let problem = status.problems.iter().find(|problem| problem.code == "log_stalled").unwrap();
+        let members: Vec<_> = status.council.unwrap().members.iter().map(ToString::to_string).collect();
+        assert!(problem.explanation.contains(&members.join(", ")) && problem.explanation.contains("wiped"));
+        assert!(problem.remedy.contains("--new-epoch"));
+        assert!(!status.answers[0].is_settled(), "{:#?}", status.answers);
+        assert!(status.stored_version.is_none() || status.stored_version != status.acknowledged_version);
+    }
+}
+
+#[tokio::test]
+async fn nine_wiped_disks_of_ten_stall_the_log_until_a_new_epoch() {
+    let mesh = TestMesh::new(10);
+    let mut agents = mesh.install_devices();
+    for agent in &agents {
+        agent.submit_moisture(0.25).await;
+    }
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 10);
+    agents[1..].iter_mut().for_each(TestAgent::kill_process);
+    for (index, agent) in agents.iter_mut().enumerate().skip(1) {
+        fs::remove_dir_all(mesh.get_path(&format!("device{index}/data"))).unwrap();
+        *agent = mesh.start_device(&format!("device{index}"));
+    }
+    assert_log_stalls(&agents[1..2]).await;
+    for agent in &agents[2..] {
+        let status = agent.wait_for_status(|status| has_problem(status, "log_stalled")).await;
+        assert!(status.is_catching_up && status.answers[0].last_settled.is_none(), "{status:#?}");
+    }
+    assert_log_stalls(&agents[..1]).await;
+
+    mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
+    mesh.update_manifest("plan", &agents, 2).await;
+    agents[0].submit_moisture(0.25).await;
+    agents[1].submit_moisture(0.25).await;
+    assert_settled(&agents[5].wait_for_fresh_answer().await, 0.25, 10);
+}
+
+#[tokio::test]
+async fn a_mesh_whose_disks_are_all_wiped_or_damaged_does_not_start_anew() {
+    let mesh = TestMesh::new(4);
+    mesh.start_agents()[0].submit_moisture(0.25).await;
+    for index in 0..3 {
+        fs::remove_dir_all(mesh.get_path(&format!("{index}/data"))).unwrap();
+    }
+    for path in ["3/data/state.0", "3/data/state.1"] {
+        fs::write(mesh.get_path(path), [0x5a; 8192]).unwrap();
+    }
+    assert_log_stalls(&mesh.start_agents()).await;
+}
+
+#[tokio::test]
+async fn a_dead_council_is_named_by_the_remaining_agents() {
+    let mesh = TestMesh::new(6);
+    let mut agents = mesh.start_agents();
+    agents[0].submit_moisture(0.25).await;
+    agents.truncate(3);
+    assert_log_stalls(&agents).await;
+    let _others = [3, 4, 5].map(|index| mesh.start_agent(index));
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 1.0, 3);
+    agents[0].wait_for_status(|status| !has_problem(status, "log_stalled")).await;
+}
+
+#[tokio::test]
+async fn a_crash_at_any_step_of_the_first_start_still_founds_the_log() {
+    let mesh = TestMesh::new(3);
+    // Device 0 crashes inside its first write, device 1 before it removes the token, and device 2 after that.
+    fs::create_dir(mesh.get_path("0/data")).unwrap();
+    fs::write(mesh.get_path("0/data/state.0"), [0x5a; 100]).unwrap();
+    let token = fs::read(mesh.get_path("1/first-start")).unwrap();
+    for index in [1, 2] {
+        mesh.start_agent(index).store_moisture(0.25);
+        assert!(!mesh.get_path(&format!("{index}/first-start")).exists());
+    }
+    fs::write(mesh.get_path("1/first-start"), token).unwrap();
+    let agents = mesh.start_agents();
+    agents[0].submit_moisture(0.25).await;
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 3);
+    assert!(["0/first-start", "1/first-start"].iter().all(|path| !mesh.get_path(path).exists()));
+}
+
+#[tokio::test]
+async fn a_plan_without_tokens_starts_only_after_init() {
+    let mesh = TestMesh::new(3);
+    // The token of another device does not count.
+    fs::copy(mesh.get_path("0/first-start"), mesh.get_path("1/first-start")).unwrap();
+    fs::rename(mesh.get_path("0/first-start"), mesh.get_path("2/first-start")).unwrap();
+    let agents = mesh.start_agents();
+    assert_log_stalls(&agents).await;
+    drop(agents);
+    mesh.run_checked("init 0", 1, "an agent has already run");
+    let start_device = |index| {
+        let arguments = format!("{index} --data-directory state{index}");
+        mesh.run_checked(&format!("init {arguments}"), 0, "first");
+        mesh.start_device(&arguments)
+    };
+    let agents = [0, 1, 2].map(start_device);
+    agents[0].submit_moisture(0.25).await;
+    assert!(!mesh.get_path("state0/first-start").exists());
+}
+
+#[tokio::test]
+async fn a_plan_issues_a_token_only_with_new_keys() {
+    let mesh = TestMesh::new(3);
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    // A mesh that has never run may be planned again.
+    mesh.run_checked("plan . --out plan", 0, "Manifest version 2");
+    let agents = ["0", "1", "2"].map(|name| mesh.start_device(&format!("plan/devices/{name}")));
+    for agent in &agents {
+        agent.submit_moisture(0.25).await;
+    }
+    drop(agents);
+    mesh.run_checked("plan . --out plan --replace 2", 0, "Replaced: 2");
+    let has_token = |name| mesh.get_path(&format!("plan/devices/{name}/first-start")).exists();
+    assert_eq!([0, 1, 2].map(has_token), [false, false, true]);
+}
