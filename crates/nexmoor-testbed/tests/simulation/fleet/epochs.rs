@@ -30,7 +30,7 @@ fn an_epoch_recovers_every_input_after_the_loss_of_the_councils_quorum() {
     wait_for_value(&mut simulation, 1, 11.5, 30.0);
     let configuration = simulation.get_status(NodeId(0)).unwrap().configuration;
     let mut lost = configuration.council.members.clone();
-    lost.sort_by_key(|member| configuration.regions[0][0].committee.contains(*member));
+    lost.sort_by_key(|member| configuration.regions[0].0[0].contains(*member));
     let survivor = lost[15].0;
     lost.truncate(6);
     lost.iter().for_each(|member| add_fault(&mut simulation, FaultKind::Crash, member.0, 1e6));

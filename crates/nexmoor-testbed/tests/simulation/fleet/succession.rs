@@ -205,7 +205,7 @@ fn a_change_takes_over_from_committees_that_have_left_the_planned_ones() {
     let scenario = create_dense_scenario();
     let (mut simulation, mut deployment) = (start_simulation(&scenario, 11), scenario.deployment);
     let planned = simulation.get_mesh().get_first_configuration().clone();
-    let failed = &planned.regions[0][0].committee.members[..3];
+    let failed = &planned.regions[0].0[0].members[..3];
     failed.iter().for_each(|member| add_fault(&mut simulation, FaultKind::Crash, member.0, 130.0));
     let mut working = (0..24).filter(|index| !failed.contains(&NodeId(*index)));
     let [retired, writer] = [(); 2].map(|()| working.next().unwrap());

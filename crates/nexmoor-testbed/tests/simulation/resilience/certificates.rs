@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use nexmoor_core::NodeId;
-use nexmoor_core::crypto::{Digest, SoftwareVerifier, sign_digest};
-use nexmoor_core::wire::{Certificate, Certified, Endorsement, Statement, Threshold};
+use nexmoor_core::crypto::{SoftwareVerifier, sign_digest};
+use nexmoor_core::wire::{Certificate, Certified, Endorsement, Proposal, Statement, Threshold};
+use nexmoor_core::{NodeId, Round};
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::simulator::Simulation;
 
@@ -16,20 +16,22 @@ fn a_certificate_needs_distinct_members_with_a_common_neighbor_and_one_content()
     let (mesh, keys) = (simulation.get_mesh(), &simulation.get_plan().device_keys);
     let threshold =
         Threshold { members: [0, 1, 2, 7, 14].map(NodeId).into(), count: 3, needs_common_neighbor: true };
-    let signed = Endorsement { proposal: Digest::default(), basis: None };
-    let is_valid = |signers: &[u32], basis| {
+    let endorse_round =
+        |round| Endorsement { proposal: Arc::new(Proposal { round: Round(round), ..Proposal::default() }) };
+    let signed = endorse_round(1);
+    let is_valid = |signers: &[u32], round| {
         let sign_vote = |node: &u32| {
             (NodeId(*node), sign_digest(&keys[*node as usize].to_signing_key(), signed.get_digest(mesh)))
         };
         let certificate = Certificate {
-            content: Endorsement { basis, ..signed },
+            content: endorse_round(round),
             signatures: signers.iter().map(sign_vote).collect(),
         };
         Certified::verify(mesh, &SoftwareVerifier, &threshold, &Arc::new(certificate)).is_some()
     };
-    assert!(is_valid(&[0, 1, 2], None) && !is_valid(&[0, 1, 2], Some(Digest::default())));
+    assert!(is_valid(&[0, 1, 2], 1) && !is_valid(&[0, 1, 2], 2));
     for signers in [&[0, 1][..], &[0, 1, 1], &[0, 1, 3], &[0, 7, 14]] {
-        assert!(!is_valid(signers, None), "signers {signers:?}");
+        assert!(!is_valid(signers, 1), "signers {signers:?}");
     }
 }
 
@@ -40,7 +42,7 @@ fn colluding_devices_outside_a_committee_cannot_certify_a_mean() {
     let scenario = create_scenario(24, list_ring_links(20).chain((19..23).map(|node| (node, node + 1))));
     let mut simulation =
         Simulation::new(&scenario.add_fault(firmware, 20..23, 0.0, Fault::NEVER_S), 1).unwrap();
-    let replicas = &simulation.get_mesh().get_first_configuration().regions[0][0].committee;
+    let replicas = &simulation.get_mesh().get_first_configuration().regions[0].0[0];
     assert!(!(20..23).all(|node| replicas.contains(NodeId(node))));
     simulation.run_until(60.0);
     assert!(simulation.is_settled(NodeId(10)));

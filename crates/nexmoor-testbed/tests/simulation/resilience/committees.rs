@@ -68,7 +68,7 @@ fn the_loss_of_a_root_committee_costs_at_most_one_cycle() {
 /// The replicas held their own inputs too, so those are unreadable, and the operator has to suspend the devices.
 #[test]
 fn the_loss_of_all_replicas_of_a_region_costs_one_cycle_and_a_suspension() {
-    let select_nodes = |mesh: &Mesh| mesh.get_first_configuration().regions[0][0].committee.members.clone();
+    let select_nodes = |mesh: &Mesh| mesh.get_first_configuration().regions[0].0[0].members.clone();
     assert_eq!([false, true].map(|is_suspended| measure_recovery(is_suspended, select_nodes)), [0.0, 1.0]);
 }
 
@@ -102,7 +102,7 @@ fn new_replicas_do_not_read_an_entry_that_the_old_ones_may_have_replaced() {
     let mut simulation = Simulation::new(&create_scenario(40), 1).unwrap();
     let (mesh, cycle_start_s) = (simulation.get_mesh().clone(), 3.0 * PERIOD_S);
     let configuration = mesh.get_first_configuration();
-    let mut replicas = configuration.regions[0][0].committee.members.clone();
+    let mut replicas = configuration.regions[0].0[0].members.clone();
     replicas
         .sort_by_key(|node| (configuration.roots[1].contains(*node), configuration.council.contains(*node)));
     let (lost, surviving) = replicas.split_at(6);

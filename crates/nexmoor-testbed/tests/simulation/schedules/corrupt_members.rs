@@ -2,8 +2,8 @@
 
 use std::sync::{Arc, OnceLock};
 
-use nexmoor_core::wire::{Item, Justification, Presence, Record, RequestBody};
-use nexmoor_core::{NodeId, Version};
+use nexmoor_core::NodeId;
+use nexmoor_core::wire::{Demand, Item, Justification, Record, RecordStamp, RequestBody};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::injector::Injector;
@@ -27,17 +27,17 @@ fn assert_total_despite(
 }
 
 #[test]
-fn a_false_notice_of_missing_devices_does_not_make_a_current_answer_partial() {
+fn a_false_poll_does_not_make_a_current_answer_partial() {
     let (mut simulation, members) = start_settled_mesh(&create_scenario());
     let injector = Injector::install_filter(&mut simulation, members[6]);
-    let (round, missing) = (get_next_round(&simulation, members[0]), members[..1].iter().copied().collect());
-    injector.send_request(&mut simulation, &members[..6], RequestBody::Notice { round, missing });
+    let round = get_next_round(&simulation, members[0]);
+    injector.send_request(&mut simulation, &members[..6], RequestBody::Poll { round });
     simulation.run_for(2.0);
     assert!(simulation.is_mesh_settled());
 }
 
 #[test]
-fn repeated_notices_do_not_keep_a_device_from_fetching_a_lost_outcome() {
+fn repeated_polls_do_not_keep_a_device_from_fetching_a_lost_outcome() {
     let mut scenario = create_scenario();
     scenario.deployment.workflow.policy.period *= 5;
     let (mut simulation, members) = start_settled_mesh(&scenario);
@@ -54,8 +54,7 @@ fn repeated_notices_do_not_keep_a_device_from_fetching_a_lost_outcome() {
     simulation.submit_input(device, &[5.0]).unwrap();
     simulation.update_agent(device, |agent, now| agent.request_fresh_round(now));
     assert_total_despite(&mut simulation, (&[device], 11.0), (1.0, 3.0 * SETTLE_S), |simulation, _| {
-        let body =
-            RequestBody::Notice { round: get_next_round(simulation, corrupt), missing: Default::default() };
+        let body = RequestBody::Poll { round: get_next_round(simulation, corrupt) };
         injector.send_request(simulation, &[device], body);
     });
 }
@@ -92,20 +91,16 @@ fn a_device_that_keeps_sending_each_replica_another_record_stops_neither_writes_
     let (mut simulation, members) = start_settled_mesh(&create_scenario());
     let (honest, corrupt) = (&members[..6], members[6]);
     let injector = Injector::install_filter(&mut simulation, corrupt);
-    let incarnation = simulation.get_status(corrupt).unwrap().incarnation;
     simulation.take_history();
     assert_total_despite(&mut simulation, (honest, 11.0), (0.2, SETTLE_S), |simulation, index| {
         if index == 10 {
             simulation.submit_input(members[1], &[5.0]).unwrap();
         }
-        let presence =
-            Some(Presence { round: get_next_round(simulation, members[0]), ..Presence::default() });
         let sign_record = |target: &NodeId| {
-            let version =
-                Version { incarnation: incarnation + ((index + 1) << 40), sequence: target.0.into() };
-            let record =
-                Record { node: corrupt, version, known_answer: None, input: None, presence, original: None };
-            (*target, Item::Record { record: injector.sign_value(simulation, record), needs_receipt: true })
+            let stamp = RecordStamp { sequence: (index as u32 + 1) * 100 + target.0, ..injector.get_stamp() };
+            let record = Record { node: corrupt, stamp, demand: Demand::Client, ..Record::default() };
+            let record = injector.sign_value(simulation, record);
+            (*target, Item::Record { record, needs_reply: true, is_for_recipient: true })
         };
         let items: Vec<_> = honest.iter().map(sign_record).collect();
         injector.send_items(simulation, items);

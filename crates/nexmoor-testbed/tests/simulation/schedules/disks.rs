@@ -37,7 +37,7 @@ fn a_wiped_device_does_not_settle_a_round_without_its_acknowledged_input() {
     let (mut simulation, members) = start_settled_mesh(&create_scenario());
     let device = members[6];
     acknowledge_input(&mut simulation, device, 5.0);
-    drop_items(&mut simulation, |item| matches!(item, Item::WriteReceipt(_) | Item::Summary(_)));
+    drop_items(&mut simulation, |item| matches!(item, Item::Record { .. }));
     inject_fault(&mut simulation, FaultKind::WipeDisk, &[device], 0.1);
     assert!(!simulation.wait_until(15.0, |mesh| get_total(mesh, device) == Some(7.0)));
     drop_items(&mut simulation, |_| false);

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use nexmoor_core::crypto::Digest;
-use nexmoor_core::wire::{Envelope, Item, Message, Request, RequestBody, Signable, Signed};
+use nexmoor_core::wire::{Envelope, Item, Message, RecordStamp, Request, RequestBody, Signable, Signed};
 use nexmoor_core::{Instant, NodeId, OutboundFilter};
 use nexmoor_testbed::simulator::Simulation;
 
@@ -14,10 +14,16 @@ const DIRECT_ROUTE: u8 = 0x10;
 pub struct Injector {
     node: NodeId,
     queue: Arc<Mutex<Vec<(NodeId, Item)>>>,
+    stamp: Arc<Mutex<Option<RecordStamp>>>,
 }
 
 impl OutboundFilter for Injector {
     fn filter_message(&mut self, _: Instant, neighbor: NodeId, message: Message) -> Vec<Message> {
+        if let Message::Routed(Envelope { item: Item::Record { record, .. }, .. }) = &message
+            && record.content.node == self.node
+        {
+            *self.stamp.lock().unwrap() = Some(record.content.stamp);
+        }
         let Message::Order(_) = message else { return vec![message] };
         let wrap_item = |(_, item)| {
             let (route, trail, failed_links) = (vec![DIRECT_ROUTE], Vec::new(), Vec::new());
@@ -31,12 +37,17 @@ impl Injector {
     /// Sets a parameter and waits for its round. A filter runs only for an outgoing message, so the injector then
     /// resubmits that parameter whenever it has items to send.
     pub fn install_filter(simulation: &mut Simulation, node: NodeId) -> Self {
+        let injector = Self { node, queue: Arc::default(), stamp: Arc::default() };
+        injector.restore_filter(simulation);
         simulation.submit_parameter(node, "limit", 2.0).unwrap();
         simulation.run_for(1.0);
         assert!(simulation.wait_until(super::SETTLE_S, Simulation::is_mesh_settled));
-        let injector = Self { node, queue: Arc::default() };
-        injector.restore_filter(simulation);
         injector
+    }
+
+    /// Returns the stamp of the latest record that the device's agent has sent.
+    pub fn get_stamp(&self) -> RecordStamp {
+        self.stamp.lock().unwrap().expect("the device has sent no record")
     }
 
     /// Replaces any other filter of the device.

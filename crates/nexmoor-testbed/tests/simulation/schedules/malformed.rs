@@ -2,8 +2,8 @@
 
 use nexmoor_core::crypto::Digest;
 use nexmoor_core::link::MAX_MESSAGE_BYTES;
-use nexmoor_core::wire::{Input, Item, Reading, Record};
-use nexmoor_core::{Event, NodeId, Version};
+use nexmoor_core::wire::{Input, Item, Reading, Record, RecordStamp};
+use nexmoor_core::{Event, NodeId};
 use nexmoor_testbed::fault::FaultKind;
 
 use super::injector::Injector;
@@ -13,12 +13,15 @@ use super::{acknowledge_input, create_scenario, inject_fault, run_fresh_round, s
 fn a_record_that_fills_a_message_does_not_stop_the_reads() {
     let (mut simulation, members) = start_settled_mesh(&create_scenario());
     let injector = Injector::install_filter(&mut simulation, members[6]);
-    let version = Version { incarnation: 1 << 55, sequence: 1 };
+    let stamp = RecordStamp { sequence: 1000, ..injector.get_stamp() };
     // Each value takes one byte. The record fits in a message by itself, but not inside a leader's signed request.
-    let input = Some(Input { version, reading: Reading::new(Some(vec![0.0; MAX_MESSAGE_BYTES - 150]), 0) });
-    let record =
-        Record { node: members[6], version, known_answer: None, input, presence: None, original: None };
-    let item = Item::Record { record: injector.sign_value(&simulation, record), needs_receipt: true };
+    let input = Some(Input { id: stamp, reading: Reading::new(Some(vec![0.0; MAX_MESSAGE_BYTES - 150]), 0) });
+    let record = Record { node: members[6], stamp, input, is_input_current: true, ..Record::default() };
+    let item = Item::Record {
+        record: injector.sign_value(&simulation, record),
+        needs_reply: true,
+        is_for_recipient: true,
+    };
     for member in &members[..3] {
         injector.send_items(&mut simulation, [(*member, item.clone())]);
         simulation.run_for(8.0);

@@ -31,7 +31,7 @@ fn start_settled_mesh(scenario: &Scenario) -> (Simulation, Vec<NodeId>) {
     let mut simulation = Simulation::new(scenario, 1).unwrap();
     simulation.run_until(20.0);
     assert!(simulation.is_mesh_settled());
-    let members = simulation.get_mesh().get_first_configuration().regions[0][0].committee.members.clone();
+    let members = simulation.get_mesh().get_first_configuration().regions[0].0[0].members.clone();
     (simulation, members)
 }
 
