@@ -89,13 +89,13 @@ impl<'a> Span<'a> {
 
     /// Returns a superset of the span's cycles that had a binding round, if the certificates give one.
     fn read_used_cycles(&self, ledger: &mut Ledger, registry: &Registry) -> Option<UsedCycles> {
-        let mut read_proposal =
-            |row: &CycleRow| Some(ledger.start_replay(registry, row.cycle).ok()?.1.get_proposal().clone());
-        let next = read_proposal(self.neighbors[1]?)?;
+        let mut read_round =
+            |row: &CycleRow| Some(ledger.start_replay(registry, row.cycle).ok()?.1.get_round().clone());
+        let next = read_round(self.neighbors[1]?)?;
         let Some(previous) = self.neighbors[0] else {
             return (self.neighbors[1]?.manifest_version == 1).then_some(next.used_cycles);
         };
-        let earlier = read_proposal(previous)?;
+        let earlier = read_round(previous)?;
         // A list has few ranges, and may have absorbed this gap. Consecutive rounds leave no room for another.
         if earlier.round.get_next() == next.round {
             return Some(earlier.used_cycles);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nexmoor_core::ZoneId;
-use nexmoor_core::archive::RoundReplay;
+use nexmoor_core::archive::{RoundReplay, read_manifest_version};
 use nexmoor_core::crypto::PublicKey;
 use nexmoor_core::manifest::Workflow;
 use nexmoor_core::stage::Registry;
@@ -244,7 +244,7 @@ impl Ledger {
             .query_cycle_rows("SELECT content FROM certificates WHERE cycle = ?", cycle, |row| row.get(0))?
             .pop()
             .ok_or_else(|| LedgerError::Invalid("the cycle has rows but no certificates".into()))?;
-        Ok((self.read_manifest(RoundReplay::read_manifest_version(&certificates)?)?, certificates))
+        Ok((self.read_manifest(read_manifest_version(&certificates)?)?, certificates))
     }
 
     /// Verifies the certificates of `cycle`, and returns them with their manifest.

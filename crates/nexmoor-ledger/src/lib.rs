@@ -5,6 +5,7 @@
 mod connection;
 mod export;
 mod fetch;
+mod format1;
 mod gaps;
 mod ledger;
 mod manifest;

@@ -3,12 +3,12 @@
 use std::sync::{Arc, OnceLock};
 
 use nexmoor_core::Mesh;
-use nexmoor_core::archive::RoundReplay;
+use nexmoor_core::archive::{RoundReplay, verify_certificates};
 use nexmoor_core::crypto::PublicKey;
 use nexmoor_core::manifest::{ManifestError, SignedManifest};
 use nexmoor_core::stage::{Algorithm, Registry};
 
-use crate::LedgerError;
+use crate::{LedgerError, format1};
 
 /// One verified manifest.
 pub struct LedgerManifest {
@@ -43,8 +43,12 @@ impl LedgerManifest {
     ) -> Result<RoundReplay, LedgerError> {
         let stages = self.stages.get().cloned().map_or_else(|| registry.build_stages(&self.mesh), Ok)?;
         let stages = self.stages.get_or_init(|| stages).clone();
-        let replay = RoundReplay::new(self.mesh.clone(), self.signed.clone(), stages, certificates)?;
-        if replay.get_header().binding_cycle != Some(cycle) {
+        let (round, reader) = match certificates.first() {
+            Some(&format1::FORMAT_VERSION) => format1::verify_certificates(&self.mesh, certificates)?,
+            _ => verify_certificates(&self.mesh, certificates)?,
+        };
+        let replay = RoundReplay::new(self.mesh.clone(), stages, round, reader)?;
+        if replay.get_round().binding_cycle != Some(cycle) {
             return Err(LedgerError::Invalid("the certificates belong to another cycle".into()));
         }
         Ok(replay)

@@ -112,24 +112,24 @@ pub(crate) fn compute_rows(
     cycle: u64,
     replay: RoundReplay,
 ) -> Result<(CycleRow, Vec<DeviceRow>), ReplayError> {
-    let (header, policy) = (replay.get_header().clone(), mesh.get_policy());
-    let (membership, window_end) = (&header.membership, policy.get_window_end(cycle));
+    let (round, policy) = (replay.get_round().clone(), mesh.get_policy());
+    let window_end = policy.get_window_end(cycle);
     let cycle_row = CycleRow {
         cycle,
         start_unix_s: policy.get_cycle_start(cycle).as_secs_f64(),
-        round: header.round.0,
+        round: round.round.0,
         manifest_version: mesh.get_manifest().version,
-        inputs_fixed_unix_s: header.inputs_fixed_s,
+        inputs_fixed_unix_s: round.inputs_fixed_s,
         duration_s: replay.get_finish_time().saturating_sub(window_end).as_millis() as f64 / 1e3,
         parameters: replay.get_parameters().to_vec(),
     };
     let weaknesses = list_weaknesses(
         mesh,
-        &Vec::from_iter(membership.excluded.iter()),
-        &Vec::from_iter(membership.suspended.iter()),
+        &Vec::from_iter(round.excluded.iter()),
+        &Vec::from_iter(round.suspended.iter()),
     );
     let build_row = |(node, DeviceResult { input, is_counted, values }): (NodeId, DeviceResult)| {
-        let is_excluded = membership.excluded.contains(node);
+        let is_excluded = round.excluded.contains(node);
         let stage_reason = values.iter().find_map(|value| value.as_ref().err().copied());
         let reason = weaknesses[node.to_index()].filter(|_| !is_excluded).or(stage_reason);
         let device = &mesh.get_manifest().devices[node.to_index()];
@@ -140,8 +140,8 @@ pub(crate) fn compute_rows(
             farm: device.group.to_string(),
             state: match reason {
                 _ if is_excluded => DeviceState::Excluded,
-                _ if membership.suspended.contains(node) => DeviceState::Suspended,
-                _ if membership.absent.contains(node) => DeviceState::Absent,
+                _ if round.suspended.contains(node) => DeviceState::Suspended,
+                _ if round.absent.contains(node) => DeviceState::Absent,
                 Some(_) => DeviceState::Partial,
                 None => DeviceState::Settled,
             },

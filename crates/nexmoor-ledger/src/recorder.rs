@@ -1,6 +1,6 @@
-//! Records every cycle that the replicas still hold and the ledger lacks, newest first.
+//! Records every cycle that the sites still hold and the ledger lacks, newest first.
 //!
-//! Invariant: nothing is stored that has not been verified and recomputed, so no agent or replica is trusted.
+//! Invariant: nothing is stored that has not been verified and recomputed, so no agent or site member is trusted.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
@@ -8,17 +8,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nexmoor_agent::types::ArchiveReport;
-use nexmoor_core::archive::{MAX_DOWNLOAD_COUNT, RETENTION_TIME, RoundReplay};
+use nexmoor_core::archive::{
+    CertifiedRound, MAX_DOWNLOAD_COUNT, RETENTION_TIME, RoundReplay, read_manifest_version,
+};
 use nexmoor_core::stage::Registry;
-use nexmoor_core::wire::{PartKey, Proposal};
-use nexmoor_core::{Mesh, NodeId, ZoneId};
+use nexmoor_core::wire::PartKey;
+use nexmoor_core::{Mesh, ZoneId};
 use serde::Serialize;
 
 use crate::fetch::PartFetch;
 use crate::ledger::{CycleRecord, Evidence};
 use crate::record::compute_rows;
 use crate::writer::LedgerWriter;
-use crate::{ArchiveSource, CycleRow, LedgerError, LedgerManifest};
+use crate::{ArchiveSource, CycleRow, LedgerError, LedgerManifest, format1};
 
 /// The time between two calls of [`Recorder::advance_recording`].
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -29,7 +31,7 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub enum RecorderEvent {
     /// A cycle is in the ledger.
     Recorded(CycleRow),
-    /// A cycle's binding round cannot be fetched now. The recorder keeps trying while the replicas may hold it.
+    /// A cycle's binding round cannot be fetched now. The recorder keeps trying while the sites may hold it.
     #[allow(missing_docs)]
     Delayed { cycle: u64, cause: String },
     /// The mesh had no binding round in these cycles, as when a round outlasts the period.
@@ -56,20 +58,14 @@ struct CycleFetch {
     is_delay_reported: bool,
 }
 
-/// The latest round that has been verified under the agent's manifest.
-struct LatestRound {
-    proposal: Proposal,
-    /// Its replicas of the agent's region.
-    replicas: Vec<NodeId>,
-}
-
 /// Fills a ledger through one agent.
 pub struct Recorder {
     writer: LedgerWriter,
     /// The agent's manifest.
     manifest: Option<Arc<LedgerManifest>>,
-    latest_round: Option<LatestRound>,
-    /// The oldest cycle that the replicas may hold.
+    /// The latest round that has been verified under the agent's manifest.
+    latest_round: Option<CertifiedRound>,
+    /// The oldest cycle that the sites may hold.
     first_cycle: u64,
     /// The cycle whose holders are being asked while there is no `latest_round`.
     probed_cycle: Option<u64>,
@@ -118,7 +114,7 @@ impl Recorder {
         };
         // After the clocks were set back, cycles before the latest round's may still get a round.
         let current_cycle = Some(report.finished_cycle.saturating_add(1));
-        if self.latest_round.take_if(|latest| latest.proposal.get_binding_cycle() > current_cycle).is_some() {
+        if self.latest_round.take_if(|latest| latest.binding_cycle > current_cycle).is_some() {
             self.roundless_cycles.clear();
         }
         let policy = manifest.mesh.get_policy();
@@ -133,28 +129,27 @@ impl Recorder {
         self.writer.synchronize_file(manifest, self.first_cycle, &mut self.events)
     }
 
-    /// Every replica holds the certificates, so the nearest are asked first.
+    /// Every site member holds the certificates, so those of the agent's region are asked first.
     fn create_fetch(&self, mesh: &Mesh, report: &ArchiveReport, cycle: u64) -> CycleFetch {
-        let planned = mesh.get_first_configuration();
-        let holders = (self.latest_round.iter().flat_map(|round| &round.replicas))
-            .chain(&planned.get_sites(mesh, find_agent_region(mesh, report)).0[0].members)
-            .chain(planned.regions.iter().map(|sites| &sites.0[0].members[0]));
-        let certificates = PartFetch::new(PartKey { cycle, region: None }, mesh, holders.copied());
+        let (planned, region) = (mesh.get_first_configuration(), find_agent_region(mesh, report));
+        let holders =
+            (self.latest_round.iter().filter_map(|latest| latest.holders.get(&region)).flatten().copied())
+                .chain(planned.get_sites(mesh, region).list_members())
+                .chain(planned.regions.iter().map(|sites| sites.0[0].members[0]));
+        let certificates = PartFetch::new(PartKey { cycle, region: None }, mesh, holders);
         CycleFetch { parts: vec![certificates], verified: None, is_delay_reported: false }
     }
 
-    /// Returns the cycles, ascending, that the replicas may hold and the ledger lacks. It reports those among the
+    /// Returns the cycles, ascending, that the sites may hold and the ledger lacks. It reports those among the
     /// saved ones that had no binding round.
     fn poll_missing_cycles(&mut self, report: &ArchiveReport) -> Vec<u64> {
         let (saved, mut missing) = (self.writer.list_saved_cycles(), Vec::new());
         // A decision lists the cycles that have had a binding round, but only those under its own manifest.
         let mut is_under_manifest = report.manifest_version == 1;
         for cycle in self.first_cycle..=report.finished_cycle {
-            let is_unlisted = self.latest_round.as_ref().is_some_and(|LatestRound { proposal, .. }| {
-                is_under_manifest |= proposal.used_cycles.contains(cycle);
-                is_under_manifest
-                    && !proposal.used_cycles.contains(cycle)
-                    && Some(cycle) < proposal.get_binding_cycle()
+            let is_unlisted = self.latest_round.as_ref().is_some_and(|latest| {
+                is_under_manifest |= latest.used_cycles.contains(cycle);
+                is_under_manifest && !latest.used_cycles.contains(cycle) && Some(cycle) < latest.binding_cycle
             });
             if saved.contains_key(&cycle) || self.roundless_cycles.contains(&cycle) {
                 continue;
@@ -189,7 +184,12 @@ impl Recorder {
     ) -> Result<(), LedgerError> {
         let cycle = fetch.parts[0].key.cycle;
         let verify_part = |bytes: &[u8]| {
-            let manifest = self.writer.read_manifest(RoundReplay::read_manifest_version(bytes)?)?;
+            if bytes.first() == Some(&format1::FORMAT_VERSION) {
+                return Err(LedgerError::Invalid(
+                    "it has format version 1, so the device needs an upgrade".into(),
+                ));
+            }
+            let manifest = self.writer.read_manifest(read_manifest_version(bytes)?)?;
             Ok((manifest.start_replay(registry, cycle, bytes)?, manifest))
         };
         let Some((certificates, (replay, manifest))) =
@@ -197,19 +197,16 @@ impl Recorder {
         else {
             return Ok(());
         };
-        let (mesh, proposal) = (&manifest.mesh, replay.get_proposal());
+        let round = replay.get_round();
         if manifest.get_version() == report.manifest_version
-            && self.latest_round.as_ref().is_none_or(|latest| latest.proposal.round < proposal.round)
+            && self.latest_round.as_ref().is_none_or(|latest| latest.round < round.round)
         {
-            let replicas = replay.list_replicas(find_agent_region(mesh, report));
-            self.latest_round = Some(LatestRound { proposal: proposal.clone(), replicas });
+            self.latest_round = Some(round.clone());
         }
-        let regions = mesh.get_regions().iter().copied();
-        fetch.parts = regions
-            .map(|region| {
-                PartFetch::new(PartKey { cycle, region: Some(region) }, mesh, replay.list_replicas(region))
-            })
-            .collect();
+        let create_fetch = |(region, holders): (&ZoneId, &Vec<_>)| {
+            PartFetch::new(PartKey { cycle, region: Some(*region) }, &manifest.mesh, holders.iter().copied())
+        };
+        fetch.parts = round.holders.iter().map(create_fetch).collect();
         let evidence = Evidence { certificates, regions: Vec::new() };
         fetch.verified = Some(Box::new(RegionFetches { manifest, replay, evidence }));
         Ok(())
@@ -253,7 +250,7 @@ impl Recorder {
     /// Returns the event for a cycle that is known to have a round, the first time that one of its parts has failed.
     fn report_delay(&self, cycle: u64, fetch: &mut CycleFetch) -> Option<RecorderEvent> {
         let has_round = fetch.verified.is_some()
-            || self.latest_round.as_ref().is_some_and(|latest| latest.proposal.used_cycles.contains(cycle));
+            || self.latest_round.as_ref().is_some_and(|latest| latest.used_cycles.contains(cycle));
         let cause = fetch
             .parts
             .iter()

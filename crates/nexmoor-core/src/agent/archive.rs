@@ -10,7 +10,7 @@ use crate::wire::PartKey;
 use crate::{Instant, NodeId};
 
 impl Agent {
-    /// Returns the size of the past rounds that this device keeps as a replica.
+    /// Returns the size of the past rounds that this device keeps as a site member.
     pub fn count_archive_bytes(&self) -> usize {
         self.protocol.archive.count_bytes()
     }

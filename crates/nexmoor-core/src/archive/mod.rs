@@ -1,4 +1,4 @@
-//! Keeps the recent binding rounds at the regions' replicas, and fetches them for an observer.
+//! Keeps the recent binding rounds at the regions' sites, and fetches them for an observer.
 //!
 //! Invariant: no round depends on this layer, and it sends nothing until an observer asks.
 
@@ -12,10 +12,13 @@ pub use self::download::PartStatus;
 pub(crate) use self::store::Archive;
 use crate::Mesh;
 use crate::manifest::Medium;
-pub use crate::pipeline::{DeviceResult, ReplayError, RoundReplay};
+pub use crate::pipeline::{
+    CertifiedPhase, CertifiedRound, DeviceResult, RegionContent, RegionReader, ReplayError, RoundReplay,
+    read_manifest_version, verify_certificates,
+};
 use crate::time::Duration;
 
-/// How long a replica keeps a binding round. It exceeds an hour by the time that fetching an hour can take.
+/// How long a site member keeps a binding round. It exceeds an hour by the time that fetching an hour can take.
 pub const RETENTION_TIME: Duration = Duration::from_secs(90 * 60);
 /// The most parts that one agent fetches at a time.
 pub const MAX_DOWNLOAD_COUNT: usize = 64;

@@ -1,10 +1,10 @@
-//! A replica's archive, in memory. Every replica that follows a round to its end keeps a copy.
+//! A site member's archive, in memory. Every member that follows a round to its end keeps a copy.
 
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
 use super::{CHUNK_BYTES, RETENTION_TIME, get_chunk_interval};
-use crate::pipeline::Computations;
+use crate::pipeline::{Computations, RoundCapture};
 use crate::runtime::Runtime;
 use crate::wire::{Chunk, Item, PartKey};
 use crate::{Instant, NodeId};
@@ -23,8 +23,7 @@ struct Part {
 pub(crate) struct Archive {
     /// Oldest first.
     parts: VecDeque<Part>,
-    /// The parts of the current computations that have been stored, so that an evicted one is not stored again.
-    stored_keys: Vec<PartKey>,
+    capture: RoundCapture,
     /// When the chunks sent so far are within the rate limit.
     budget_time: Option<Instant>,
 }
@@ -36,24 +35,14 @@ impl Archive {
 
     /// Stores the parts of the binding rounds that have become complete.
     pub fn store_rounds(&mut self, runtime: &Runtime, computations: &Computations) {
-        let (environment, previous_keys) = (&runtime.environment, core::mem::take(&mut self.stored_keys));
-        for (key, computation) in computations.list_archive_parts() {
-            if !previous_keys.contains(&key) {
-                let Some(mut bytes) = computation.encode_part(
-                    environment,
-                    runtime.get_chain().list_configuration_decisions(),
-                    key.region,
-                ) else {
-                    continue;
-                };
-                bytes.shrink_to_fit();
-                self.parts.retain(|part| environment.now < part.expiry);
-                self.parts.push_back(Part { key, bytes, expiry: environment.now + RETENTION_TIME });
-                while self.count_bytes() > MAX_ARCHIVE_BYTES {
-                    self.parts.pop_front();
-                }
+        let now = runtime.environment.now;
+        for (key, mut bytes) in self.capture.poll_parts(runtime, computations) {
+            bytes.shrink_to_fit();
+            self.parts.retain(|part| now < part.expiry);
+            self.parts.push_back(Part { key, bytes, expiry: now + RETENTION_TIME });
+            while self.count_bytes() > MAX_ARCHIVE_BYTES {
+                self.parts.pop_front();
             }
-            self.stored_keys.push(key);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Records simulated meshes, and compares the ledger with what their devices reported.
 
 mod fleet;
+mod format1;
 mod gaps;
 mod reading;
 mod recording;

@@ -55,6 +55,7 @@ fn the_ledgers_of_commit_7fad743_verify_and_export_the_same_figures() {
     for (subdirectory, manifest, cycle_count, groupings) in [
         (".", "plan/manifest.bin", 10, &["device", "farm", "cycle"][..]),
         ("jacobi", "manifest.bin", 6, &["device"]),
+        ("regions", "manifest.bin", 4, &["device"]),
     ] {
         let (stored, directory) = (fixture.join(subdirectory), tempfile::tempdir().unwrap());
         let ledger = &format!("{}/ledger.sqlite", directory.path().display());
