@@ -3,7 +3,7 @@
 //!
 //! A monitor outlives the agents of its device, so the check also holds across rounds and restarts. Each round has
 //! its own tags, so only an honest publisher is held to that. A version starts with its round, but the rest of it
-//! must not decrease either, unless the publisher has lost both its disk and its clock.
+//! must not decrease either, whatever happens to the publisher's disk and clock.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -19,31 +19,11 @@ use nexmoor_core::{Mesh, NodeId, Round, Version, ZoneId};
 /// A stage's index, the subscribing unit, the publishing unit and its host.
 type Subscription = (usize, u32, u32, NodeId);
 
-/// The faults that a device has at any time, as far as they excuse a lower version.
-#[derive(Clone, Copy, Default)]
-pub struct FaultSummary {
-    /// Whether it has corrupt firmware.
-    pub is_corrupt: bool,
-    /// Whether it loses its stored state.
-    pub has_disk_loss: bool,
-    /// Whether its wall clock jumps or is reset.
-    pub has_clock_fault: bool,
-}
-
 struct Violation {
     publisher: NodeId,
     /// Whether the two versions went to one iteration.
     is_same_iteration: bool,
-    /// Whether the lower version belongs to a later round.
-    is_later_round: bool,
     message: String,
-}
-
-impl Violation {
-    fn is_excused(&self, faults: FaultSummary) -> bool {
-        (faults.is_corrupt && !self.is_same_iteration)
-            || (faults.has_disk_loss && faults.has_clock_fault && self.is_later_round)
-    }
 }
 
 #[derive(Default)]
@@ -68,10 +48,10 @@ impl VersionMonitor {
     }
 
     /// Returns the violations since the previous call.
-    pub fn take_violations(&self, get_faults: impl Fn(NodeId) -> FaultSummary) -> Vec<String> {
+    pub fn take_violations(&self, is_corrupt: impl Fn(NodeId) -> bool) -> Vec<String> {
         let violations = std::mem::take(&mut self.lock_observations().violations).into_iter();
         violations
-            .filter(|violation| !violation.is_excused(get_faults(violation.publisher)))
+            .filter(|violation| violation.is_same_iteration || !is_corrupt(violation.publisher))
             .map(|violation| violation.message)
             .collect()
     }
@@ -98,7 +78,7 @@ impl VersionMonitor {
                 observations.violations.push(Violation {
                     publisher: *publisher,
                     is_same_iteration: used_serial == serial,
-                    is_later_round: version.0 > used.0,
+
                     message: format!(
                         "unit {unit} of stage {stage_index} got {version:?} of unit {peer} at node {} after {used:?}",
                         publisher.0
@@ -270,8 +250,7 @@ mod tests {
                 serial,
                 &[Sample { peer: 1, publisher, version, age, is_new: true, value: &value }],
             );
-            let is_corrupt = publisher == NodeId(2);
-            monitor.take_violations(|_| FaultSummary { is_corrupt, ..FaultSummary::default() }).len()
+            monitor.take_violations(|node| node == NodeId(2)).len()
         };
         assert_eq!(
             [(0, 1, 5, 9), (0, 1, 5, 9), (0, 1, 6, 0), (0, 1, 5, 9), (1, 1, 5, 8), (2, 1, 5, 8)]
@@ -282,19 +261,13 @@ mod tests {
     }
 
     #[test]
-    fn only_the_loss_of_both_disk_and_clock_excuses_a_lower_incarnation_in_a_later_round() {
-        let count_violations = |(has_disk_loss, has_clock_fault, second_round)| {
-            let (monitor, value, age) = (VersionMonitor::default(), &Payload::default(), Default::default());
-            for (serial, round, incarnation) in [(0, 1, 6), (1, second_round, 5)] {
-                let version = (Round(round), Version { incarnation, sequence: 0 });
-                let sample = Sample { peer: 1, publisher: NodeId(1), version, age, is_new: true, value };
-                monitor.check_samples(0, 0, serial, &[sample]);
-            }
-            monitor
-                .take_violations(|_| FaultSummary { is_corrupt: false, has_disk_loss, has_clock_fault })
-                .len()
-        };
-        let cases = [(true, true, 2), (true, false, 2), (false, true, 2), (true, true, 1)];
-        assert_eq!(cases.map(count_violations), [0, 1, 1, 1]);
+    fn reports_a_lower_incarnation_in_a_later_round() {
+        let (monitor, value, age) = (VersionMonitor::default(), &Payload::default(), Default::default());
+        for (serial, round, incarnation) in [(0, 1, 6), (1, 2, 5)] {
+            let version = (Round(round), Version { incarnation, sequence: 0 });
+            let sample = Sample { peer: 1, publisher: NodeId(1), version, age, is_new: true, value };
+            monitor.check_samples(0, 0, serial, &[sample]);
+        }
+        assert_eq!(monitor.take_violations(|_| false).len(), 1);
     }
 }

@@ -90,7 +90,7 @@ pub struct CycleReport {
     /// Those devices.
     #[serde(skip)]
     pub unsettled_required_nodes: Vec<NodeId>,
-    /// The median time to settle, from the end of the input window, the last acknowledged submission or the last
+    /// The median time to settle, from the end of the input window, the last submission or the last
     /// outage. For the binding round it is always from the end of the window.
     pub settle_p50_s: Option<f64>,
     /// The longest time to settle.

@@ -7,11 +7,11 @@ use nexmoor_core::{NodeId, Round};
 use super::index::{
     HistoryIndex, Record, RoundIndex, has_expired_input, list_admissible, list_matching_times,
 };
-use super::model::{Model, RECONNECT_S};
+use super::model::{Model, RECONNECT_S, TRANSIT_S};
 use super::solver::Input;
 use super::{CheckOptions, Rule, Violation};
 use crate::fault::{FaultKind, FirmwareMode};
-use crate::history::AnswerEvent;
+use crate::history::{AnswerEvent, SealEvent};
 use crate::workload::WorkingMesh;
 
 /// The allowed difference between the agents' measurement of the absence timeout and the history's.
@@ -31,8 +31,8 @@ pub(super) struct InputChecker<'a> {
     history: &'a HistoryIndex<'a>,
     options: &'a CheckOptions,
     violations: Vec<Violation>,
-    /// The `absent` list of each round that settled.
-    absent_lists: BTreeMap<Round, &'a [NodeId]>,
+    /// The `absent` and `suspended` lists of each round that settled.
+    absent_lists: BTreeMap<Round, [&'a [NodeId]; 2]>,
     /// For each device and round, the earliest and latest submission that the counted input may be.
     counted_times_s: Vec<BTreeMap<Round, [f64; 2]>>,
 }
@@ -47,7 +47,8 @@ fn is_false_input(kind: &FaultKind) -> bool {
 impl<'a> InputChecker<'a> {
     pub fn new(model: &'a Model, history: &'a HistoryIndex, options: &'a CheckOptions) -> Self {
         let answers = history.settled_answers.iter().filter(|answer| model.is_honest_answer(answer));
-        let absent_lists = answers.map(|answer| (answer.round, &answer.absent[..])).collect();
+        let absent_lists =
+            answers.map(|answer| (answer.round, [&answer.absent[..], &answer.suspended])).collect();
         let counted_times_s = vec![BTreeMap::new(); history.inputs.len()];
         Self { model, history, options, violations: Vec::new(), absent_lists, counted_times_s }
     }
@@ -78,11 +79,9 @@ impl<'a> InputChecker<'a> {
                     self.report_violation(Rule::MissingRecord, answer, &cause);
                 }
                 (Membership::Absent, None) => {
-                    let submissions = &self.history.inputs[node.to_index()];
-                    let is_acknowledged =
-                        list_admissible(submissions, round.start_s, round.start_s).all(|item| item.is_some());
+                    let is_saved = self.has_saved_input(node, answer, round);
                     dropped_nodes
-                        .extend((is_acknowledged && !self.was_corrupt(node, answer, round)).then_some(node));
+                        .extend((is_saved && !self.was_corrupt(node, answer, round)).then_some(node));
                 }
             }
         }
@@ -90,6 +89,20 @@ impl<'a> InputChecker<'a> {
             self.check_dropped_nodes(answer, round, &dropped_nodes);
         }
         inputs
+    }
+
+    /// Returns whether an input of `node` was acknowledged before `round` began, or counted by an earlier round.
+    fn has_saved_input(&self, node: NodeId, answer: &AnswerEvent, round: &RoundIndex) -> bool {
+        let mut counted = self.counted_times_s[node.to_index()].range(..answer.round);
+        list_admissible(&self.history.inputs[node.to_index()], round.start_s, round.start_s)
+            .all(|item| item.is_some())
+            || counted.any(|(_, [earliest_s, _])| earliest_s.is_finite())
+    }
+
+    /// Without replicas, an acknowledged input is only as durable as its disk.
+    pub fn may_have_lost_inputs(&self, node: NodeId, time_s: f64) -> bool {
+        (self.options.has_local_acknowledgments || self.model.policy.input_replicas == 0)
+            && self.model.has_fault(node, FaultKind::is_disk_loss, 0.0, time_s)
     }
 
     fn was_corrupt(&self, node: NodeId, answer: &AnswerEvent, round: &RoundIndex) -> bool {
@@ -147,8 +160,7 @@ impl<'a> InputChecker<'a> {
         membership: Membership,
     ) {
         let (model, node, input) = (self.model, record.event.node, record.event.input.as_deref());
-        let has_lost_inputs = (self.options.has_local_acknowledgments || model.policy.input_replicas == 0)
-            && model.has_fault(node, FaultKind::is_disk_loss, 0.0, round.end_s);
+        let has_lost_inputs = self.may_have_lost_inputs(node, round.end_s);
         let was_corrupt = self.was_corrupt(node, answer, round);
         let may_be_stale = has_lost_inputs || (was_corrupt && membership == Membership::Absent);
         let start_s = if may_be_stale { f64::NEG_INFINITY } else { round.start_s };
@@ -157,6 +169,9 @@ impl<'a> InputChecker<'a> {
         match times_s.last().zip(times_s.first()) {
             Some((earliest_s, latest_s)) if !has_lost_inputs && !was_corrupt => {
                 self.counted_times_s[node.to_index()].insert(answer.round, [*earliest_s, *latest_s]);
+                if !record.is_replica_read {
+                    self.check_sealed_input(answer, round, record, *latest_s);
+                }
             }
             None if input.is_none()
                 && has_expired_input(
@@ -176,6 +191,29 @@ impl<'a> InputChecker<'a> {
         }
     }
 
+    /// A device without an outage seals the input that it has stored. The sealed one was submitted at `submit_s`.
+    fn check_sealed_input(
+        &mut self,
+        answer: &AnswerEvent,
+        round: &RoundIndex,
+        record: Record,
+        submit_s: f64,
+    ) {
+        let SealEvent { node, time_s, .. } = *record.event;
+        let mut submissions = self.history.inputs[node.to_index()].iter();
+        if let Some(stored) = submissions.rfind(|submission| submission.submit_s < round.start_s - TRANSIT_S)
+            && submit_s < stored.submit_s
+            && !self.model.has_fault(node, FaultKind::is_device_outage, stored.submit_s, time_s)
+            && !self.model.has_fault(node, FaultKind::is_disk_loss, 0.0, time_s)
+        {
+            let cause = format!(
+                "device {} sealed an input older than its stored one",
+                self.model.names.get_name(node)
+            );
+            self.report_violation(Rule::StaleInput, answer, &cause);
+        }
+    }
+
     /// A device whose acknowledged input is left out must be unreachable, and missed for the absence timeout.
     fn check_dropped_nodes(&mut self, answer: &AnswerEvent, round: &RoundIndex, nodes: &[NodeId]) {
         let model = self.model;
@@ -185,8 +223,10 @@ impl<'a> InputChecker<'a> {
         for node in nodes {
             let component = components[node.to_index()];
             let is_reachable = component.is_some() && component == components[answer.node.to_index()];
-            let last_counted =
-                self.absent_lists.range(..answer.round).rfind(|(_, absent)| !absent.contains(node));
+            let last_counted = self
+                .absent_lists
+                .range(..answer.round)
+                .rfind(|(_, absent)| absent.iter().all(|nodes| !nodes.contains(node)));
             let later_rounds = self
                 .history
                 .rounds

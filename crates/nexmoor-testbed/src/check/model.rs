@@ -16,6 +16,10 @@ pub const STAGE_NAMES: [&str; 3] = ["mean_moisture", "allocation", "groundwater"
 const INPUT_NAMES: [&str; 4] = ["moisture", "priority", "min_m3", "max_m3"];
 /// A device may still be unreachable this long after its outage.
 pub(super) const RECONNECT_S: f64 = 10.0;
+/// Promise 4's time to settle after the last fault or input.
+pub(super) const RECOVERY_S: f64 = 30.0;
+/// An input that is submitted less than this before a round need not count in it.
+pub(super) const TRANSIT_S: f64 = 5.0;
 
 pub(crate) struct Model<'a> {
     pub names: DeviceNames,

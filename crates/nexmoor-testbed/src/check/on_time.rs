@@ -6,16 +6,11 @@ use serde::Serialize;
 use super::CheckOptions;
 use super::cycle::Cycle;
 use super::index::{HistoryIndex, RoundIndex};
-use super::model::Model;
+use super::model::{Model, RECOVERY_S, TRANSIT_S};
 use crate::workload::find_main_mesh;
 
 /// The deadline if [`CheckOptions::deadline_s`] sets none.
 const DEFAULT_DEADLINE_S: f64 = 30.0;
-/// A required device has been connected from this long before the cycle.
-const RECOVERY_S: f64 = 30.0;
-/// An input that is submitted less than this before the window's end need not count.
-const TRANSIT_S: f64 = 5.0;
-const ACKNOWLEDGMENT_DEADLINE_S: f64 = 10.0;
 const MIN_ACKNOWLEDGED_SHARE: f64 = 0.95;
 
 /// Counts pairs of a cycle and a device.
@@ -29,7 +24,7 @@ pub struct OnTimeCounts {
     pub on_time_count: usize,
     /// The required devices that submitted such an input in the cycle.
     pub input_count: usize,
-    /// Those whose input was acknowledged within 10 s.
+    /// Those whose input was acknowledged by the deadline.
     pub acknowledged_count: usize,
 }
 
@@ -98,9 +93,8 @@ pub(crate) fn measure_on_time(
             submissions.iter().rposition(|submission| interval_s.contains(&submission.submit_s));
         if let Some(input) = first_index.map(|index| submissions[index]) {
             counts.input_count += 1;
-            counts.acknowledged_count += usize::from(
-                input.ack_s.is_some_and(|ack_s| ack_s - input.submit_s <= ACKNOWLEDGMENT_DEADLINE_S),
-            );
+            counts.acknowledged_count +=
+                usize::from(input.ack_s.is_some_and(|ack_s| ack_s - cycle.window_end_s <= deadline_s));
         }
         let usable_rounds = rounds.iter().filter(|round| {
             (options.counts_any_round || round.bindings.contains(&(node, cycle.index)))

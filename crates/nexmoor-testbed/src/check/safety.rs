@@ -12,7 +12,7 @@ use super::inputs::InputChecker;
 use super::model::{Model, STAGE_NAMES};
 use super::solver::{CentralSolver, Solution};
 use super::{CheckOptions, Rule, Violation};
-use crate::fault::FaultKind;
+
 use crate::history::AnswerEvent;
 
 /// The largest relative error of a settled answer.
@@ -35,8 +35,16 @@ struct Checker<'a> {
     findings: Findings,
     /// For each round, and for its first stage or its later ones: each distinct result's first answer and solution.
     solutions: BTreeMap<(Round, bool), Vec<SolvedResult<'a>>>,
-    /// For each device and stage, the values that settled in the latest round.
-    latest_values: Vec<[(Round, Vec<f64>); STAGE_NAMES.len()]>,
+    /// For each device and stage, the values that settled in the latest round, and in those that it has just replaced.
+    settled_values: Vec<[Vec<SettledValue>; STAGE_NAMES.len()]>,
+}
+
+#[derive(Clone)]
+struct SettledValue {
+    round: Round,
+    value: f64,
+    /// When the stage settled in another round. A device can settle two rounds at one time.
+    end_s: f64,
 }
 
 type SolvedResult<'a> = (&'a AnswerEvent, Rc<Solution>);
@@ -54,14 +62,14 @@ pub(super) fn check_answers(
         input_checker: InputChecker::new(model, history, options),
         findings: Findings::default(),
         solutions: BTreeMap::new(),
-        latest_values: vec![Default::default(); model.graph.get_node_count()],
+        settled_values: vec![Default::default(); model.graph.get_node_count()],
     };
     for answer in &history.settled_answers {
         if model.is_honest_answer(answer) {
             checker.check_answer(answer);
         } else if let Some([value]) = answer.value.as_deref() {
             // A device that is repaired in mid-round has settled its upstream stages while it was corrupt.
-            checker.latest_values[answer.node.to_index()][answer.stage_index] = (answer.round, vec![*value]);
+            checker.insert_value(answer, *value);
         }
     }
     checker.findings.violations.splice(..0, checker.input_checker.into_violations());
@@ -122,21 +130,32 @@ impl<'a> Checker<'a> {
         }
     }
 
+    /// Records a settled value, and returns the round of the stage's previous one.
+    fn insert_value(&mut self, answer: &AnswerEvent, value: f64) -> Round {
+        let values = &mut self.settled_values[answer.node.to_index()][answer.stage_index];
+        let previous_round = values.last().map_or(answer.round, |settled| settled.round);
+        values.retain_mut(|settled| {
+            if settled.round != answer.round {
+                settled.end_s = settled.end_s.min(answer.time_s);
+            }
+            settled.end_s >= answer.time_s
+        });
+        values.push(SettledValue { round: answer.round, value, end_s: f64::INFINITY });
+        previous_round
+    }
+
     /// Rounds never decrease, and the upstream stage settled first, on the same records.
     fn check_order(&mut self, answer: &AnswerEvent, value: f64, solution: &Solution) {
         let node_index = answer.node.to_index();
-        let stages = &mut self.latest_values[node_index];
         let has_upstream = answer.stage_index.checked_sub(1).is_none_or(|upstream| {
-            let get_error = |value: &f64| solution.get_relative_error(upstream, node_index, *value);
-            let (round, values) = &stages[upstream];
-            *round == answer.round && values.iter().filter_map(get_error).any(|error| error <= TOLERANCE)
+            self.settled_values[node_index][upstream].iter().any(|settled| {
+                let error = solution.get_relative_error(upstream, node_index, settled.value);
+                settled.round == answer.round
+                    && settled.end_s >= answer.time_s
+                    && error.is_some_and(|error| error <= TOLERANCE)
+            })
         });
-        let (latest_round, values) = &mut stages[answer.stage_index];
-        let previous_round = std::mem::replace(latest_round, answer.round);
-        if previous_round != answer.round {
-            values.clear();
-        }
-        values.push(value);
+        let previous_round = self.insert_value(answer, value);
         if answer.round < previous_round {
             self.report_violation(
                 Rule::RoundOrder,
@@ -165,7 +184,7 @@ impl<'a> Checker<'a> {
         if answer.binding_cycle.is_none()
             && !is_dropped
             && list_matching_times(submissions, input, answer.time_s, answer.time_s).is_empty()
-            && !self.model.has_fault(answer.node, FaultKind::is_disk_loss, 0.0, answer.time_s)
+            && !self.input_checker.may_have_lost_inputs(answer.node, answer.time_s)
         {
             self.report_violation(
                 Rule::StaleInput,

@@ -20,7 +20,7 @@ use super::traffic::TrafficFile;
 use super::{ClusterError, describe_path, disk, get_unix_time_s};
 use crate::fault::{DeviceCondition, Fault, FaultKind};
 use crate::firmware::Firmware;
-use crate::history::{HistoryEvent, HistoryFormat};
+use crate::history::{EventRecorder, HistoryFormat};
 use crate::radio::DeviceRadio;
 
 /// Runs the device in `directory` for the launcher on standard input. It exits when the launcher does.
@@ -67,6 +67,7 @@ pub fn run_device(directory: &Path, registry: &Registry) -> Result<(), ClusterEr
         firmware: Arc::default(),
         held_frames: BTreeMap::new(),
         frame_count: 0,
+        recorder: EventRecorder::default(),
         seal_sync: None,
     };
     Ok(run_agent(options, registry, hooks, |_| {
@@ -143,6 +144,7 @@ struct DeviceHooks {
     setup: Setup,
     directory: PathBuf,
     history: HistoryWriter,
+    recorder: EventRecorder,
     traffic: TrafficFile,
     controls: mpsc::Receiver<Control>,
     control: Option<Control>,
@@ -261,23 +263,17 @@ impl Hooks for DeviceHooks {
         self.condition.has_failing_writes
     }
 
-    fn observe_event(&mut self, _now: Instant, agent: &Agent, event: &Event) {
+    fn observe_event(&mut self, _now: Instant, _agent: &Agent, event: &Event) {
         self.update_condition();
         let Some(Model { node, format, mesh, .. }) = &self.model else { return };
         let epoch_s = self.setup.schedule_epoch_s.or(self.control.as_ref().map(|control| control.epoch_s));
         let epoch = Duration::try_from_secs_f64(epoch_s.unwrap_or(0.0)).unwrap_or_default();
         // An aligned epoch is the start of a cycle, and as `f64` it may be rounded down.
         let first_cycle = mesh.get_policy().locate_cycle(epoch + Duration::from_micros(1)).0;
-        let Ok(lines) = HistoryEvent::from_agent_event(
-            *node,
-            self.time_s,
-            first_cycle,
-            agent.get_answers(),
-            event.clone(),
-        ) else {
+        let Ok(line) = self.recorder.record_event(*node, self.time_s, first_cycle, event.clone()) else {
             return;
         };
-        exit_on_error(self.history.append_events(format, &lines), "write the history");
+        exit_on_error(self.history.append_events(format, line.as_slice()), "write the history");
         if self.setup.syncs_history
             && matches!(
                 event,

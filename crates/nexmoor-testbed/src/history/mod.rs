@@ -3,16 +3,18 @@
 mod file;
 mod lists;
 mod reads;
+mod recorder;
 
 use std::fmt;
 use std::sync::Arc;
 
 use nexmoor_core::manifest::Medium;
-use nexmoor_core::{Answer, Event, NodeId, Reason, Round};
+use nexmoor_core::{Answer, NodeId, Reason, Round};
 use serde_json::json;
 
 pub use self::file::{HistoryError, HistoryFormat};
 pub use self::reads::ReadJoiner;
+pub use self::recorder::EventRecorder;
 use crate::cpu::CpuProfile;
 use crate::scenario::Scenario;
 
@@ -23,33 +25,11 @@ pub enum HistoryEvent {
     Input(InputEvent),
     Parameter(ParameterEvent),
     Seal(SealEvent),
-    /// The input that a decided round took from a device's replicas. It overrides the device's own seal, and its
-    /// `time_s` is when the read began.
+    /// A device's input in a decided table. It overrides the device's own seal, and its `time_s` is that of the proposal.
     ReplicaRead(SealEvent),
     Answer(AnswerEvent),
     Traffic(TrafficEvent),
     Run(RunEvent),
-}
-
-impl HistoryEvent {
-    /// Returns the lines for an event at `node`, or the event itself if a history does not record its kind.
-    /// `first_cycle` is the agents' number for cycle 0, and `current_answers` are that agent's.
-    pub fn from_agent_event(
-        node: NodeId,
-        time_s: f64,
-        first_cycle: u64,
-        current_answers: &[Answer],
-        event: Event,
-    ) -> Result<Vec<Self>, Box<Event>> {
-        Ok(match event {
-            Event::Sealed { round, input } => vec![Self::Seal(SealEvent { node, round, time_s, input })],
-            Event::BindingAnswer(answer) if !AnswerEvent::is_masked(&answer, current_answers) => Vec::new(),
-            Event::Answer(answer) | Event::BindingAnswer(answer) => {
-                vec![Self::Answer(AnswerEvent::new(node, time_s, first_cycle, answer))]
-            }
-            event => return Err(Box::new(event)),
-        })
-    }
 }
 
 /// The conditions that a run applied. A history has one.
@@ -167,13 +147,6 @@ impl AnswerEvent {
                 .and_then(|cycle| cycle.checked_sub(first_cycle)?.try_into().ok()),
             parameters: answer.parameters,
         }
-    }
-
-    /// Returns whether a binding answer is of the current round, and only a newer input hides it in `current`.
-    fn is_masked(binding: &Answer, current: &[Answer]) -> bool {
-        current
-            .get(binding.stage_index)
-            .is_some_and(|answer| answer.round == binding.round && answer.reason != binding.reason)
     }
 
     /// Returns whether the answer is settled.

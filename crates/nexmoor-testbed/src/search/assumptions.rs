@@ -26,13 +26,34 @@ pub fn are_faults_tolerated(mesh: &Mesh, faults: &[Fault]) -> bool {
     })
 }
 
-/// Returns whether `voters` hold a quorum of the council, of a root committee and of each region's replicas.
-pub(super) fn has_quorums(mesh: &Mesh, configuration: &Configuration, voters: &[NodeId]) -> bool {
+/// Returns whether `voters` hold a quorum of the council.
+pub(super) fn has_council_quorum(configuration: &Configuration, voters: &[NodeId]) -> bool {
+    voters.iter().filter(|node| configuration.council.contains(**node)).count()
+        >= configuration.council.quorum.into()
+}
+
+/// Returns whether `members` can certify the values of a root, and of a site of each region.
+pub(super) fn has_signers(mesh: &Mesh, configuration: &Configuration, members: &[NodeId]) -> bool {
     let has_quorum = |committee: &Committee| {
-        let signers: Vec<_> = voters.iter().copied().filter(|node| committee.contains(*node)).collect();
+        let signers: Vec<_> = members.iter().copied().filter(|node| committee.contains(*node)).collect();
         Threshold::for_computing_quorum(committee).is_met(mesh, &signers)
     };
-    has_quorum(&configuration.council)
-        && configuration.roots.iter().any(has_quorum)
+    configuration.roots.iter().any(has_quorum)
         && configuration.regions.iter().all(|sites| sites.0.iter().any(has_quorum))
+}
+
+/// Returns whether `lost_nodes` may include every holder of a region's table. Its holders are the signers of two sites,
+/// or a quorum of the only one.
+pub(super) fn may_lose_table(
+    mesh: &Mesh,
+    configuration: &Configuration,
+    lost_nodes: &BTreeSet<NodeId>,
+) -> bool {
+    configuration.regions.iter().any(|sites| {
+        let is_lost = |site: &&Committee| {
+            let lost_count = site.members.iter().filter(|member| lost_nodes.contains(member)).count();
+            lost_count >= Threshold::for_batch(mesh, sites, site).count
+        };
+        sites.0.iter().filter(is_lost).count() >= sites.0.len().min(2)
+    })
 }

@@ -47,6 +47,8 @@ pub enum Request {
     Input(Vec<f64>),
     /// Submits the quota.
     Quota(f64),
+    /// Waits for the acknowledgment of what the device has stored.
+    Wait,
     /// Asks for a round that begins after the call.
     FreshRound,
 }

@@ -10,6 +10,7 @@ mod schedule;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use nexmoor_core::Event;
 use nexmoor_plan::PlanError;
 use serde::Serialize;
 
@@ -17,6 +18,7 @@ pub use self::assumptions::are_faults_tolerated;
 pub use self::case::{Call, Case, MeshSize, Request};
 use self::recovery::Recovery;
 use crate::check::{CheckOptions, Rule, check_history};
+use crate::history::{AnswerEvent, HistoryEvent};
 use crate::simulator::{Simulation, SimulationOptions};
 
 /// The time before the first test of whether the mesh has settled. It doubles with each further test.
@@ -36,6 +38,13 @@ pub enum FailureKind {
     Recovery,
     /// The mesh did not settle in time in the last cycle.
     LastCycle,
+}
+
+impl FailureKind {
+    /// Returns whether the run kept every safety rule, and was only late or did not settle.
+    pub fn is_liveness(self) -> bool {
+        matches!(self, Self::Recovery | Self::LastCycle)
+    }
 }
 
 /// The first check that a run failed.
@@ -59,6 +68,15 @@ impl From<PlanError> for Failure {
     }
 }
 
+/// Returns the settled binding answers that arrived after a later round, which a history omits.
+fn list_late_bindings(simulation: &Simulation) -> Vec<AnswerEvent> {
+    let build_answer = |(time_s, node, event): &(f64, _, Event)| {
+        let Event::BindingAnswer(answer) = event else { return None };
+        Some(AnswerEvent::new(*node, *time_s, simulation.get_first_cycle(), answer.clone()))
+    };
+    simulation.get_other_events().iter().filter_map(build_answer).collect()
+}
+
 impl Case {
     /// Runs the case until the last cycle has settled or a time limit has passed. Also returns the time to settle
     /// after the last fault, unless the permanent faults forbid settling.
@@ -71,6 +89,10 @@ impl Case {
             let _ = match request {
                 Request::Input(values) => simulation.submit_input(*node, values),
                 Request::Quota(value) => simulation.submit_parameter(*node, "quota_m3", *value),
+                Request::Wait => {
+                    simulation.update_agent(*node, |agent, now| agent.request_round(now));
+                    Ok(())
+                }
                 Request::FreshRound => {
                     simulation.update_agent(*node, |agent, now| agent.request_fresh_round(now));
                     Ok(())
@@ -122,11 +144,19 @@ impl Case {
             requires_traffic: false,
             ..CheckOptions::default()
         };
-        let report = check_history(&self.scenario, simulation.get_history(), &options)
-            .map_err(|error| Failure::new(FailureKind::Error, error))?;
-        if let Some(violation) = report.violations.first() {
-            return Err(Failure::new(FailureKind::History(violation.rule), &violation.message));
-        }
+        let check_events = |events: &[HistoryEvent], ignored_rules: &[Rule]| {
+            let report = check_history(&self.scenario, events, &options)
+                .map_err(|error| Failure::new(FailureKind::Error, error))?;
+            let violation =
+                report.violations.iter().find(|violation| !ignored_rules.contains(&violation.rule));
+            violation.map_or(Ok(()), |violation| {
+                Err(Failure::new(FailureKind::History(violation.rule), &violation.message))
+            })
+        };
+        check_events(simulation.get_history(), &[])?;
+        let late_bindings = list_late_bindings(&simulation).into_iter().map(HistoryEvent::Answer);
+        let events = Vec::from_iter(simulation.get_history().iter().cloned().chain(late_bindings));
+        check_events(&events, &[Rule::RoundOrder, Rule::UpstreamOrder])?;
         recovery_s
     }
 

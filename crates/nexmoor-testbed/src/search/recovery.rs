@@ -1,5 +1,5 @@
 //! Checks promise 4: once the mesh is quiet, every connected honest device settles in time, on a round that
-//! counts all of them with their acknowledged inputs. The last cycle must count all inputs, and have a binding round.
+//! counts all of them with their stored inputs. The last cycle must count all inputs, and have a binding round.
 
 use std::collections::{HashMap, HashSet};
 
@@ -7,8 +7,8 @@ use nexmoor_core::manifest::WeakNodePolicy;
 use nexmoor_core::robustness::find_robust_nodes;
 use nexmoor_core::{Mesh, NodeId, Reason, Round};
 
-use super::Case;
-use super::assumptions::{collect_nodes, has_quorums};
+use super::assumptions::{collect_nodes, has_council_quorum, has_signers, may_lose_table};
+use super::{Case, list_late_bindings};
 use crate::check::STAGE_NAMES;
 use crate::fault::FaultKind;
 use crate::history::{AnswerEvent, HistoryEvent, InputEvent};
@@ -19,7 +19,7 @@ use crate::workload::find_main_mesh;
 pub(super) struct Recovery<'a> {
     case: &'a Case,
     mesh: &'a Mesh,
-    history: &'a [HistoryEvent],
+    simulation: &'a Simulation,
     start_s: f64,
     /// The devices that must count, ascending.
     members: Vec<NodeId>,
@@ -27,26 +27,56 @@ pub(super) struct Recovery<'a> {
     evidence_start_s: f64,
 }
 
+/// Returns whether an outcome has confirmed a boot of `node` after `time_s`.
+fn is_confirmed_after(simulation: &Simulation, node: NodeId, time_s: f64) -> bool {
+    simulation.get_history().iter().any(|event| {
+        matches!(event, HistoryEvent::Answer(answer)
+       if answer.node == node && answer.time_s > time_s && answer.reason != Some(Reason::CatchingUp))
+    })
+}
+
+/// Returns whether the disk of `node` holds all of its votes.
+fn has_votes(case: &Case, simulation: &Simulation, node: NodeId) -> bool {
+    let losses =
+        case.scenario.faults.iter().filter(|fault| fault.kind.is_disk_loss() && fault.nodes.contains(&node));
+    // An old copy of a disk is complete, unless it may be from after another loss.
+    losses.clone().all(|fault| matches!(fault.kind, FaultKind::StaleDisk { .. }))
+        || losses.clone().all(|fault| is_confirmed_after(simulation, node, fault.until_s))
+}
+
 impl<'a> Recovery<'a> {
-    /// Returns `None` if the connected honest devices lack a quorum that a round needs. A lost disk does not count
-    /// toward a committee's quorum, since it votes again only after such a quorum has decided.
+    /// Returns `None` if the contract promises no recovery: the connected honest devices lack a quorum, or every holder
+    /// of a table may be lost. A council member with a lost disk counts again once a decision has confirmed its boot.
     pub fn new(case: &'a Case, simulation: &'a Simulation, start_s: f64) -> Option<Self> {
-        let (mesh, history) = (simulation.get_mesh(), simulation.get_history());
+        let (mesh, faults) = (simulation.get_mesh(), &case.scenario.faults);
         let evidence_start_s = if start_s > case.quiet_s { start_s } else { 0.0 };
         let (members, policy) = (find_main_mesh(&case.scenario, start_s, start_s), mesh.get_policy());
         let quorum =
             if policy.input_replicas > 0 || policy.absence_timeout.is_some() { policy.quorum } else { 1.0 };
-        let wiped_nodes = collect_nodes(&case.scenario.faults, |kind| {
-            matches!(kind, FaultKind::WipeDisk | FaultKind::DamagedDisk)
-        });
-        let voters: Vec<_> = members.iter().copied().filter(|node| !wiped_nodes.contains(node)).collect();
-        let status = members
-            .iter()
-            .filter_map(|node| simulation.get_status(*node))
-            .max_by_key(|status| status.round)?;
+        let statuses = members.iter().filter_map(|node| simulation.get_status(*node));
+        let configuration = statuses.max_by_key(|status| status.round)?.configuration;
+        let mut lost_nodes = collect_nodes(faults, FaultKind::is_disk_loss);
+        lost_nodes.extend(mesh.get_nodes().filter(|node| !members.contains(node)));
+        let voters: Vec<_> =
+            members.iter().copied().filter(|node| has_votes(case, simulation, *node)).collect();
+        // Where no member can be spared, the others remember for an empty one, if they have a decision.
+        let is_remembered = configuration.council.get_spare_count() == 0
+            && voters.iter().any(|node| is_confirmed_after(simulation, *node, 0.0));
         (members.len() as f64 >= quorum * mesh.get_node_count() as f64 - 1e-9
-            && has_quorums(mesh, &status.configuration, &voters))
-        .then_some(Self { case, mesh, history, start_s, members, evidence_start_s })
+            && has_council_quorum(&configuration, if is_remembered { &members } else { &voters })
+            && has_signers(mesh, &configuration, &members)
+            && !may_lose_table(mesh, &configuration, &lost_nodes))
+        .then_some(Self { case, mesh, simulation, start_s, members, evidence_start_s })
+    }
+
+    /// Returns when the input of `node` was submitted that it has stored and must still hold. A disk that was lost
+    /// earlier cannot show after a further restart that its input is the latest.
+    fn find_stored_submit_s(&self, node: NodeId) -> Option<f64> {
+        let submit_s = self.simulation.get_stored_submit_s(node)?;
+        let mut faults = self.case.scenario.faults.iter().filter(|fault| fault.nodes.contains(&node));
+        let has_disk_loss = faults.clone().any(|fault| fault.kind.is_disk_loss());
+        (!has_disk_loss || !faults.any(|fault| fault.kind.is_kill() && fault.until_s > submit_s))
+            .then_some(submit_s)
     }
 
     fn is_last_cycle(&self) -> bool {
@@ -61,10 +91,10 @@ impl<'a> Recovery<'a> {
         })
     }
 
-    /// Returns, for each round, the members whose record holds their last acknowledged input or a later one.
+    /// Returns, for each round, the members whose record holds their last acknowledged or stored input, or a later one.
     fn find_current_records(&self) -> HashMap<Round, HashSet<NodeId>> {
         let mut inputs = vec![Vec::new(); self.mesh.get_node_count()];
-        for event in self.history {
+        for event in self.simulation.get_history() {
             if let HistoryEvent::Input(input) = event
                 && input.submit_s <= self.start_s
             {
@@ -78,12 +108,15 @@ impl<'a> Recovery<'a> {
             inputs.sort_by(|first, second| first.submit_s.total_cmp(&second.submit_s));
             inputs
                 .iter()
-                .rposition(|input| input.ack_s.is_some() && !lossy_nodes.contains(&input.node))
+                .rposition(|input| {
+                    (input.ack_s.is_some() && !lossy_nodes.contains(&input.node))
+                        || self.find_stored_submit_s(input.node) == Some(input.submit_s)
+                })
                 .map(|index| inputs.split_off(index))
         };
         let admissible: Vec<_> = inputs.into_iter().map(get_admissible).collect();
         let mut records = HashMap::<_, HashSet<_>>::new();
-        for event in self.history {
+        for event in self.simulation.get_history() {
             if let HistoryEvent::Seal(seal) | HistoryEvent::ReplicaRead(seal) = event
                 && (!self.is_last_cycle()
                     || self
@@ -127,12 +160,13 @@ impl<'a> Recovery<'a> {
                 .find(|node| records.get(&answer.round).is_none_or(|current| !current.contains(node)))
         };
         let mut answers = vec![Vec::new(); self.mesh.get_node_count()];
-        for event in self.history {
+        for event in self.simulation.get_history() {
             if let HistoryEvent::Answer(answer) = event {
                 answers[answer.node.to_index()].push(answer);
             }
         }
-        let end_s = self.start_s + self.case.get_settle_limit_s();
+        let (end_s, late_bindings) =
+            (self.start_s + self.case.get_settle_limit_s(), list_late_bindings(self.simulation));
         members.iter().try_fold(0.0, |longest_s: f64, node| {
             let may_be_weak = self.may_be_weak(*node, &robust_flags);
             let is_final = |answer: &&&AnswerEvent| {
@@ -148,7 +182,9 @@ impl<'a> Recovery<'a> {
             };
             let answers = &answers[node.to_index()];
             let cycle = (self.start_s / self.case.scenario.get_cycle_duration_s()) as usize;
-            if self.is_last_cycle() && answers.iter().all(|answer| answer.binding_cycle != Some(cycle)) {
+            let mut bindings =
+                answers.iter().copied().chain(late_bindings.iter().filter(|answer| answer.node == *node));
+            if self.is_last_cycle() && bindings.all(|answer| answer.binding_cycle != Some(cycle)) {
                 let last = answers.last().map(|answer| (answer.round.0, answer.reason));
                 return Err(format!(
                     "device {} has no binding answer in cycle {cycle}: last answer {last:?}",

@@ -3,7 +3,6 @@
 //! Times cluster shortly after earlier events and scheduled starts, because a round lasts only seconds and most
 //! defects need a fault inside one.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use nexmoor_core::{Mesh, NodeId};
@@ -180,7 +179,12 @@ impl Builder<'_> {
                 Crash
             }
             5..=6 => Pause,
-            7..=8 => WipeDisk,
+            7..=8 => {
+                if self.generator.random_bool(0.1) {
+                    nodes = self.sample_nodes(node_count);
+                }
+                WipeDisk
+            }
             9 => StaleDisk { snapshot_at_s: self.generator.random_range(0.0..=at_s) },
             10 => DamagedDisk,
             11 => FailingWrites,
@@ -214,13 +218,6 @@ impl Builder<'_> {
             }
         };
         self.add_tolerated_fault(Fault::new(kind, nodes, at_s, until_s));
-        // A mesh that loses every disk is a new mesh: nothing is left that knows its rounds, quota or inputs.
-        let losses = self.scenario.faults.iter().filter(|Fault { kind, until_s, .. }| {
-            kind.is_disk_loss() || *kind == FailingWrites || (*kind == Crash && *until_s == Fault::NEVER_S)
-        });
-        if losses.flat_map(|fault| &fault.nodes).collect::<BTreeSet<_>>().len() == node_count {
-            self.scenario.faults.pop();
-        }
     }
 
     fn add_crash_loop(&mut self, nodes: &[u32], interval_s: Range<f64>) {
@@ -251,6 +248,9 @@ impl Builder<'_> {
                     self.calls.push(Call { at_s, node, request: Request::Input(values.clone()) });
                 }
             }
+        }
+        if self.generator.random_bool(0.5) {
+            self.calls.push(Call { at_s, node, request: Request::Wait });
         }
     }
 }

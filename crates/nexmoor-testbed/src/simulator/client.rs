@@ -12,6 +12,8 @@ pub(super) struct Client {
     outstanding: Vec<(Ticket, HistoryEvent, Option<f64>)>,
     /// How long the agent lets a stored submission wait for its acknowledgment.
     pub timeout_s: f64,
+    /// When the latest input that became durable was submitted.
+    pub stored_submit_s: Option<f64>,
     /// The latest input, while it is one to retry and has no reply. It has a ticket if an agent received it.
     unanswered: Option<(Option<Ticket>, InputSubmission)>,
 }
@@ -45,9 +47,15 @@ impl Client {
     ) {
         self.expire_submissions(now_s, history);
         if receipt == Receipt::Stored {
-            let stored = self.outstanding.iter_mut().filter(|(other, ..)| other.is_answered_by(ticket));
-            return stored
-                .for_each(|(.., deadline_s)| *deadline_s = deadline_s.or(Some(now_s + self.timeout_s)));
+            for (_, event, deadline_s) in
+                self.outstanding.iter_mut().filter(|(other, ..)| other.is_answered_by(ticket))
+            {
+                deadline_s.get_or_insert(now_s + self.timeout_s);
+                if let HistoryEvent::Input(input) = event {
+                    self.stored_submit_s = Some(input.submit_s);
+                }
+            }
+            return;
         }
         let is_answered = |(other, _, deadline_s): &mut (Ticket, _, Option<f64>)| {
             other.is_answered_by(ticket) && (receipt != Receipt::WriteFailed || deadline_s.is_none())

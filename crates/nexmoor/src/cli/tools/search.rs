@@ -41,6 +41,10 @@ struct FailureReport {
 struct SearchReport {
     seed_count: u64,
     failure_count: u64,
+    /// The failures other than a late or unsettled run.
+    safety_failure_count: u64,
+    /// The passed seeds whose faults leave no quorum, so that only safety was checked.
+    safety_only_count: u64,
     wall_time_s: f64,
 }
 
@@ -57,7 +61,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     let seed_count = seeds.end - seeds.start;
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len} seeds, {eta} left")?;
     let progress = ProgressBar::new(seed_count).with_style(style);
-    let (next_index, failure_count) = (AtomicU64::new(0), AtomicU64::new(0));
+    let [next_index, failure_count, safety_failure_count, safety_only_count] = [0; 4].map(AtomicU64::new);
     let run_worker = || -> io::Result<()> {
         loop {
             let index = next_index.fetch_add(1, Ordering::Relaxed);
@@ -65,7 +69,10 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
                 return Ok(());
             }
             let seed = seeds.start + index;
-            if let Err(failure) = check_seed(seed, size) {
+            let result = check_seed(seed, size);
+            safety_only_count.fetch_add((result == Ok(None)).into(), Ordering::Relaxed);
+            if let Err(failure) = result {
+                safety_failure_count.fetch_add((!failure.kind.is_liveness()).into(), Ordering::Relaxed);
                 failure_count.fetch_add(1, Ordering::Relaxed);
                 let case = minimize.then(|| Case::generate(seed, size).ok()).flatten();
                 let minimal_schedule = case.map(|case| case.minimize_schedule(failure.kind).to_string());
@@ -83,10 +90,16 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     })?;
     progress.finish_and_clear();
 
-    let (failure_count, wall_time_s) = (failure_count.into_inner(), start.elapsed().as_secs_f64());
-    context.print_result(&SearchReport { seed_count, failure_count, wall_time_s }, || {
-        format!("{failure_count} of {seed_count} seeds failed, in {wall_time_s:.1} s")
-    })?;
+    let [failure_count, safety_failure_count, safety_only_count] =
+        [failure_count, safety_failure_count, safety_only_count].map(AtomicU64::into_inner);
+    let wall_time_s = start.elapsed().as_secs_f64();
+    let report =
+        SearchReport { seed_count, failure_count, safety_failure_count, safety_only_count, wall_time_s };
+    context.print_result(&report, || {
+ format!("{failure_count} of {seed_count} seeds failed, in {wall_time_s:.1} s: {safety_failure_count} broke a \
+             safety rule, and the others were late or unsettled. {safety_only_count} seeds left no quorum, and were \
+             checked for safety only.")
+})?;
     Ok(if failure_count == 0 { Outcome::Success } else { Outcome::Unmet })
 }
 
