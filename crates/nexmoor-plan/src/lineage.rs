@@ -50,7 +50,7 @@ pub(crate) fn build_lineage(
     }
     let continuing: NodeSet = previous_mesh.get_nodes().filter_map(convert_node).collect();
     let added = nodes.values().copied().filter(|node| !continuing.contains(*node)).collect();
-    Ok(Lineage { endorsers, added, lost, epoch, is_format_1: false })
+    Ok(Lineage { endorsers, added, lost, epoch, ..Lineage::default() })
 }
 
 /// Refuses a mesh in which so many devices are lost that a committee could certify no value.

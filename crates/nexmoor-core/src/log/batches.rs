@@ -133,8 +133,9 @@ impl Batches {
         if (statement, header.leader) == (request.statement, request.author)
             && runtime.store.modify_state().member.tables.insert_table(
                 Arc::new(table),
+                *region,
                 *round,
-                Some((*region, header.leader)),
+                Some(header.leader),
             )
         {
             runtime.send_durable_vote(request.author, statement);
@@ -171,9 +172,13 @@ impl Batches {
         let Some(table) = base.apply_delta(delta).filter(|table| table.get_digest() == batch.table) else {
             return Verdict::Garbled;
         };
-        let (record_count, origin) =
-            (table.count_records(self.round), Some((self.region, batch.header.leader)));
-        if runtime.store.modify_state().member.tables.insert_table(Arc::new(table), self.round, origin) {
+        let (record_count, leader) = (table.count_records(self.round), Some(batch.header.leader));
+        if runtime.store.modify_state().member.tables.insert_table(
+            Arc::new(table),
+            self.region,
+            self.round,
+            leader,
+        ) {
             // A leader can have one table certified under any number of headers.
             self.certified.retain(|held| {
                 (held.batch.table, held.site_index) != (batch.table, site_index)

@@ -376,7 +376,12 @@ impl Collector {
         let batch = Batch { round: attempt.round, region: self.region, table: table.get_digest(), header };
         (attempt.demand_times, attempt.draft_count) = (None, attempt.draft_count + 1);
         attempt.draft = Some(Draft { batch, chunks, certified: None });
-        runtime.store.modify_state().member.tables.insert_table(Arc::new(table), attempt.round, None);
+        runtime.store.modify_state().member.tables.insert_table(
+            Arc::new(table),
+            self.region,
+            attempt.round,
+            None,
+        );
         Some(())
     }
 

@@ -33,7 +33,12 @@ impl TableFetcher {
         {
             let table =
                 Table::create_blank(&runtime.environment.mesh, self.region, digest == self.blank_digests[1]);
-            runtime.store.modify_state().member.tables.insert_table(Arc::new(table), round, None);
+            runtime.store.modify_state().member.tables.insert_table(
+                Arc::new(table),
+                self.region,
+                round,
+                None,
+            );
         }
     }
 
@@ -46,7 +51,7 @@ impl TableFetcher {
         };
         let table = Table::create_blank(&runtime.environment.mesh, self.region, false).apply_delta(bytes);
         let Some(table) = table.filter(|table| table.get_digest() == digest) else { return Verdict::Garbled };
-        runtime.store.modify_state().member.tables.insert_table(Arc::new(table), round, None);
+        runtime.store.modify_state().member.tables.insert_table(Arc::new(table), self.region, round, None);
         Verdict::Done
     }
 

@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::{Manifest, Policy};
+use crate::crypto::Digest;
 use crate::time::Duration;
 use crate::wire::{NodeSet, UsedCycles};
 use crate::{NodeId, Round};
@@ -33,15 +34,36 @@ pub struct Lineage {
     pub lost: NodeSet,
     /// The latest new epoch.
     pub epoch: Option<Epoch>,
-    /// Whether the manifest was signed in format version 1. Release 0.1.0 may have run rounds under it, so this
-    /// release uses the upper half of its range.
+    /// Whether the manifest was signed in format version 1. Release 0.1.0 may have run rounds under it, so later
+    /// releases use the upper half of its range.
     pub is_format_1: bool,
+    /// Whether it was signed in format version 1 or 2. A release with replicas in place of tables may have run rounds
+    /// under it, so this release skips a further quarter of the range, and begins with a succession.
+    #[serde(skip)]
+    pub predates_tables: bool,
 }
 
 impl Manifest {
     pub(super) fn compute_base_round(&self) -> Round {
-        let offset = if self.lineage.is_format_1 { ROUNDS_PER_MANIFEST / 2 } else { 0 };
-        Round(u64::from(self.version - 1) * ROUNDS_PER_MANIFEST + offset)
+        let quarter_count = 2 * u64::from(self.lineage.is_format_1) + u64::from(self.lineage.predates_tables);
+        Round(u64::from(self.version - 1) * ROUNDS_PER_MANIFEST + quarter_count * ROUNDS_PER_MANIFEST / 4)
+    }
+
+    /// Returns whether the log begins with a succession.
+    pub(crate) fn has_earlier_log(&self) -> bool {
+        self.version > 1 || self.lineage.predates_tables
+    }
+
+    /// Returns whether the operator vouches that the lost devices are stopped, and that the empty disks may take part.
+    /// An epoch of an earlier release has had its succession.
+    pub(crate) fn starts_epoch(&self) -> bool {
+        !self.lineage.predates_tables
+            && self.lineage.epoch.is_some_and(|epoch| epoch.first_version == self.version)
+    }
+
+    /// Returns a hash of everything that decides whether an order's signature is valid.
+    pub(crate) fn hash_operator_keys(&self) -> Digest {
+        Digest::compute("operator keys", &(self.operator_key, &self.delegation))
     }
 
     /// Returns the cycles that get no binding round because the manifest of `version`, with that `period` and

@@ -86,6 +86,16 @@ pub struct Device {
     pub input_maximums: Vec<(u16, f64)>,
 }
 
+/// The prefix of a signing key, which names a device across manifests. The planner draws the keys, so no device can
+/// choose a collision.
+pub type KeyPrefix = [u8; 8];
+
+impl Device {
+    pub(crate) fn get_key_prefix(&self) -> KeyPrefix {
+        core::array::from_fn(|index| self.signing_key[index])
+    }
+}
+
 /// One undirected radio link.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Link {

@@ -233,9 +233,10 @@ impl SignedManifest {
             ),
             format_version => return Err(ManifestError::UnsupportedFormat(format_version)),
         };
-        let (manifest, ends, qualities) = content
+        let (mut manifest, ends, qualities) = content
             .filter(|(manifest, ..)| self.header.matches_content(manifest))
             .ok_or(ManifestError::Malformed)?;
+        manifest.lineage.predates_tables = self.header.format_version <= 2;
         let links =
             ends.into_iter().zip(qualities).map(|(nodes, [loss, delay_ms])| Link { nodes, loss, delay_ms });
         Ok(Manifest { links: links.collect(), ..manifest })

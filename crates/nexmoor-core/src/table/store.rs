@@ -17,8 +17,9 @@ struct HeldTable {
     table: Arc<Table>,
     /// The round that may decide it.
     round: Round,
-    /// The region and the leader whose limit it counts against.
-    origin: Option<(ZoneId, NodeId)>,
+    region: ZoneId,
+    /// The leader whose limit it counts against.
+    leader: Option<NodeId>,
 }
 
 /// Tables by their digests.
@@ -31,29 +32,34 @@ impl TableStore {
 
     /// Returns the table with `digest`.
     pub fn find_table(&self, digest: Digest) -> Option<&Arc<Table>> {
-        self.list_tables().find(|table| table.get_digest() == digest)
+        self.0.iter().map(|held| &held.table).find(|table| table.get_digest() == digest)
     }
 
-    /// Returns all tables.
-    pub fn list_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
-        self.0.iter().map(|held| &held.table)
+    /// Returns all tables, each with its region.
+    pub fn list_tables(&self) -> impl Iterator<Item = (ZoneId, &Arc<Table>)> {
+        self.0.iter().map(|held| (held.region, &held.table))
     }
 
-    /// Keeps `table` until `round` is decided, unless that would exceed the limit of `origin`, a region and a leader.
+    /// Keeps `table` until `round` is decided, unless that would exceed the limit of `leader` in `region`.
     /// Returns whether it is kept.
     pub fn insert_table(
         &mut self,
         table: Arc<Table>,
+        region: ZoneId,
         round: Round,
-        origin: Option<(ZoneId, NodeId)>,
+        leader: Option<NodeId>,
     ) -> bool {
         if let Some(held) = self.0.iter_mut().find(|held| held.table == table) {
             held.round = held.round.max(round);
             return true;
         }
-        let count = self.0.iter().filter(|held| (held.round, held.origin) == (round, origin)).count();
-        let is_allowed = origin.is_none() || count < Self::MAX_TABLES_PER_LEADER;
-        self.0.extend(is_allowed.then_some(HeldTable { table, round, origin }));
+        let count = self
+            .0
+            .iter()
+            .filter(|held| (held.round, held.region, held.leader) == (round, region, leader))
+            .count();
+        let is_allowed = leader.is_none() || count < Self::MAX_TABLES_PER_LEADER;
+        self.0.extend(is_allowed.then_some(HeldTable { table, round, region, leader }));
         is_allowed
     }
 
@@ -74,11 +80,16 @@ mod tests {
 
     #[test]
     fn a_leader_past_its_limit_evicts_nothing_and_blocks_no_other_leader() {
-        let (mut store, origin) = (TableStore::default(), |leader| Some((ZoneId(1), NodeId(leader))));
-        assert!((0..8).all(|index| store.insert_table(create_table(index), Round(5), origin(1))));
-        assert!(!store.insert_table(create_table(8), Round(5), origin(1)));
-        assert!(store.insert_table(create_table(0), Round(5), origin(1)));
-        assert!(store.insert_table(create_table(9), Round(5), origin(2)));
+        let mut store = TableStore::default();
+        assert!((0..8).all(|index| store.insert_table(
+            create_table(index),
+            ZoneId(1),
+            Round(5),
+            Some(NodeId(1))
+        )));
+        assert!(!store.insert_table(create_table(8), ZoneId(1), Round(5), Some(NodeId(1))));
+        assert!(store.insert_table(create_table(0), ZoneId(1), Round(5), Some(NodeId(1))));
+        assert!(store.insert_table(create_table(9), ZoneId(1), Round(5), Some(NodeId(2))));
         assert_eq!(store.list_tables().count(), 9);
     }
 
@@ -86,9 +97,12 @@ mod tests {
     fn a_decision_drops_only_the_unnamed_tables_of_decided_rounds() {
         let mut store = TableStore::default();
         for (index, round) in [(0, 4), (1, 5), (2, 5), (3, 6)] {
-            store.insert_table(create_table(index), Round(round), None);
+            store.insert_table(create_table(index), ZoneId(1), Round(round), None);
         }
         store.drop_tables(Round(5), &[create_table(2).get_digest()]);
-        assert_eq!(Vec::from_iter(store.list_tables().cloned()), [create_table(2), create_table(3)]);
+        assert_eq!(
+            Vec::from_iter(store.list_tables().map(|(_, table)| table.clone())),
+            [create_table(2), create_table(3)]
+        );
     }
 }

@@ -1,0 +1,119 @@
+//! The first decision of a log that has predecessors. It stops their councils and takes over their state.
+//!
+//! Invariant: until a device holds that decision, it votes on nothing else and keeps its earlier tables.
+//! `docs/protocol.md` has the argument.
+
+mod derivation;
+mod deriver;
+mod leader;
+mod proposal;
+mod report;
+mod selection;
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use self::deriver::Deriver;
+use self::leader::SuccessionLeader;
+pub(crate) use self::proposal::verify_succession;
+use self::report::build_report;
+use crate::NodeId;
+use crate::crypto::Digest;
+use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::transport::{Audience, Publication, Topic};
+use crate::wire::{Item, RequestBody, SuccessionReply, SuccessionRequest};
+
+/// Keeps `request` published under `topic` in this pass.
+fn publish_request(
+    runtime: &mut Runtime,
+    topic: Topic,
+    id: Digest,
+    request: SuccessionRequest,
+    audience: Audience,
+    list_recipients: impl FnOnce() -> Vec<NodeId>,
+) {
+    let timing = runtime.environment.timing;
+    // The answer to an anycast waits for a whole table to cross the mesh.
+    let response_time =
+        timing.get_local_timeout() * matches!(request, SuccessionRequest::FetchTable(_)).into();
+    let (work_time, failover_time) = (timing.get_phase_timeout(), timing.get_round_timeout());
+    runtime.publish_request(
+        topic,
+        id,
+        || RequestBody::Succession(request),
+        |item| Publication {
+            response_time,
+            work_time,
+            failover_time,
+            ..Publication::new(audience, list_recipients(), item)
+        },
+    );
+}
+
+/// A device's parts in the succession, for as long as it lacks the decision.
+pub(crate) struct SuccessionRoles {
+    /// The revision of the store that first had the running manifest.
+    switch_revision: u64,
+    leader: SuccessionLeader,
+    deriver: Deriver,
+}
+
+impl SuccessionRoles {
+    pub fn new(runtime: &mut Runtime) -> Self {
+        let switch_revision = runtime.store.request_durability();
+        Self { switch_revision, leader: SuccessionLeader::new(runtime), deriver: Deriver::new(runtime) }
+    }
+
+    /// Sends this device's report, once its disk shows that it has left the earlier manifests.
+    fn send_report(&self, runtime: &mut Runtime, recipient: NodeId) -> Verdict {
+        if runtime.store.get_durable_revision() < self.switch_revision {
+            runtime.store.request_durability();
+            return Verdict::Deferred;
+        }
+        let environment = &runtime.environment;
+        let (report, checkpoints) =
+            build_report(&environment.mesh, environment.node, runtime.get_member_state());
+        let reply = SuccessionReply::Report(Arc::new(environment.sign_value(report)), checkpoints);
+        runtime.send_reply(recipient, &Item::Succession(reply));
+        Verdict::Done
+    }
+
+    /// Defers every request that is not part of the succession.
+    pub fn handle_request(
+        &mut self,
+        runtime: &mut Runtime,
+        header: &RequestHeader,
+        body: &RequestBody,
+    ) -> Verdict {
+        let request = match body {
+            RequestBody::Succession(request) => request,
+            RequestBody::Refusal { view, lock, .. } => {
+                self.leader.proposer.handle_refusal(runtime, header.author, *view, lock.as_ref());
+                return Verdict::Done;
+            }
+            _ => return Verdict::Deferred,
+        };
+        match request {
+            SuccessionRequest::Report => return self.send_report(runtime, header.author),
+            SuccessionRequest::FetchTable(id) => self.deriver.handle_fetch(runtime, header, *id),
+            SuccessionRequest::Derive(plan) => self.deriver.handle_plan(runtime, header, plan, true),
+            SuccessionRequest::SignDerivation(plan) => self.deriver.handle_plan(runtime, header, plan, false),
+        }
+        Verdict::Done
+    }
+
+    pub fn handle_reply(&mut self, runtime: &Runtime, reply: &SuccessionReply) -> Verdict {
+        match reply {
+            SuccessionReply::Report(report, checkpoints) => {
+                self.leader.handle_report(runtime, report, checkpoints)
+            }
+            SuccessionReply::Table(table) => self.deriver.handle_table(table),
+            SuccessionReply::Derivation(certificate) => self.leader.handle_derivation(runtime, certificate),
+        }
+    }
+
+    pub fn advance_roles(&mut self, runtime: &mut Runtime) {
+        self.deriver.advance_jobs(runtime);
+        self.leader.advance_succession(runtime);
+    }
+}

@@ -1,0 +1,119 @@
+//! Builds the proposal of a succession, for its leader and again for each council member that checks it.
+//!
+//! Invariant: a proposal names only tables that two sites have stored, or a quorum of a region's only site (T3).
+
+use alloc::vec::Vec;
+
+use super::selection::{Inheritance, ReportSet};
+use crate::crypto::Digest;
+use crate::environment::Environment;
+use crate::manifest::Sites;
+use crate::runtime::Runtime;
+use crate::wire::{DerivationCertificate, OperatorValues, Proposal, Report, Signed, Succession, Threshold};
+
+/// The sites that must store a table, in a region that has so many.
+const REQUIRED_SITE_COUNT: usize = 2;
+/// The most councils, and the most checkpoints, in one report. It bounds the work that a corrupt device can cause.
+const MAX_LIST_LENGTH: usize = 32;
+
+/// Returns the index of the one of `sites` that has signed `certificate`, without verifying the signatures.
+pub(super) fn find_signing_site(sites: &Sites, certificate: &DerivationCertificate) -> Option<usize> {
+    sites.find_index(certificate.signatures.first()?.0)
+}
+
+pub(super) fn verify_derivation(
+    environment: &Environment,
+    sites: &Sites,
+    certificate: &DerivationCertificate,
+) -> bool {
+    find_signing_site(sites, certificate).is_some_and(|index| {
+        let threshold = Threshold::for_batch(&environment.mesh, sites, &sites.0[index]);
+        environment.verify_certificate(&threshold, certificate).is_some()
+    })
+}
+
+pub(super) fn verify_report(environment: &Environment, signed: &Signed<Report>) -> bool {
+    let (mesh, Report { councils, checkpoints, site_members, .. }) = (&environment.mesh, &signed.content);
+    councils.len().max(checkpoints.len()) <= MAX_LIST_LENGTH
+        && councils
+            .iter()
+            .map(|council| &council.members)
+            .chain([site_members])
+            .all(|members| members.is_within(mesh))
+        && environment.verify_value(signed)
+}
+
+/// Returns enough of `derivations`, each of another of `sites`, that agree on a table for the plan with digest `plan`.
+pub(super) fn select_derivations<'a>(
+    sites: &Sites,
+    plan: Digest,
+    derivations: &'a [DerivationCertificate],
+) -> Option<Vec<&'a DerivationCertificate>> {
+    let required_count = sites.0.len().min(REQUIRED_SITE_COUNT);
+    derivations.iter().filter(|first| first.content.plan == plan).find_map(|first| {
+        let find_certificate = |index| {
+            derivations.iter().find(|other| {
+                other.content == first.content && find_signing_site(sites, other) == Some(index)
+            })
+        };
+        let selected = Vec::from_iter((0..sites.0.len()).filter_map(find_certificate).take(required_count));
+        (selected.len() == required_count).then_some(selected)
+    })
+}
+
+/// Returns the values of the checkpoint, and of this device's orders where those are newer.
+fn merge_operator_values(runtime: &Runtime, inherited: &OperatorValues) -> OperatorValues {
+    let mut values = inherited.merge_values(&runtime.operator_values);
+    // The order lists names, which a replaced device keeps.
+    if values.suspension.0 == runtime.operator_values.suspension.0 {
+        values.suspension.clone_from(&runtime.operator_values.suspension);
+    }
+    values
+}
+
+/// Returns the proposal with `tables`. It also depends on this device's orders and, in a recovery, on its clock.
+pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, tables: Vec<Digest>) -> Proposal {
+    let (mesh, checkpoint) = (&runtime.environment.mesh, inheritance.checkpoint.clone().unwrap_or_default());
+    let is_recovery = !inheritance.is_complete || mesh.get_manifest().starts_epoch();
+    let current_cycle = is_recovery.then(|| runtime.environment.get_cycle_position().cycle);
+    Proposal {
+        round: mesh.get_base_round(),
+        tables,
+        // A decision with a configuration reaches every device.
+        configuration: Some(mesh.get_first_configuration().clone()),
+        configuration_round: mesh.get_base_round(),
+        used_cycles: mesh
+            .get_manifest()
+            .list_cycles_before_epoch()
+            .add_cycle(current_cycle)
+            .merge_cycles(&checkpoint.used_cycles),
+        operator_values: merge_operator_values(runtime, &checkpoint.operator_values),
+        ..Proposal::clone(mesh.get_initial_proposal())
+    }
+}
+
+fn recompute_proposal(runtime: &Runtime, succession: &Succession) -> Option<Proposal> {
+    let (mesh, Succession { reports, checkpoint, derivations, .. }) =
+        (&*runtime.environment.mesh, succession);
+    let reports = Vec::from_iter(reports.iter().map(|signed| &signed.content));
+    reports.is_sorted_by(|first, second| first.node < second.node).then_some(())?;
+    let find_checkpoint = |id| checkpoint.clone().filter(|checkpoint| checkpoint.compute_id() == id);
+    let inheritance = ReportSet { mesh, reports }.select_inheritance(find_checkpoint)?;
+    let mut tables = Vec::new();
+    for (plan, sites) in inheritance.plans.iter().zip(&mesh.get_first_configuration().regions) {
+        let selected = select_derivations(sites, plan.compute_digest(), derivations)?;
+        selected
+            .iter()
+            .all(|certificate| verify_derivation(&runtime.environment, sites, certificate))
+            .then_some(())?;
+        tables.push(selected.first()?.content.table);
+    }
+    Some(build_proposal(runtime, &inheritance, tables))
+}
+
+/// Returns whether this device computes the proposal of `succession` from its signed parts.
+pub(crate) fn verify_succession(runtime: &Runtime, succession: &Succession) -> bool {
+    runtime.is_awaiting_succession()
+        && succession.reports.iter().all(|signed| verify_report(&runtime.environment, signed))
+        && recompute_proposal(runtime, succession).is_some_and(|proposal| proposal == *succession.proposal)
+}

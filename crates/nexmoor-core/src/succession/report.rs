@@ -1,0 +1,143 @@
+//! Translates the earlier logs on this disk into a report in the ids, parameters and cycles of the running manifest.
+//!
+//! Devices are matched by key, parameters by name, and cycles by time. The logs themselves are never translated, so the
+//! result does not depend on which manifests a device has skipped.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use crate::ids::collect_unique_ids;
+use crate::manifest::{KeyPrefix, ParameterField};
+use crate::storage::{EarlierLog, MemberState};
+use crate::wire::{CarriedTable, Checkpoint, FormerCommittee, NodeSet, OperatorValues, Report, Source};
+use crate::{Mesh, NodeId, Round};
+
+struct Translation<'a> {
+    mesh: &'a Mesh,
+    log: &'a EarlierLog,
+    /// The new id of each indexed device that `mesh` lists.
+    nodes: BTreeMap<NodeId, NodeId>,
+}
+
+impl<'a> Translation<'a> {
+    fn new(mesh: &'a Mesh, log: &'a EarlierLog, nodes_by_key: &BTreeMap<KeyPrefix, NodeId>) -> Self {
+        let nodes = log.index.list_devices().filter_map(|(node, key)| Some((*node, *nodes_by_key.get(key)?)));
+        Self { mesh, log, nodes: nodes.collect() }
+    }
+
+    fn convert_nodes(&self, nodes: &NodeSet) -> NodeSet {
+        nodes.iter().filter_map(|node| self.nodes.get(&node).copied()).collect()
+    }
+
+    /// Returns the devices that are neither retired nor lost.
+    fn convert_members(&self, members: &NodeSet) -> NodeSet {
+        let lost = &self.mesh.get_manifest().lineage.lost;
+        self.convert_nodes(members).iter().filter(|member| !lost.contains(*member)).collect()
+    }
+
+    fn convert_committee(&self, committee: &FormerCommittee) -> FormerCommittee {
+        FormerCommittee { members: self.convert_members(&committee.members), ..*committee }
+    }
+
+    /// Returns those of `values` whose orders are still valid. After a key rotation only the orders can show that.
+    fn convert_values(&self, values: &OperatorValues) -> OperatorValues {
+        let (manifest, index) = (self.mesh.get_manifest(), &self.log.index);
+        if index.operator_keys != manifest.hash_operator_keys() {
+            return OperatorValues::default();
+        }
+        let find_value = |field: &ParameterField| {
+            let position = index.parameter_names.iter().position(|name| *name == field.name)?;
+            values
+                .parameters
+                .get(position)?
+                .filter(|(_, value)| (field.minimum..=field.maximum).contains(value))
+        };
+        let parameters = manifest.workflow.parameters.iter().map(find_value).collect();
+        OperatorValues {
+            parameters,
+            suspension: (values.suspension.0, self.convert_nodes(&values.suspension.1)),
+        }
+    }
+
+    fn convert_checkpoint(&self, checkpoint: &Checkpoint) -> Arc<Checkpoint> {
+        let convert_source = |source: &Source| match source {
+            Source::Table { id, site_members } => {
+                Source::Table { id: *id, site_members: self.convert_members(site_members) }
+            }
+            Source::Replicas { first_round, committee } => {
+                Source::Replicas { first_round: *first_round, committee: self.convert_committee(committee) }
+            }
+            Source::Unknown => Source::Unknown,
+        };
+        let (sources, index) = (checkpoint.sources.iter(), &self.log.index);
+        Arc::new(Checkpoint {
+            round: checkpoint.round,
+            sources: sources
+                .map(|(devices, source)| (self.convert_nodes(devices), convert_source(source)))
+                .collect(),
+            used_cycles: self.mesh.get_manifest().convert_cycles(
+                &checkpoint.used_cycles,
+                index.version,
+                index.schedule,
+            ),
+            operator_values: self.convert_values(&checkpoint.operator_values),
+        })
+    }
+}
+
+/// Returns the members that have to say which tables they hold. With `is_recovery`, any of them may be the only one.
+fn list_site_members(checkpoints: &[Arc<Checkpoint>], is_recovery: bool) -> NodeSet {
+    let sources = checkpoints.iter().flat_map(|checkpoint| &checkpoint.sources);
+    let committees = sources.filter_map(|(_, source)| match source {
+        Source::Table { site_members, .. } if is_recovery => Some(site_members),
+        Source::Replicas { committee, .. } => Some(&committee.members),
+        _ => None,
+    });
+    committees.flat_map(NodeSet::iter).collect()
+}
+
+/// Returns the report of `node`, whose disk holds `member`, and the checkpoints that it names.
+pub(super) fn build_report(
+    mesh: &Mesh,
+    node: NodeId,
+    member: &MemberState,
+) -> (Report, Vec<Arc<Checkpoint>>) {
+    let keys = mesh.get_manifest().devices.iter().map(|device| device.get_key_prefix());
+    let nodes_by_key: BTreeMap<_, _> = keys.zip(mesh.get_nodes()).collect();
+    let (mut councils, mut checkpoints, mut latest) = (BTreeSet::new(), Vec::new(), None);
+    for log in &member.earlier_logs {
+        let translation = Translation::new(mesh, log, &nodes_by_key);
+        councils.extend(log.councils.iter().map(|council| translation.convert_committee(&council.into())));
+        let held =
+            Vec::from_iter(log.held_checkpoints.iter().map(|held| translation.convert_checkpoint(held)));
+        latest = held.last().map(|held| held.compute_id()).or(latest);
+        checkpoints.extend(held);
+        checkpoints
+            .extend(log.prepared_checkpoint.iter().map(|prepared| translation.convert_checkpoint(prepared)));
+    }
+    checkpoints.dedup();
+    let describe_table = |table: &Arc<CarriedTable>| {
+        let nodes = table.keys.iter().filter_map(|key| nodes_by_key.get(key));
+        (table.get_id(), collect_unique_ids(nodes.map(|node| mesh.get_node_region(*node))))
+    };
+    let decided_round = member.earlier_logs.iter().filter_map(|log| log.decided_round).max();
+    let is_recovery =
+        mesh.get_manifest().starts_epoch() || councils.iter().any(FormerCommittee::is_dissolved);
+    let report = Report {
+        node,
+        complete_from: if member.is_founder && decided_round.is_none() {
+            Some(Round(0))
+        } else {
+            member.complete_from
+        },
+        next_round: decided_round.map_or(Round(0), Round::get_next),
+        councils: councils.into_iter().collect(),
+        latest,
+        checkpoints: checkpoints.iter().map(|checkpoint| checkpoint.compute_id()).collect(),
+        has_unlogged_state: member.earlier_logs.iter().any(|log| log.has_unlogged_state),
+        tables: member.earlier_logs.iter().flat_map(|log| &log.tables).map(describe_table).collect(),
+        site_members: list_site_members(&checkpoints, is_recovery),
+    };
+    (report, checkpoints)
+}

@@ -1,0 +1,209 @@
+//! What the first decision under a manifest takes over from the earlier logs. Every id is one of the running manifest.
+
+use alloc::string::String;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Certificate, NodeSet, OperatorValues, Proposal, Signable, Signed, Statement, UsedCycles};
+use crate::crypto::Digest;
+use crate::manifest::{Committee, KeyPrefix};
+use crate::table::Table;
+use crate::{NodeId, Round, ZoneId};
+
+/// A committee of an earlier log.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FormerCommittee {
+    /// The members that are neither retired nor lost.
+    pub members: NodeSet,
+    /// [`Committee::quorum`] of the whole committee.
+    pub quorum: u8,
+    /// [`Committee::get_spare_count`] of the whole committee.
+    pub spare_count: u8,
+}
+
+impl FormerCommittee {
+    /// Returns whether so many members are retired or lost that they were a quorum.
+    pub fn is_dissolved(&self) -> bool {
+        self.members.get_count() <= self.spare_count.into()
+    }
+}
+
+impl From<&Committee> for FormerCommittee {
+    fn from(committee: &Committee) -> Self {
+        let members = committee.members.iter().copied().collect();
+        Self { members, quorum: committee.quorum, spare_count: committee.get_spare_count() as u8 }
+    }
+}
+
+/// Where an earlier log keeps some entries.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Source {
+    /// In the [`CarriedTable`] with `id`, which some of `site_members` store.
+    Table { id: Digest, site_members: NodeSet },
+    /// At a quorum of replicas of state format 2, whose term began with `first_round`.
+    Replicas { first_round: Round, committee: FormerCommittee },
+    /// Nowhere: the entries are unknown.
+    Unknown,
+}
+
+/// The state of an earlier log after one proposal.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// [`Proposal::round`].
+    pub round: Round,
+    /// Devices, and the source of their entries. A device that is not listed has an empty entry.
+    pub sources: Vec<(NodeSet, Source)>,
+    /// [`Proposal::used_cycles`].
+    pub used_cycles: UsedCycles,
+    /// [`Proposal::operator_values`].
+    pub operator_values: OperatorValues,
+}
+
+/// The round and the digest of a [`Checkpoint`].
+pub type CheckpointId = (Round, Digest);
+
+impl Checkpoint {
+    /// Returns the id by which reports name the checkpoint.
+    pub fn compute_id(&self) -> CheckpointId {
+        (self.round, Digest::compute("checkpoint", self))
+    }
+}
+
+/// A table of an earlier log, with what gives its positions and values a meaning under any manifest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CarriedTable {
+    /// The names of the values of each input.
+    pub fields: Vec<String>,
+    /// The key of each entry's device.
+    pub keys: Vec<KeyPrefix>,
+    /// The table.
+    pub table: Arc<Table>,
+}
+
+impl CarriedTable {
+    /// Returns the id of the carried table with these `fields` and `keys` whose table has the digest `table`.
+    pub fn compute_id(fields: &[String], keys: &[KeyPrefix], table: Digest) -> Digest {
+        Digest::compute("carried table", &(fields, keys, table))
+    }
+
+    /// Returns the id.
+    pub fn get_id(&self) -> Digest {
+        Self::compute_id(&self.fields, &self.keys, self.table.get_digest())
+    }
+}
+
+/// What one disk holds of the earlier logs, in which its device votes no more.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The device.
+    pub node: NodeId,
+    /// The first round from which the disk has all that the device signed, or `None` if it is empty.
+    pub complete_from: Option<Round>,
+    /// The round after the latest decision on the disk.
+    pub next_round: Round,
+    /// The councils that may decide that round or a later one.
+    pub councils: Vec<FormerCommittee>,
+    /// The latest checkpoint that the device has locked or knows to be decided.
+    pub latest: Option<CheckpointId>,
+    /// The checkpoints that it has prepared, has locked or knows to be decided.
+    pub checkpoints: Vec<CheckpointId>,
+    /// Whether a release that left no checkpoint may have acknowledged inputs.
+    pub has_unlogged_state: bool,
+    /// The id of each [`CarriedTable`] on the disk, with the regions of its devices.
+    pub tables: Vec<(Digest, Vec<ZoneId>)>,
+    /// The site members whose reports may be needed, since the councils cannot name every table.
+    pub site_members: NodeSet,
+}
+
+impl Signable for Report {
+    const DOMAIN: &'static str = "report";
+
+    fn get_signer(&self) -> NodeId {
+        self.node
+    }
+}
+
+/// Several copies of the entries of `devices`, each in one of a list of tables.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Copies {
+    /// The devices.
+    pub devices: NodeSet,
+    /// The ids of the tables of each copy. Within a copy, a device's newest entry counts.
+    pub tables: Vec<Vec<Digest>>,
+    /// An entry is taken only if this many copies agree on its input.
+    pub agreement_count: u8,
+    /// It is known to hold every acknowledged input if this many copies have no newer one, and never if this is `None`.
+    pub quorum: Option<u8>,
+}
+
+/// The earlier tables from which the first table of a region follows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DerivationPlan {
+    /// The region.
+    pub region: ZoneId,
+    /// The copies of its devices' entries.
+    pub copies: Vec<Copies>,
+    /// The id of each table in `copies`, with the devices to fetch it from.
+    pub locations: Vec<(Digest, NodeSet)>,
+}
+
+impl DerivationPlan {
+    /// Returns the hash of all that the derived table depends on.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::compute("derivation plan", &(self.region, &self.copies))
+    }
+}
+
+/// Each signer has derived `table` by the plan with the digest `plan`, and has stored it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Derivation {
+    pub plan: Digest,
+    pub table: Digest,
+}
+
+impl Statement for Derivation {
+    const DOMAIN: &'static str = "derivation";
+}
+
+/// One site's signatures on a [`Derivation`].
+pub type DerivationCertificate = Arc<Certificate<Derivation>>;
+
+/// The first proposal under a manifest, with all from which a council member computes it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Succession {
+    /// The proposal.
+    pub proposal: Arc<Proposal>,
+    /// The reports, ascending by device.
+    pub reports: Vec<Arc<Signed<Report>>>,
+    /// The checkpoint that the reports select.
+    pub checkpoint: Option<Arc<Checkpoint>>,
+    /// The certificates of the sites that store the proposal's tables.
+    pub derivations: Vec<DerivationCertificate>,
+}
+
+/// The requests of a succession.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SuccessionRequest {
+    /// Asks any device for its [`Report`].
+    Report,
+    /// Asks any device for the [`CarriedTable`] with this id.
+    FetchTable(Digest),
+    /// Asks a site member to have its site certify a [`Derivation`].
+    Derive(Arc<DerivationPlan>),
+    /// Asks a site member for its vote on a [`Derivation`].
+    SignDerivation(Arc<DerivationPlan>),
+}
+
+/// The replies to a [`SuccessionRequest`], apart from votes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum SuccessionReply {
+    /// A report, and the checkpoints that it names.
+    Report(Arc<Signed<Report>>, Vec<Arc<Checkpoint>>),
+    Table(Arc<CarriedTable>),
+    Derivation(DerivationCertificate),
+}
