@@ -139,7 +139,7 @@ fn the_rows_of_a_biased_device_that_passes_every_self_test_move() {
 fn another_replica_fetches_the_commits_when_the_leader_fails() {
     let scenario = generate_valley("jacobi", "30s", 1);
     let mesh = Simulation::new(&scenario, 1).unwrap().get_mesh().clone();
-    let replicas = &mesh.get_first_configuration().regions[0][0].committee.members;
+    let replicas = &mesh.get_first_configuration().regions[0].0[0].members;
     let crash_s = find_iteration_start(&scenario, replicas[0].0) + 4.0;
     let scenario = scenario.add_fault(FaultKind::Crash, [replicas[0].0], crash_s, Fault::NEVER_S);
     assert_solved(&scenario, &mut Simulation::new(&scenario, 1).unwrap(), replicas[1].0, "jacobi");
