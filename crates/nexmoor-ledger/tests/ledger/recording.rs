@@ -143,7 +143,7 @@ fn records_a_round_whose_basis_a_later_decision_keeps_during_an_iteration() {
     let (binding_round, time_s) = (get_answer(&simulation, 1).unwrap().round, simulation.get_time_s());
     simulation.inject_fault(&Fault::new(FaultKind::Crash, [node.0], time_s, time_s + 0.1)).unwrap();
     simulation.run_for(0.2);
-    while !get_answer(&simulation, 1).is_some_and(|answer| answer.reason.is_none()) {
+    while get_answer(&simulation, 1).is_none_or(|answer| answer.reason.is_some()) {
         assert!(simulation.get_time_s() < 200.0, "no decision has confirmed the restart");
         simulation.run_for(0.1);
     }
