@@ -3,13 +3,12 @@
 use nexmoor_core::{NodeId, Reason};
 use nexmoor_ledger::{CycleRow, DeviceRow, DeviceState, InputState, LedgerError, RecorderEvent};
 use nexmoor_processors::build_registry;
-use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
-use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
+use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
 use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::simulator::Simulation;
 
 use crate::simulated_agent::SimulatedAgent;
-use crate::{TemporaryLedger, build_options, build_scenario};
+use crate::{TemporaryLedger, build_scenario};
 
 /// Asserts that the ledger verifies and holds `cycle_count` cycles, in which exactly the devices that settled are
 /// marked as settled, with the same bits. Returns the rows of the last cycle.
@@ -111,46 +110,34 @@ fn fills_a_gap_of_over_an_hour_although_one_replica_is_dead_one_wiped_and_one_co
     assert_ledger_matches(&file, &simulation, 14);
 }
 
+/// One device restarts during the round, or at its end. The whole collecting site then fails.
 #[test]
-fn records_a_cycle_after_a_whole_collecting_site_has_failed() {
-    let scenario = build_scenario(64, 1, &[("region_size", "40")]);
-    let planned = Simulation::new(&scenario, 1).unwrap().get_mesh().get_first_configuration().clone();
-    let members = planned.regions.last().unwrap().0[0].members.iter().map(|member| member.0);
-    let scenario = scenario.add_fault(FaultKind::Crash, members, 100.0, 300.0);
-    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
-    simulation.run_until(110.0);
-    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 290.0);
-    assert_ledger_matches(&file, &simulation, 1);
-}
-
-#[test]
-fn records_a_round_whose_basis_a_later_decision_keeps_during_an_iteration() {
-    let options = GenerateOptions { delay_ms: Some(300.0), ..build_options(36, 1) };
-    let overrides = vec![("groundwater.method".into(), "jacobi".into())];
-    let scenario = generate_scenario(&GenerateOptions { overrides, ..options }).unwrap();
-    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
-    let planned = simulation.get_mesh().get_first_configuration().clone();
-    let node = simulation.get_mesh().get_nodes().find(|node| !planned.has_member(*node)).unwrap();
-    let get_answer = |simulation: &Simulation, stage_index: usize| {
-        Some(simulation.get_agent(node)?.get_answers()[stage_index].clone())
-    };
-    while !get_answer(&simulation, 1)
-        .is_some_and(|answer| answer.binding_cycle.is_some() && answer.reason.is_none())
-    {
-        assert!(simulation.get_time_s() < 200.0, "the allocation has not settled");
-        simulation.run_for(0.1);
+fn the_computing_sites_hold_a_round_that_a_restart_follows() {
+    let scenario = build_scenario(100, 1, &[("min_round_interval", "50ms")]);
+    let mesh = Simulation::new(&scenario, 1).unwrap().get_mesh().clone();
+    let planned = mesh.get_first_configuration();
+    let restarted = mesh.get_nodes().find(|node| !planned.has_member(*node)).unwrap();
+    for restart_s in [22.0, 23.5] {
+        let collecting = planned.regions[0].0[0].members.iter().map(|member| member.0);
+        let scenario =
+            (scenario.clone().add_fault(FaultKind::Crash, [restarted.0], restart_s - 0.01, restart_s))
+                .add_fault(FaultKind::Crash, collecting, 100.0, 300.0);
+        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+        simulation.run_until(101.0);
+        let answers = simulation.get_agent(restarted).unwrap().get_binding_answers().to_vec();
+        SimulatedAgent::new(&mut simulation, restarted).record_until(&mut file.create_recorder(), 200.0);
+        assert_eq!(
+            file.verify_against(&simulation).unwrap().valid_cycle_count,
+            1,
+            "restart at {restart_s} s"
+        );
+        let (workflow, cycle) = (&mesh.get_manifest().workflow, answers[0].binding_cycle.unwrap());
+        let devices = file.open_ledger().read_cycle(workflow, cycle).unwrap().1;
+        assert_eq!(
+            devices[restarted.to_index()].values,
+            Vec::from_iter(answers.into_iter().map(|answer| answer.value))
+        );
     }
-    let (binding_round, time_s) = (get_answer(&simulation, 1).unwrap().round, simulation.get_time_s());
-    simulation.inject_fault(&Fault::new(FaultKind::Crash, [node.0], time_s, time_s + 0.1)).unwrap();
-    simulation.run_for(0.2);
-    while get_answer(&simulation, 1).is_none_or(|answer| answer.reason.is_some()) {
-        assert!(simulation.get_time_s() < 200.0, "no decision has confirmed the restart");
-        simulation.run_for(0.1);
-    }
-    let iterating = get_answer(&simulation, 2).unwrap();
-    assert_eq!((iterating.round, iterating.reason), (binding_round, Some(Reason::InProgress)));
-    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 298.0);
-    assert_ledger_matches(&file, &simulation, 1);
 }
 
 #[test]
