@@ -148,7 +148,7 @@ impl Order {
         self.get_rank().0
     }
 
-    /// Orders the values of one key. The content breaks ties, so all devices agree even on a reused version.
+    /// Orders the values of one key. The content breaks ties until a round has decided one, so all devices agree.
     pub(crate) fn get_rank(&self) -> (u64, u64) {
         match self {
             Self::Parameter(parameter) => (parameter.version, parameter.value.to_bits()),

@@ -11,13 +11,10 @@ use crate::interface::{Event, Receipt, Ticket};
 use crate::wire::RoundHeader;
 
 #[derive(Clone, Default)]
-pub(crate) struct PendingOrders(Vec<(Ticket, Order)>);
-
-/// Returns the rank of the order with `key` that the round of `header` holds.
-fn find_decided_rank(mesh: &Mesh, header: &RoundHeader, key: Option<&str>) -> Option<(u64, u64)> {
-    let Some(name) = key else { return Some(header.suspension_rank) };
-    let index = mesh.get_manifest().workflow.parameters.iter().position(|field| field.name == name)?;
-    header.parameters.get(index)?.map(|(version, value)| (version, value.to_bits()))
+pub(crate) struct PendingOrders {
+    tickets: Vec<(Ticket, Order)>,
+    /// The decided ranks for which this device stores another order of the same version.
+    conflicts: Vec<(u64, u64)>,
 }
 
 impl PendingOrders {
@@ -25,24 +22,34 @@ impl PendingOrders {
     pub fn insert_order(&mut self, ticket: Ticket, order: Order) {
         /// Bounds the memory of a client that retries while the mesh is cut off.
         const MAX_TICKET_COUNT: usize = 256;
-        self.0.push((ticket, order));
-        self.0.drain(..self.0.len().saturating_sub(MAX_TICKET_COUNT));
+        self.tickets.push((ticket, order));
+        self.tickets.drain(..self.tickets.len().saturating_sub(MAX_TICKET_COUNT));
     }
 
-    /// Answers the orders that the latest decided `header` holds, and those that a higher version has replaced.
+    /// Returns whether `header` has newly decided against a stored order, in favor of another of the same version.
+    pub fn poll_conflict(&mut self, mesh: &Mesh, stored: &[Order], header: Option<&RoundHeader>) -> bool {
+        let find_conflict = |held: &Order| {
+            let decided = header?.find_order_rank(mesh, held.get_key());
+            decided.filter(|decided| decided.0 == held.get_version() && *decided != held.get_rank())
+        };
+        let known = core::mem::replace(&mut self.conflicts, stored.iter().filter_map(find_conflict).collect());
+        self.conflicts.iter().any(|rank| !known.contains(rank))
+    }
+
+    /// Answers the orders that the latest decided `header` holds, and those that no round can hold any more.
     pub fn answer_orders(
         &mut self,
         environment: &mut Environment,
         stored: &[Order],
         header: Option<&RoundHeader>,
     ) {
-        self.0.retain(|(ticket, order)| {
-            let (key, rank) = (order.get_key(), Some(order.get_rank()));
-            let decided = header.and_then(|header| find_decided_rank(&environment.mesh, header, key));
-            let held = stored.iter().find(|held| held.get_key() == key).map(Order::get_rank);
+        self.tickets.retain(|(ticket, order)| {
+            let (key, version) = (order.get_key(), Some(order.get_version()));
+            let decided = header.and_then(|header| header.find_order_rank(&environment.mesh, key));
+            let held = stored.iter().find(|held| held.get_key() == key).map(Order::get_version);
             let receipt = match () {
-                _ if decided == rank => Receipt::Acknowledged,
-                _ if decided > rank || held != rank => Receipt::Superseded,
+                _ if decided == Some(order.get_rank()) => Receipt::Acknowledged,
+                _ if decided.map(|(version, _)| version) >= version || held.is_none() || held > version => Receipt::Superseded,
                 _ => return true,
             };
             environment.events.push_back(Event::Submission { ticket: *ticket, receipt });

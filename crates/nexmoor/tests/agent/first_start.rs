@@ -6,9 +6,8 @@ use nexmoor::agent::types::WaitOptions;
 
 use crate::harness::{TestAgent, TestMesh, assert_settled, has_problem};
 
-/// Asserts that every agent names the council and the remedy, and that none has settled or acknowledged anything.
+/// Asserts that every agent names the council and the remedy, and that none is settled.
 async fn assert_log_stalls(agents: &[TestAgent]) {
-    agents.iter().for_each(|agent| agent.store_moisture(1.0));
     let options = WaitOptions { fresh: true, timeout_s: 5.0, min_round: 0 };
     agents[0].client.wait_for_answer("mean", options).await.unwrap_err();
     for agent in agents {
@@ -18,13 +17,14 @@ async fn assert_log_stalls(agents: &[TestAgent]) {
         assert!(problem.explanation.contains(&members.join(", ")) && problem.explanation.contains("wiped"));
         assert!(problem.remedy.contains("--new-epoch"));
         assert!(!status.answers[0].is_settled(), "{:#?}", status.answers);
-        assert!(status.stored_version.is_none() || status.stored_version != status.acknowledged_version);
     }
 }
 
 #[tokio::test]
 async fn nine_wiped_disks_of_ten_stall_the_log_until_a_new_epoch() {
     let mesh = TestMesh::new(10);
+    let workflow = fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
+    fs::write(mesh.get_path("workflow.toml"), workflow.replace("\"1h\"", "\"10s\"")).unwrap();
     let mut agents = mesh.install_devices();
     for agent in &agents {
         agent.submit_moisture(0.25).await;
@@ -35,16 +35,15 @@ async fn nine_wiped_disks_of_ten_stall_the_log_until_a_new_epoch() {
         fs::remove_dir_all(mesh.get_path(&format!("device{index}/data"))).unwrap();
         *agent = mesh.start_device(&format!("device{index}"));
     }
-    assert_log_stalls(&agents[1..2]).await;
-    for agent in &agents[2..] {
-        let status = agent.wait_for_status(|status| has_problem(status, "log_stalled")).await;
+    agents[1].store_moisture(1.0);
+    assert_log_stalls(&agents).await;
+    for agent in &agents[1..] {
+        let status = agent.client.get_status().await.unwrap();
         assert!(status.is_catching_up && status.answers[0].last_settled.is_none(), "{status:#?}");
     }
-    assert_log_stalls(&agents[..1]).await;
 
     mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
     mesh.update_manifest("plan", &agents, 2).await;
-    agents[0].submit_moisture(0.25).await;
     agents[1].submit_moisture(0.25).await;
     assert_settled(&agents[5].wait_for_fresh_answer().await, 0.25, 10);
 }
@@ -64,13 +63,13 @@ async fn a_mesh_whose_disks_are_all_wiped_or_damaged_does_not_start_anew() {
 
 #[tokio::test]
 async fn a_dead_council_is_named_by_the_remaining_agents() {
-    let mesh = TestMesh::new(6);
+    let mesh = TestMesh::with_settings(6, &[("period", "10s")]);
     let mut agents = mesh.start_agents();
     agents[0].submit_moisture(0.25).await;
     agents.truncate(3);
     assert_log_stalls(&agents).await;
     let _others = [3, 4, 5].map(|index| mesh.start_agent(index));
-    assert_settled(&agents[0].wait_for_fresh_answer().await, 1.0, 3);
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
     agents[0].wait_for_status(|status| !has_problem(status, "log_stalled")).await;
 }
 

@@ -72,6 +72,9 @@ async fn an_outdated_order_is_refused_with_the_version_in_force() {
         let Err(ClientError::Refused { status: 409, report }) = result else { panic!("{result:?}") };
         assert!(report.error.contains(&format!("version {version} is in force")), "{report:?}");
         assert_eq!([get_quota(&agent).await, get_quota(&others[1]).await], [Some(decided_quota); 2]);
+        for agent in others.iter().chain([&agent]) {
+            agent.wait_for_status(|status| status.parameters[0].value == decided_quota).await;
+        }
     }
 }
 

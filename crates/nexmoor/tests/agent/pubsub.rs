@@ -53,7 +53,8 @@ async fn json_and_bytes_reach_every_device_unchanged() {
 
 #[tokio::test]
 async fn versions_increase_across_kills_and_a_wiped_disk() {
-    let mesh = TestMesh::new(4);
+    // This is the smallest council that keeps its quorum with two wiped members.
+    let mesh = TestMesh::new(6);
     let (mut agents, mut previous) = (mesh.start_agents(), None);
     for boot_index in 0..5 {
         let version = publish_value(&agents[0], "tag", true, boot_index.to_string().as_bytes()).await;
