@@ -32,7 +32,8 @@ impl PendingOrders {
             let decided = header?.find_order_rank(mesh, held.get_key());
             decided.filter(|decided| decided.0 == held.get_version() && *decided != held.get_rank())
         };
-        let known = core::mem::replace(&mut self.conflicts, stored.iter().filter_map(find_conflict).collect());
+        let known =
+            core::mem::replace(&mut self.conflicts, stored.iter().filter_map(find_conflict).collect());
         self.conflicts.iter().any(|rank| !known.contains(rank))
     }
 
@@ -49,7 +50,9 @@ impl PendingOrders {
             let held = stored.iter().find(|held| held.get_key() == key).map(Order::get_version);
             let receipt = match () {
                 _ if decided == Some(order.get_rank()) => Receipt::Acknowledged,
-                _ if decided.map(|(version, _)| version) >= version || held.is_none() || held > version => Receipt::Superseded,
+                _ if decided.map(|(version, _)| version) >= version || held.is_none() || held > version => {
+                    Receipt::Superseded
+                }
                 _ => return true,
             };
             environment.events.push_back(Event::Submission { ticket: *ticket, receipt });

@@ -20,7 +20,7 @@ use super::traffic::TrafficFile;
 use super::{ClusterError, describe_path, disk, get_unix_time_s};
 use crate::fault::{DeviceCondition, Fault, FaultKind};
 use crate::firmware::Firmware;
-use crate::history::{EventRecorder, HistoryFormat};
+use crate::history::{EventRecorder, EvidenceWriter, HistoryFormat};
 use crate::radio::DeviceRadio;
 
 /// Runs the device in `directory` for the launcher on standard input. It exits when the launcher does.
@@ -55,6 +55,7 @@ pub fn run_device(directory: &Path, registry: &Registry) -> Result<(), ClusterEr
             true => HistoryWriter::open(&setup.history_path).map_err(describe_path(&setup.history_path))?,
             false => HistoryWriter::from_standard_output()?,
         },
+        evidence: EvidenceWriter::default(),
         traffic: TrafficFile::open(directory).map_err(describe_path(directory))?,
         directory: directory.into(),
         origin: None,
@@ -145,6 +146,7 @@ struct DeviceHooks {
     directory: PathBuf,
     history: HistoryWriter,
     recorder: EventRecorder,
+    evidence: EvidenceWriter,
     traffic: TrafficFile,
     controls: mpsc::Receiver<Control>,
     control: Option<Control>,
@@ -270,10 +272,12 @@ impl Hooks for DeviceHooks {
         let epoch = Duration::try_from_secs_f64(epoch_s.unwrap_or(0.0)).unwrap_or_default();
         // An aligned epoch is the start of a cycle, and as `f64` it may be rounded down.
         let first_cycle = mesh.get_policy().locate_cycle(epoch + Duration::from_micros(1)).0;
-        let Ok(line) = self.recorder.record_event(*node, self.time_s, first_cycle, event.clone()) else {
-            return;
-        };
-        exit_on_error(self.history.append_events(format, line.as_slice()), "write the history");
+        let line = self.recorder.record_event(*node, self.time_s, first_cycle, event.clone());
+        let mut lines = Vec::new();
+        let result = (self.evidence.write_event(&mut lines, format, self.time_s, event))
+            .and_then(|()| line.iter().flatten().try_for_each(|line| format.write_event(&mut lines, line)))
+            .and_then(|()| self.history.append_lines(&lines));
+        exit_on_error(result, "write the history");
         if self.setup.syncs_history
             && matches!(
                 event,

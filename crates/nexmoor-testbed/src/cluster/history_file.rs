@@ -13,7 +13,7 @@ use std::sync::Arc;
 use serde::de::IgnoredAny;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::history::{HistoryEvent, HistoryFormat};
+use crate::history::{HistoryEvent, HistoryFormat, HistoryParser};
 
 /// Every line starts with this. It occurs nowhere else: strings escape their quotes, and input fields are numbers.
 const LINE_PREFIX: &[u8] = b"{\"type\":\"";
@@ -54,7 +54,11 @@ impl HistoryWriter {
     pub fn append_events(&self, format: &HistoryFormat, events: &[HistoryEvent]) -> io::Result<()> {
         let mut lines = Vec::new();
         events.iter().try_for_each(|event| format.write_event(&mut lines, event))?;
-        (&*self.file).write_all(&lines)
+        self.append_lines(&lines)
+    }
+
+    pub fn append_lines(&self, lines: &[u8]) -> io::Result<()> {
+        (&*self.file).write_all(lines)
     }
 
     pub fn sync_events(&self) -> io::Result<()> {
@@ -82,22 +86,37 @@ pub(super) fn remove_fragments(path: &Path) -> io::Result<()> {
 /// Follows a history while it grows.
 pub struct HistoryReader {
     reader: BufReader<File>,
-    format: HistoryFormat,
+    parser: HistoryParser,
     line: Vec<u8>,
 }
 
 impl HistoryReader {
     pub(super) fn open(path: &Path, format: HistoryFormat) -> io::Result<Self> {
-        Ok(Self { reader: BufReader::new(File::open(path)?), format, line: Vec::new() })
+        Ok(Self {
+            reader: BufReader::new(File::open(path)?),
+            parser: HistoryParser::new(format),
+            line: Vec::new(),
+        })
     }
 
     /// Returns the events that were completed since the last call. It skips fragments, and events that name a
     /// device or a stage that only a later manifest has.
     pub fn read_new_events(&mut self) -> io::Result<Vec<HistoryEvent>> {
+        let mut events = self.read_new_lines()?;
+        events.extend(self.parser.derive_reads());
+        Ok(events)
+    }
+
+    /// Returns the `replica_read` events that follow from the history, and that it lacks.
+    pub(super) fn derive_missing_reads(mut self) -> io::Result<Vec<HistoryEvent>> {
+        self.read_new_lines().map(|_| self.parser.derive_reads())
+    }
+
+    fn read_new_lines(&mut self) -> io::Result<Vec<HistoryEvent>> {
         let mut events = Vec::new();
         while self.reader.read_until(b'\n', &mut self.line)? > 0 && self.line.ends_with(b"\n") {
             let text = find_event(&self.line).and_then(|event| std::str::from_utf8(event).ok());
-            events.extend(text.and_then(|text| self.format.parse_event(text).ok()));
+            events.extend(text.and_then(|text| self.parser.parse_line(text).ok()?));
             self.line.clear();
         }
         Ok(events)

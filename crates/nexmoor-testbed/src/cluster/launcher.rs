@@ -315,9 +315,11 @@ impl Cluster {
     pub fn stop(mut self) -> Result<ClusterHandle, ClusterError> {
         self.join_tasks()?;
         let path = self.get_history_path();
-        self.shared
-            .history
-            .sync_events()
+        let (history, reader) = (&self.shared.history, self.open_history()?);
+        reader
+            .derive_missing_reads()
+            .and_then(|reads| history.append_events(&self.shared.format, &reads))
+            .and_then(|()| history.sync_events())
             .and_then(|()| remove_fragments(path))
             .map_err(describe_path(path))?;
         Ok(self.handle.clone())

@@ -12,7 +12,9 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
 use super::lists::ListCache;
-use super::{AnswerEvent, HistoryEvent, InputEvent, ParameterEvent, RunEvent, SealEvent, TrafficEvent};
+use super::{
+    AnswerEvent, HistoryEvent, HistoryParser, InputEvent, ParameterEvent, RunEvent, SealEvent, TrafficEvent,
+};
 use crate::cpu::CpuProfile;
 use crate::names::{DeviceName, DeviceNames};
 
@@ -27,7 +29,7 @@ pub struct HistoryError {
 }
 
 /// Input fields by name. JSON shows a non-finite number as null.
-type Fields = BTreeMap<String, Option<f64>>;
+pub(super) type Fields = BTreeMap<String, Option<f64>>;
 
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
@@ -105,7 +107,7 @@ struct AnswerLine {
 /// Reads and writes the histories of one mesh.
 #[derive(Clone, Debug)]
 pub struct HistoryFormat {
-    names: DeviceNames,
+    pub(super) names: DeviceNames,
     lists: ListCache,
     input_names: Vec<String>,
     parameter_names: Vec<String>,
@@ -144,25 +146,19 @@ impl HistoryFormat {
         writer.write_all(b"\n")
     }
 
-    /// Reads every event. Empty lines are skipped.
+    /// Reads every event of a whole run. Empty lines are skipped.
     pub fn read_events(&self, reader: impl BufRead) -> Result<Vec<HistoryEvent>, HistoryError> {
-        let lines = reader
-            .lines()
-            .zip(1..)
-            .filter(|(line, _)| !line.as_ref().is_ok_and(|line| line.trim().is_empty()));
-        lines
-            .map(|(line, line_number)| {
-                let event = line.map_err(|error| error.to_string()).and_then(|line| self.parse_event(&line));
-                event.map_err(|message| HistoryError { line_number, message })
-            })
-            .collect()
+        let mut parser = HistoryParser::new(self.clone());
+        let mut events = parser.parse_lines(reader)?;
+        events.extend(parser.derive_reads());
+        Ok(events)
     }
 
-    fn format_fields(&self, values: Vec<f64>) -> Fields {
+    pub(super) fn format_fields(&self, values: Vec<f64>) -> Fields {
         self.input_names.iter().cloned().zip(values.into_iter().map(Some)).collect()
     }
 
-    fn parse_fields(&self, fields: &Fields) -> Vec<f64> {
+    pub(super) fn parse_fields(&self, fields: &Fields) -> Vec<f64> {
         self.input_names.iter().map(|name| fields.get(name).copied().flatten().unwrap_or(f64::NAN)).collect()
     }
 

@@ -2,6 +2,7 @@
 
 mod file;
 mod lists;
+mod parser;
 mod reads;
 mod recorder;
 
@@ -13,6 +14,7 @@ use nexmoor_core::{Answer, NodeId, Reason, Round};
 use serde_json::json;
 
 pub use self::file::{HistoryError, HistoryFormat};
+pub use self::parser::{EvidenceWriter, HistoryParser};
 pub use self::reads::ReadJoiner;
 pub use self::recorder::EventRecorder;
 use crate::cpu::CpuProfile;

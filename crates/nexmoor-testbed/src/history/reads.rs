@@ -40,6 +40,13 @@ impl ReadJoiner {
         *earliest_s = earliest_s.min(time_s);
     }
 
+    /// Returns whether the proposal with `inputs_digest` and all its summaries have been noted.
+    pub fn has_reads(&self, round: Round, inputs_digest: Digest) -> bool {
+        self.proposals.get(&(round, inputs_digest)).is_some_and(|(_, regions)| {
+            regions.iter().all(|digest| self.summaries.contains_key(&(round, *digest)))
+        })
+    }
+
     /// Returns the reads of the round of an answer with `inputs_digest`, once for each round.
     pub fn join_reads(&mut self, round: Round, inputs_digest: Digest) -> Vec<HistoryEvent> {
         let Some((time_s, regions)) =

@@ -11,12 +11,20 @@ async fn assert_log_stalls(agents: &[TestAgent]) {
     let options = WaitOptions { fresh: true, timeout_s: 5.0, min_round: 0 };
     agents[0].client.wait_for_answer("mean", options).await.unwrap_err();
     for agent in agents {
-        let status = agent.wait_for_status(|status| has_problem(status, "log_stalled")).await;
+        let status = agent
+            .wait_for_status(|status| has_problem(status, "log_stalled") && !status.answers[0].is_settled())
+            .await;
         let problem = status.problems.iter().find(|problem| problem.code == "log_stalled").unwrap();
         let members: Vec<_> = status.council.unwrap().members.iter().map(ToString::to_string).collect();
         assert!(problem.explanation.contains(&members.join(", ")) && problem.explanation.contains("wiped"));
         assert!(problem.remedy.contains("--new-epoch"));
-        assert!(!status.answers[0].is_settled(), "{:#?}", status.answers);
+    }
+}
+
+async fn assert_never_settled(agents: &[TestAgent]) {
+    for agent in agents {
+        let status = agent.client.get_status().await.unwrap();
+        assert!(status.is_catching_up && status.answers[0].last_settled.is_none(), "{status:#?}");
     }
 }
 
@@ -37,10 +45,7 @@ async fn nine_wiped_disks_of_ten_stall_the_log_until_a_new_epoch() {
     }
     agents[1].store_moisture(1.0);
     assert_log_stalls(&agents).await;
-    for agent in &agents[1..] {
-        let status = agent.client.get_status().await.unwrap();
-        assert!(status.is_catching_up && status.answers[0].last_settled.is_none(), "{status:#?}");
-    }
+    assert_never_settled(&agents[1..]).await;
 
     mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
     mesh.update_manifest("plan", &agents, 2).await;
@@ -58,7 +63,9 @@ async fn a_mesh_whose_disks_are_all_wiped_or_damaged_does_not_start_anew() {
     for path in ["3/data/state.0", "3/data/state.1"] {
         fs::write(mesh.get_path(path), [0x5a; 8192]).unwrap();
     }
-    assert_log_stalls(&mesh.start_agents()).await;
+    let agents = mesh.start_agents();
+    assert_log_stalls(&agents).await;
+    assert_never_settled(&agents).await;
 }
 
 #[tokio::test]
@@ -99,6 +106,7 @@ async fn a_plan_without_tokens_starts_only_after_init() {
     fs::rename(mesh.get_path("0/first-start"), mesh.get_path("2/first-start")).unwrap();
     let agents = mesh.start_agents();
     assert_log_stalls(&agents).await;
+    assert_never_settled(&agents).await;
     drop(agents);
     mesh.run_checked("init 0", 1, "an agent has already run");
     let start_device = |index| {

@@ -1,13 +1,13 @@
 //! `nexmoor check`: judges a history.
 
 use std::fs::File;
-use std::io::BufReader;
+use std::io::{self, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
 use nexmoor_plan::Deployment;
 use nexmoor_testbed::check::{CheckOptions, check_history};
-use nexmoor_testbed::history::{HistoryEvent, HistoryFormat};
+use nexmoor_testbed::history::{HistoryEvent, HistoryFormat, HistoryParser};
 use nexmoor_testbed::names::DeviceNames;
 
 use super::input_files::InputArguments;
@@ -21,6 +21,9 @@ pub(super) struct Arguments {
     /// The history, or one for each machine of the run
     #[arg(required = true)]
     histories: Vec<PathBuf>,
+    /// Also write the histories to this new file, with the replica_read events that span machines
+    #[arg(long, value_name = "FILE")]
+    merged_history: Option<PathBuf>,
     #[command(flatten)]
     input: InputArguments,
     /// The limit on the slowest device's time to settle, in every cycle; with --on-time, the deadline [default: 30]
@@ -64,19 +67,29 @@ fn parse_share(text: &str) -> Result<f64, &'static str> {
     parse_limit(text).ok().filter(|share| *share <= 1.0).ok_or("expected a share from 0 to 1, such as 0.97")
 }
 
+fn build_format(deployment: &Deployment) -> HistoryFormat {
+    let names = DeviceNames::new(deployment.devices.iter().map(|device| device.name.as_str()));
+    HistoryFormat::new(names, &deployment.workflow)
+}
+
 /// Reads the events of all `paths`.
 pub(super) fn read_histories(
     deployment: &Deployment,
     paths: &[impl AsRef<Path>],
 ) -> anyhow::Result<Vec<HistoryEvent>> {
-    let names = DeviceNames::new(deployment.devices.iter().map(|device| device.name.as_str()));
-    let format = HistoryFormat::new(names, &deployment.workflow);
-    let mut events = Vec::new();
+    let (mut parser, mut events) = (HistoryParser::new(build_format(deployment)), Vec::new());
     for path in paths.iter().map(AsRef::as_ref) {
-        let read_file = || anyhow::Ok(format.read_events(BufReader::new(File::open(path)?))?);
+        let mut read_file = || anyhow::Ok(parser.parse_lines(BufReader::new(File::open(path)?))?);
         events.extend(read_file().with_context(|| path.display().to_string())?);
     }
+    events.extend(parser.derive_reads());
     Ok(events)
+}
+
+fn write_history(deployment: &Deployment, events: &[HistoryEvent], path: &Path) -> io::Result<()> {
+    let (format, mut writer) = (build_format(deployment), BufWriter::new(File::create_new(path)?));
+    events.iter().try_for_each(|event| format.write_event(&mut writer, event))?;
+    writer.flush()
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
@@ -94,8 +107,11 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         is_safety_only: arguments.safety_only,
         ..CheckOptions::default()
     };
-    let report =
-        check_history(&scenario, &read_histories(&scenario.deployment, &arguments.histories)?, &options)?;
+    let events = read_histories(&scenario.deployment, &arguments.histories)?;
+    if let Some(path) = &arguments.merged_history {
+        write_history(&scenario.deployment, &events, path).with_context(|| path.display().to_string())?;
+    }
+    let report = check_history(&scenario, &events, &options)?;
     spinner.finish_and_clear();
     context.print_result(&report, || report.to_string())?;
     Ok(if report.is_passed() { Outcome::Success } else { Outcome::Unmet })
