@@ -110,7 +110,7 @@ impl Schedule {
         runtime: &mut Runtime,
         summaries: &Summaries,
         member_demand: Demand,
-        earliest: Instant,
+        earliest_starts: [Instant; 2],
     ) -> Option<Plan> {
         let demand = self.poll_demand(runtime, summaries).max(member_demand);
         let (position, previous) =
@@ -133,6 +133,7 @@ impl Schedule {
         let is_scheduled = cycle.is_some()
             && cycle != self.attempted_cycle
             && environment.poll_deadline(now + remaining.saturating_sub(lead));
+        let earliest = earliest_starts[usize::from(demand > Demand::Input)];
         let is_admitted =
             self.plan.is_none() && !is_scheduled && self.poll_admission(environment, demand, earliest);
         match &mut self.plan {
