@@ -1,16 +1,18 @@
 //! What an operator should know about a plan: weak spots, predicted cost, and the links that would help most.
 
 mod blocks;
+mod committees;
 mod iterations;
 mod prediction;
 mod suggestions;
 mod text;
 
-use nexmoor_core::manifest::Committee;
+use nexmoor_core::NodeId;
 use nexmoor_core::robustness::find_robust_nodes;
 use serde::Serialize;
 
 use self::blocks::Blocks;
+pub use self::committees::CommitteeReport;
 pub use self::iterations::IterationPrediction;
 pub use self::prediction::Prediction;
 pub use self::text::format_list;
@@ -34,7 +36,7 @@ pub struct Report<Name = String> {
     pub level_count: usize,
     /// The members of the first root committee.
     pub root_witnesses: Vec<Name>,
-    /// The replicas of each region.
+    /// The members of each region's sites, those of the collecting site first.
     pub region_witnesses: Vec<Vec<Name>>,
     /// What each kind of committee tolerates.
     pub committees: Vec<CommitteeReport>,
@@ -52,36 +54,6 @@ pub struct Report<Name = String> {
     pub stages: Vec<StageReport>,
     /// Problems that do not prevent planning.
     pub warnings: Vec<String>,
-}
-
-/// The weakest committee of one kind.
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct CommitteeReport {
-    /// `replicas`, `root` or `council`.
-    pub kind: &'static str,
-    /// The number of its members.
-    pub member_count: usize,
-    /// How many members may be corrupt or on a rolled-back disk without a wrong answer or a lost input.
-    pub max_corrupt_count: usize,
-    /// How many members may be unavailable without stopping it.
-    pub max_unavailable_count: usize,
-}
-
-impl CommitteeReport {
-    fn from_weakest<'a>(
-        kind: &'static str,
-        committees: impl IntoIterator<Item = &'a Committee>,
-    ) -> Option<Self> {
-        let weakest = committees
-            .into_iter()
-            .min_by_key(|committee| (committee.get_fault_tolerance(), committee.get_spare_count()))?;
-        Some(Self {
-            kind,
-            member_count: weakest.members.len(),
-            max_corrupt_count: weakest.get_fault_tolerance(),
-            max_unavailable_count: weakest.get_spare_count(),
-        })
-    }
 }
 
 /// A device whose failure disconnects the mesh.
@@ -181,14 +153,7 @@ impl<Name> Report<Name> {
         }
         let count_levels = |node| mesh.get_path_to_root(mesh.get_cell(node)).count();
         let configuration = mesh.get_first_configuration();
-        let replicas = configuration.regions.iter().flat_map(|sites| &sites.0);
-        let list_members =
-            |committee: &Committee| committee.members.iter().map(|node| get_name(node.to_index())).collect();
-        let committees = [
-            CommitteeReport::from_weakest("replicas", replicas.clone()),
-            CommitteeReport::from_weakest("root", &configuration.roots),
-            CommitteeReport::from_weakest("council", [&configuration.council]),
-        ];
+        let list_names = |nodes: &[NodeId]| nodes.iter().map(|node| get_name(node.to_index())).collect();
         Self {
             manifest_version: manifest.version,
             manifest_bytes: plan.signed_manifest.get_bytes().len(),
@@ -196,9 +161,13 @@ impl<Name> Report<Name> {
             link_count: manifest.links.len(),
             cell_count: manifest.zones.iter().filter(|zone| zone.children.is_empty()).count(),
             level_count: mesh.get_nodes().map(count_levels).max().unwrap_or(0),
-            root_witnesses: list_members(&configuration.roots[0]),
-            region_witnesses: replicas.map(list_members).collect(),
-            committees: committees.into_iter().flatten().collect(),
+            root_witnesses: list_names(&configuration.roots[0].members),
+            region_witnesses: configuration
+                .regions
+                .iter()
+                .map(|sites| list_names(&sites.list_members()))
+                .collect(),
+            committees: committees::list_committee_reports(mesh),
             weak_devices: nodes.clone().filter(|node| !is_robust[*node]).map(get_name).collect(),
             low_degree_devices: nodes.filter(|node| graph.get_edges(*node).len() < 3).map(get_name).collect(),
             cut_vertices: (cut_nodes.into_iter())

@@ -37,6 +37,22 @@ impl<Name: Display> Display for Prediction<Name> {
     }
 }
 
+impl Display for CommitteeReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { kind, committee_count, member_count, max_corrupt_count, max_unavailable_count } = self;
+        match (*kind, committee_count) {
+            ("site", _) => write!(formatter, "site ({committee_count} for each region)")?,
+            (_, 1) => write!(formatter, "{kind}")?,
+            _ => write!(formatter, "{kind} ({committee_count} of them)")?,
+        }
+        write!(
+            formatter,
+            ": of {member_count} members, {max_corrupt_count} may be corrupt or on a rolled-back disk, and \
+             {max_unavailable_count} may be unavailable"
+        )
+    }
+}
+
 impl<Name: Display> Display for SuggestedLink<Name> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let Self { devices: [first, second], distance_m, protected_count, saved_s } = self;
@@ -67,15 +83,7 @@ impl<Name: Display> Display for Report<Name> {
             stage.notes.iter().try_for_each(|note| writeln!(formatter, "  {note}"))?;
         }
         writeln!(formatter, "\nCommittees:")?;
-        for CommitteeReport { kind, member_count, max_corrupt_count, max_unavailable_count } in
-            &self.committees
-        {
-            writeln!(
-                formatter,
-                "  {kind}: of {member_count} members, {max_corrupt_count} may be corrupt or on a rolled-back disk, and \
-                 {max_unavailable_count} may be unavailable"
-            )?;
-        }
+        self.committees.iter().try_for_each(|committee| writeln!(formatter, "  {committee}"))?;
         writeln!(formatter, "\nWeak devices: {} of {device_count}", self.weak_devices.len())?;
         if !self.weak_devices.is_empty() {
             writeln!(

@@ -23,9 +23,13 @@ fn assert_layout_invariants(plan: &Plan, settings: LayoutSettings) {
     let (configuration, node_count) = (plan.mesh.get_first_configuration(), plan.mesh.get_node_count());
     let get_expected_size = |size: usize| if node_count <= 16 { node_count } else { size };
     assert_eq!(list_component_sizes(plan, |node| configuration.roots[0].contains(node)).len(), 1);
-    let replicas = configuration.regions.iter().map(|terms| (&terms[0].committee, 9));
+    for sites in &configuration.regions {
+        let member_count = plan.mesh.get_nodes().filter(|node| sites.contains(*node)).count();
+        assert_eq!(member_count, get_expected_size(15), "{sites:?} are not three disjoint sites");
+    }
+    let sites = configuration.regions.iter().flat_map(|sites| &sites.0).map(|site| (site, 5));
     let roots = configuration.roots.iter().map(|root| (root, 7));
-    for (committee, size) in replicas.chain(roots).chain([(&configuration.council, 16)]) {
+    for (committee, size) in sites.chain(roots).chain([(&configuration.council, 16)]) {
         let member_count = plan.mesh.get_nodes().filter(|node| committee.contains(*node)).count();
         assert_eq!(member_count, get_expected_size(size), "{committee:?}");
         let can_certify = Threshold::for_computing_quorum(committee).is_met(&plan.mesh, &committee.members);

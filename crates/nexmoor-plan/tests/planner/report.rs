@@ -38,24 +38,53 @@ fn the_suggested_link_closes_an_open_ring() {
 
 #[test]
 fn committees_are_listed_with_what_they_tolerate() {
-    let build_report = |node_count, region_size| {
-        let mut deployment = Deployment::from_edges(node_count, build_chain(node_count), Workflow::default());
-        deployment.workflow.policy.region_size = region_size;
+    let build_report = |node_count, edges: Vec<(u32, u32)>| {
+        let mut deployment = Deployment::from_edges(node_count, edges, Workflow::default());
+        deployment.workflow.policy.region_size = 100;
         Report::build(&plan_deployment(&deployment), String::from)
     };
-    let list_tolerances = |report: &Report| -> Vec<_> {
-        let committees = report.committees.iter();
-        committees
-            .map(|entry| {
-                (entry.kind, entry.member_count, entry.max_corrupt_count, entry.max_unavailable_count)
-            })
-            .collect()
+    let list_tolerances = |report: &Report| {
+        Vec::from_iter(report.committees.iter().map(|entry| {
+            (
+                entry.kind,
+                [
+                    entry.committee_count,
+                    entry.member_count,
+                    entry.max_corrupt_count,
+                    entry.max_unavailable_count,
+                ],
+            )
+        }))
     };
-    let report = build_report(200, 100);
-    assert_eq!(list_tolerances(&report), [("replicas", 9, 2, 3), ("root", 7, 2, 2), ("council", 16, 5, 5)]);
+    let build_clique = |node_count| {
+        Vec::from_iter((0..node_count).flat_map(|node| (0..node).map(move |other| (other, node))))
+    };
+    let report = build_report(17, build_clique(17));
+    assert_eq!(
+        list_tolerances(&report),
+        [("site", [3, 5, 2, 2]), ("root", [2, 7, 2, 2]), ("council", [1, 16, 5, 5])]
+    );
+    // Among three of five devices on a chain, no two may have a common neighbor.
+    let report = build_report(200, build_chain(200));
+    assert_eq!(
+        list_tolerances(&report),
+        [("site", [3, 5, 2, 1]), ("root", [2, 7, 2, 2]), ("council", [1, 16, 5, 5])]
+    );
     assert!(report.root_witnesses.len() == 7 && report.region_witnesses.len() >= 2);
+    assert!(report.region_witnesses.iter().all(|members| members.len() == 15));
+    assert!(
+        report.to_string().contains("site (3 for each region): of 5 members, 2 may be corrupt"),
+        "{report}"
+    );
     assert!(report.to_string().contains("council: of 16 members, 5 may be corrupt"), "{report}");
-    assert_eq!(list_tolerances(&build_report(3, 100))[0], ("replicas", 3, 0, 1));
+    // Three signers certify a region's value and four the root's, however many members there are.
+    let report = build_report(16, build_clique(16));
+    assert_eq!(
+        list_tolerances(&report),
+        [("site", [1, 16, 2, 5]), ("root", [1, 16, 3, 5]), ("council", [1, 16, 5, 5])]
+    );
+    assert_eq!(list_tolerances(&build_report(3, build_clique(3)))[0], ("site", [1, 3, 0, 1]));
+    assert_eq!(list_tolerances(&build_report(3, build_chain(3)))[0], ("site", [1, 3, 0, 0]));
 }
 
 #[test]

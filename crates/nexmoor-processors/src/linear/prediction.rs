@@ -1,7 +1,8 @@
 //! The planner's model of the time and bytes of each method. It chooses a method and never affects a bound.
 //!
-//! A phase goes from the root's leader to each region's leader and back, and a round ends with the way down to the
-//! devices. The model follows the slowest such path. journal/linear-auto.md compares it with measurements.
+//! A phase goes from the root's leader to each region's computing site and back, or to its collecting site if it has
+//! an iteration. A round ends with the way down through the collecting sites to the devices. The model follows the
+//! slowest such path. journal/linear-auto.md compares it with measurements.
 
 use alloc::vec;
 use alloc::vec::Vec;
@@ -62,7 +63,7 @@ pub(super) struct JacobiCost {
 pub(super) struct IterationCost {
     pub cost: Cost,
     pub exchange_count: u32,
-    /// The hop times of one exchange: its longest route if any replica may be the host, and the wait after each publication.
+    /// The hop times of one exchange: its longest route if any site member may be the host, and the wait after each publication.
     pub exchange_hops: f64,
 }
 
@@ -85,17 +86,19 @@ fn find_slowest(routes: &[Route]) -> Route {
     routes.iter().copied().max_by(|a, b| a.seconds.total_cmp(&b.seconds)).unwrap_or_default()
 }
 
-/// Returns the planned leader of the region that holds `zone`.
+/// Returns the planned leader of the collecting site of the region that holds `zone`.
 fn find_leader(mesh: &Mesh, zone: ZoneId) -> NodeId {
     let region = mesh.get_node_region(mesh.get_zone_nodes(zone)[0]);
     mesh.get_first_configuration().get_sites(mesh, region).list_members()[0]
 }
 
-/// The routes of one region's leader.
+/// The routes of one region's sites.
 struct RegionRoutes {
     region: ZoneId,
+    /// From the collecting site.
     to_root: Route,
     to_farthest_device: Route,
+    computing_to_root: Route,
 }
 
 pub(super) struct Model<'a> {
@@ -108,15 +111,21 @@ pub(super) struct Model<'a> {
 
 impl<'a> Model<'a> {
     pub fn new(mesh: &'a Mesh) -> Self {
-        let leaders: Vec<NodeId> =
-            mesh.get_regions().iter().map(|region| find_leader(mesh, *region)).collect();
-        let root_routes = find_routes(mesh, mesh.get_first_configuration().roots[0].members[0], &leaders);
-        let regions =
-            mesh.get_regions().iter().zip(&leaders).zip(root_routes).map(|((region, leader), to_root)| {
-                let to_farthest_device =
-                    find_slowest(&find_routes(mesh, *leader, mesh.get_zone_nodes(*region)));
-                RegionRoutes { region: *region, to_root, to_farthest_device }
-            });
+        let configuration = mesh.get_first_configuration();
+        let regions = mesh.get_regions().iter().zip(&configuration.regions).map(|(region, sites)| {
+            let leaders = [find_leader(mesh, *region), sites.list_computing_members()[0]];
+            let root_routes = find_routes(mesh, configuration.roots[0].members[0], &leaders);
+            RegionRoutes {
+                region: *region,
+                to_root: root_routes[0],
+                to_farthest_device: find_slowest(&find_routes(
+                    mesh,
+                    leaders[0],
+                    mesh.get_zone_nodes(*region),
+                )),
+                computing_to_root: root_routes[1],
+            }
+        });
         let manifest = mesh.get_manifest();
         let link_count = manifest.links.len().max(1) as f64;
         let total_cost_us: f64 =
@@ -152,22 +161,30 @@ impl<'a> Model<'a> {
         })
     }
 
-    /// Predicts a stage's last phase. Returns the time until its conclusion, and the whole cost.
-    fn predict_phase(&self, get_upward_bytes: impl Fn(ZoneId) -> usize, detail_bytes: usize) -> (f64, Cost) {
-        let seconds = self.find_max_seconds(|RegionRoutes { region, to_root, .. }| {
-            self.get_delivery_seconds(*to_root, 0)
-                + self.get_delivery_seconds(*to_root, get_upward_bytes(*region))
+    /// Predicts a stage's last phase over `get_route`. Returns the time until its conclusion, and the whole cost.
+    fn predict_phase(
+        &self,
+        get_route: fn(&RegionRoutes) -> Route,
+        get_upward_bytes: impl Fn(ZoneId) -> usize,
+        detail_bytes: usize,
+    ) -> (f64, Cost) {
+        let seconds = self.find_max_seconds(|routes| {
+            self.get_delivery_seconds(get_route(routes), 0)
+                + self.get_delivery_seconds(get_route(routes), get_upward_bytes(routes.region))
         });
-        let byte_hops = (self.regions.iter())
-            .map(|routes| routes.to_root.hop_count * (get_upward_bytes(routes.region) + detail_bytes) as f64);
+        let byte_hops = self.regions.iter().map(|routes| {
+            get_route(routes).hop_count * get_upward_bytes(routes.region) as f64
+                + routes.to_root.hop_count * detail_bytes as f64
+        });
         let bytes = byte_hops.sum::<f64>() * self.repetition / self.mesh.get_node_count() as f64;
         (seconds, Cost { seconds: seconds + self.predict_descent(detail_bytes), bytes })
     }
 
     /// Predicts the time until the conclusion of the last of `phase_count` phases, the first of which collects the inputs.
     pub fn predict_preceding_phases(&self, phase_count: usize) -> f64 {
-        self.find_max_seconds(|routes| routes.to_farthest_device.seconds)
-            + phase_count as f64 * self.predict_phase(|_| 0, 0).0
+        self.find_max_seconds(|routes| {
+            routes.to_farthest_device.seconds + self.get_delivery_seconds(routes.to_root, 0)
+        }) + phase_count as f64 * self.predict_phase(|routes| routes.computing_to_root, |_| 0, 0).0
     }
 
     pub fn predict_direct(&self, fronts: &[&Front], value_bytes: u8) -> Cost {
@@ -175,12 +192,14 @@ impl<'a> Model<'a> {
             let factors = &fronts[zone.to_index()].factors;
             (factors.get_size() - factors.pivot_count) * usize::from(value_bytes)
         };
-        self.predict_phase(get_upward_bytes, fronts[0].factors.pivot_count * usize::from(value_bytes)).1
+        let detail_bytes = fronts[0].factors.pivot_count * usize::from(value_bytes);
+        self.predict_phase(|routes| routes.computing_to_root, get_upward_bytes, detail_bytes).1
     }
 
     /// Returns the time from the query to the conclusion of a residual check, without the iteration, and the whole cost.
     pub fn predict_check(&self, system: &System, value_bytes: usize) -> (f64, Cost) {
-        self.predict_phase(|region| value_bytes * find_open_rows(self.mesh, system, region).len(), 0)
+        let get_upward_bytes = |region| value_bytes * find_open_rows(self.mesh, system, region).len();
+        self.predict_phase(|routes| routes.to_root, get_upward_bytes, 0)
     }
 
     /// Predicts the way down to the devices, their iteration, and the check of their commits.
