@@ -46,7 +46,7 @@ pub struct Threshold {
 }
 
 /// Returns the indexes of two of `signers` that have a common neighbor.
-fn find_pair(mesh: &Mesh, signers: &[NodeId]) -> Option<[usize; 2]> {
+pub(crate) fn find_pair(mesh: &Mesh, signers: &[NodeId]) -> Option<[usize; 2]> {
     let mut pairs = (0..signers.len()).flat_map(|second| (0..second).map(move |first| [first, second]));
     pairs.find(|[first, second]| {
         let neighbors = mesh.get_neighbors(signers[*first]);

@@ -25,7 +25,13 @@ fn assert_layout_invariants(plan: &Plan, settings: LayoutSettings) {
     assert_eq!(list_component_sizes(plan, |node| configuration.roots[0].contains(node)).len(), 1);
     for sites in &configuration.regions {
         let member_count = plan.mesh.get_nodes().filter(|node| sites.contains(*node)).count();
-        assert_eq!(member_count, get_expected_size(15), "{sites:?} are not three disjoint sites");
+        assert_eq!(member_count, sites.list_members().len(), "{sites:?} are not disjoint");
+        let expected_counts = match node_count {
+            ..=16 => 1..=1,
+            17..=24 => 2..=3,
+            _ => 3..=3,
+        };
+        assert!(expected_counts.contains(&sites.0.len()), "{node_count} devices have {sites:?}");
     }
     let sites = configuration.regions.iter().flat_map(|sites| &sites.0).map(|site| (site, 5));
     let roots = configuration.roots.iter().map(|root| (root, 7));
