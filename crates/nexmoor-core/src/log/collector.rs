@@ -274,23 +274,34 @@ impl Collector {
         }
     }
 
-    /// Polls the silent devices during a roll call, and those that the stages wait for at any time.
+    /// Polls the devices that the latest roll call lacks. The poll outlives its round, so that a device whose record an
+    /// outage has dropped sends it again as soon as that ends.
     fn poll_devices(&self, runtime: &mut Runtime, is_first_member: bool) {
         let (mesh, round, previous) =
             (runtime.environment.mesh.clone(), self.attempt.round, runtime.get_latest_proposal().clone());
-        let roll_call = self.attempt.roll_call.as_ref().filter(|roll_call| !roll_call.is_closed);
-        let is_open =
-            roll_call.is_some_and(|roll_call| runtime.environment.poll_deadline(roll_call.poll_time));
-        let missing = previous
+        let is_open = self
+            .attempt
+            .roll_call
+            .as_ref()
+            .is_some_and(|roll_call| runtime.environment.poll_deadline(roll_call.poll_time));
+        let membership = previous
             .get_header()
-            .map(|header| &header.membership.missing)
-            .filter(|missing| is_first_member && !missing.is_empty());
-        if is_open || missing.is_some() {
-            let is_awaited = |node: &NodeId| {
-                !self.is_heard(*node) && (is_open || missing.is_some_and(|missing| missing.contains(*node)))
+            .map(|header| &header.membership)
+            .filter(|_| is_first_member && self.attempt.roll_call.is_none());
+        if is_open || membership.is_some() {
+            let is_lacking = |node: NodeId| {
+                membership.is_none_or(|membership| {
+                    membership.missing.contains(node)
+                        || (self.has_replicas && membership.absent.contains(node))
+                })
             };
-            let list_awaited =
-                || mesh.get_zone_nodes(self.region).iter().copied().filter(is_awaited).collect();
+            let list_awaited = || {
+                mesh.get_zone_nodes(self.region)
+                    .iter()
+                    .copied()
+                    .filter(|node| !self.is_heard(*node) && is_lacking(*node))
+                    .collect()
+            };
             let id = Digest::compute("poll", &(round, is_open));
             runtime.publish_request(
                 Topic::Poll(self.region),
@@ -420,6 +431,34 @@ impl Collector {
         Some(())
     }
 
+    /// Starts the scheduled roll call at the first reachable member, so that it does not depend on the path from the
+    /// root. The others probe for that member.
+    fn start_scheduled_roll_call(
+        &mut self,
+        runtime: &mut Runtime,
+        site: &crate::manifest::Committee,
+        is_first_member: bool,
+    ) {
+        let (position, node) = (runtime.environment.get_cycle_position(), runtime.environment.node);
+        if runtime.get_latest_proposal().used_cycles.contains(position.cycle)
+            || !position.is_in_window
+            || !runtime.environment.poll_scheduled_lead()
+        {
+            return;
+        }
+        if is_first_member {
+            self.handle_collect(runtime, Some(position.cycle));
+        } else {
+            let earlier = site.members.iter().copied().take_while(|member| *member != node);
+            runtime.publish_probe(
+                ProbeTarget::EarlierMembers(self.region),
+                position.cycle,
+                Audience::Any,
+                || earlier.collect(),
+            );
+        }
+    }
+
     /// Does the work that is due.
     pub fn advance_batch(&mut self, runtime: &mut Runtime, sites: &Sites) {
         let (mesh, node) = (runtime.environment.mesh.clone(), runtime.environment.node);
@@ -428,7 +467,11 @@ impl Collector {
         }
         self.send_replies(runtime);
         let Some(site) = sites.find_site(node) else { return };
-        self.poll_devices(runtime, runtime.find_rank(&sites.list_members()) == Some(0));
+        let rank = runtime.find_rank(&sites.list_members());
+        if sites.find_index(node) == Some(0) {
+            self.start_scheduled_roll_call(runtime, site, rank == Some(0));
+        }
+        self.poll_devices(runtime, rank == Some(0));
         let threshold = Threshold::for_batch(&mesh, sites, site);
         if let Some(roll_call) = &self.attempt.roll_call
             && runtime.environment.now < roll_call.poll_time

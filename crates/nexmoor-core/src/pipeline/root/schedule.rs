@@ -52,9 +52,8 @@ impl Schedule {
             self.attempted_cycle = plan.cycle.filter(|_| environment.now >= plan.start);
         }
         if plan.demand.is_some() {
-            let has_stages = decided.get_header().is_some_and(|header| header.round == decided.round);
-            let cost =
-                environment.timing.get_round_airtime() * BUDGET_DIVISOR / if has_stages { 1 } else { 2 };
+            let cost = environment.timing.get_round_airtime() * BUDGET_DIVISOR
+                / if decided.has_new_basis() { 1 } else { 2 };
             self.budget_end = self.budget_end.max(environment.now) + cost;
         }
     }
@@ -129,10 +128,8 @@ impl Schedule {
         // Clocks may be set back, so the scheduled round is also dropped if its window no longer ends at its start.
         self.plan.take_if(|plan| plan.cycle.is_some_and(|planned| planned > position.cycle));
 
-        let lead = timing.get_round_time().min(timing.get_phase_timeout());
-        let is_scheduled = cycle.is_some()
-            && cycle != self.attempted_cycle
-            && environment.poll_deadline(now + remaining.saturating_sub(lead));
+        let is_scheduled =
+            cycle.is_some() && cycle != self.attempted_cycle && environment.poll_scheduled_lead();
         let earliest = earliest_starts[usize::from(demand > Demand::Input)];
         let is_admitted =
             self.plan.is_none() && !is_scheduled && self.poll_admission(environment, demand, earliest);
