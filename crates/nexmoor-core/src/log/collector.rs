@@ -47,7 +47,7 @@ struct Attempt {
     demand: Demand,
     /// When the first and the latest record with a demand arrived, of those that `draft` lacks.
     demand_times: Option<[Instant; 2]>,
-    /// When the latest device was first heard.
+    /// When the latest device was first heard, or first sent a record that is not provisional.
     last_arrival: Instant,
     /// The time from the farthest device to this one.
     transit_time: Option<Duration>,
@@ -178,7 +178,8 @@ impl Collector {
             self.queue_hint(entry, record);
             return needs_reply && entry.stamp == record.stamp;
         }
-        if self.pool.find_record(record.node).is_none() {
+        if self.pool.find_record(record.node).is_none_or(|held| held.is_provisional && !record.is_provisional)
+        {
             self.attempt.last_arrival = environment.now;
         }
         if self.pool.insert_record(signed, is_for_recipient)
@@ -213,10 +214,11 @@ impl Collector {
     pub fn handle_collect(&mut self, runtime: &mut Runtime, cycle: Option<u64>) {
         let (transit_time, environment) = (self.get_transit_time(runtime), &runtime.environment);
         let window_end = cycle.map(|cycle| environment.mesh.get_policy().get_window_end(cycle));
-        let remaining = window_end
-            .map_or(Duration::ZERO, |end| (end + transit_time).saturating_sub(environment.get_mesh_time()));
+        let remaining = window_end.map_or(Duration::ZERO, |end| {
+            (end + environment.timing.get_timeout(0) / 2).saturating_sub(environment.get_mesh_time())
+        });
         let (poll_time, end) =
-            (environment.now + remaining.saturating_sub(transit_time * 3), environment.now + remaining);
+            (environment.now + remaining.saturating_sub(transit_time * 5 / 2), environment.now + remaining);
         // A roll call that closed before this window ended has missed some of its inputs.
         self.attempt.roll_call.take_if(|current| !remaining.is_zero() && end > current.end + transit_time);
         self.attempt.roll_call.get_or_insert(RollCall { poll_time, end, is_closed: false });
@@ -303,12 +305,18 @@ impl Collector {
                     .collect()
             };
             let id = Digest::compute("poll", &(round, is_open));
-            runtime.publish_request(
+            let slot = runtime.publish_request(
                 Topic::Poll(self.region),
                 id,
                 || RequestBody::Poll { round },
                 |item| Publication::new(Audience::Each, list_awaited(), item),
             );
+            // The rest of the absent devices are polled when a link to them is reported to work again.
+            if membership.is_some_and(|membership| membership.missing.is_empty())
+                && slot.get_timeout_count() > 0
+            {
+                slot.cancel_repetitions();
+            }
         }
     }
 
@@ -319,16 +327,26 @@ impl Collector {
         if !runtime.environment.poll_deadline(end) {
             return Some(false);
         }
-        let (transit_time, previous) = (self.get_transit_time(runtime), runtime.get_latest_proposal());
-        let (nodes, base) =
-            (runtime.environment.mesh.get_zone_nodes(self.region), runtime.find_decided_table(self.region)?);
+        let (transit_time, previous) =
+            (self.get_transit_time(runtime), runtime.get_latest_proposal().clone());
+        let (nodes, base) = (
+            runtime.environment.mesh.get_zone_nodes(self.region).to_vec(),
+            runtime.find_decided_table(self.region)?.clone(),
+        );
         let is_awaited = |(node, entry): (&NodeId, &Entry)| {
             let was_present = entry.record_round >= previous.roll_call_round && !entry.is_faulty;
             !self.is_heard(*node)
                 && (was_present || !self.has_replicas)
                 && !previous.operator_values.suspension.1.contains(*node)
         };
+        let has_provisional = self
+            .pool
+            .list_records()
+            .any(|record| record.is_provisional && !record.proves_fault(&runtime.environment.mesh));
         let deadline = (poll_time + transit_time * 3).max(self.attempt.last_arrival + transit_time);
+        if has_provisional && !runtime.environment.poll_deadline(deadline.max(end + transit_time * 2)) {
+            return Some(false);
+        }
         Some(
             !nodes.iter().zip(base.get_entries()).any(is_awaited)
                 || runtime.environment.poll_deadline(deadline),

@@ -11,10 +11,11 @@ use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::wire::Demand;
 
-/// The rounds that the budget allows in a row.
-const BURST_ROUND_COUNT: u32 = 3;
-/// The budget allows the busiest device the reciprocal of this as its share of the time.
-const BUDGET_DIVISOR: u32 = 5;
+/// Rounds may keep the leader's radio busy for the reciprocal of this as a share of the time. The airtime is measured,
+/// so rounds become rarer when losses and repetitions make them dearer. See `journal/overload.md`.
+const BUDGET_DIVISOR: u32 = 12;
+/// How much of that time the budget saves up, which allows a recovery several rounds in a row.
+const BUDGET_HORIZON: Duration = Duration::from_secs(240);
 
 /// The kind of the next round.
 #[derive(Clone, Copy)]
@@ -35,6 +36,8 @@ pub(super) struct Schedule {
     attempted_cycle: Option<u64>,
     /// When the budget is whole again.
     budget_end: Instant,
+    /// The device's airtime when a round was last seen to be running.
+    airtime: Option<Duration>,
     /// The digest of the operator's values, and when they last changed.
     last_order: (Digest, Instant),
 }
@@ -51,10 +54,17 @@ impl Schedule {
         {
             self.attempted_cycle = plan.cycle.filter(|_| environment.now >= plan.start);
         }
-        if plan.demand.is_some() {
-            let cost = environment.timing.get_round_airtime() * BUDGET_DIVISOR
-                / if decided.has_new_basis() { 1 } else { 2 };
-            self.budget_end = self.budget_end.max(environment.now) + cost;
+    }
+
+    /// Charges the budget with the airtime since the previous call, if a round was running then.
+    pub fn charge_airtime(&mut self, environment: &Environment, has_open_round: bool) {
+        let is_running = has_open_round || self.plan.is_some_and(|plan| plan.start <= environment.now);
+        if let Some(previous) =
+            core::mem::replace(&mut self.airtime, is_running.then_some(environment.airtime))
+        {
+            let end =
+                self.budget_end.max(environment.now) + (environment.airtime - previous) * BUDGET_DIVISOR;
+            self.budget_end = end.min(environment.now + BUDGET_HORIZON * 2);
         }
     }
 
@@ -96,8 +106,8 @@ impl Schedule {
         let (position, timing) = (environment.get_cycle_position(), environment.timing);
         let next_window_end =
             position.window + if position.is_in_window { Duration::ZERO } else { position.period };
-        let burst_time = timing.get_round_airtime() * BUDGET_DIVISOR * (BURST_ROUND_COUNT - 1);
-        let budget_time = environment.now + (self.budget_end - environment.now).saturating_sub(burst_time);
+        let budget_time =
+            environment.now + (self.budget_end - environment.now).saturating_sub(BUDGET_HORIZON);
         demand > if position.is_in_window { Demand::Input } else { Demand::None }
             && position.elapsed + timing.get_round_time() < next_window_end
             && environment.poll_deadline(earliest.max(budget_time))
