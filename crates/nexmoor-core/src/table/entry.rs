@@ -59,8 +59,11 @@ impl Entry {
 
     /// Returns whether the input of the admissible `record` is provably at least as new as the entry's.
     pub fn admits_input(&self, record: &Record) -> bool {
-        record.is_input_current
-            || self.input.as_ref().is_none_or(|input| record.ancestry.covers_input(input.id, input.round))
+        let Some(held) = &self.input else { return true };
+        // Firmware that was corrupt may have signed an earlier input of its boot under a later stamp.
+        let is_older = |input: &Input| input.id.boot == held.id.boot && input.id.sequence < held.id.sequence;
+        !(record.stamp.boot == self.stamp.boot && record.input.as_ref().is_some_and(is_older))
+            && (record.is_input_current || record.ancestry.covers_input(held.id, held.round))
     }
 
     /// Applies `record` in `round`, if it is admissible.
@@ -68,6 +71,7 @@ impl Entry {
         if !self.admits_record(record) {
             return;
         }
+        let is_input_admitted = self.admits_input(record);
         (self.stamp, self.accused, self.is_faulty) =
             (record.stamp, record.accused, record.proves_fault(mesh));
         // Without replicas, a record from before the round may precede an acknowledged input.
@@ -81,7 +85,7 @@ impl Entry {
         if let Some(Input { id, reading }) = &record.input
             && !self.is_faulty
             && !is_held(self)
-            && self.admits_input(record)
+            && is_input_admitted
         {
             let (values, submitted_s) = (reading.values.clone(), reading.submitted_s);
             self.input = Some(EntryInput { id: *id, round, values, submitted_s });
