@@ -57,7 +57,14 @@ impl Agent {
         now: Instant,
         manifest: Arc<SignedManifest>,
     ) -> Result<(), UpdateError> {
-        self.run_protocol(now, |agent| agent.distribution.accept_manifest(now, manifest))
+        self.run_protocol(now, |agent| {
+            let version = manifest.get_header().version;
+            let is_offered = agent.get_update_status().is_some_and(|status| status.version == version);
+            if agent.check_manifest(manifest.get_header())? && !is_offered {
+                agent.protocol.runtime.store.modify_state().device.submitted_version = version;
+            }
+            agent.distribution.accept_manifest(now, manifest)
+        })
     }
 
     /// Returns the progress of the fleet change, if one is under way.

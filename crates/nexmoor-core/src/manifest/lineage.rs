@@ -61,6 +61,13 @@ impl Manifest {
             && self.lineage.epoch.is_some_and(|epoch| epoch.first_version == self.version)
     }
 
+    /// Returns [`Policy::absence_timeout`], unless it is the default of release 0.1.0. An operator who has set no time
+    /// has not agreed to lose acknowledged inputs.
+    pub(crate) fn get_absence_timeout(&self) -> Option<Duration> {
+        let is_former_default = |timeout| self.lineage.is_format_1 && timeout == Duration::from_secs(300);
+        self.workflow.policy.absence_timeout.filter(|timeout| !is_former_default(*timeout))
+    }
+
     /// Returns a hash of everything that decides whether an order's signature is valid.
     pub(crate) fn hash_operator_keys(&self) -> Digest {
         Digest::compute("operator keys", &(self.operator_key, &self.delegation))

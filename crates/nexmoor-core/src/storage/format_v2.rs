@@ -138,7 +138,14 @@ impl From<Device> for DeviceState {
         let id = if is_reading_versioned { seen_id } else { RecordStamp { boot: new_boot, sequence: 1 } };
         let ancestry =
             Ancestry { confirmed_round: Round(round.0.saturating_sub(1)), boots: Vec::from([seen_id]) };
-        Self { owner, input_fields, input: reading.map(|reading| Input { id, reading }), ancestry, orders }
+        Self {
+            owner,
+            input_fields,
+            input: reading.map(|reading| Input { id, reading }),
+            ancestry,
+            orders,
+            submitted_version: 0,
+        }
     }
 }
 

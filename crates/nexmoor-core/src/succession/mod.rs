@@ -72,7 +72,7 @@ impl SuccessionRoles {
         }
         let environment = &runtime.environment;
         let (report, checkpoints) =
-            build_report(&environment.mesh, environment.node, runtime.get_member_state());
+            build_report(&environment.mesh, environment.node, runtime.store.get_state());
         let reply = SuccessionReply::Report(Arc::new(environment.sign_value(report)), checkpoints);
         runtime.send_reply(recipient, &Item::Succession(reply));
         Verdict::Done

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 
 use crate::ids::collect_unique_ids;
 use crate::manifest::{KeyPrefix, ParameterField};
-use crate::storage::{EarlierLog, MemberState};
+use crate::storage::{EarlierLog, StoredState};
 use crate::wire::{CarriedTable, Checkpoint, FormerCommittee, NodeSet, OperatorValues, Report, Source};
 use crate::{Mesh, NodeId, Round};
 
@@ -97,12 +97,9 @@ fn list_site_members(checkpoints: &[Arc<Checkpoint>], is_recovery: bool) -> Node
     committees.flat_map(NodeSet::iter).collect()
 }
 
-/// Returns the report of `node`, whose disk holds `member`, and the checkpoints that it names.
-pub(super) fn build_report(
-    mesh: &Mesh,
-    node: NodeId,
-    member: &MemberState,
-) -> (Report, Vec<Arc<Checkpoint>>) {
+/// Returns the report of `node`, whose disk holds `state`, and the checkpoints that it names.
+pub(super) fn build_report(mesh: &Mesh, node: NodeId, state: &StoredState) -> (Report, Vec<Arc<Checkpoint>>) {
+    let StoredState { device, member, .. } = state;
     let keys = mesh.get_manifest().devices.iter().map(|device| device.get_key_prefix());
     let nodes_by_key: BTreeMap<_, _> = keys.zip(mesh.get_nodes()).collect();
     let (mut councils, mut checkpoints, mut latest) = (BTreeSet::new(), Vec::new(), None);
@@ -131,6 +128,7 @@ pub(super) fn build_report(
         } else {
             member.complete_from
         },
+        is_submitted_here: device.submitted_version == mesh.get_manifest().version,
         next_round: decided_round.map_or(Round(0), Round::get_next),
         councils: councils.into_iter().collect(),
         latest,

@@ -143,11 +143,11 @@ impl<'a> ReportSet<'a> {
     }
 
     /// Returns whether the operator has given up a council, and every device that may hold a table has reported. One
-    /// disk must have a history, so that empty disks cannot repeat an old epoch.
+    /// disk must have a history or have got the manifest from the operator, so that empty disks cannot repeat an epoch.
     fn allows_recovery(&self) -> bool {
         self.is_recovery()
             && self.has_all_reports(&self.list_named_devices())
-            && self.reports.iter().any(|report| report.complete_from.is_some())
+            && self.reports.iter().any(|report| report.complete_from.is_some() || report.is_submitted_here)
     }
 
     /// Returns the newest entries that any of `members` holds, of which none is known to be complete.

@@ -102,6 +102,8 @@ pub struct Report {
     pub node: NodeId,
     /// The first round from which the disk has all that the device signed, or `None` if it is empty.
     pub complete_from: Option<Round>,
+    /// Whether the operator has handed the running manifest to this disk.
+    pub is_submitted_here: bool,
     /// The round after the latest decision on the disk.
     pub next_round: Round,
     /// The councils that may decide that round or a later one.

@@ -160,7 +160,13 @@ impl Simulation {
         let mut deployment = deployment.clone();
         let unix_time = self.environment.epoch + std::time::Duration::from_micros(self.now.max(0) as u64);
         deployment.schedule_change.unix_time.get_or_insert(unix_time);
-        let plan = Arc::new(build_plan(&deployment, &self.environment.options.registry, key_source)?);
+        let mut plan = build_plan(&deployment, &self.environment.options.registry, key_source)?;
+        // A later plan of a mesh with random keys has only the new ones.
+        let keys = previous.plan.list_device_keys().chain(plan.list_device_keys());
+        let keys: HashMap<_, _> = keys.map(|(device, keys)| (device.signing_key, keys.clone())).collect();
+        plan.device_keys =
+            plan.mesh.get_manifest().devices.iter().map(|device| keys[&device.signing_key].clone()).collect();
+        let plan = Arc::new(plan);
         let known: HashMap<PublicKey, NodeId> =
             manifest.devices.iter().map(|device| device.signing_key).zip(previous.devices.clone()).collect();
         let device_count = self.scheduler.get_device_count() as u32;
@@ -183,6 +189,13 @@ impl Simulation {
     pub fn submit_manifest(&mut self, device: NodeId, version: u32) -> Option<Result<(), UpdateError>> {
         let fleet = self.environment.fleets.find_version(version);
         self.scheduler.update_device(device, self.now, |device| device.store_manifest(fleet))
+    }
+
+    /// Puts `state`, as another release has stored it, on the disk of `device`, whose agent must be killed.
+    pub fn install_state(&mut self, device: NodeId, state: Option<Vec<u8>>) {
+        self.scheduler.update_device(device, self.now, |device| {
+            (device.disk.stored_state, device.disk.is_unused) = (state, false);
+        });
     }
 
     /// Returns the devices of the manifest with `version`, in its order.

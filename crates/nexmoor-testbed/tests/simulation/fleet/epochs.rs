@@ -93,3 +93,59 @@ fn an_epoch_that_arrives_late_at_a_working_mesh_binds_no_cycle_twice() {
     simulation.run_until(150.0);
     assert_eq!(list_binding_rounds(&simulation), [(0, 1), (1, 1), (2, 2)]);
 }
+
+fn wipe_disks(simulation: &mut Simulation, devices: Range<u32>) {
+    devices.for_each(|device| add_fault(simulation, FaultKind::WipeDisk, device, 1.0));
+    simulation.run_for(1.1);
+}
+
+#[test]
+fn an_epoch_recovers_nine_wiped_inputs_from_the_tenth_disk_and_waits_for_it() {
+    let scenario = create_small_scenario(10);
+    let mut simulation = start_simulation(&scenario, 5);
+    add_fault(&mut simulation, FaultKind::Crash, 9, 200.0);
+    wipe_disks(&mut simulation, 0..9);
+    start_epoch(&mut simulation, &scenario.deployment, 0..0);
+    simulation.run_until(220.1);
+    assert_eq!(simulation.get_manifest_version(NodeId(0)), 2);
+    wait_for_value(&mut simulation, 2, 4.5, 90.0);
+    assert!(check_settled_values(&simulation, 2, 4.5)[0] > 220.0);
+    assert_eq!(simulation.get_status(NodeId(3)).unwrap().input, Some(vec![3.0]));
+}
+
+#[test]
+fn an_epoch_recovers_each_regions_table_after_the_loss_of_every_council_disk() {
+    let mut scenario = create_ring(60).add_readings(0, |index| vec![index.into()]);
+    scenario.deployment.workflow.policy.region_size = 1;
+    let mut simulation = start_simulation(&scenario, 6);
+    wait_for_value(&mut simulation, 1, 29.5, 60.0);
+    assert!(simulation.get_mesh().get_regions().len() > 1);
+    for member in simulation.get_status(NodeId(0)).unwrap().configuration.council.members.clone() {
+        add_fault(&mut simulation, FaultKind::WipeDisk, member.0, 1.0);
+    }
+    simulation.run_for(1.1);
+    start_epoch(&mut simulation, &scenario.deployment, 0..0);
+    wait_for_value(&mut simulation, 2, 29.5, 180.0);
+    check_settled_values(&simulation, 2, 29.5);
+}
+
+#[test]
+fn empty_disks_start_an_epoch_only_when_the_operator_hands_it_to_one() {
+    let scenario = create_small_scenario(4);
+    let mut simulation = start_simulation(&scenario, 7);
+    wipe_disks(&mut simulation, 0..4);
+    start_epoch(&mut simulation, &scenario.deployment, 0..0);
+    simulation.submit_input(NodeId(0), &[7.0]).unwrap();
+    wait_for_value(&mut simulation, 2, 7.0, 90.0);
+
+    // The devices keep the epoch's manifest, as in a device directory.
+    (0..4).for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 1.0));
+    simulation.run_for(0.5);
+    (0..4).for_each(|device| simulation.install_state(NodeId(device), None));
+    simulation.run_for(0.6);
+    let wiped_s = simulation.get_time_s();
+    simulation.submit_input(NodeId(0), &[8.0]).unwrap();
+    simulation.run_for(200.0);
+    assert_eq!(simulation.get_manifest_version(NodeId(0)), 2);
+    assert!(list_answers(&simulation).all(|answer| answer.time_s < wiped_s));
+}

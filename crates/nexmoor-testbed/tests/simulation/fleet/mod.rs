@@ -1,10 +1,12 @@
 //! Fleet changes in the simulator. Device `k` of the first plan has the input `k`.
 
 mod changes;
+mod corruption;
 mod epochs;
 mod faults;
 mod schedule;
 mod succession;
+mod upgrade;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

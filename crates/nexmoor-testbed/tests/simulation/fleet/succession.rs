@@ -223,3 +223,50 @@ fn a_change_takes_over_from_committees_that_have_left_the_planned_ones() {
     check_settled_values(&simulation, 2, 13.0);
     list_binding_rounds(&simulation);
 }
+
+#[test]
+fn a_switch_at_any_moment_of_a_decision_keeps_the_input_that_it_acknowledges() {
+    let start_round = || {
+        // With two of the seven members down, every remaining one is needed, whichever votes it has cast.
+        let scenario = create_small_scenario(7).add_fault(FaultKind::Crash, [5], 15.0, Fault::NEVER_S);
+        let mut simulation = start_simulation(&scenario, 1);
+        simulation.plan_update(&scenario.deployment, &[]).unwrap();
+        simulation.run_until(61.0);
+        simulation.submit_input(NodeId(6), &[13.0]).unwrap();
+        simulation.run_until(62.0);
+        simulation
+    };
+    let mut reference = start_round();
+    assert!(reference.wait_until(30.0, |simulation| is_acknowledged(simulation, 6)));
+    for step in 0..60 {
+        let mut simulation = start_round();
+        simulation.run_until(reference.get_time_s() - f64::from(step) * 0.01);
+        let get_round = |simulation: &Simulation, device| {
+            simulation.get_status(NodeId(device)).map(|status| status.round)
+        };
+        let is_decided = (0..7).any(|device| get_round(&simulation, device) == get_round(&reference, 6));
+        assert!(is_decided == (step == 0) || (1..59).contains(&step), "the steps miss the decision");
+        add_fault(&mut simulation, FaultKind::Crash, 6, 1e6);
+        restart_under_manifest(&mut simulation, 2, 0..5);
+        let has_settled =
+            |simulation: &Simulation| list_answers(simulation).any(|answer| get_version(answer) == 2);
+        assert!(simulation.wait_until(45.0, has_settled), "step {step}");
+        // Device 6 could have acknowledged its input as soon as any device held the outcome.
+        if is_decided {
+            check_settled_values(&simulation, 2, 4.0);
+        }
+        list_binding_rounds(&simulation);
+    }
+}
+
+#[test]
+fn a_mesh_of_two_changes_its_manifest_with_one_empty_disk() {
+    let scenario = create_small_scenario(2);
+    let mut simulation = start_simulation(&scenario, 12);
+    simulation.plan_update(&scenario.deployment, &[]).unwrap();
+    add_fault(&mut simulation, FaultKind::WipeDisk, 1, 1.0);
+    restart_under_manifest(&mut simulation, 2, 0..1);
+    simulation.run_for(1.0);
+    wait_for_value(&mut simulation, 2, 0.5, 60.0);
+    check_settled_values(&simulation, 2, 0.5);
+}

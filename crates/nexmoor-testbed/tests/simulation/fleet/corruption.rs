@@ -1,0 +1,103 @@
+//! A device that signs false statements during a succession. Device 6 is off, so only the old table has its input.
+
+use nexmoor_core::crypto::SigningKey;
+use nexmoor_core::table::{Entry, Table};
+use nexmoor_core::wire::{
+    CarriedTable, Checkpoint, Envelope, Item, Justification, Proposal, Report, Request, RequestBody, Signed,
+    Succession, SuccessionReply,
+};
+use nexmoor_core::{Mesh, Round};
+
+use super::*;
+
+/// Returns the replacement of an item, given the mesh and the corrupt device's key.
+type Rewrite = fn(&Mesh, &SigningKey, &Item) -> Option<Item>;
+
+struct SuccessionFirmware {
+    mesh: Arc<Mesh>,
+    key: SigningKey,
+    rewrite_item: Rewrite,
+    rewrite_count: Arc<AtomicUsize>,
+}
+
+impl OutboundFilter for SuccessionFirmware {
+    fn filter_message(&mut self, _: Instant, _: NodeId, mut message: Message) -> Vec<Message> {
+        if let Message::Routed(Envelope { item, trail, .. }) = &mut message
+            && trail.is_empty()
+            && let Some(rewritten) = (self.rewrite_item)(&self.mesh, &self.key, item)
+        {
+            *item = rewritten;
+            self.rewrite_count.fetch_add(1, Ordering::Relaxed);
+        }
+        vec![message]
+    }
+}
+
+/// Makes the proposer at `rank` corrupt, and checks that every answer still counts every input.
+fn check_firmware(rank: usize, rewrite_item: Rewrite) {
+    let scenario = create_small_scenario(7);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
+    // A quorum of the new site then includes an added device, which has to fetch the table.
+    (0..3).for_each(|index| add_device(&mut deployment, &format!("new {index}"), [0, 1, 2]));
+    add_fault(&mut simulation, FaultKind::Crash, 6, 1e6);
+    let plan = simulation.plan_update(&deployment, &[]).unwrap();
+    restart_under_manifest(&mut simulation, 2, 0..6);
+    let mut proposers = plan.mesh.get_first_configuration().list_proposers();
+    proposers.retain(|proposer| proposer.0 < 6);
+    let (corrupt, rewrite_count) = (proposers[rank], Arc::<AtomicUsize>::default());
+    let key = simulation.get_plan().device_keys[corrupt.to_index()].to_signing_key();
+    let firmware = SuccessionFirmware {
+        mesh: plan.mesh.clone(),
+        key,
+        rewrite_item,
+        rewrite_count: rewrite_count.clone(),
+    };
+    simulation.update_agent(corrupt, |agent, _| agent.set_outbound_filter(Box::new(firmware))).unwrap();
+    wait_for_value(&mut simulation, 2, 3.0, 90.0);
+    check_settled_values(&simulation, 2, 3.0);
+    assert!(rewrite_count.load(Ordering::Relaxed) > 0);
+}
+
+#[test]
+fn a_leader_cannot_propose_an_empty_table() {
+    check_firmware(0, |mesh, key, item| {
+        let Item::Request(signed) = item else { return None };
+        let RequestBody::Prepare { view, justification: Justification::Succession(succession) } =
+            &signed.content.body
+        else {
+            return None;
+        };
+        let tables = Proposal::create_initial(mesh).tables;
+        let proposal = Arc::new(Proposal { tables, ..Proposal::clone(&succession.proposal) });
+        let justification =
+            Justification::Succession(Arc::new(Succession { proposal, ..Succession::clone(succession) }));
+        let request = Request { body: RequestBody::Prepare { view: *view, justification }, ..signed.content };
+        Some(Item::Request(Arc::new(Signed::sign(mesh, key, request))))
+    });
+}
+
+#[test]
+fn a_member_cannot_report_a_later_checkpoint_without_inputs() {
+    check_firmware(1, |mesh, key, item| {
+        let Item::Succession(SuccessionReply::Report(signed, _)) = item else { return None };
+        let checkpoint = Arc::new(Checkpoint { round: Round(1000), ..Checkpoint::default() });
+        let id = checkpoint.compute_id();
+        let report = Report { latest: Some(id), checkpoints: vec![id], ..signed.content.clone() };
+        Some(Item::Succession(SuccessionReply::Report(
+            Arc::new(Signed::sign(mesh, key, report)),
+            vec![checkpoint],
+        )))
+    });
+}
+
+#[test]
+fn a_site_member_cannot_serve_another_table() {
+    check_firmware(0, |_, _, item| {
+        let Item::Succession(SuccessionReply::Table(carried)) = item else { return None };
+        let table = Arc::new(Table::new(vec![Entry::default(); carried.keys.len()]));
+        Some(Item::Succession(SuccessionReply::Table(Arc::new(CarriedTable {
+            table,
+            ..CarriedTable::clone(carried)
+        }))))
+    });
+}

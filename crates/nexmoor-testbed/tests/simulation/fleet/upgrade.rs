@@ -1,0 +1,163 @@
+//! Upgrades in place, on the plans and disks that earlier releases stored. Device `k` has the moisture (k + 1) / 10.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use nexmoor_agent::{DeviceDirectory, read_operator_key};
+use nexmoor_core::{Mesh, Reason};
+use nexmoor_plan::{KeySource, Plan, build_plan};
+use nexmoor_testbed::simulator::SimulationOptions;
+
+use super::*;
+
+const RELEASES: [&str; 2] = ["0.1.0", "7fad743"];
+/// Cycles that commit 7fad743 has bound, as its fixture's ledger shows.
+const BOUND_CYCLES: Range<u64> = 359_879_710..359_879_714;
+/// The bytes of a slot file before its sequence number.
+const SLOT_PREFIX_BYTES: usize = 21;
+
+fn get_fixture_path(release: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../nexmoor/tests/fixtures").join(release)
+}
+
+/// Returns the state in the newer slot file of `device`.
+fn read_state(release: &str, device: u32) -> Vec<u8> {
+    let read_slot = |slot| {
+        let bytes =
+            fs::read(get_fixture_path(release).join(format!("data/V-{}/state.{slot}", device + 1))).unwrap();
+        let (sequence, rest) = bytes[SLOT_PREFIX_BYTES..].split_first_chunk().unwrap();
+        let (length, rest) = rest.split_first_chunk().unwrap();
+        (u64::from_le_bytes(*sequence), rest[..u32::from_le_bytes(*length) as usize].to_vec())
+    };
+    read_slot(0).max(read_slot(1)).1
+}
+
+/// Returns the stored plan with unused disks. Its agents start at 1 s, in the first of [`BOUND_CYCLES`].
+fn create_simulation(release: &str) -> (Simulation, Deployment) {
+    let (path, options) = (get_fixture_path(release), SimulationOptions::new(1));
+    let deployment = Deployment::read_directory(&path.join("district"), &[]).unwrap();
+    let directories =
+        (1..=8).map(|number| DeviceDirectory::from_plan(&path.join("plan"), &format!("V-{number}")));
+    let identities: Vec<_> = directories.map(|directory| directory.read_identity().unwrap()).collect();
+    let signed =
+        DeviceDirectory::new(path.join("plan")).read_signed_manifest(&identities[0].recovery_key).unwrap();
+    let mut manifest = signed.to_manifest().unwrap();
+    // Under the quorum of release 0.1.0, one absent device of eight would stop the mesh with or without its input.
+    manifest.workflow.policy.quorum = 2.0 / 3.0;
+    let mesh = Arc::new(Mesh::new(manifest).unwrap());
+    let plan = Plan {
+        stages: options.registry.build_stages(&mesh).unwrap(),
+        mesh,
+        signed_manifest: Arc::new(signed),
+        operator_key: read_operator_key(&path.join("plan/operator.key")).unwrap(),
+        device_keys: identities.into_iter().map(|identity| identity.keys).collect(),
+        ..build_plan(&deployment, &options.registry, KeySource::Seeded(1)).unwrap()
+    };
+    let scenario = Scenario::new(deployment.clone()).add_fault(FaultKind::Crash, 0..8, 0.0, 1.0);
+    let options =
+        SimulationOptions { earliest_epoch: Duration::from_secs(5 * BOUND_CYCLES.start), ..options };
+    (Simulation::with_plan(&scenario, plan, options).unwrap(), deployment)
+}
+
+fn start_upgrade(release: &str) -> (Simulation, Deployment) {
+    let (mut simulation, deployment) = create_simulation(release);
+    (0..8).for_each(|device| simulation.install_state(NodeId(device), Some(read_state(release, device))));
+    (simulation, deployment)
+}
+
+#[test]
+fn an_upgrade_keeps_inputs_and_orders_and_raises_rounds_and_incarnations() {
+    for (release, first_round) in RELEASES.into_iter().zip([750_000_001, 250_000_001]) {
+        let (mut simulation, _) = start_upgrade(release);
+        simulation.run_until(1.1);
+        wait_for_value(&mut simulation, 1, 0.45, 30.0);
+        check_settled_values(&simulation, 1, 0.45);
+        assert!(
+            list_answers(&simulation)
+                .all(|answer| answer.round.0 >= first_round && answer.parameters[0] == Some(18.0))
+        );
+        // An incarnation was a Unix time in milliseconds, and then 2^48 plus 2^32 for each start.
+        assert!(simulation.get_status(NodeId(0)).unwrap().stored_version.unwrap().incarnation > 1 << 52);
+    }
+}
+
+#[test]
+fn the_replicas_supply_the_inputs_of_an_absent_and_a_wiped_device() {
+    let (mut simulation, _) = start_upgrade("7fad743");
+    add_fault(&mut simulation, FaultKind::Crash, 7, 1e6);
+    simulation.install_state(NodeId(1), None);
+    simulation.run_until(1.1);
+    wait_for_value(&mut simulation, 1, 0.45, 30.0);
+    check_settled_values(&simulation, 1, 0.45);
+    assert!(list_answers(&simulation).all(|answer| answer.absent.contains(&NodeId(7))));
+    assert_eq!(simulation.get_status(NodeId(1)).unwrap().input.unwrap()[0], 0.2);
+}
+
+/// Asserts that nothing settles under `version` while device 7 is off, for longer than the `absence_timeout` that was
+/// the default of release 0.1.0, and that its input then counts.
+fn check_missing_device(mut simulation: Simulation, version: u32) {
+    simulation.run_until(999.0);
+    let answer = &simulation.get_agent(NodeId(0)).unwrap().get_answers()[0];
+    assert_eq!((answer.reason, &answer.missing[..]), (Some(Reason::MissingDevices), &[NodeId(7)][..]));
+    assert_eq!(list_answers(&simulation).count(), 0);
+    simulation.run_until(1000.1);
+    wait_for_value(&mut simulation, version, 0.45, 60.0);
+    check_settled_values(&simulation, version, 0.45);
+}
+
+#[test]
+fn without_replicas_an_absent_device_is_missing_until_it_returns() {
+    let (mut simulation, _) = start_upgrade("0.1.0");
+    add_fault(&mut simulation, FaultKind::Crash, 7, 1000.0);
+    check_missing_device(simulation, 1);
+}
+
+#[test]
+fn that_device_stays_missing_under_a_later_plan() {
+    for plan_s in [1.001, 60.0] {
+        let (mut simulation, deployment) = start_upgrade("0.1.0");
+        add_fault(&mut simulation, FaultKind::Crash, 7, 1000.0);
+        simulation.run_until(plan_s);
+        simulation.plan_update(&deployment, &[]).unwrap();
+        restart_under_manifest(&mut simulation, 2, 0..7);
+        check_missing_device(simulation, 2);
+    }
+}
+
+#[test]
+fn a_plan_at_the_upgrade_keeps_the_input_of_an_absent_device() {
+    let (mut simulation, deployment) = start_upgrade("7fad743");
+    add_fault(&mut simulation, FaultKind::Crash, 7, 1e6);
+    simulation.run_until(1.001);
+    simulation.plan_update(&deployment, &[]).unwrap();
+    restart_under_manifest(&mut simulation, 2, 0..7);
+    wait_for_value(&mut simulation, 2, 0.45, 30.0);
+    check_settled_values(&simulation, 2, 0.45);
+}
+
+#[test]
+fn an_upgrade_binds_no_cycle_that_the_earlier_release_has_bound() {
+    let (mut simulation, _) = start_upgrade("7fad743");
+    simulation.run_until(40.0);
+    let cycles: Vec<_> = list_binding_rounds(&simulation).into_iter().map(|(cycle, _)| cycle).collect();
+    assert!(list_answers(&simulation).next().unwrap().time_s < 15.0);
+    assert!(cycles[0] >= BOUND_CYCLES.count() && cycles.ends_with(&[6, 7]), "{cycles:?}");
+}
+
+#[test]
+fn a_stored_plan_that_never_ran_starts_only_on_first_disks() {
+    for release in RELEASES {
+        let (mut simulation, _) = create_simulation(release);
+        simulation.run_until(1.1);
+        simulation.submit_input(NodeId(0), &[0.5, 1.0, 1.0, 9.0]).unwrap();
+        wait_for_value(&mut simulation, 1, 0.5, 30.0);
+
+        let (mut simulation, _) = create_simulation(release);
+        (0..8).for_each(|device| simulation.install_state(NodeId(device), None));
+        simulation.run_until(1.1);
+        simulation.submit_input(NodeId(0), &[0.5, 1.0, 1.0, 9.0]).unwrap();
+        simulation.run_until(100.0);
+        assert_eq!(list_answers(&simulation).count(), 0);
+    }
+}
