@@ -39,3 +39,21 @@ rounds meanwhile took 24.9 and 23.4 s, against 24.9 and 24.1 s without it.
 - The agent served requests in key order, so questions about cycles before the mesh existed starved the one that mattered. The newest cycle now goes first.
 - A crashed device was recorded as `settled`. A flooded change of committee arrived before the outcome, and made every device sign a record for the next
   round, which counted as presence there. That was a fault of the protocol, which also cost a record for each device.
+
+## Ledgers of earlier protocols
+
+The log of tables changed every certified type and the first committees, so the parts of format 1 no longer decode as live types.
+
+| option | verdict |
+| --- | --- |
+| keep the old protocol's modules beside the new | thousands of lines in the device binary |
+| convert old parts to new ones | impossible, since signatures cover the old encoding |
+| only export old cycles | a season's record could no longer be proved |
+| a frozen reader in `nexmoor-ledger` (chosen) | about 550 lines, none in the core |
+
+A reader turns a format's parts into a `CertifiedRound` and each region's inputs. One recomputation, which knows no format, follows. It reduces the zone tree in one pass, where the
+committees reduce it region by region, so it is also a second implementation of that order. The frozen reader takes the certified membership as it is, and the live one recomputes it.
+Both rest on the processors' payloads, the link costs and the rule for regions, which the stored ledgers in `crates/nexmoor/tests/fixtures/7fad743` pin. The frozen placement gave the
+old committees on six topologies from 5 to 200 devices, and on three of them up to 2,500.
+
+The archive's and the manifest's downloaders stay apart. One routes unverified chunks from one holder at a paced rate; the other verifies each chunk by its hash, and picks a neighbor for each.

@@ -19,7 +19,7 @@ pub struct CycleRow {
     pub manifest_version: u32,
     /// The Unix time at which the round began to fix its inputs.
     pub inputs_fixed_unix_s: u64,
-    /// The time from the end of the input window until every region held the result, by the replicas' clocks.
+    /// The time from the end of the input window until every region held the result, by the sites' clocks.
     pub duration_s: f64,
     /// The value of each workflow parameter.
     #[serde(skip)]

@@ -79,7 +79,10 @@ fn a_first_plan_writes_private_keys_and_shares_the_manifest() {
         assert_eq!(project.get_path(name).metadata().unwrap().permissions().mode() & 0o077, 0, "{name}");
     }
     assert_eq!(project.get_path("mesh/manifest.bin").metadata().unwrap().nlink(), 4);
-    assert_eq!(project.get_path("mesh/devices/17").read_dir().unwrap().count(), 2);
+    let entries = project.get_path("mesh/devices/17").read_dir().unwrap();
+    let mut names = Vec::from_iter(entries.map(|entry| entry.unwrap().file_name()));
+    names.sort();
+    assert_eq!(names, ["device.key", "first-start", "manifest.bin"]);
     let secret = read_operator_key(&project.get_path("mesh/operator.key")).unwrap().to_bytes();
     let secret_hex: String = secret.iter().map(|byte| format!("{byte:02x}")).collect();
     assert!(

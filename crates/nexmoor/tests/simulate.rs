@@ -69,7 +69,7 @@ fn writes_a_reproducible_history_that_passes_the_check() {
     }
 
     let text = run_successfully("simulate valley --history second.jsonl --threads 2 --messages");
-    assert!(text.contains("one frame floods the mesh in") && text.contains("WriteReceipt"), "{text}");
+    assert!(text.contains("one frame floods the mesh in") && text.contains("Request SignSummary"), "{text}");
     let [first, second] =
         ["first.jsonl", "second.jsonl"].map(|name| std::fs::read(directory.path().join(name)).unwrap());
     assert!(first == second);

@@ -81,7 +81,7 @@ impl Options {
     }
 }
 
-/// With fewer than 7 replicas, two corrupt ones could hide an input.
+/// A region has one site for every 3 replicas, and needs two.
 fn convert_replica_count(value: Value) -> Result<u8, String> {
     match convert_value(value)? {
         count @ (0 | 7..=16) => Ok(count),
