@@ -50,6 +50,7 @@ fn an_acknowledged_input_counts_after_its_device_has_died() {
     let mut simulation = start_settled_mesh(&create_ring(10));
     acknowledge_input(&mut simulation, NodeId(9), 5.0);
     inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(9)], Fault::NEVER_S);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 14.0);
     assert_total(&mut simulation, 0..9, 14.0);
     assert_eq!(get_answer(&simulation, 0, MEAN).absent, [NodeId(9)]);
 }

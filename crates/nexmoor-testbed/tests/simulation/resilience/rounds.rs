@@ -10,7 +10,7 @@ use super::{
     MEAN, PERIOD_S, SHARE, WINDOW_S, assert_total, create_ring, get_answer, list_settled_answers,
     start_settled_mesh,
 };
-use crate::schedules::{SETTLE_S, acknowledge_input, isolate_nodes};
+use crate::schedules::{SETTLE_S, acknowledge_input, isolate_nodes, run_fresh_round};
 
 fn assert_one_mean_per_round(simulation: &Simulation, honest_nodes: std::ops::Range<u32>) {
     let mut results = BTreeMap::new();
@@ -41,6 +41,7 @@ fn a_returning_device_does_not_change_a_settled_round() {
     simulation.submit_input(NodeId(9), &[50.0]).unwrap();
     acknowledge_input(&mut simulation, NodeId(0), 2.0);
     assert_total(&mut simulation, 0..9, 11.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 11.0);
     assert_eq!(get_answer(&simulation, 0, MEAN).absent, [NodeId(9)]);
     simulation.run_until(90.0);
     assert_total(&mut simulation, 0..10, 60.0);

@@ -29,17 +29,19 @@ impl OutboundFilter for Injector {
             let (route, trail, failed_links) = (vec![DIRECT_ROUTE], Vec::new(), Vec::new());
             Message::Routed(Envelope { route, trail, failed_links, is_repetition: false, item })
         };
-        self.queue.lock().unwrap().extract_if(.., |(target, _)| *target == neighbor).map(wrap_item).collect()
+        let mut queue = self.queue.lock().unwrap();
+        queue.extract_if(.., |(target, _)| *target == neighbor).map(wrap_item).chain([message]).collect()
     }
 }
 
 impl Injector {
-    /// Sets a parameter and waits for its round. A filter runs only for an outgoing message, so the injector then
+    /// Sets a parameter, repeats the input 1, and waits for their round. A filter runs only for an outgoing message, so the injector then
     /// resubmits that parameter whenever it has items to send.
     pub fn install_filter(simulation: &mut Simulation, node: NodeId) -> Self {
         let injector = Self { node, queue: Arc::default(), stamp: Arc::default() };
         injector.restore_filter(simulation);
         simulation.submit_parameter(node, "limit", 2.0).unwrap();
+        simulation.submit_input(node, &[1.0]).unwrap();
         simulation.run_for(1.0);
         assert!(simulation.wait_until(super::SETTLE_S, Simulation::is_mesh_settled));
         injector
