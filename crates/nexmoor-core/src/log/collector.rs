@@ -45,6 +45,8 @@ struct Attempt {
     roll_call: Option<RollCall>,
     /// The most urgent demand of the pool.
     demand: Demand,
+    /// Whether this member needs the round itself, whichever member holds the records.
+    needs_rerun: bool,
     /// When the first and the latest record with a demand arrived, of those that `draft` lacks.
     demand_times: Option<[Instant; 2]>,
     /// When the latest device was first heard, or first sent a record that is not provisional.
@@ -67,6 +69,8 @@ pub(crate) struct Collector {
     next_reply: Instant,
     /// The cycle, and for each device the rounds that its clients have asked for in it and the latest of them.
     budgets: (u64, BTreeMap<NodeId, (u16, Round)>),
+    /// The entry's stamp of each device that has asked this member to lead, and when it first did so with that stamp.
+    complaints: BTreeMap<NodeId, (Option<RecordStamp>, Instant)>,
 }
 
 impl Collector {
@@ -81,6 +85,7 @@ impl Collector {
             hints,
             next_reply,
             budgets,
+            complaints: BTreeMap::new(),
         }
     }
 
@@ -96,21 +101,23 @@ impl Collector {
             let refused = self.pool.take_records(|pooled| {
                 !base.get_entry(mesh, pooled.signed.content.node).admits_record(&pooled.signed.content)
             });
-            refused.iter().for_each(|signed| {
-                self.queue_hint(base.get_entry(mesh, signed.content.node), &signed.content)
-            });
+            for Record { node, stamp, .. } in refused.iter().map(|signed| &signed.content) {
+                let entry_stamp = base.get_entry(mesh, *node).stamp;
+                self.hints.extend((entry_stamp != *stamp).then_some((*node, entry_stamp)));
+            }
             for record in Vec::from_iter(self.pool.list_records().cloned()) {
                 self.note_record(runtime, base.get_entry(mesh, record.node), &record);
             }
         }
     }
 
-    fn queue_hint(&mut self, entry: &Entry, record: &Record) {
-        self.hints.extend((entry.stamp != record.stamp).then_some((record.node, entry.stamp)));
+    /// Asks for a round that runs every stage again.
+    pub fn request_rerun(&mut self, now: Instant) {
+        self.attempt.needs_rerun = true;
+        self.add_demand(now, Demand::RollCall);
     }
 
-    /// Asks for the next round.
-    pub fn add_demand(&mut self, now: Instant, demand: Demand) {
+    fn add_demand(&mut self, now: Instant, demand: Demand) {
         if demand > Demand::None {
             self.attempt.demand = self.attempt.demand.max(demand);
             self.attempt.demand_times.get_or_insert([now; 2])[1] = now;
@@ -151,10 +158,27 @@ impl Collector {
             {
                 record.demand.max(Demand::Recovery)
             }
-            _ if is_recovery || entry.is_faulty || has_new_input() => Demand::Input,
+            _ if is_recovery || entry.is_faulty || entry.accused & !record.accused != 0 || has_new_input() => Demand::Input,
             _ => Demand::None,
         };
         self.add_demand(environment.now, demand);
+    }
+
+    /// Returns whether `node`, which says that the leader ignores it, may make this member lead too. That takes an entry
+    /// that has not changed for a round's timeout, and a rank that the corrupt members before this one can explain.
+    pub fn may_stand_in(&mut self, runtime: &Runtime, node: NodeId) -> bool {
+        let (Environment { mesh, now, timing, .. }, configuration) =
+            (&runtime.environment, runtime.get_configuration());
+        let sites = configuration.get_sites(mesh, self.region);
+        let stamp = runtime.find_decided_table(self.region).map(|base| base.get_entry(mesh, node).stamp);
+        let complaint = self.complaints.entry(node).or_insert((stamp, *now));
+        if complaint.0 != stamp {
+            *complaint = (stamp, *now);
+        }
+        *now >= complaint.1 + timing.get_round_timeout()
+            && runtime
+                .find_rank(&sites.list_members())
+                .is_some_and(|rank| rank as usize <= sites.0[0].get_fault_tolerance())
     }
 
     /// Takes a device's record. Returns whether the decided table holds it, so that the device has missed its outcome.
@@ -175,7 +199,7 @@ impl Collector {
             .find_decided_table(self.region)
             .map(|base| base.get_entry(&environment.mesh, record.node));
         if let Some(entry) = entry.filter(|entry| !entry.admits_record(record)) {
-            self.queue_hint(entry, record);
+            self.hints.insert(record.node, entry.stamp);
             return needs_reply && entry.stamp == record.stamp;
         }
         if self.pool.find_record(record.node).is_none_or(|held| held.is_provisional && !record.is_provisional)
@@ -271,7 +295,7 @@ impl Collector {
                 &Item::Record { record, needs_reply, is_for_recipient },
             );
         }
-        if self.pool.list_records().next().is_none() && self.attempt.demand < Demand::RollCall {
+        if self.pool.list_records().next().is_none() && !self.attempt.needs_rerun {
             (self.attempt.demand, self.attempt.demand_times) = (Demand::None, None);
         }
     }

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::Arrival;
-use crate::wire::{ConfirmationStatus, Demand, Dependency, Item, RequestBody};
+use crate::wire::{ConfirmationStatus, Dependency, Item, RequestBody};
 use crate::{Mesh, ZoneId};
 
 pub(super) struct SiteMember {
@@ -60,9 +60,11 @@ impl SiteMember {
         computations: &mut Computations,
         arrival: &Arrival,
     ) {
-        if let Item::Record { record, needs_reply, is_for_recipient } = &arrival.item
-            && self.collector.handle_record(runtime, record, *needs_reply, *is_for_recipient)
-        {
+        let Item::Record { record, needs_reply, is_for_recipient } = &arrival.item else { return };
+        let is_for_recipient = *is_for_recipient
+            && (arrival.source != record.content.node
+                || self.collector.may_stand_in(runtime, record.content.node));
+        if self.collector.handle_record(runtime, record, *needs_reply, is_for_recipient) {
             self.stages.handle_fetch(runtime, computations, record.content.node, &[], false);
         }
     }
@@ -136,7 +138,7 @@ impl SiteMember {
     /// Does the work that is due. A former member only finishes the rounds in which it was one.
     pub fn advance_member(&mut self, runtime: &mut Runtime, computations: &mut Computations) {
         if self.stages.advance_tasks(runtime, computations) {
-            self.collector.add_demand(runtime.environment.now, Demand::RollCall);
+            self.collector.request_rerun(runtime.environment.now);
         }
         let configuration = runtime.get_configuration();
         let sites = configuration.get_sites(&runtime.environment.mesh, self.region);

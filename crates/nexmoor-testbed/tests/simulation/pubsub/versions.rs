@@ -55,7 +55,11 @@ fn a_publisher_with_any_disk_and_a_reset_clock_resumes_above_its_versions() {
         let previous = run.latest_versions[&(0, "tag")];
         publish_values(&mut run, 0, 30);
         run.wait_for_newest_values(30.0);
+        run.publish_value(0, "tag");
         assert!(run.latest_versions[&(0, "tag")].incarnation > previous.incarnation, "{disk}");
+        for history in run.received.values() {
+            assert!(history.last().unwrap().version.incarnation > previous.incarnation, "{disk}");
+        }
     }
 }
 
