@@ -101,14 +101,17 @@ impl Collector {
             let refused = self.pool.take_records(|pooled| {
                 !base.get_entry(mesh, pooled.signed.content.node).admits_record(&pooled.signed.content)
             });
-            for Record { node, stamp, .. } in refused.iter().map(|signed| &signed.content) {
-                let entry_stamp = base.get_entry(mesh, *node).stamp;
-                self.hints.extend((entry_stamp != *stamp).then_some((*node, entry_stamp)));
-            }
+            refused.iter().for_each(|signed| {
+                self.queue_hint(base.get_entry(mesh, signed.content.node), &signed.content)
+            });
             for record in Vec::from_iter(self.pool.list_records().cloned()) {
                 self.note_record(runtime, base.get_entry(mesh, record.node), &record);
             }
         }
+    }
+
+    fn queue_hint(&mut self, entry: &Entry, record: &Record) {
+        self.hints.extend((entry.stamp != record.stamp).then_some((record.node, entry.stamp)));
     }
 
     /// Asks for a round that runs every stage again.
@@ -158,7 +161,13 @@ impl Collector {
             {
                 record.demand.max(Demand::Recovery)
             }
-            _ if is_recovery || entry.is_faulty || entry.accused & !record.accused != 0 || has_new_input() => Demand::Input,
+            _ if is_recovery
+                || entry.is_faulty
+                || entry.accused & !record.accused != 0
+                || has_new_input() =>
+            {
+                Demand::Input
+            }
             _ => Demand::None,
         };
         self.add_demand(environment.now, demand);
@@ -199,8 +208,14 @@ impl Collector {
             .find_decided_table(self.region)
             .map(|base| base.get_entry(&environment.mesh, record.node));
         if let Some(entry) = entry.filter(|entry| !entry.admits_record(record)) {
-            self.hints.insert(record.node, entry.stamp);
-            return needs_reply && entry.stamp == record.stamp;
+            self.queue_hint(entry, record);
+            let lacks_outcome = needs_reply && entry.stamp == record.stamp;
+            let Some(leader) = self.find_other_leader(runtime).filter(|_| lacks_outcome && !is_for_recipient)
+            else {
+                return lacks_outcome;
+            };
+            self.forward_record(runtime, leader, signed.clone(), true);
+            return false;
         }
         if self.pool.find_record(record.node).is_none_or(|held| held.is_provisional && !record.is_provisional)
         {
@@ -278,22 +293,38 @@ impl Collector {
         }
     }
 
+    /// Returns the first member that can lead, unless that is this one.
+    fn find_other_leader(&self, runtime: &Runtime) -> Option<NodeId> {
+        let configuration = runtime.get_configuration();
+        let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
+        let leader = sites.list_members().into_iter().find(|member| runtime.can_lead(sites, *member));
+        leader.filter(|leader| *leader != runtime.environment.node)
+    }
+
+    fn can_lead(&self, runtime: &Runtime) -> bool {
+        let Environment { mesh, node, .. } = &runtime.environment;
+        runtime.can_lead(runtime.get_configuration().get_sites(mesh, self.region), *node)
+    }
+
+    fn forward_record(
+        &self,
+        runtime: &mut Runtime,
+        leader: NodeId,
+        record: Arc<Signed<Record>>,
+        needs_reply: bool,
+    ) {
+        // A later member must not pass it back, since it may not know why this one cannot lead.
+        let item = Item::Record { record, needs_reply, is_for_recipient: !self.can_lead(runtime) };
+        runtime.send_item(Audience::Any, &[leader], &item);
+    }
+
     /// Passes the records on to the first member that can lead, so that a stand-in yields at once.
-    fn yield_records(&mut self, runtime: &mut Runtime, sites: &Sites) {
-        let (node, members) = (runtime.environment.node, sites.list_members());
-        let can_lead = |member: &NodeId| runtime.can_lead(sites, *member);
-        let Some(leader) = members.iter().copied().find(can_lead).filter(|leader| *leader != node) else {
-            return;
-        };
-        // A later member must not pass them back, since it may not know why this one cannot lead.
-        let is_for_recipient = !can_lead(&node);
-        for record in self.pool.take_records(|pooled| is_for_recipient || !pooled.is_for_recipient) {
+    fn yield_records(&mut self, runtime: &mut Runtime) {
+        let Some(leader) = self.find_other_leader(runtime) else { return };
+        let can_lead = self.can_lead(runtime);
+        for record in self.pool.take_records(|pooled| !can_lead || !pooled.is_for_recipient) {
             let needs_reply = self.sequences.remove(&record.content.node).is_some();
-            runtime.send_item(
-                Audience::Any,
-                &[leader],
-                &Item::Record { record, needs_reply, is_for_recipient },
-            );
+            self.forward_record(runtime, leader, record, needs_reply);
         }
         if self.pool.list_records().next().is_none() && !self.attempt.needs_rerun {
             (self.attempt.demand, self.attempt.demand_times) = (Demand::None, None);
@@ -505,7 +536,7 @@ impl Collector {
     pub fn advance_batch(&mut self, runtime: &mut Runtime, sites: &Sites) {
         let (mesh, node) = (runtime.environment.mesh.clone(), runtime.environment.node);
         if self.attempt.roll_call.is_none() && self.pool.list_records().next().is_some() {
-            self.yield_records(runtime, sites);
+            self.yield_records(runtime);
         }
         self.send_replies(runtime);
         let Some(site) = sites.find_site(node) else { return };
