@@ -62,7 +62,7 @@ fn has_reply(result: &Result<SubmissionReport, ClientError>) -> bool {
 
 /// Records the submissions of one input or one parameter.
 ///
-/// In a resumable run, each is first synced as unanswered, since the agent may store it even if the launcher then dies.
+/// Each is first written as unanswered, since a round may count it long before any reply, or after the launcher died.
 struct Recorder<'a> {
     shared: &'a Shared,
     /// The stored submissions that a later acknowledgment may cover, each with its submission time.
@@ -84,18 +84,6 @@ impl Recorder<'_> {
         write_events.await.map_err(describe_path(&setup.history_path))
     }
 
-    async fn append_unacknowledged(&self, events: &[HistoryEvent]) -> Result<(), ClusterError> {
-        if self.shared.setup.syncs_history { Ok(()) } else { self.append_events(events).await }
-    }
-
-    /// Records the stored submissions whose cycle ends before `time_s` as unacknowledged.
-    async fn expire_submissions(&mut self, time_s: f64) -> Result<(), ClusterError> {
-        let count =
-            self.stored.partition_point(|(submit_s, _)| compute_cycle_end_s(self.shared, *submit_s) < time_s);
-        let events: Vec<_> = self.stored.drain(..count).map(|(_, event)| event).collect();
-        self.append_unacknowledged(&events).await
-    }
-
     /// Sends `request` and records it. Returns whether the agent replied.
     async fn record_submission(
         &mut self,
@@ -103,15 +91,10 @@ impl Recorder<'_> {
         build_event: impl Fn(f64) -> HistoryEvent,
     ) -> Result<bool, ClusterError> {
         let submit_s = self.shared.get_time_s();
-        if self.shared.setup.syncs_history {
-            self.append_events(&[build_event(submit_s)]).await?;
-        }
+        self.append_events(&[build_event(submit_s)]).await?;
         let (result, reply_s) = (request.await, self.shared.get_time_s());
-        self.expire_submissions(reply_s).await?;
-        let Ok(report) = &result else {
-            self.append_unacknowledged(&[build_event(submit_s)]).await?;
-            return Ok(has_reply(&result));
-        };
+        self.stored.retain(|(submit_s, _)| reply_s <= compute_cycle_end_s(self.shared, *submit_s));
+        let Ok(report) = &result else { return Ok(has_reply(&result)) };
         self.stored.push((submit_s, build_event(submit_s)));
         if report.receipt == SubmissionReceipt::Acknowledged {
             let mut events: Vec<_> = self.stored.drain(..).map(|(_, event)| event).collect();
@@ -124,7 +107,7 @@ impl Recorder<'_> {
             }
             self.append_events(&events).await?;
         }
-        self.expire_submissions(reply_s).await.map(|()| true)
+        Ok(true)
     }
 }
 
@@ -163,7 +146,7 @@ pub(super) async fn submit_inputs(
             }
         }
     }
-    recorder.expire_submissions(f64::INFINITY).await
+    Ok(())
 }
 
 /// Submits one parameter, and retries until it gets a reply or its cycle ends.
@@ -190,7 +173,7 @@ pub(super) async fn submit_parameter(
     {
         at_s = shared.get_time_s() + RETRY_INTERVAL_S;
     }
-    recorder.expire_submissions(f64::INFINITY).await
+    Ok(())
 }
 
 /// Submits one list of suspended devices, and retries until it gets a reply or the next list is due at `deadline_s`.

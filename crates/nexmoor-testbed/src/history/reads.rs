@@ -13,10 +13,12 @@ use super::{HistoryEvent, SealEvent};
 /// Summaries and proposals are kept until a round this much later is decided.
 const KEPT_ROUND_COUNT: u64 = 16;
 
+type Inputs = Vec<(NodeId, Option<Vec<f64>>)>;
+
 /// Joins the events of all devices. An answer must follow the summaries and the proposal that it rests on.
 #[derive(Default)]
 pub struct ReadJoiner {
-    summaries: BTreeMap<(Round, Digest), Vec<(NodeId, Option<Vec<f64>>)>>,
+    summaries: BTreeMap<(Round, Digest), Inputs>,
     /// The time of the earliest proposal, and its regions.
     proposals: BTreeMap<(Round, Digest), (f64, Vec<Digest>)>,
     joined_rounds: BTreeSet<Round>,
@@ -24,7 +26,7 @@ pub struct ReadJoiner {
 
 impl ReadJoiner {
     /// Notes an [`Event::InputsSummarized`](nexmoor_core::Event::InputsSummarized).
-    pub fn insert_summary(&mut self, round: Round, digest: Digest, inputs: Vec<(NodeId, Option<Vec<f64>>)>) {
+    pub fn insert_summary(&mut self, round: Round, digest: Digest, inputs: Inputs) {
         self.summaries.insert((round, digest), inputs);
     }
 

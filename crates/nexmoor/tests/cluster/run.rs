@@ -94,7 +94,7 @@ fn a_burst_of_inputs_ends_with_its_last_one_acknowledged() {
     assert_safety(&scenario, &events);
     let input_count = events
         .iter()
-        .filter(|event| matches!(event, HistoryEvent::Input(input) if input.node == NodeId(0)))
+        .filter(|event| matches!(event, HistoryEvent::Input(input) if input.node == NodeId(0) && input.ack_s.is_none()))
         .count();
     assert!(input_count > 5, "only {input_count} inputs of the burst were submitted");
 }
