@@ -13,6 +13,7 @@ mod keys;
 mod limits;
 mod link_local;
 mod orders;
+mod power_failure;
 mod pubsub;
 mod submissions;
 mod suspensions;

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::time::Duration;
 
 use nexmoor::NodeId;
@@ -212,6 +214,46 @@ fn binding_allocations_keep_the_quota_after_a_late_input() {
     assert!((total_m3 - QUOTA_M3).abs() < 1e-5, "{total_m3}");
     let next_cycle = BindingWaitOptions { timeout_s: 0.0, min_cycle: binding.binding_cycle.unwrap() + 1 };
     grid.0.block_on(grid.get_client(CORNER).wait_for_binding_answer("allocation", next_cycle)).unwrap_err();
+    grid.assert_finality();
+}
+
+#[test]
+fn a_client_sees_no_stage_settled_before_its_upstream_stage_when_two_outcomes_arrive_at_once() {
+    let grid = Grid::start_settled();
+    let mut stream = TcpStream::connect(grid.0.list_devices()[CORNER as usize].api_address).unwrap();
+    stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    stream.write_all(b"GET /v1/stream HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+    let mut lines = BufReader::new(stream).lines().map(Result::unwrap);
+    assert!(lines.next().unwrap().contains("200"));
+    // The outcomes of both rounds wait in the paused agent's socket.
+    grid.0.apply_command(&FaultCommand::Pause { device: get_name(CORNER) }).unwrap();
+    wait_until("the corner is paused", || {
+        grid.0.list_devices()[CORNER as usize].state == ProcessState::Paused
+    });
+    let [_, last_round] = [(); 2].map(|()| grid.wait_for_answer(CENTER, "groundwater", true).round);
+    grid.0.apply_command(&FaultCommand::Resume { device: get_name(CORNER) }).unwrap();
+
+    let assert_order = |answers: &[AnswerReport]| {
+        for pair in answers.windows(2).filter(|pair| pair[1].is_settled()) {
+            assert!(pair[0].is_settled() && pair[0].round == pair[1].round, "{answers:#?}");
+        }
+    };
+    let client = grid.get_client(CORNER);
+    wait_until("the corner has settled the last round", || {
+        assert_order(&grid.0.block_on(client.list_binding_answers()).unwrap().answers);
+        let answers = grid.0.block_on(client.list_answers()).unwrap().answers;
+        assert_order(&answers);
+        answers[2].is_settled() && answers[2].round >= last_round
+    });
+    let mut streamed = Vec::<AnswerReport>::new();
+    while streamed.get(2).is_none_or(|answer| !answer.is_settled() || answer.round < last_round) {
+        let line = lines.next().unwrap();
+        let Some(data) = line.strip_prefix("data: ") else { continue };
+        let answer: AnswerReport = serde_json::from_str(data).unwrap();
+        let index = streamed.iter().position(|other| other.stage == answer.stage).unwrap_or(streamed.len());
+        streamed.splice(index..streamed.len().min(index + 1), [answer]);
+        assert_order(&streamed[..=index]);
+    }
     grid.assert_finality();
 }
 
