@@ -1,13 +1,15 @@
 //! Measures one fleet change on a simulated `calm` mesh: `fleet_change DEVICE_COUNT CHANGE [--sizes]`.
 //!
-//! CHANGE is `replace`, `retire` (the device in the middle of nodes.csv), `link` or `aquifer` (every entry).
+//! CHANGE is `replace`, `retire` (the device in the middle of nodes.csv), `link`, `aquifer` (every entry) or `epoch`
+//! (after every disk of the council is wiped).
 
 use std::error::Error;
 use std::sync::Arc;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::{Setting, SparseMatrix};
-use nexmoor_plan::{Deployment, KeySource, build_plan};
+use nexmoor_plan::{Deployment, KeySource, NewEpoch, build_plan};
+use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
 use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
@@ -41,6 +43,10 @@ fn apply_change(deployment: &mut Deployment, change: &str) -> Result<Vec<String>
     let middle = deployment.devices.len() / 2;
     match (change, deployment.workflow.stages[2].settings.get_mut("matrix")) {
         ("replace", _) => return Ok(vec![deployment.devices[middle].name.clone()]),
+        ("epoch", _) => {
+            let unix_time = SimulationOptions::new(1).earliest_epoch;
+            deployment.new_epoch = Some(NewEpoch { unix_time, lost: Vec::new() })
+        }
         ("retire", _) => remove_device(deployment, middle as u32),
         ("link", _) => {
             let links = &deployment.links;
@@ -67,7 +73,7 @@ fn measure_time(simulation: &mut Simulation, condition: impl Fn(&Simulation) -> 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [device_count, change, flags @ ..] = &arguments[..] else {
-        return Err("usage: fleet_change DEVICE_COUNT replace|retire|link|aquifer [--sizes]".into());
+        return Err("usage: fleet_change DEVICE_COUNT replace|retire|link|aquifer|epoch [--sizes]".into());
     };
     let scenario = generate_scenario(&GenerateOptions {
         cycle_count: 1,
@@ -87,6 +93,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
 
     let mut simulation = Simulation::with_plan(&scenario, old, options)?;
+    if deployment.new_epoch.is_some() {
+        let council = simulation.get_mesh().get_first_configuration().council.members.clone();
+        let devices = council.iter().map(|member| member.0);
+        simulation.inject_fault(&Fault::new(FaultKind::WipeDisk, devices, SUBMIT_S - 2.0, SUBMIT_S - 1.0))?;
+    }
     simulation.run_until(SUBMIT_S);
     let first_devices = simulation.list_devices(1);
     let count_bytes = |simulation: &Simulation| -> Vec<u64> {

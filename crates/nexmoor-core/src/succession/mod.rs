@@ -9,6 +9,8 @@ mod leader;
 mod proposal;
 mod report;
 mod selection;
+#[cfg(test)]
+mod tests;
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;

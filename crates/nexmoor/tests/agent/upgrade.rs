@@ -1,4 +1,4 @@
-//! Runs this release on the files that release 0.1.0 stored. `tests/fixtures/create_fixtures.sh` wrote them.
+//! Runs this release on the files that release 0.1.0 and commit 7fad743 stored. The scripts in `tests/fixtures` wrote them.
 
 use std::fs;
 use std::net::TcpListener;
@@ -15,9 +15,9 @@ const DEVICE_COUNT: usize = 8;
 const LOCK_ADDRESS: &str = "127.0.0.1:14600";
 
 /// Returns the lock and a copy of the stored files.
-fn copy_fixture() -> (TcpListener, TestDirectory) {
+fn copy_fixture(release: &str) -> (TcpListener, TestDirectory) {
     let directory = TestDirectory::new();
-    directory.copy_directory(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.1.0"), ".");
+    directory.copy_directory(format!("{}/tests/fixtures/{release}", env!("CARGO_MANIFEST_DIR")), ".");
     let start = Instant::now();
     loop {
         match TcpListener::bind(LOCK_ADDRESS) {
@@ -35,7 +35,7 @@ fn start_agents(directory: &TestDirectory) -> Vec<TestAgent> {
     (1..=DEVICE_COUNT).map(start_agent).collect()
 }
 
-/// Asserts that each device has its stored input and the quota, and settles on the answers of release 0.1.0.
+/// Asserts that each device has its stored input and the quota, and settles on the answers of the earlier release.
 async fn assert_stored_values(directory: &TestDirectory, clients: Vec<Client>) {
     let expected_lines = fs::read_to_string(directory.get_path("answers.jsonl")).unwrap();
     assert_eq!([clients.len(), expected_lines.lines().count()], [DEVICE_COUNT; 2]);
@@ -64,7 +64,7 @@ fn list_clients(agents: &[TestAgent]) -> Vec<Client> {
 
 #[tokio::test]
 async fn agents_keep_their_values_under_the_stored_manifest() {
-    let (_lock, directory) = copy_fixture();
+    let (_lock, directory) = copy_fixture("0.1.0");
     let agents = start_agents(&directory);
     assert_stored_values(&directory, list_clients(&agents)).await;
     let options = WaitOptions { timeout_s: TIMEOUT.as_secs_f64(), ..Default::default() };
@@ -75,8 +75,32 @@ async fn agents_keep_their_values_under_the_stored_manifest() {
 }
 
 #[tokio::test]
+async fn agents_of_7fad743_keep_their_values_under_the_stored_manifest_and_the_next() {
+    let (_lock, directory) = copy_fixture("7fad743");
+    let agents = start_agents(&directory);
+    assert_stored_values(&directory, list_clients(&agents)).await;
+    directory.run_checked("plan district --out plan", 0, "Manifest version 2");
+    directory.update_manifest("plan", &agents, 2).await;
+    assert_stored_values(&directory, list_clients(&agents)).await;
+}
+
+#[tokio::test]
+async fn a_stored_plan_that_never_ran_starts_after_init() {
+    let (_lock, directory) = copy_fixture("7fad743");
+    let start_agent = |number| {
+        directory.run_checked(&format!("init plan/devices/V-{number}"), 0, "first");
+        directory.start_device(&format!("plan/devices/V-{number}"))
+    };
+    let agents: Vec<_> = (1..=DEVICE_COUNT).map(start_agent).collect();
+    let submission =
+        format!("submit moisture=0.5 priority=1 min_m3=1 max_m3=9 --agent {}", agents[0].address);
+    directory.run_checked(&submission, 0, "saved");
+    agents[0].wait_for_status(|status| status.acknowledged_version.is_some()).await;
+}
+
+#[tokio::test]
 async fn agents_keep_their_values_after_a_plan_into_the_stored_directory() {
-    let (_lock, directory) = copy_fixture();
+    let (_lock, directory) = copy_fixture("0.1.0");
     let agents = start_agents(&directory);
     fs::remove_dir_all(directory.get_path("plan/devices/V-2")).unwrap();
     directory.run_checked("plan district --out plan", 0, "Manifest version 2");
@@ -88,7 +112,7 @@ async fn agents_keep_their_values_after_a_plan_into_the_stored_directory() {
 
 #[tokio::test]
 async fn the_stored_operator_key_becomes_the_recovery_key() {
-    let (_lock, directory) = copy_fixture();
+    let (_lock, directory) = copy_fixture("0.1.0");
     let agents = start_agents(&directory);
     let read_key = |name: &str| fs::read(directory.get_path("plan").join(name)).ok();
     let former_key = read_key("operator.key");
@@ -109,7 +133,13 @@ async fn the_stored_operator_key_becomes_the_recovery_key() {
 
 #[tokio::test]
 async fn a_cluster_resumes_in_the_stored_work_directory() {
-    let (_lock, directory) = copy_fixture();
+    for release in ["0.1.0", "7fad743"] {
+        check_stored_cluster(release).await;
+    }
+}
+
+async fn check_stored_cluster(release: &str) {
+    let (_lock, directory) = copy_fixture(release);
     // A launcher waits for time 0, so it must be in the past whatever this machine's clock shows.
     let state_path = directory.get_path("cluster/cluster.json");
     let mut state: Value = serde_json::from_slice(&fs::read(&state_path).unwrap()).unwrap();
@@ -118,8 +148,10 @@ async fn a_cluster_resumes_in_the_stored_work_directory() {
     fs::write(state_path, state.to_string()).unwrap();
 
     // Link values may differ from the stored ones, as they do for a column that version 0.1.0 ignored.
-    let links_path = directory.get_path("district/links.csv");
-    fs::write(&links_path, fs::read_to_string(&links_path).unwrap().replace(",0,1", ",0,2")).unwrap();
+    if release == "0.1.0" {
+        let links_path = directory.get_path("district/links.csv");
+        fs::write(&links_path, fs::read_to_string(&links_path).unwrap().replace(",0,1", ",0,2")).unwrap();
+    }
 
     let command_line = "cluster up district --work-directory cluster --base-port 14611 --json";
     directory.run_checked(&format!("{command_line} --set quorum=0.8"), 1, "the run has another scenario");

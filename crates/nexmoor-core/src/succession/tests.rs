@@ -1,0 +1,163 @@
+//! Selects from scripted reports, and derives tables from scripted copies. The earlier council is the whole mesh of
+//! seven, so a quorum is five, and two members may be corrupt.
+
+use alloc::collections::BTreeMap;
+use alloc::string::ToString;
+use alloc::sync::Arc;
+use alloc::vec;
+use alloc::vec::Vec;
+use core::ops::Range;
+
+use super::derivation::derive_table;
+use super::selection::{Inheritance, ReportSet};
+use crate::manifest::{Committee, Device, Epoch, Lineage, Link, Radio, Zone};
+use crate::table::{Entry, EntryInput, Table};
+use crate::time::Duration;
+use crate::wire::{CarriedTable, Checkpoint, FormerCommittee, RecordStamp, Report, Source};
+use crate::{Manifest, Mesh, NodeId, Round, ZoneId};
+
+fn create_mesh(is_epoch: bool) -> Mesh {
+    let create_device = |index: u8| Device {
+        name: index.to_string().into(),
+        group: "".into(),
+        position: [0.0; 2],
+        address: None,
+        signing_key: [index; 32],
+        link_key: [index; 32],
+        input_maximums: Vec::new(),
+    };
+    let create_link =
+        |index| Link { nodes: [NodeId(index), NodeId((index + 1) % 7)], loss: 0.0, delay_ms: 1.0 };
+    let epoch = is_epoch.then_some(Epoch { first_version: 2, start_time: Duration::ZERO });
+    let manifest = Manifest {
+        version: 2,
+        operator_key: [0; 32],
+        delegation: Default::default(),
+        lineage: Lineage { epoch, ..Lineage::default() },
+        radio: Radio::new(None, 1200),
+        devices: (0..7).map(create_device).collect(),
+        links: (0..7).map(create_link).collect(),
+        zones: vec![Zone {
+            children: Vec::new(),
+            members: (0..7).map(NodeId).collect(),
+            site: vec![NodeId(0)],
+        }],
+        workflow: Default::default(),
+    };
+    Mesh::new(manifest).unwrap()
+}
+
+fn create_council(members: Range<u32>) -> FormerCommittee {
+    (&Committee::new(members.map(NodeId).collect())).into()
+}
+
+fn create_checkpoint(round: u64) -> Arc<Checkpoint> {
+    Arc::new(Checkpoint { round: Round(round), ..Checkpoint::default() })
+}
+
+/// Returns the reports of intact `nodes` that vouch for `rounds`, and have locked or decided `latest_round`.
+fn create_reports(nodes: Range<u32>, rounds: &[u64], latest_round: u64) -> Vec<Report> {
+    let create_report = |index| Report {
+        node: NodeId(index),
+        complete_from: Some(Round(1)),
+        next_round: Round(rounds[0] + 1),
+        councils: vec![create_council(0..7)],
+        latest: Some(create_checkpoint(latest_round).compute_id()),
+        checkpoints: rounds.iter().map(|round| create_checkpoint(*round).compute_id()).collect(),
+        ..Report::default()
+    };
+    nodes.map(create_report).collect()
+}
+
+fn create_empty_reports(nodes: Range<u32>) -> Vec<Report> {
+    nodes.map(|index| Report { node: NodeId(index), ..Report::default() }).collect()
+}
+
+fn select_inheritance(is_epoch: bool, groups: &[Vec<Report>]) -> Option<Inheritance> {
+    let reports = ReportSet { mesh: &create_mesh(is_epoch), reports: groups.iter().flatten().collect() };
+    reports.select_inheritance(|(round, _)| Some(create_checkpoint(round.0)))
+}
+
+fn select_round(groups: &[Vec<Report>]) -> Option<u64> {
+    select_inheritance(false, groups)
+        .map(|inheritance| inheritance.checkpoint.map_or(0, |selected| selected.round.0))
+}
+
+#[test]
+fn a_checkpoint_needs_a_quorum_of_intact_disks() {
+    assert_eq!(select_round(&[create_reports(0..5, &[9], 9)]), Some(9));
+    assert_eq!(select_round(&[create_reports(0..4, &[9], 9), create_empty_reports(4..7)]), None);
+    assert_eq!(select_round(&[create_empty_reports(0..7)]), None);
+}
+
+#[test]
+fn one_lock_in_a_quorum_selects_its_checkpoint() {
+    let (locked, prepared) = (create_reports(0..1, &[9, 10], 10), create_reports(1..3, &[9, 10], 9));
+    assert_eq!(select_round(&[locked, prepared, create_reports(3..5, &[9], 9)]), Some(10));
+}
+
+#[test]
+fn two_corrupt_members_can_neither_forge_a_checkpoint_nor_hide_one() {
+    let forged = create_reports(0..2, &[99], 99);
+    assert_eq!(select_round(&[forged.clone(), create_reports(2..5, &[9], 9)]), None);
+    assert_eq!(select_round(&[forged, create_reports(2..7, &[9], 9)]), Some(9));
+    // Members 0 to 4 have locked round 9, and 0 and 1 deny it.
+    let (denying, stale) = (create_reports(0..2, &[8], 8), create_reports(5..7, &[8], 8));
+    assert_eq!(select_round(&[denying.clone(), create_reports(2..3, &[9], 9), stale.clone()]), None);
+    assert_eq!(select_round(&[denying, create_reports(2..5, &[9], 9), stale]), Some(9));
+}
+
+#[test]
+fn a_council_that_only_corrupt_members_name_vouches_for_nothing() {
+    let mut forged = create_reports(0..2, &[99], 99);
+    forged.iter_mut().for_each(|report| report.councils = vec![create_council(0..2)]);
+    assert_eq!(select_round(&[forged, create_reports(2..5, &[9], 9)]), None);
+}
+
+#[test]
+fn a_later_council_must_report_too() {
+    let mut reports = create_reports(0..5, &[9], 9);
+    reports[0].councils = vec![create_council(3..7)];
+    assert_eq!(select_round(&[reports.clone()]), None);
+    assert_eq!(select_round(&[reports, create_reports(5..6, &[9], 9)]), Some(9));
+}
+
+#[test]
+fn an_epoch_waits_for_every_disk_and_is_complete_if_the_intact_ones_meet_every_quorum() {
+    let is_complete = |intact_count, report_count| {
+        let groups =
+            [create_reports(0..intact_count, &[9], 9), create_empty_reports(intact_count..report_count)];
+        select_inheritance(true, &groups).map(|inheritance| inheritance.is_complete)
+    };
+    let expected = [None, Some(true), Some(false), None];
+    assert_eq!([is_complete(3, 6), is_complete(3, 7), is_complete(2, 7), is_complete(0, 7)], expected);
+}
+
+/// Returns the sequence of device 0's input and whether it is unknown, from replicas that hold `sequences`.
+fn derive_entry(sequences: &[u32]) -> (Option<u32>, bool) {
+    let (mesh, mut tables) = (create_mesh(false), BTreeMap::new());
+    let source = Source::Replicas { first_round: Round(1), committee: create_council(0..7) };
+    let checkpoint =
+        Checkpoint { sources: vec![(mesh.get_nodes().collect(), source)], ..Checkpoint::default() };
+    let mut reports = create_reports(0..sequences.len() as u32, &[0], 0);
+    for (report, sequence) in reports.iter_mut().zip(sequences) {
+        let id = RecordStamp { sequence: *sequence, ..RecordStamp::default() };
+        let input = Some(EntryInput { id, round: Round(1), values: None, submitted_s: 0 });
+        let table = Arc::new(Table::new(vec![Entry { input, ..Entry::default() }]));
+        let carried = Arc::new(CarriedTable { fields: Vec::new(), keys: vec![[0; 8]], table });
+        report.tables.push((carried.get_id(), vec![ZoneId::ROOT]));
+        tables.insert(carried.get_id(), carried);
+    }
+    let reports = ReportSet { mesh: &mesh, reports: reports.iter().collect() };
+    let inheritance = reports.select_inheritance(|_| Some(Arc::new(checkpoint.clone()))).unwrap();
+    let entry = derive_table(&mesh, &inheritance.plans[0], &tables).unwrap().get_entries()[0].clone();
+    (entry.input.map(|input| input.id.sequence), entry.is_unknown)
+}
+
+#[test]
+fn replicas_yield_an_input_that_three_hold_and_that_a_quorum_does_not_exceed() {
+    assert_eq!(derive_entry(&[5, 5, 5, 4, 4]), (Some(5), false));
+    assert_eq!(derive_entry(&[9, 9, 5, 5, 5]), (Some(5), true));
+    assert_eq!(derive_entry(&[9, 9, 5, 5, 5, 4, 4]), (Some(5), false));
+    assert_eq!(derive_entry(&[1, 2, 3, 4, 5]), (None, true));
+}
