@@ -167,6 +167,7 @@ impl TryFrom<EncodedTable> for Table {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::crypto::{Digest, decode_value};
 
     fn create_table(round: u64, compute_value: impl Fn(u64) -> f64) -> Table {
         let create_entry = |index: u64| {
