@@ -486,7 +486,15 @@ impl Collector {
             let signed = runtime.poll_certificate(Topic::SignBatch(region), threshold, batch, build_body)?;
             let (_, item) = certified
                 .insert((batch.get_digest(&runtime.environment.mesh), build_item(runtime, &signed)?));
-            runtime.send_item(Audience::Each, &sites.list_members(), item);
+            // The members of an only site have computed the table, and only the summary's signers need its certificate.
+            let members = match &sites.0[..] {
+                [site] => runtime.transport.select_signers(
+                    &runtime.environment,
+                    &Threshold::for_region_value(&runtime.environment.mesh, site),
+                ),
+                _ => sites.list_members(),
+            };
+            runtime.send_item(Audience::Each, &members, item);
         }
         let digest = certified.as_ref()?.0;
         runtime.publish_request(
