@@ -12,5 +12,9 @@ every list and count can be null, which the page shows as "unknown".
 
 The figures are therefore those of binding rounds, and arrive up to 41 s late at 4,000 devices. The status line and the lists come from the agent at once.
 
+The water later became a record of its own, which only a binding round fills. With one round for everything, an extra round's allocation appeared as released. Showing
+binding rounds alone was the alternative, but then "Run a round now" in a test cluster would show no effect. Each device's water is released, withheld, pending
+or unknown: a round can list a healthy device as absent, and only that device knows whether the result arrived.
+
 A linear color scale needed percentiles to survive an outlier, and its ends were then read as extremes. Colors now follow the rank, so the legend can state
 the true minimum, median and maximum.

@@ -21,6 +21,7 @@ collection that overruns ends as an extra round, which can make the next cycle o
 | 2 s cycles, 1 s input window | cycles with a binding round |
 | --- | --- |
 | 9 real agents, no loss | all of 475 |
+| 9 real agents, 20% loss, 1,200 kbit/s, with all processes stopped for 1.6 s near the end | 302 of 304; the former `verify` printed "gaps: 0" |
 | 12 real agents, 20% loss, 150 kbit/s | 12 of the first 45 |
 | 12 simulated agents, 20% loss, 1,200 kbit/s, while readings arrive | 0 of 60, with 53 extra rounds |
 

@@ -2,20 +2,22 @@
 
 const TIMEOUT_MS = 5000;
 
-export async function requestJson(path, body) {
+/** An error from the server has its `code`. */
+export async function requestJson(path, body, timeoutMs = TIMEOUT_MS) {
   let response, result;
   try {
     response = await fetch(`api/${path}`, {
       method: body ? "POST" : "GET",
       headers: body ? { "content-type": "application/json" } : {},
       body: JSON.stringify(body),
-      signal: AbortSignal.timeout(TIMEOUT_MS),
+      signal: AbortSignal.timeout(timeoutMs),
     });
     result = await response.json();
   } catch {
     throw new Error("The dashboard's server does not answer.");
   }
-  if (!response.ok) throw new Error(result.error ?? `HTTP status ${response.status}`);
+  if (!response.ok)
+    throw Object.assign(new Error(result.error ?? `HTTP status ${response.status}`), { code: result.code });
   return result;
 }
 

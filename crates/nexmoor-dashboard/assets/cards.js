@@ -10,25 +10,41 @@ import {
   formatFarm,
   formatName,
   formatQuantity,
+  formatUnknownWater,
   getElement,
   renderIfChanged,
 } from "./dom.js";
 import { DEVICE_LISTS } from "./panel.js";
 import { STATES } from "./symbols.js";
 
+const RELEASE_TEXTS = {
+  released: "",
+  unknown: "delivery unknown",
+  withheld: "not released",
+  pending: "not computed yet",
+};
+
 export class Card {
   #section = getElement("card");
+  // A part of its own, so that its arrival does not rebuild the buttons under the pointer.
+  #detail = createElement("div");
   #shownSelection = null;
 
-  /** `onSelect` takes `{ node }`, `{ farm }` or, for no selection, `{}`. `onFault(command)` injects a fault. */
-  constructor(mesh, neighbors, onSelect, onFault) {
-    Object.assign(this, { mesh, neighbors, onSelect, onFault });
+  /**
+   * `onSelect` takes `{ node }`, `{ farm }` or, for no selection, `{}`. `onFault(command)` injects a fault,
+   * and `onReport(farm)` lists a farm's cycles.
+   */
+  constructor(mesh, neighbors, { onSelect, onFault, onReport }) {
+    Object.assign(this, { mesh, neighbors, onSelect, onFault, onReport });
+    this.waterUnit = mesh.stages[mesh.allocation_stage]?.unit;
   }
 
+  /** The figures come from `snapshot`. `detail` adds the cause and the reading, and is null until it has arrived. */
   renderSelection(selection, detail, snapshot) {
     const { node, farm } = selection;
     this.#section.hidden = node === undefined && farm === undefined;
-    if (node !== undefined) this.#renderDevice(node, detail, snapshot);
+    if (node !== undefined) this.#renderDevice(node, snapshot);
+    renderIfChanged(this.#detail, detail, () => (detail ? this.#createDetail(detail) : []));
     if (farm !== undefined) this.#renderFarm(farm, snapshot);
     if (selection !== this.#shownSelection) this.#section.scrollIntoView({ block: "nearest" });
     this.#shownSelection = selection;
@@ -49,11 +65,10 @@ export class Card {
     );
   }
 
-  #createWaterLine(value, isSettled = true) {
-    const stage = this.mesh.stages[this.mesh.allocation_stage];
-    if (!stage) return null;
-    const text =
-      value === null ? "no figure" : formatQuantity(value, stage.unit) + (isSettled ? "" : ", not released");
+  #createWaterLine(amount, remark) {
+    if (this.waterUnit === undefined) return null;
+    const parts = [amount === null ? "" : formatQuantity(amount, this.waterUnit), remark].filter(Boolean);
+    const text = parts.join(", ") || "no figure";
     return createElement("p", { className: "water" }, "Water: ", createElement("b", {}, text));
   }
 
@@ -71,43 +86,54 @@ export class Card {
         { className: "muted" },
         `Devices: ${formatCount(devices.filter(({ group }) => group === name).length)}`,
       ),
-      this.#createWaterLine(water),
+      this.#createWaterLine(water?.released ?? null, ""),
+      water?.unknown_count > 0 ? createElement("p", {}, formatUnknownWater(water, this.waterUnit)) : null,
+      this.waterUnit === undefined
+        ? null
+        : createChips([createButton("This farm's water by cycle", () => this.onReport(name))]),
       ...lists
         .filter(([, nodes]) => nodes.length > 0)
         .flatMap(([title, nodes]) => [createElement("h2", {}, title), this.#createDeviceChips(nodes)]),
     ]);
   }
 
-  #renderDevice(node, detail, snapshot) {
+  #createDetail({ cause, remedy, input, input_age_s }) {
+    const advice = remedy ? createElement("p", {}, createElement("b", {}, "What to do: "), remedy) : null;
+    const fields = input.map(
+      (value, index) => `${this.mesh.inputs[index].name}\u00a0${formatQuantity(value, "", 6)}`,
+    );
+    const age = input_age_s === null ? "" : `, ${formatDuration(input_age_s)} old`;
+    return [
+      createElement("div", { className: "explanation" }, createElement("p", {}, cause), advice),
+      fields.length
+        ? createElement("p", { className: "muted" }, `Reading${age}: ${fields.join(", ")}`)
+        : null,
+    ];
+  }
+
+  #renderDevice(node, snapshot) {
     const { mesh } = this;
     const { name, group } = mesh.devices[node];
     const cutNeighbors = snapshot.cut_links.filter((link) => link.includes(node)).flat();
     const [isStopped, isCorrupt] = [snapshot.stopped, snapshot.corrupt].map((nodes) => nodes.includes(node));
-    renderIfChanged(this.#section, [node, detail, cutNeighbors, isStopped, isCorrupt], () => {
-      const { title, color } = STATES[detail.state];
+    const [state, water] = [snapshot.states[node], snapshot.water?.devices[node]];
+    const rows = snapshot.stages.map(({ values, unsettled }, index) => [
+      formatName(mesh.stages[index].name),
+      values[node] === null || unsettled.includes(node) ? "not final" : "final",
+      formatQuantity(values[node], mesh.stages[index].unit, 6),
+    ]);
+    const isExtra = snapshot.extra_round !== null;
+    const data = [node, state, water, rows, isExtra, cutNeighbors, isStopped, isCorrupt];
+    renderIfChanged(this.#section, data, () => {
+      const { title, color } = STATES[state];
       const badge = createElement("span", { className: "badge", style: { background: color } }, title);
-      const remedy = detail.remedy
-        ? createElement("p", {}, createElement("b", {}, "What to do: "), detail.remedy)
-        : null;
-      const rows = detail.answers.map(({ is_settled, value }, index) => [
-        formatName(mesh.stages[index].name),
-        is_settled ? "final" : "not final",
-        formatQuantity(value, mesh.stages[index].unit, 6),
-      ]);
-      const fields = detail.input.map(
-        (value, index) => `${mesh.inputs[index].name}\u00a0${formatQuantity(value, "", 6)}`,
-      );
-      const age = detail.input_age_s === null ? "" : `, ${formatDuration(detail.input_age_s)} old`;
-      const allocation = detail.answers[mesh.allocation_stage];
       return [
         this.#createHeading("Device ", createElement("bdi", {}, name), badge),
         group ? createChips([createButton(formatFarm(group), () => this.onSelect({ farm: group }))]) : null,
-        this.#createWaterLine(allocation?.value ?? null, allocation?.is_settled),
-        createElement("div", { className: "explanation" }, createElement("p", {}, detail.cause), remedy),
-        createElement("table", {}, ...rows.map((cells) => createTableRow(cells))),
-        fields.length
-          ? createElement("p", { className: "muted" }, `Reading${age}: ${fields.join(", ")}`)
-          : null,
+        this.#createWaterLine(water?.amount ?? null, RELEASE_TEXTS[water?.release]),
+        this.#detail,
+        isExtra ? createElement("h2", {}, "Extra round, which hands out nothing") : null,
+        snapshot.round && createElement("table", {}, ...rows.map((cells) => createTableRow(cells))),
         createElement("h2", {}, "Radio neighbors"),
         this.#createDeviceChips(this.neighbors[node]),
         ...(mesh.can_inject_faults

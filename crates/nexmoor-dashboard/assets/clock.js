@@ -1,6 +1,6 @@
 // The time slider of a replay or a ledger.
 
-import { formatTime, getElement } from "./dom.js";
+import { formatInputTime, formatTime, getElement, parseInputTime } from "./dom.js";
 
 /** Returns the time that the page showed before it reloaded itself, or null. */
 export function takeSavedTime() {
@@ -17,14 +17,19 @@ export class Clock {
   constructor(mesh, timeS, onChange) {
     Object.assign(this, { mesh, timeS, onChange });
     this.#slider.step = mesh.is_replay ? "any" : mesh.period_s;
-    this.#slider.oninput = () => this.#setTime(this.#slider.valueAsNumber);
+    this.#slider.oninput = () => this.setTime(this.#slider.valueAsNumber);
+    const date = getElement("date");
+    date.hidden = mesh.is_replay;
+    getElement("time-text").hidden = !mesh.is_replay;
+    date.onchange = () =>
+      date.value && this.setTime(Math.max(parseInputTime(date), Number(this.#slider.min)));
     getElement("play").onclick = () => {
-      if (this.timeS === null) this.#setTime(Number(this.#slider.min));
+      if (this.timeS === null) this.setTime(Number(this.#slider.min));
       this.#setPlaying(this.#playedAtMs === null);
     };
   }
 
-  #setTime(timeS) {
+  setTime(timeS) {
     const isAtEnd = timeS > Number(this.#slider.max) - (this.mesh.is_replay ? 1e-6 : this.mesh.period_s);
     this.timeS = isAtEnd ? null : timeS;
     this.onChange();
@@ -40,7 +45,7 @@ export class Clock {
     if (this.#playedAtMs === null) return;
     const speed = Number(getElement("speed").value) * (this.mesh.is_replay ? 1 : this.mesh.period_s);
     if (this.timeS !== null)
-      this.#setTime(this.timeS + ((performance.now() - this.#playedAtMs) / 1000) * speed);
+      this.setTime(this.timeS + ((performance.now() - this.#playedAtMs) / 1000) * speed);
     this.#setPlaying(this.timeS !== null);
   }
 
@@ -54,5 +59,6 @@ export class Clock {
     const [[min, max], text] = [interval_s, formatTime(time_s, this.mesh.is_replay)];
     Object.assign(this.#slider, { min, max, value: this.timeS ?? max, ariaValueText: text });
     getElement("time-text").textContent = text;
+    if (document.activeElement !== getElement("date")) getElement("date").value = formatInputTime(time_s);
   }
 }

@@ -45,6 +45,23 @@ export function formatTime(timeS, isReplay = false) {
   return date.toLocaleString("en", { dateStyle, timeStyle: "medium", hourCycle: "h23" });
 }
 
+/** Converts a Unix time to the value of a `datetime-local` input, in the browser's time zone. */
+export function formatInputTime(timeS) {
+  const offsetS = 60 * new Date(timeS * 1000).getTimezoneOffset();
+  return new Date((timeS - offsetS) * 1000).toISOString().slice(0, 19);
+}
+
+/** Returns the time in a `datetime-local` or `number` input, or NaN. */
+export const parseInputTime = (input) =>
+  Math.max(0, input.type === "number" ? input.valueAsNumber : new Date(input.value).getTime() / 1000);
+
+/** Describes the water whose delivery is unknown in `sum`, or returns an empty string. */
+export function formatUnknownWater({ unknown, unknown_count }, unit) {
+  if (unknown_count === 0) return "";
+  const devices = `${formatCount(unknown_count)} ${unknown_count === 1 ? "device" : "devices"}`;
+  return `Delivery unknown at ${devices}${unknown > 0 ? `: ${formatQuantity(unknown, unit)} more` : ""}.`;
+}
+
 export const createButton = (text, onclick) => createElement("button", { onclick }, text);
 export const createChips = (buttons, className = "") =>
   createElement("div", { className: `chips ${className}` }, ...buttons);

@@ -45,7 +45,7 @@ function colorValues({ values, unsettled }, states) {
   return { symbols, marks: sorted.length ? [sorted[0], sorted[sorted.length >> 1], sorted.at(-1)] : null };
 }
 
-function createScale({ name, unit }, marks) {
+function createScale({ name, unit }, marks, isExtra) {
   const texts = marks.map((value, index) =>
     createElement("span", {}, (index === 1 ? "median " : "") + formatQuantity(value, unit, 4)),
   );
@@ -54,7 +54,7 @@ function createScale({ name, unit }, marks) {
     style: { background: `linear-gradient(90deg, ${RAMP_COLORS})` },
   });
   return [
-    createElement("b", {}, formatName(name)),
+    createElement("b", {}, formatName(name) + (isExtra ? " (extra round)" : "")),
     createElement("div", { id: "scale" }, ramp, createElement("div", { className: "row" }, ...texts)),
   ];
 }
@@ -80,8 +80,9 @@ export function applyLayer(layer, mesh, snapshot) {
       symbol.title,
       createElement("b", {}, formatCount(count)),
     );
-  renderIfChanged(getElement("legend"), [layer.name, marks, counts], () => [
-    ...(marks ? createScale(layer, marks) : []),
+  const isExtra = snapshot.extra_round !== null;
+  renderIfChanged(getElement("legend"), [layer.name, marks, counts, isExtra], () => [
+    ...(marks ? createScale(layer, marks, isExtra) : []),
     ...counts.filter(([, count]) => count > 0).map(createEntry),
   ]);
   return symbols;

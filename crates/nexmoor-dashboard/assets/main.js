@@ -17,10 +17,12 @@ import { buildGeometry } from "./geometry.js";
 import { applyLayer, listLayers } from "./layers.js";
 import { MeshMap } from "./map.js";
 import { Panel } from "./panel.js";
+import { Report } from "./report.js";
 import { attachSearch } from "./search.js";
 import { STATES } from "./symbols.js";
 
 const LIVE_INTERVAL_MS = 500;
+const REPLAY_INTERVAL_MS = 2000;
 const FRAME_INTERVAL_MS = 60;
 
 const waitForDelay = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
@@ -31,11 +33,17 @@ function showStatus(status, sentence, isOutOfDate) {
   document.body.classList.toggle("out-of-date", isOutOfDate);
 }
 
+/** A server that refuses the page's time has been replaced by one with a live source. */
+function reloadIfRefused(error, timeS) {
+  if (error.code === "invalid_request" && timeS !== null) location.reload();
+}
+
 async function loadMesh(timeS) {
   for (;;) {
-    const mesh = await requestJson(`mesh${formatTimeQuery(timeS)}`).catch((error) =>
-      showStatus("fault", `${error.message} Trying again.`, true),
-    );
+    const mesh = await requestJson(`mesh${formatTimeQuery(timeS)}`).catch((error) => {
+      reloadIfRefused(error, timeS);
+      showStatus("fault", `${error.message} Trying again.`, true);
+    });
     if (mesh) return mesh;
     await waitForDelay(LIVE_INTERVAL_MS);
   }
@@ -50,6 +58,7 @@ const state = {
   layer: layers[0],
   selection: {},
   snapshot: null,
+  detail: null,
   needsRefresh: true,
   receivedAtS: Date.now() / 1000,
   command: null,
@@ -62,20 +71,39 @@ const map = new MeshMap(
   showTooltip,
 );
 const panel = new Panel(mesh, revealSelection);
-const card = new Card(mesh, geometry.neighbors, revealSelection, (command) =>
-  sendCommand(
-    "faults",
-    command,
-    command.action === "repair"
-      ? `Its neighbors may distrust a repaired device for up to ${formatDuration(mesh.period_s)}.`
-      : "The change shows in the next round.",
-  ),
-);
+const farmNames = geometry.farms.map((farm) => farm.name);
 const clock = new Clock(mesh, savedTimeS, () => (state.needsRefresh = true));
+const report = new Report(mesh, farmNames, (timeS) => clock.setTime(timeS));
+const openReport = (options) => state.snapshot && report.openDialog(state.snapshot, options);
+const card = new Card(mesh, geometry.neighbors, {
+  onSelect: revealSelection,
+  onReport: (farm) => openReport({ farm }),
+  onFault: (command) =>
+    sendCommand(
+      "faults",
+      command,
+      command.action === "repair"
+        ? `Its neighbors may distrust a repaired device for up to ${formatDuration(mesh.period_s)}.`
+        : "The change shows in the next round.",
+    ),
+});
+
+/** Draws what the user has chosen from the last snapshot, so it works while the server does not answer. */
+function renderChoices() {
+  const { layer, selection, snapshot, detail } = state;
+  if (snapshot === null) return;
+  map.updateScene({ symbols: applyLayer(layer, mesh, snapshot) });
+  card.renderSelection(
+    selection,
+    detail?.node === selection.node ? (detail?.content ?? null) : null,
+    snapshot,
+  );
+}
 
 function setSelection(selection) {
   Object.assign(state, { selection, needsRefresh: true });
   map.updateScene({ selected: selection.node ?? null });
+  renderChoices();
 }
 
 function revealSelection(selection) {
@@ -105,40 +133,39 @@ async function sendCommand(path, body, confirmation) {
   Object.assign(state, { command: { timeS, message }, needsRefresh: true });
 }
 
-function renderView(selection, snapshot, detail) {
-  // Node indexes are valid for one manifest only.
-  if (snapshot.manifest_version !== mesh.manifest_version) {
-    clock.saveTime();
+function renderView(snapshot, detail) {
+  // Node indexes are valid for one layout only. A ledger's slider passes from one to the next.
+  if (snapshot.layout_id !== mesh.id) {
+    if (!mesh.is_replay) clock.saveTime();
     return location.reload();
   }
-  Object.assign(state, { snapshot, receivedAtS: Date.now() / 1000 });
+  Object.assign(state, { snapshot, detail, receivedAtS: Date.now() / 1000 });
   if (snapshot.round?.time_s > state.command?.timeS) state.command = null;
   showStatus(snapshot.cycle.status, snapshot.cycle.sentence, snapshot.is_out_of_contact);
   const countdown = snapshot.interval_s
     ? ""
     : `Next scheduled round in ${formatDuration(snapshot.next_round_in_s)}.`;
   getElement("countdown").textContent = `${state.command?.message ?? ""} ${countdown}`;
-  map.updateScene({
-    symbols: applyLayer(state.layer, mesh, snapshot),
-    cutLinks: snapshot.cut_links,
-    corrupt: snapshot.corrupt,
-  });
+  getElement("show-last").hidden = snapshot.last_recorded_s === null;
+  map.updateScene({ cutLinks: snapshot.cut_links, corrupt: snapshot.corrupt });
   clock.renderSnapshot(snapshot);
   panel.renderSnapshot(snapshot);
-  card.renderSelection(selection, detail, snapshot);
+  renderChoices();
 }
 
 async function refreshView() {
-  const [{ selection }, query] = [state, formatTimeQuery(clock.timeS)];
-  let snapshot, detail;
+  const [{ node }, timeS] = [state.selection, clock.timeS];
+  const query = formatTimeQuery(timeS);
+  let snapshot, content;
   try {
     snapshot = await requestJson(`snapshot${query}`);
-    if (selection.node !== undefined && snapshot.manifest_version === mesh.manifest_version)
-      detail = await requestJson(`devices/${selection.node}${query}`);
+    if (node !== undefined && snapshot.layout_id === mesh.id)
+      content = await requestJson(`devices/${node}${query}`);
   } catch (error) {
+    reloadIfRefused(error, timeS);
     return showStatus("fault", `Out of date since ${formatTime(state.receivedAtS)}. ${error.message}`, true);
   }
-  renderView(selection, snapshot, detail);
+  renderView(snapshot, content?.layout_id === mesh.id ? { node, content } : null);
 }
 
 getElement("source").textContent = `${mesh.title} · ${formatCount(names.length)} devices`;
@@ -150,7 +177,8 @@ for (const layer of layers) {
   );
   button.onclick = () => {
     for (const other of getElement("layers").children) other.ariaPressed = String(other === button);
-    Object.assign(state, { layer, needsRefresh: true });
+    state.layer = layer;
+    renderChoices();
   };
   getElement("layers").append(button);
 }
@@ -159,20 +187,15 @@ getElement("zoom-out").onclick = () => map.zoomView(1 / 1.6);
 getElement("zoom-fit").onclick = () => map.fitView();
 getElement("run-round").hidden = !mesh.can_inject_faults;
 getElement("run-round").onclick = () => sendCommand("rounds", {}, "A round has been requested.");
-attachSearch(
-  names,
-  geometry.farms.map((farm) => farm.name),
-  revealSelection,
-);
+getElement("show-last").onclick = () => clock.setTime(state.snapshot.last_recorded_s);
+getElement("list-water").onclick = () => openReport({});
+getElement("list-late").onclick = () => openReport({ isLateOnly: true });
+attachSearch(names, farmNames, revealSelection);
 
 for (let refreshedAtMs = 0; ; await waitForDelay(FRAME_INTERVAL_MS)) {
   clock.advancePlayback();
-  const isLive = !mesh.is_replay || document.body.classList.contains("out-of-date");
-  if (
-    document.hidden ||
-    !(state.needsRefresh || (isLive && performance.now() - refreshedAtMs > LIVE_INTERVAL_MS))
-  )
-    continue;
+  const intervalMs = mesh.is_replay ? REPLAY_INTERVAL_MS : LIVE_INTERVAL_MS;
+  if (document.hidden || !(state.needsRefresh || performance.now() - refreshedAtMs > intervalMs)) continue;
   state.needsRefresh = false;
   await refreshView();
   refreshedAtMs = performance.now();

@@ -10,6 +10,7 @@ import {
   formatName,
   formatQuantity,
   formatTime,
+  formatUnknownWater,
   getElement,
   renderIfChanged,
 } from "./dom.js";
@@ -27,6 +28,19 @@ export const DEVICE_LISTS = [
   ["suspended", "Suspended"],
   ["stopped", "Stopped by the test"],
 ];
+
+const OUTCOMES = {
+  on_time: "on time",
+  late: "late",
+  failed: "no full result",
+  running: "running",
+  no_round: "no scheduled round",
+  unknown: "no result known",
+};
+
+export const formatOutcome = ({ outcome, duration_s }) =>
+  OUTCOMES[outcome] +
+  (duration_s === null || outcome === "failed" ? "" : `, took ${duration_s.toFixed(1)} s`);
 
 const createRow = (left, right) =>
   createElement(
@@ -52,6 +66,7 @@ export class Panel {
 
   renderSnapshot(snapshot) {
     const { mesh } = this;
+    this.#renderWater(snapshot.water);
     this.#renderRound(snapshot);
     this.#renderHistory(snapshot.history);
     this.#renderFarms(snapshot.farms);
@@ -63,13 +78,37 @@ export class Panel {
     this.#renderList("weak", "Too few links to outvote a faulty neighbor", mesh.weak);
   }
 
-  #renderRound({ round, note, stages, quota: { used, limit } }) {
+  #renderWater(water) {
     const { mesh, waterUnit } = this;
+    getElement("water").hidden = waterUnit === undefined;
+    document.body.classList.toggle("earlier-water", water?.is_current === false);
+    getElement("water-round").textContent = water
+      ? `${water.is_current ? "scheduled round" : "an earlier cycle,"} at ${formatTime(water.time_s, mesh.is_replay)}`
+      : "";
+    renderIfChanged(getElement("quota"), [water?.sum, water?.quota], () => {
+      if (water === null) return ["No figure."];
+      const { sum, quota } = water;
+      const fraction = quota > 0 ? sum.released / quota : 0;
+      const text = `${formatQuantity(sum.released, waterUnit, 6)} released of ${formatQuantity(quota, waterUnit, 6)}`;
+      return [
+        createRow(createElement("b", {}, text), `${(100 * fraction).toFixed(1)}%`),
+        createBar(fraction),
+        formatUnknownWater(sum, waterUnit),
+      ];
+    });
+  }
+
+  #describeExtraRound({ quota, failure }) {
+    const limit = quota === null ? "" : ` Its quota is ${formatQuantity(quota, this.waterUnit, 6)}.`;
+    return `Valves act only on scheduled rounds, so this one hands out nothing.${limit} ${failure ?? ""}`;
+  }
+
+  #renderRound({ round, extra_round, stages }) {
+    const { mesh } = this;
     getElement("round").textContent = round
       ? `${round.is_binding ? "scheduled" : "extra"} round at ${formatTime(round.time_s, mesh.is_replay)}`
-      : "none yet";
-    getElement("note").textContent =
-      note ?? (round?.is_binding === false ? "Valves act only on scheduled rounds." : "");
+      : "none";
+    getElement("note").textContent = extra_round ? this.#describeExtraRound(extra_round) : "";
     const counts = stages.map((stage) => stage.settled_count);
     renderIfChanged(getElement("stages"), counts, () =>
       counts.flatMap((count, index) =>
@@ -83,26 +122,19 @@ export class Panel {
             ],
       ),
     );
-    const fraction = limit > 0 ? used / limit : 0;
-    const text = `${formatQuantity(used, waterUnit, 6)} released of ${formatQuantity(limit, waterUnit, 6)}`;
-    renderIfChanged(getElement("quota"), [used, limit], () =>
-      used === null || limit === null
-        ? []
-        : [createRow(createElement("b", {}, text), `${(100 * fraction).toFixed(1)}%`), createBar(fraction)],
-    );
   }
 
   #renderHistory(history) {
     const { deadline_s, is_replay } = this.mesh;
-    const getClassName = (durationS) =>
-      durationS === null ? "unknown" : durationS <= deadline_s ? "on-time" : "late";
-    const onTimeCount = history.filter((cycle) => getClassName(cycle.duration_s) === "on-time").length;
+    const onTimeCount = history.filter((cycle) => cycle.outcome === "on_time").length;
     getElement("on-time").textContent = `${onTimeCount} of ${history.length} within ${deadline_s} s`;
-    const createColumn = ({ start_s, duration_s }) => {
-      const title = `${formatTime(start_s, is_replay)}: ${duration_s === null ? "no result known" : `took ${duration_s.toFixed(1)} s`}`;
-      const style = { height: `${Math.min(100, (50 * (duration_s ?? Infinity)) / deadline_s)}%` };
+    const createColumn = (cycle) => {
+      const { start_s, duration_s, outcome } = cycle;
+      const title = `${formatTime(start_s, is_replay)}: ${formatOutcome(cycle)}`;
+      const percent = outcome === "failed" ? 100 : (50 * (duration_s ?? Infinity)) / deadline_s;
+      const style = { height: `${Math.min(100, percent)}%` };
       return createElement("div", {
-        className: getClassName(duration_s),
+        className: outcome,
         role: "img",
         title,
         ariaLabel: title,
@@ -111,7 +143,7 @@ export class Panel {
     };
     renderIfChanged(
       getElement("history"),
-      history.map(({ start_s, duration_s }) => [start_s, duration_s?.toFixed(1)]),
+      history.map((cycle) => [cycle.start_s, formatOutcome(cycle)]),
       () => history.map(createColumn),
     );
   }
@@ -120,10 +152,16 @@ export class Panel {
     const hasWater = this.waterUnit !== undefined;
     const createCount = (count) =>
       createElement("span", { className: count > 0 ? "alert" : "muted" }, formatCount(count));
+    const createWater = (sum) =>
+      createElement(
+        "span",
+        { className: "water", title: sum ? formatUnknownWater(sum, this.waterUnit) : "" },
+        formatQuantity(sum?.released ?? null, this.waterUnit, 4) + (sum?.unknown_count > 0 ? " + ?" : ""),
+      );
     const createFarmRow = ({ name, water, fault_count, stale_count }) =>
       createTableRow([
         createButton(formatFarm(name), () => this.onSelect({ farm: name })),
-        ...(hasWater ? [formatQuantity(water, this.waterUnit, 4)] : []),
+        ...(hasWater ? [createWater(water)] : []),
         createCount(fault_count),
         createCount(stale_count),
       ]);

@@ -35,16 +35,29 @@ test("a test cluster", async (context) => {
   await waitForText(page, "#sentence", "This cycle is finished.");
   await findDevice(page, "15");
 
-  await context.test("shows only the new round's figures after a device is cut off", async () => {
+  await context.test("keeps the scheduled round's water after the quota has changed", async () => {
     const previousQuota = await page.locator("#quota").textContent();
+    const agent = cluster.devices[0].api_address;
+    runCommand("set-parameter", "quota_m3=7", "--key", cluster.operator_key, "--agent", agent);
+    await waitForText(page, "#note", /hands out nothing. Its quota is 7\sm³/);
+    await waitForText(page, "#stages", "groundwater16 of 16");
+    const binding = await fetchJson(`http://${cluster.devices[15].api_address}/v1/binding/allocation`);
+    const quota = `${Number(binding.parameters.quota_m3.toPrecision(6))} m³`;
+    await waitForText(page, "#quota", `${quota} released of ${quota}`);
+    await waitForText(page, "#card .water", `Water: ${Number(binding.value.toPrecision(5))} m³`);
+    assert.equal(await page.locator("#quota").textContent(), previousQuota);
+  });
+
+  await context.test("shows only the new round's stage values after a device is cut off", async () => {
+    const previousWater = await page.locator(".water").allTextContents();
     for (const neighbor of [11, 14]) await clickButton(page, `Cut link to ${neighbor}`);
     await page.getByRole("button", { name: "Restore link to 14" }).waitFor();
     await clickButton(page, "Run a round now");
     await waitForList(page, "absent", [15]);
     await waitForText(page, "#round", "extra round");
     await waitForText(page, "#stages", "groundwater15 of 16");
-    await waitForText(page, "#card .water", "no figure");
-    assert.notEqual(await page.locator("#quota").textContent(), previousQuota);
+    await waitForText(page, "#card tr", "allocationnot final–");
+    assert.deepEqual((await page.locator(".water").allTextContents()).toSorted(), previousWater.toSorted());
     await saveScreenshot(page, "cluster");
     for (const neighbor of [11, 14]) await clickButton(page, `Restore link to ${neighbor}`);
     await waitForText(page, "#stages", "groundwater16 of 16");
@@ -63,7 +76,10 @@ test("a test cluster", async (context) => {
       await clickButton(page, "Run a round now");
       if (action === "Kill") {
         // The round that discovers the failure also lists the devices whose route passed the dead one.
-        await page.locator("#list-absent").getByText("5", { exact: true }).waitFor({ state: "attached" });
+        await page
+          .locator("#list-absent .chips")
+          .getByText("5", { exact: true })
+          .waitFor({ state: "attached" });
         await waitForText(page, "#stages", "groundwater15 of 16");
         await clickButton(page, "Run a round now");
       }
@@ -101,14 +117,29 @@ test("a dashboard that is attached to an agent", async (context) => {
     await waitForList(page, "no_reading", [3]);
   });
 
-  await context.test("says since when it is out of date while its server is suspended", async () => {
-    observer.sendSignal("SIGSTOP");
-    await waitForText(page, "#sentence", /^Out of date since .*\d\d:\d\d.*server does not answer/);
-    assert.ok((await readOpacity(page)) < 0.5);
-    assert.equal(await page.locator("#card .explanation").isVisible(), false);
-    observer.sendSignal("SIGCONT");
-    await waitForText(page, "#sentence", /^This cycle/);
-  });
+  await context.test(
+    "says since when it is out of date while its server is suspended, and keeps its cards working",
+    async () => {
+      observer.sendSignal("SIGSTOP");
+      await waitForText(page, "#sentence", /^Out of date since .*\d\d:\d\d.*server does not answer/);
+      assert.ok((await readOpacity(page)) < 0.5);
+      assert.equal(await page.locator("#card .explanation").isVisible(), false);
+      const farm = (await page.locator("#farms button").first().textContent()).trim();
+      const lastWater = await page.locator("#card .water").textContent();
+      await findDevice(page, "6");
+      await waitForText(page, "#card .water", /Water: [\d.]+\sm³$/);
+      assert.notEqual(await page.locator("#card .water").textContent(), lastWater);
+      await saveScreenshot(page, "out-of-date");
+      await page.locator("#farms button").first().click();
+      await waitForText(page, "#card h3", farm);
+      await clickButton(page, "Close");
+      await page.locator("#card").waitFor({ state: "hidden" });
+      await waitForText(page, "#sentence", "Out of date");
+      await findDevice(page, "13");
+      observer.sendSignal("SIGCONT");
+      await waitForText(page, "#sentence", /^This cycle/);
+    },
+  );
 
   await context.test(
     "says so while its agent is down, and recovers even if it was loaded then",
@@ -168,6 +199,81 @@ test("a dashboard that is attached to an agent", async (context) => {
     injectFault("repair", "10");
     for (const key of ["excluded", "partial"]) await waitForList(page, key, []);
   });
+});
+
+test("an infeasible minimum names its device in every source, and its cycle is not on time", async (context) => {
+  const cluster = await startGrid(context, 6);
+  const [agent, ledger] = [cluster.devices[0].api_address, join(createDirectory(context), "ledger.sqlite")];
+  const clusterPage = await openPage(context, cluster.dashboard_url);
+  await waitForText(clusterPage, "#quota", "100.0%");
+  const input = ["moisture=0.1", "priority=1", "min_m3=500", "max_m3=600"];
+  runCommand("submit", ...input, "--agent", cluster.devices[9].api_address);
+  await startCommand(context, "record", ledger, "--agent", agent);
+  for (const source of [null, ["--agent", agent], ["--ledger", ledger]]) {
+    const page = source
+      ? await openPage(context, (await startCommand(context, "dashboard", ...source)).dashboard_url)
+      : clusterPage;
+    await waitForText(page, "#sentence", /without a full result.*they fit without device 9 \(minimum 500\)/);
+    await findDevice(page, "2");
+    await waitForText(page, "#card .explanation", /Detail: .*device 9 \(minimum 500\).*What to do/);
+    await page.locator("#history div:last-child.failed").waitFor();
+    await page.locator("#list-late").click();
+    await waitForText(page, "#report-cycles tr:last-child", /no full result0\sm³/);
+    await page.keyboard.press("Escape");
+    await saveScreenshot(page, "infeasible");
+  }
+});
+
+test("a device that was paused during the scheduled round shows its water, and others do not claim it", async (context) => {
+  const cluster = await startGrid(context, 30);
+  const injectFault = (action) => runCommand("cluster", "fault", cluster.dashboard_url, action, "15");
+  const [otherPage, ownPage] = await Promise.all(
+    [0, 15].map(async (index) => {
+      const observer = await startCommand(
+        context,
+        "dashboard",
+        "--agent",
+        cluster.devices[index].api_address,
+      );
+      return openPage(context, observer.dashboard_url);
+    }),
+  );
+  await waitForText(otherPage, "#quota", "100.0%");
+  await findDevice(ownPage, "15");
+  await findDevice(otherPage, "15");
+  injectFault("pause");
+  await waitForText(otherPage, "#card .water", /m³, delivery unknown$/);
+  await waitForText(otherPage, "#quota", /Delivery unknown at \d+ devices?: [\d.]+\sm³ more/);
+  await saveScreenshot(otherPage, "absent");
+  injectFault("resume");
+  const address = `http://${cluster.devices[15].api_address}/v1`;
+  const answer = await (await fetch(`${address}/binding/allocation/wait`, { method: "POST" })).json();
+  assert.ok(answer.absent.includes(15));
+  await waitForText(
+    ownPage,
+    "#card .water",
+    new RegExp(`^Water: ${Number(answer.value.toPrecision(5))}\\sm³$`),
+  );
+  assert.doesNotMatch(await ownPage.locator("#card").innerText(), /its power|Computing/);
+  await fetch(`${address}/answers/allocation/wait?fresh=true`, { method: "POST" });
+  await waitForText(ownPage, "#card .badge", "Finished");
+  await waitForText(otherPage, "#card", /Took part.*delivery unknown.*was absent in the round shown/);
+});
+
+test("the page reloads when another mesh takes the dashboard's or the agent's port", async (context) => {
+  const first = await startCommand(context, "cluster", "up", "--nodes", "3");
+  const agent = first.devices[0].api_address;
+  const observer = await startCommand(context, "dashboard", "--agent", agent);
+  const pages = [
+    await openPage(context, first.dashboard_url),
+    await openPage(context, observer.dashboard_url),
+  ];
+  for (const page of pages) await waitForText(page, "#source", "· 3 devices");
+  await first.stopCommand();
+  // Both meshes have manifest version 1, and the same keys, which follow from the seed.
+  const ports = ["--listen", new URL(first.dashboard_url).host, "--base-port", agent.split(":")[1]];
+  await startCommand(context, "cluster", "up", "--nodes", "2", ...ports);
+  for (const page of pages) await waitForText(page, "#source", "· 2 devices");
 });
 
 test("names stay text, and a mesh without coordinates gets a layout", async (context) => {

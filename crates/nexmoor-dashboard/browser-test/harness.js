@@ -13,6 +13,15 @@ const { CHROMIUM, NEXMOOR, SCREENSHOT_DIRECTORY } = process.env;
 
 export const runCommand = (...args) => execFileSync(NEXMOOR, args, { encoding: "utf8", stdio: "pipe" });
 
+/** Node.js 20 has no SQLite, and Python's standard library has. */
+export const runSql = (path, statement) =>
+  execFileSync("python3", [
+    "-c",
+    "import sqlite3, sys; sqlite3.connect(sys.argv[1]).executescript(sys.argv[2])",
+    path,
+    statement,
+  ]);
+
 export function createDirectory(context) {
   const directory = mkdtempSync(join(tmpdir(), "nexmoor-browser-test-"));
   context.after(() => rmSync(directory, { recursive: true }));

@@ -92,6 +92,8 @@ test("a replay", async (context) => {
       "#card",
       /A neighbor sends corrupt data.*Excluded neighbors: .*What to do: Repair/,
     );
+    await waitForText(page, "#card .water", "not released");
+    assert.doesNotMatch(await page.locator("#quota").textContent(), /unknown/);
     // The selected device is now at the center of the map, where a click finds it again.
     const heading = await page.locator("#card h3").textContent();
     await clickButton(page, "Close");

@@ -1,4 +1,4 @@
-//! The card of one device: its values, why it is in its state, and what to do.
+//! The card of one device: its reading, why it is in its state, and what to do.
 
 use nexmoor_agent::explanation::explain_reason;
 use nexmoor_core::{NodeId, Reason};
@@ -16,6 +16,10 @@ pub(crate) fn build_detail(layout: &Layout, observation: &Observation, node: Nod
     let (input, reason) = (device.input.clone().unwrap_or_default(), device.find_first_reason());
     let (cause, remedy) = match state {
         State::Unknown => ("Nothing current is known about this device.", ""),
+        State::Counted if device.was_absent => (
+            "This device was absent in the round shown, so the result may not have reached it. It has taken part in a later round.",
+            "",
+        ),
         State::Counted => {
             ("This device took part in the latest round. Its figures have not been fetched yet.", "")
         }
@@ -30,6 +34,10 @@ pub(crate) fn build_detail(layout: &Layout, observation: &Observation, node: Nod
         State::NoReading => {
             ("This device has had no valid reading, so the round leaves it out.", SENSOR_REMEDY)
         }
+        State::Absent if layout.observer == Some(node) => (
+            "The latest round did not hear from this device in time, and counts its last reading. It is running and in contact now.",
+            "If this repeats, check its radio links with `nexmoor status`.",
+        ),
         State::Absent => (
             "This device did not answer. Its last reading counts, but the result may not have reached it.",
             "Check its power and its radio.",
@@ -47,6 +55,13 @@ pub(crate) fn build_detail(layout: &Layout, observation: &Observation, node: Nod
         State::Stopped => ("This device's agent is killed or paused.", ""),
     };
     let (mut causes, mut remedies) = (vec![cause.to_owned()], vec![remedy]);
+    if let Some(failure) = observation
+        .failure
+        .as_ref()
+        .filter(|failure| state == State::Partial && Some(failure.reason) == reason)
+    {
+        causes[0] = failure.describe_cause();
+    }
     let excluded = observation.membership.iter().flat_map(|membership| &membership.excluded).copied();
     let excluded_neighbors = Vec::from_iter(excluded.filter(|other| layout.mesh.are_neighbors(node, *other)));
     if state == State::Partial && !excluded_neighbors.is_empty() {
@@ -60,15 +75,10 @@ pub(crate) fn build_detail(layout: &Layout, observation: &Observation, node: Nod
         causes.push(problem.explanation.clone());
         remedies.extend(Some(problem.remedy.as_str()).filter(|remedy| !remedies.contains(remedy)));
     }
-    let answers = device
-        .answers
-        .iter()
-        .map(|answer| json!({ "is_settled": answer.reason.is_none(), "value": answer.value }));
     json!({
-        "state": state,
+        "layout_id": layout.get_id(),
         "cause": causes.join(" "),
         "remedy": remedies.join(" ").trim(),
-        "answers": Vec::from_iter(answers),
         "input": input.values,
         "input_age_s": input.age_s,
     })

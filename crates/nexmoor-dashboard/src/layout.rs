@@ -73,6 +73,11 @@ impl Layout {
         Ok(Self::new(Arc::new(Mesh::new(manifest)?), title))
     }
 
+    /// Returns a text that differs between any two meshes, manifests or sources, since indexes are valid in one only.
+    pub fn get_id(&self) -> String {
+        format!("{} {:02x?}", self.title, self.mesh.get_digest().0)
+    }
+
     pub fn get_workflow(&self) -> &Workflow {
         &self.mesh.get_manifest().workflow
     }
@@ -87,6 +92,15 @@ impl Layout {
             Setting::Number(quota) => Some(*quota),
             Setting::Text(name) => *parameters
                 .get(self.get_workflow().parameters.iter().position(|field| field.name == *name)?)?,
+            _ => None,
+        }
+    }
+
+    /// Returns the index of the input field that holds a device's minimum allocation.
+    pub fn find_minimum_field(&self) -> Option<usize> {
+        let workflow = self.get_workflow();
+        match workflow.stages[find_allocation_stage(workflow)?].settings.get("minimum")? {
+            Setting::Text(name) => workflow.inputs.iter().position(|field| field.name == *name),
             _ => None,
         }
     }
@@ -124,6 +138,7 @@ impl Layout {
             .iter()
             .map(|device| json!({ "name": device.name, "group": device.group, "position": device.position }));
         json!({
+            "id": self.get_id(),
             "title": self.title,
             "manifest_version": manifest.version,
             "devices": Vec::from_iter(devices),

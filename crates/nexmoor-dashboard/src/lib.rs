@@ -6,9 +6,11 @@
 mod detail;
 mod layout;
 mod observation;
+mod report;
 mod server;
 mod snapshot;
 mod sources;
+mod water;
 
 use std::net::SocketAddr;
 

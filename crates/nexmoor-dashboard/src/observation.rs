@@ -1,12 +1,17 @@
 //! What a source knows about the mesh at one time, and the state of each device that follows from it.
 //!
-//! Invariant: all values in an observation belong to one round.
+//! Invariant: the water belongs to one binding round, and all other values to one round, which may be a later one.
 
 use std::collections::BTreeMap;
 
+use nexmoor_agent::explanation::explain_reason;
 use nexmoor_agent::types::Problem;
+use nexmoor_core::manifest::Policy;
 use nexmoor_core::{NodeId, Reason};
+use nexmoor_ledger::GapState;
 use serde::Serialize;
+
+use crate::water::Delivery;
 
 /// The cycles in the on-time history.
 pub(crate) const HISTORY_CYCLE_COUNT: u64 = 48;
@@ -35,6 +40,8 @@ pub(crate) struct DeviceObservation {
     pub input: Option<InputObservation>,
     /// Why the weak-node policy holds the device back in a later round than that of `answers`.
     pub weakness: Option<Reason>,
+    /// Whether the round of `answers` listed the device as absent, so that they may not have reached it.
+    pub was_absent: bool,
     pub problems: Vec<Problem>,
 }
 
@@ -46,6 +53,13 @@ pub(crate) struct Membership {
     pub suspended: Vec<NodeId>,
 }
 
+impl Membership {
+    /// Returns the devices of all three lists.
+    pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.excluded.iter().chain(&self.absent).chain(&self.suspended).copied()
+    }
+}
+
 /// The round whose values an observation holds.
 #[derive(Clone, Copy, Serialize)]
 pub(crate) struct ShownRound {
@@ -54,13 +68,60 @@ pub(crate) struct ShownRound {
     pub is_binding: bool,
 }
 
-/// A cycle whose binding round has a result.
-#[derive(Clone, Copy, Default)]
+/// Why a stage has no value anywhere.
+#[derive(Clone)]
+pub(crate) struct Failure {
+    pub reason: Reason,
+    /// What causes it, such as the names of devices.
+    pub detail: Option<String>,
+}
+
+impl Failure {
+    pub fn new(reason: Reason) -> Self {
+        Self { reason, detail: None }
+    }
+
+    pub fn describe_cause(&self) -> String {
+        let detail = self.detail.as_ref().map(|detail| format!(" Detail: {detail}.")).unwrap_or_default();
+        format!("{}{detail}", explain_reason(self.reason).cause)
+    }
+}
+
+/// A cycle whose binding round has been decided.
+#[derive(Clone, Default)]
 pub(crate) struct CycleResult {
-    /// The time from the end of the input window, if it is known.
+    /// The time from the end of the input window until the last device had the result, if it is known.
     pub duration_s: Option<f64>,
-    /// Why a stage has no value anywhere.
-    pub failure: Option<Reason>,
+    /// The devices that took part and lack the result.
+    pub pending_count: usize,
+    pub failure: Option<Failure>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Outcome {
+    OnTime,
+    Late,
+    Failed,
+    Running,
+    NoRound,
+    Unknown,
+}
+
+impl CycleResult {
+    pub fn get_outcome(&self, policy: &Policy, is_current: bool) -> Outcome {
+        match self.duration_s {
+            _ if self.failure.is_some() => Outcome::Failed,
+            _ if self.pending_count > 0 && is_current => Outcome::Running,
+            Some(duration_s) if duration_s <= policy.deadline.as_secs_f64() => Outcome::OnTime,
+            _ => Outcome::Late,
+        }
+    }
+}
+
+/// Returns whether `reason` says that the device is still working on the round.
+pub(crate) fn is_running(reason: Reason) -> bool {
+    matches!(reason, Reason::CatchingUp | Reason::NoRound | Reason::InProgress)
 }
 
 /// Returns whether `reason` concerns a stage as a whole, and not one device.
@@ -83,6 +144,8 @@ pub(crate) enum Delay {
     OutOfContact,
     /// The source is a ledger, which learns of a cycle only once that is recorded.
     Recording,
+    /// The source is a ledger that lacks the cycle.
+    Gap(GapState),
 }
 
 #[derive(Clone, Default)]
@@ -91,8 +154,14 @@ pub(crate) struct Observation {
     pub time_s: f64,
     /// The first and last time that the page may ask for.
     pub interval_s: Option<[f64; 2]>,
+    /// The start of a ledger's last cycle, if `time_s` is later.
+    pub last_recorded_s: Option<f64>,
     pub round: Option<ShownRound>,
     pub devices: Vec<DeviceObservation>,
+    /// The first stage failure in `round`.
+    pub failure: Option<Failure>,
+    /// The water of the latest binding round.
+    pub delivery: Option<Delivery>,
     /// By index in the workflow.
     pub parameters: Vec<Option<f64>>,
     pub membership: Option<Membership>,
@@ -104,8 +173,8 @@ pub(crate) struct Observation {
     pub corrupt: Vec<NodeId>,
     /// The links that the testbed has cut, or on which the observer gets no response.
     pub cut_links: Vec<[NodeId; 2]>,
-    /// Why the values are not those of the latest binding round.
-    pub note: Option<String>,
+    /// Whether the attached agent has the current cycle's result, and the district's has not been fetched.
+    pub is_fetching: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -149,7 +218,8 @@ impl Observation {
             None if device.answers.is_empty() && self.membership.is_some() => State::Counted,
             None if device.answers.is_empty() => State::Unknown,
             None => State::Settled,
-            Some(Reason::CatchingUp | Reason::NoRound | Reason::InProgress) => State::Running,
+            Some(reason) if is_running(reason) && device.was_absent => State::Counted,
+            Some(reason) if is_running(reason) => State::Running,
             Some(_) => State::Partial,
         };
         let mut states: Vec<_> = self.devices.iter().map(get_own_state).collect();

@@ -18,6 +18,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
 use crate::detail::build_detail;
+use crate::report::ReportRequest;
 use crate::snapshot::build_snapshot;
 use crate::sources::LiveCluster;
 use crate::{DashboardError, Source};
@@ -27,11 +28,12 @@ const MAX_BODY_BYTES: usize = 4096;
 /// The page loads nothing from elsewhere, runs no inline script and cannot be framed.
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
-const ASSETS: [(&str, &str, &str); 14] = [
+const ASSETS: [(&str, &str, &str); 15] = [
     ("/api.js", "text/javascript", include_str!("../assets/api.js")),
     ("/cards.js", "text/javascript", include_str!("../assets/cards.js")),
     ("/clock.js", "text/javascript", include_str!("../assets/clock.js")),
     ("/gestures.js", "text/javascript", include_str!("../assets/gestures.js")),
+    ("/report.js", "text/javascript", include_str!("../assets/report.js")),
     ("/search.js", "text/javascript", include_str!("../assets/search.js")),
     ("/", "text/html", include_str!("../assets/index.html")),
     ("/style.css", "text/css", include_str!("../assets/style.css")),
@@ -81,6 +83,7 @@ fn build_router(source: Source) -> Router {
         .route("/api/mesh", get(get_layout))
         .route("/api/snapshot", get(get_snapshot))
         .route("/api/devices/{index}", get(get_detail))
+        .route("/api/report", get(get_report))
         .route("/api/processes", get(list_processes))
         .route("/api/rounds", post(start_round))
         .route("/api/faults", post(inject_fault));
@@ -126,17 +129,25 @@ struct TimeQuery {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+struct ReportQuery {
+    from_s: f64,
+    before_s: f64,
+    farm: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct EmptyQuery {}
 
 type QueryResult<T> = Result<Query<T>, QueryRejection>;
 
+fn check_time(name: &str, time_s: f64) -> Result<f64, DashboardError> {
+    let error = || reject_request(format!("{name} is {time_s}; it must be from 0 to {MAX_TIME_S}"));
+    (0.0..=MAX_TIME_S).contains(&time_s).then_some(time_s).ok_or_else(error)
+}
+
 fn read_time(query: QueryResult<TimeQuery>) -> Result<Option<f64>, DashboardError> {
-    match query.map_err(reject_request)?.time_s {
-        Some(time_s) if !(0.0..=MAX_TIME_S).contains(&time_s) => {
-            Err(reject_request(format!("time_s is {time_s}; it must be from 0 to {MAX_TIME_S}")))
-        }
-        time_s => Ok(time_s),
-    }
+    query.map_err(reject_request)?.time_s.map(|time_s| check_time("time_s", time_s)).transpose()
 }
 
 fn reject_request(cause: impl ToString) -> DashboardError {
@@ -168,6 +179,15 @@ async fn get_detail(
         return Err(reject_request(format!("the device index is {}; it must be below {node_count}", node.0)));
     }
     Ok(Json(build_detail(&layout, &observation, node)))
+}
+
+async fn get_report(State(source): State<Arc<Source>>, query: QueryResult<ReportQuery>) -> Reply {
+    let Query(ReportQuery { from_s, before_s, farm }) = query.map_err(reject_request)?;
+    let interval_s = check_time("from_s", from_s)?..check_time("before_s", before_s)?;
+    if interval_s.is_empty() {
+        return Err(reject_request("The start of the interval must be before its end."));
+    }
+    Ok(Json(source.build_report(ReportRequest { interval_s, farm }).await?.build_document()))
 }
 
 async fn list_processes(State(source): State<Arc<Source>>, query: QueryResult<EmptyQuery>) -> Reply {

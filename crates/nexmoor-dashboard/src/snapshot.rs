@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use nexmoor_agent::explanation::explain_reason;
 use nexmoor_core::NodeId;
-use nexmoor_ledger::{find_allocation_stage, is_input_stale};
+use nexmoor_ledger::{GapState, is_input_stale};
 use serde_json::{Value, json};
 
 use crate::layout::Layout;
-use crate::observation::{CycleResult, Delay, HISTORY_CYCLE_COUNT, Observation, State};
+use crate::observation::{CycleResult, Delay, HISTORY_CYCLE_COUNT, Observation, Outcome, State};
 
 /// Returns the cycle at `time_s`, and the seconds from the end of its input window.
 pub(crate) fn locate_cycle(layout: &Layout, time_s: f64) -> (u64, f64) {
@@ -20,31 +19,42 @@ pub(crate) fn locate_cycle(layout: &Layout, time_s: f64) -> (u64, f64) {
 /// Returns a keyword and one sentence on whether the current cycle is finished.
 fn describe_cycle(layout: &Layout, observation: &Observation, states: &[State]) -> (&'static str, String) {
     let (cycle, elapsed_s) = locate_cycle(layout, observation.time_s);
-    let has_previous_cycle = observation.cycles.contains_key(&cycle.saturating_sub(1));
+    let is_late = elapsed_s > layout.mesh.get_policy().deadline.as_secs_f64();
     match (&observation.delay, observation.cycles.get(&cycle)) {
         (Delay::OutOfContact, _) => {
             let name = layout.format_names(layout.observer.as_slice());
             ("fault", format!("Device {name} is out of contact with the district, so the state of this cycle is unknown."))
         }
-        (_, Some(CycleResult { failure: Some(reason), .. })) => {
-            ("fault", format!("This cycle ended without a full result. {}", explain_reason(*reason).cause))
+        (_, Some(CycleResult { failure: Some(failure), .. })) => {
+            ("fault", format!("This cycle ended without a full result. {}", failure.describe_cause()))
+        }
+        (_, Some(CycleResult { pending_count: count @ 1.., .. })) if is_late => {
+            ("fault", format!("This cycle is late: {count} of {} devices have no result {elapsed_s:.0} s after the readings were due.", states.len()))
+        }
+        (_, Some(CycleResult { pending_count: count @ 1.., .. })) => {
+            ("running", format!("This cycle is not finished: {count} of {} devices are still computing it.", states.len()))
         }
         (_, Some(_)) => match states.iter().filter(|state| state.needs_attention()).count() {
             0 => ("finished", "This cycle is finished.".into()),
             count => ("finished", format!("This cycle is finished, with {count} of {} devices to check.", states.len())),
         },
+        _ if observation.is_fetching => {
+            let name = layout.format_names(layout.observer.as_slice());
+            ("running", format!("This cycle's result has reached device {name}. The district's figures are being fetched."))
+        }
         (Delay::MissingDevices(nodes), _) => {
             let names = if nodes.is_empty() { String::new() } else { format!(" ({})", layout.format_names(nodes)) };
             ("fault", format!("This cycle is not finished: it waits for devices that cannot be reached{names}."))
         }
-        (Delay::Recording, _) if !has_previous_cycle => {
-            ("fault", "The ledger lacks this cycle and the previous one, so the recorder or the mesh was not running.".into())
+        (Delay::Gap(GapState::NoRound), _) => ("fault", "This cycle had no scheduled round, so nothing was handed out.".into()),
+        (Delay::Gap(GapState::NotRecorded), _) => {
+            ("fault", "The ledger lacks this cycle, so the recorder or the mesh was not running.".into())
         }
         _ if elapsed_s < 0.0 => {
             ("running", format!("This cycle is not finished: readings are collected for another {} s.", -elapsed_s.floor()))
         }
         (Delay::Recording, _) => ("running", "This cycle has not been recorded yet.".into()),
-        _ if elapsed_s <= layout.mesh.get_policy().deadline.as_secs_f64() => {
+        _ if !is_late => {
             ("running", "This cycle is not finished: the devices are computing it.".into())
         }
         _ if observation.membership.is_none() => {
@@ -54,7 +64,7 @@ fn describe_cycle(layout: &Layout, observation: &Observation, states: &[State]) 
     }
 }
 
-/// Lists the latest cycles from the first with a result on. The current one is listed once it has a duration.
+/// Lists the latest cycles from the first with a result on. The current one is listed once it has ended.
 fn list_history(layout: &Layout, observation: &Observation) -> Vec<Value> {
     let (policy, (current, _)) = (layout.mesh.get_policy(), locate_cycle(layout, observation.time_s));
     let first = observation
@@ -63,16 +73,25 @@ fn list_history(layout: &Layout, observation: &Observation) -> Vec<Value> {
         .next()
         .map_or(current, |first| current.saturating_sub(HISTORY_CYCLE_COUNT - 1).max(*first));
     let build_entry = |cycle: u64| {
-        let duration_s = match observation.cycles.get(&cycle) {
-            Some(result) => Some(result.duration_s?),
-            None if cycle == current => return None,
-            None => None,
+        let (result, is_current) = (observation.cycles.get(&cycle), cycle == current);
+        let outcome = match result {
+            Some(result) => result.get_outcome(policy, is_current),
+            None if is_current => Outcome::Running,
+            None => Outcome::Unknown,
         };
-        Some(
-            json!({ "start_s": (policy.get_window_end(cycle) - policy.input_window).as_secs_f64(), "duration_s": duration_s }),
-        )
+        let (start_s, duration_s) =
+            (policy.get_cycle_start(cycle).as_secs_f64(), result.and_then(|result| result.duration_s));
+        (outcome != Outcome::Running)
+            .then(|| json!({ "start_s": start_s, "duration_s": duration_s, "outcome": outcome }))
     };
     (first..=current).filter_map(build_entry).collect()
+}
+
+/// Explains an extra round, whose allocation is not the water shown.
+fn describe_extra_round(layout: &Layout, observation: &Observation) -> Option<Value> {
+    observation.round.filter(|round| !round.is_binding)?;
+    let failure = observation.failure.as_ref().map(|failure| failure.describe_cause());
+    Some(json!({ "quota": layout.find_quota(&observation.parameters), "failure": failure }))
 }
 
 pub(crate) fn build_snapshot(layout: &Layout, observation: &Observation) -> Value {
@@ -88,14 +107,7 @@ pub(crate) fn build_snapshot(layout: &Layout, observation: &Observation) -> Valu
         let age_s = devices[node.to_index()].input.as_ref().and_then(|input| input.age_s);
         age_s.is_some_and(|age_s| is_input_stale(policy, age_s))
     };
-    let sum_water = |nodes: &[NodeId]| {
-        let stage_index = find_allocation_stage(workflow).filter(|_| observation.round.is_some())?;
-        let values = nodes
-            .iter()
-            .filter(|node| is_settled(stage_index, node))
-            .filter_map(|node| get_value(stage_index, node));
-        Some(values.fold(0.0, |sum, value| sum + value))
-    };
+    let delivery = observation.delivery.as_ref();
     let build_stage = |index: usize| {
         json!({
             "settled_count": observation.round.map(|_| all_nodes.iter().filter(|node| is_settled(index, node)).count()),
@@ -108,7 +120,7 @@ pub(crate) fn build_snapshot(layout: &Layout, observation: &Observation) -> Valu
     let farms = layout.farms.iter().map(|(name, nodes)| {
         json!({
             "name": name,
-            "water": sum_water(nodes),
+            "water": delivery.map(|delivery| delivery.sum_water(nodes)),
             "fault_count": has_states.then(|| nodes.iter().filter(|node| states[node.to_index()].needs_attention()).count()),
             "stale_count": observation.round.map(|_| nodes.iter().filter(is_stale).count()),
         })
@@ -121,20 +133,30 @@ pub(crate) fn build_snapshot(layout: &Layout, observation: &Observation) -> Valu
         Delay::MissingDevices(nodes) => Some(&nodes[..]).filter(|nodes| !nodes.is_empty()),
         _ => has_states.then_some(&[][..]),
     };
-    let (_, elapsed_s) = locate_cycle(layout, observation.time_s);
+    let (cycle, elapsed_s) = locate_cycle(layout, observation.time_s);
+    let water = delivery.map(|delivery| {
+        json!({
+            "time_s": delivery.time_s,
+            "is_current": delivery.cycle == cycle,
+            "quota": delivery.quota,
+            "sum": delivery.sum_water(&all_nodes),
+            "devices": delivery.devices,
+        })
+    });
     json!({
-        "manifest_version": layout.mesh.get_manifest().version,
+        "layout_id": layout.get_id(),
         "time_s": observation.time_s,
         "interval_s": observation.interval_s,
+        "last_recorded_s": observation.last_recorded_s.filter(|_| matches!(observation.delay, Delay::Gap(_))),
         "cycle": { "status": status, "sentence": sentence },
         "next_round_in_s": (-elapsed_s).rem_euclid(policy.period.as_secs_f64()),
         "is_out_of_contact": observation.delay == Delay::OutOfContact,
         "round": observation.round,
-        "note": observation.note,
+        "extra_round": describe_extra_round(layout, observation),
         "history": list_history(layout, observation),
         "stages": Vec::from_iter((0..workflow.stages.len()).map(build_stage)),
         "first_inputs": Vec::from_iter(devices.iter().map(|device| device.input.as_ref()?.values.first())),
-        "quota": { "limit": layout.find_quota(&observation.parameters), "used": sum_water(&all_nodes) },
+        "water": water,
         "farms": Vec::from_iter(farms),
         "excluded": membership.map(|membership| &membership.excluded),
         "absent": membership.map(|membership| &membership.absent),

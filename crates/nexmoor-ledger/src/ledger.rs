@@ -6,16 +6,16 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nexmoor_core::ZoneId;
 use nexmoor_core::archive::RoundReplay;
 use nexmoor_core::crypto::PublicKey;
 use nexmoor_core::manifest::Workflow;
 use nexmoor_core::stage::Registry;
+use nexmoor_core::{Reason, ZoneId};
 use rusqlite::types::Value;
 use rusqlite::{Connection, OptionalExtension, Params, Row, TransactionBehavior, params_from_iter};
 
 use crate::connection::open_connection;
-use crate::rows::{CYCLE_COLUMNS, quote_columns};
+use crate::rows::{CYCLE_COLUMNS, quote_columns, read_variant};
 use crate::{CycleRow, DeviceRow, LedgerError, LedgerManifest};
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -237,6 +237,12 @@ impl Ledger {
             self.connection.query_row(&cycle_query, [cycle], CycleRow::read_row)?,
             self.query_cycle_rows(&device_query, cycle, |row| DeviceRow::read_row(row, workflow))?,
         ))
+    }
+
+    /// Returns each reason for which a device is partial in `cycle`.
+    pub fn list_reasons(&self, cycle: u64) -> Result<Vec<Reason>, LedgerError> {
+        let query = "SELECT DISTINCT reason FROM devices WHERE cycle = ? AND reason IS NOT NULL";
+        self.query_cycle_rows(query, cycle, |row| read_variant(row, 0))
     }
 
     fn read_certificates(&mut self, cycle: u64) -> Result<(Arc<LedgerManifest>, Vec<u8>), LedgerError> {

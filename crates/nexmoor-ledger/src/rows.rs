@@ -41,7 +41,7 @@ fn convert_json_error(error: serde_json::Error) -> rusqlite::Error {
     FromSqlError::Other(error.into()).into()
 }
 
-fn read_variant<T: DeserializeOwned>(row: &Row<'_>, index: usize) -> Result<T> {
+pub(crate) fn read_variant<T: DeserializeOwned>(row: &Row<'_>, index: usize) -> Result<T> {
     serde_json::from_value(json!(row.get::<_, Option<String>>(index)?)).map_err(convert_json_error)
 }
 

@@ -6,18 +6,21 @@ use std::time::Duration;
 
 use nexmoor_agent::Client;
 use nexmoor_agent::types::{AnswerReport, StatusReport};
-use nexmoor_core::Reason;
 use nexmoor_core::archive::RETENTION_TIME;
 use nexmoor_core::stage::Registry;
+use nexmoor_core::{NodeId, Reason};
 use nexmoor_ledger::{
-    AgentSource, Ledger, LedgerError, POLL_INTERVAL, Recorder, RecorderEvent, list_weaknesses,
+    AgentSource, Ledger, LedgerError, POLL_INTERVAL, Recorder, RecorderEvent, find_allocation_stage,
+    list_weaknesses,
 };
 use tempfile::TempDir;
 
+use super::find_failure;
 use super::ledger::LedgerReader;
 use crate::DashboardError;
 use crate::layout::Layout;
-use crate::observation::{Delay, HISTORY_CYCLE_COUNT, Membership, Observation, is_stage_failure};
+use crate::observation::{Delay, HISTORY_CYCLE_COUNT, Membership, Observation, StageAnswer, is_running};
+use crate::water::DeviceWater;
 
 /// Shorter than the page's timeout, so that the page can tell a silent agent from a silent server.
 const AGENT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -26,7 +29,7 @@ type RecorderError = Mutex<Option<String>>;
 
 pub(super) struct AttachedAgent {
     client: Client,
-    reader: Mutex<LedgerReader>,
+    pub reader: Mutex<LedgerReader>,
     /// Why the recorder's latest poll failed. Dropping it stops the recorder.
     recorder_error: Arc<RecorderError>,
     _directory: TempDir,
@@ -38,8 +41,15 @@ fn advance_recorder(
     source: &mut AgentSource,
     registry: &Registry,
 ) -> Result<(), LedgerError> {
-    let Some(RecorderEvent::Recorded(row)) = recorder.advance_recording(source, registry)? else {
-        return Ok(());
+    let row = match recorder.advance_recording(source, registry) {
+        Ok(Some(RecorderEvent::Recorded(row))) => row,
+        // Another mesh has been started at the agent's address.
+        Err(LedgerError::OtherMesh(_) | LedgerError::ManifestConflict(..)) => {
+            std::fs::remove_file(path)?;
+            *recorder = Recorder::open(path)?;
+            return Ok(());
+        }
+        result => return result.map(drop),
     };
     let mut ledger = Ledger::open_for_writing(path)?;
     let period = ledger.read_manifest(row.manifest_version)?.mesh.get_policy().period;
@@ -75,21 +85,46 @@ fn apply_membership(layout: &Layout, answer: &AnswerReport, observation: &mut Ob
     observation.membership = Some(Membership { excluded, absent, suspended });
 }
 
+/// Applies the agent's own answers in the current cycle's binding round. The ledger cannot know that they have reached
+/// a device which the round lists as absent.
+fn apply_binding_answers(
+    layout: &Layout,
+    observer: NodeId,
+    answers: &[AnswerReport],
+    observation: &mut Observation,
+) {
+    let is_complete = answers.iter().all(|answer| !answer.reason.is_some_and(is_running));
+    let Some(cycle) = answers.first().and_then(|answer| answer.binding_cycle).filter(|_| is_complete) else {
+        return;
+    };
+    if !observation.cycles.contains_key(&cycle) {
+        observation.is_fetching = true;
+        if let failure @ Some(_) = find_failure(answers) {
+            observation.cycles.entry(cycle).or_default().failure = failure;
+        }
+        return;
+    }
+    let own_answers = Vec::from_iter(answers.iter().map(|answer| {
+        let value = answer.value.as_ref().and_then(|value| value.as_slice().first().copied());
+        StageAnswer { reason: answer.reason, value }
+    }));
+    if let Some(delivery) = observation.delivery.as_mut().filter(|delivery| delivery.cycle == cycle)
+        && let Some(allocation) =
+            find_allocation_stage(layout.get_workflow()).and_then(|index| own_answers.get(index))
+    {
+        delivery.devices[observer.to_index()] = DeviceWater::from_answer(*allocation);
+    }
+    if observation.round.is_some() {
+        observation.devices[observer.to_index()].answers = own_answers;
+    }
+}
+
 fn apply_status(
     layout: &Layout,
     status: StatusReport,
     binding_answers: &[AnswerReport],
     observation: &mut Observation,
 ) {
-    let mut reasons = binding_answers.iter().filter_map(|answer| answer.reason);
-    if let Some(cycle) = binding_answers.first().and_then(|answer| answer.binding_cycle)
-        && reasons.clone().all(|reason| reason != Reason::InProgress)
-    {
-        let result = observation.cycles.entry(cycle).or_default();
-        result.failure = result.failure.or(reasons.find(is_stage_failure));
-        observation.note =
-            result.duration_s.is_none().then(|| "This cycle's figures are being fetched.".into());
-    }
     for answer in status.answers.iter().take(1) {
         if answer.records_digest.is_some() {
             apply_membership(layout, answer, observation);
@@ -103,6 +138,7 @@ fn apply_status(
     }
     observation.corrupt = layout.find_nodes(&status.suspects);
     if let Some(observer) = layout.observer {
+        apply_binding_answers(layout, observer, binding_answers, observation);
         let unresponsive = status.neighbors.iter().filter(|neighbor| !neighbor.is_responsive);
         observation.cut_links = unresponsive
             .filter_map(|neighbor| Some([observer, layout.index.get_node(&neighbor.device.0)?]))
@@ -116,13 +152,14 @@ impl AttachedAgent {
         let directory = tempfile::Builder::new().prefix("nexmoor-dashboard-").tempdir()?;
         let (path, recorder_error) = (directory.path().join("ledger.sqlite"), Arc::default());
         let (recorder, source) = ((Recorder::open(&path)?, path.clone()), AgentSource::new(client.clone())?);
-        let shared_error = Arc::downgrade(&recorder_error);
+        let (shared_error, reader) =
+            (Arc::downgrade(&recorder_error), LedgerReader::open(&path, registry.clone())?);
         std::thread::Builder::new()
             .name("recorder".into())
             .spawn(move || run_recorder(recorder, source, &registry, &shared_error))?;
         Ok(Self {
             client: client.with_timeout(AGENT_TIMEOUT),
-            reader: Mutex::new(LedgerReader::open(&path)?),
+            reader: Mutex::new(reader),
             recorder_error,
             _directory: directory,
         })
@@ -136,15 +173,17 @@ impl AttachedAgent {
             return Err(DashboardError::Unavailable(format!("The figures cannot be fetched: {error}.")));
         }
         let mut reader = self.reader.lock().unwrap_or_else(PoisonError::into_inner);
-        let layout = reader.read_layout(status.manifest_version, Some(&status.device.0)).map_err(
-            |error| match error {
-                LedgerError::UnknownManifest(_) => {
-                    DashboardError::Unavailable("The map is being loaded from the agent.".into())
-                }
-                error => error.into(),
-            },
-        )?;
-        let mut observation = reader.read_observation(&layout, archive.mesh_unix_s)?;
+        let layout = reader
+            .reopen_file()
+            .and_then(|()| reader.read_layout(status.manifest_version, Some(&status.device.0)));
+        let layout = match layout {
+            Ok(layout) if archive.has_manifest(&layout.mesh) => layout,
+            Ok(_) | Err(LedgerError::UnknownManifest(_) | LedgerError::Open { .. }) => {
+                return Err(DashboardError::Unavailable("The map is being loaded from the agent.".into()));
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let mut observation = reader.read_observation(&layout, archive.mesh_unix_s, 0)?;
         apply_status(&layout, status, &binding.answers, &mut observation);
         Ok((layout, observation))
     }

@@ -1,24 +1,53 @@
 //! Observes the mesh in a ledger.
 
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use nexmoor_core::Reason;
-use nexmoor_ledger::{CycleRow, DeviceRow, DeviceState, InputState, Ledger, LedgerError};
+use nexmoor_core::stage::Registry;
+use nexmoor_ledger::{
+    CycleRow, DeviceRow, DeviceState, GapState, InputState, Ledger, LedgerError, find_allocation_stage,
+    list_cycles_and_gaps,
+};
 
 use crate::DashboardError;
 use crate::layout::Layout;
 use crate::observation::{
-    CycleResult, Delay, DeviceObservation, HISTORY_CYCLE_COUNT, InputObservation, Membership, Observation,
-    ShownRound, StageAnswer, is_stage_failure,
+    CycleResult, Delay, DeviceObservation, Failure, HISTORY_CYCLE_COUNT, InputObservation, Membership,
+    Observation, Outcome, ShownRound, StageAnswer, is_stage_failure,
 };
+use crate::report::{Report, ReportRequest};
+use crate::snapshot::locate_cycle;
+use crate::water::{Delivery, DeviceWater, Release};
+
+/// Shorter than the page's timeout, so that the page can name a lock as the cause.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Added to a time, so that a cycle's start lies in that cycle despite rounding errors.
+const TIME_TOLERANCE_S: f64 = 1e-3;
 
 pub(super) struct LedgerReader {
-    pub ledger: Ledger,
+    path: PathBuf,
+    registry: Registry,
+    ledger: Ledger,
     layout: Option<Arc<Layout>>,
-    /// The cycle that was read last. A recorded cycle never changes.
-    cached_cycle: Option<(u64, Observation)>,
+    /// The cycle of `layout` that was read last.
+    cached_cycle: Option<(CycleRow, Observation)>,
+    /// The stage failures of the on-time history, by cycle and round.
+    cached_failures: BTreeMap<(u64, u64), Option<Reason>>,
+}
+
+fn convert_water(row: &DeviceRow, stage_index: usize) -> DeviceWater {
+    let amount = row.get_scalar(stage_index);
+    let release = match row.state {
+        _ if amount.is_none() => Release::Withheld,
+        DeviceState::Absent => Release::Unknown,
+        DeviceState::Suspended => Release::Released,
+        _ if row.can_act() => Release::Released,
+        _ => Release::Withheld,
+    };
+    DeviceWater { amount, release }
 }
 
 fn convert_device(row: &DeviceRow) -> DeviceObservation {
@@ -35,34 +64,49 @@ fn convert_device(row: &DeviceRow) -> DeviceObservation {
     DeviceObservation {
         answers: (0..row.values.len()).map(convert_answer).collect(),
         input: Some(input),
+        was_absent: row.state == DeviceState::Absent,
         ..DeviceObservation::default()
     }
 }
 
+fn get_unix_time() -> f64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+}
+
 impl LedgerReader {
-    pub fn open(path: &Path) -> Result<Self, LedgerError> {
-        Ok(Self { ledger: Ledger::open_for_reading(path)?, layout: None, cached_cycle: None })
+    pub fn open(path: &Path, registry: Registry) -> Result<Self, LedgerError> {
+        let (ledger, cached_failures) = (Ledger::open_for_reading(path)?, BTreeMap::new());
+        Ok(Self { path: path.into(), registry, ledger, layout: None, cached_cycle: None, cached_failures })
+    }
+
+    pub fn open_copy(&self) -> Result<Self, LedgerError> {
+        Self::open(&self.path, self.registry.clone())
+    }
+
+    /// Follows the path, since the file may have been moved or replaced.
+    pub fn reopen_file(&mut self) -> Result<(), LedgerError> {
+        self.ledger.reopen_for_reading(&self.path, LOCK_TIMEOUT)
     }
 
     /// Returns the layout of the manifest with `version`, seen from the device named `observer` if there is one.
     pub fn read_layout(&mut self, version: u32, observer: Option<&str>) -> Result<Arc<Layout>, LedgerError> {
         let title = observer.map_or("Ledger".into(), |name| format!("Through device {name}"));
+        let mesh = self.ledger.read_manifest(version)?.mesh.clone();
         if let Some(layout) = self
             .layout
             .clone()
-            .filter(|layout| layout.mesh.get_manifest().version == version && layout.title == title)
+            .filter(|layout| layout.mesh.get_digest() == mesh.get_digest() && layout.title == title)
         {
             return Ok(layout);
         }
-        let mut layout = Layout::new(self.ledger.read_manifest(version)?.mesh.clone(), &title);
+        let mut layout = Layout::new(mesh, &title);
         layout.observer = observer.and_then(|name| layout.index.get_node(name));
+        (self.cached_cycle, self.cached_failures) = Default::default();
         Ok(self.layout.insert(Arc::new(layout)).clone())
     }
 
-    fn read_cycle(&mut self, layout: &Layout, cycle: u64) -> Result<Observation, LedgerError> {
-        if let Some((_, observation)) = self.cached_cycle.as_ref().filter(|(cached, _)| *cached == cycle) {
-            return Ok(observation.clone());
-        }
+    /// Returns the figures of `cycle`, without the detail of a failure.
+    fn read_figures(&self, layout: &Layout, cycle: u64) -> Result<Observation, LedgerError> {
         let (row, devices) = self.ledger.read_cycle(layout.get_workflow(), cycle)?;
         if devices.len() != layout.mesh.get_node_count() {
             return Err(LedgerError::Invalid(format!(
@@ -71,35 +115,77 @@ impl LedgerReader {
         }
         let list_nodes =
             |state| layout.mesh.get_nodes().filter(|node| devices[node.to_index()].state == state).collect();
-        let failure = devices.iter().filter_map(|device| device.reason).find(is_stage_failure);
-        let observation = Observation {
-            round: Some(ShownRound { time_s: row.inputs_fixed_unix_s as f64, is_binding: true }),
+        let time_s = row.inputs_fixed_unix_s as f64;
+        let delivery = find_allocation_stage(layout.get_workflow()).map(|stage_index| Delivery {
+            cycle,
+            time_s,
+            quota: layout.find_quota(&row.parameters),
+            devices: devices.iter().map(|device| convert_water(device, stage_index)).collect(),
+        });
+        Ok(Observation {
+            round: Some(ShownRound { time_s, is_binding: true }),
             devices: devices.iter().map(convert_device).collect(),
+            failure: devices
+                .iter()
+                .filter_map(|device| device.reason)
+                .find(is_stage_failure)
+                .map(Failure::new),
+            delivery,
             membership: Some(Membership {
                 excluded: list_nodes(DeviceState::Excluded),
                 absent: list_nodes(DeviceState::Absent),
                 suspended: list_nodes(DeviceState::Suspended),
             }),
-            cycles: [(cycle, CycleResult { duration_s: Some(row.duration_s), failure })].into(),
             parameters: row.parameters,
             ..Observation::default()
-        };
-        Ok(self.cached_cycle.insert((cycle, observation)).1.clone())
+        })
     }
 
-    /// Returns the on-time history up to `time_s`, with the latest cycle's figures if its manifest is that of `layout`.
-    pub fn read_observation(&mut self, layout: &Layout, time_s: f64) -> Result<Observation, LedgerError> {
-        let is_current = |row: &CycleRow| row.manifest_version == layout.mesh.get_manifest().version;
-        let mut observation = match self.ledger.find_cycle(time_s)?.filter(is_current) {
-            Some(row) => self.read_cycle(layout, row.cycle)?,
+    fn read_cycle(&mut self, layout: &Layout, row: CycleRow) -> Result<Observation, LedgerError> {
+        if let Some((_, observation)) = self.cached_cycle.as_ref().filter(|(cached, _)| *cached == row) {
+            return Ok(observation.clone());
+        }
+        let mut observation = self.read_figures(layout, row.cycle)?;
+        if let Some(failure) = &mut observation.failure {
+            // The rows stay readable without the workflow's processors, which only the detail needs.
+            let replay = self.ledger.start_replay(&self.registry, row.cycle).ok();
+            failure.detail = replay.and_then(|(_, replay)| replay.find_failure_message().map(String::from));
+            observation.cycles.entry(row.cycle).or_default().failure = Some(failure.clone());
+        }
+        Ok(self.cached_cycle.insert((row, observation)).1.clone())
+    }
+
+    /// Returns the on-time history up to `time_s`, with the figures of the latest cycle from `first_cycle` on if its
+    /// manifest is that of `layout`.
+    pub fn read_observation(
+        &mut self,
+        layout: &Layout,
+        time_s: f64,
+        first_cycle: u64,
+    ) -> Result<Observation, LedgerError> {
+        let is_shown = |row: &CycleRow| {
+            row.manifest_version == layout.mesh.get_manifest().version && row.cycle >= first_cycle
+        };
+        let mut observation = match self.ledger.find_cycle(time_s)?.filter(is_shown) {
+            Some(row) => self.read_cycle(layout, row)?,
             None => Observation {
                 devices: vec![DeviceObservation::default(); layout.mesh.get_node_count()],
                 ..Observation::default()
             },
         };
         let history_s = layout.mesh.get_policy().period.as_secs_f64() * HISTORY_CYCLE_COUNT as f64;
-        for row in self.ledger.list_cycles(time_s - history_s..time_s.next_up())? {
-            observation.cycles.entry(row.cycle).or_default().duration_s = Some(row.duration_s);
+        let cached_failures = std::mem::take(&mut self.cached_failures);
+        for CycleRow { cycle, round, duration_s, .. } in
+            self.ledger.list_cycles(time_s - history_s..time_s.next_up())?
+        {
+            let reason = match cached_failures.get(&(cycle, round)) {
+                Some(reason) => *reason,
+                None => self.ledger.list_reasons(cycle)?.into_iter().find(is_stage_failure),
+            };
+            self.cached_failures.insert((cycle, round), reason);
+            let result = observation.cycles.entry(cycle).or_default();
+            (result.duration_s, result.failure) =
+                (Some(duration_s), result.failure.take().or(reason.map(Failure::new)));
         }
         Ok(Observation { time_s, ..observation })
     }
@@ -108,19 +194,65 @@ impl LedgerReader {
         &mut self,
         time_s: Option<f64>,
     ) -> Result<(Arc<Layout>, Observation), DashboardError> {
-        let (Some(CycleRow { start_unix_s: first_s, .. }), Some(last)) =
+        self.reopen_file()
+            .map_err(|error| DashboardError::Unavailable(format!("The file cannot be read: {error}.")))?;
+        let (Some(first), Some(last)) =
             (self.ledger.find_next_cycle(0.0)?, self.ledger.find_cycle(f64::MAX)?)
         else {
             return Err(DashboardError::Unavailable("The ledger holds no cycle yet.".into()));
         };
-        let end_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64().max(last.start_unix_s);
-        let time_s = time_s.unwrap_or(end_s).max(first_s).min(end_s);
-        let layout =
-            self.read_layout(self.ledger.find_cycle(time_s)?.unwrap_or(last).manifest_version, None)?;
-        let observation = self.read_observation(&layout, time_s)?;
-        Ok((
-            layout,
-            Observation { interval_s: Some([first_s, end_s]), delay: Delay::Recording, ..observation },
-        ))
+        let (first_s, last_s, end_s) =
+            (first.start_unix_s, last.start_unix_s, get_unix_time().max(last.start_unix_s));
+        let time_s = time_s.unwrap_or(end_s).max(first_s).min(end_s) + TIME_TOLERANCE_S;
+        let row = self.ledger.find_cycle(time_s)?.unwrap_or(last);
+        let layout = self.read_layout(row.manifest_version, None)?;
+        let [(cycle, _), (latest_cycle, _)] =
+            [time_s, end_s + TIME_TOLERANCE_S].map(|time_s| locate_cycle(&layout, time_s));
+        // The current cycle cannot be in the ledger until its round has ended. The previous one is shown meanwhile.
+        let (first_cycle, delay) = if row.cycle == cycle || (cycle == latest_cycle && row.cycle + 1 == cycle)
+        {
+            (row.cycle, Delay::Recording)
+        } else {
+            let start_s = layout.mesh.get_policy().get_cycle_start(cycle).as_secs_f64();
+            let (_, gaps) =
+                list_cycles_and_gaps(&mut self.ledger, &self.registry, &(start_s..start_s + 0.5))?;
+            (cycle, Delay::Gap(gaps.first().map_or(GapState::NotRecorded, |gap| gap.state)))
+        };
+        let observation = self.read_observation(&layout, time_s, first_cycle)?;
+        let (interval_s, last_recorded_s) =
+            (Some([first_s, end_s]), Some(last_s).filter(|last_s| *last_s < time_s));
+        Ok((layout, Observation { interval_s, last_recorded_s, delay, ..observation }))
+    }
+
+    pub fn build_report(&mut self, request: &ReportRequest) -> Result<Report, DashboardError> {
+        // Cycles that have not ended are not missing.
+        let end_s = match self.ledger.find_cycle(f64::MAX)? {
+            Some(last) => {
+                let layout = self.read_layout(last.manifest_version, None)?;
+                let cycle = locate_cycle(&layout, get_unix_time()).0.max(last.cycle + 1);
+                layout.mesh.get_policy().get_cycle_start(cycle).as_secs_f64()
+            }
+            None => 0.0,
+        };
+        let interval_s =
+            request.interval_s.start..request.interval_s.end.min(end_s).max(request.interval_s.start);
+        let (rows, gaps) = list_cycles_and_gaps(&mut self.ledger, &self.registry, &interval_s)?;
+        let (mut report, mut gaps) = (Report::new(request, rows.len() as u64)?, gaps.into_iter().peekable());
+        for row in rows.iter().map(Some).chain([None]) {
+            while let Some(gap) =
+                gaps.next_if(|gap| row.is_none_or(|row| gap.start_unix_s < row.start_unix_s))
+            {
+                let outcome =
+                    if gap.state == GapState::NoRound { Outcome::NoRound } else { Outcome::Unknown };
+                report.add_gap(gap.start_unix_s, gap.cycles.end - gap.cycles.start, outcome);
+            }
+            if let Some(row) = row {
+                let layout = self.read_layout(row.manifest_version, None)?;
+                let Observation { failure, delivery, .. } = self.read_figures(&layout, row.cycle)?;
+                let result = CycleResult { duration_s: Some(row.duration_s), pending_count: 0, failure };
+                report.add_cycle(&layout, (row.cycle, false), &result, delivery.as_ref());
+            }
+        }
+        Ok(report)
     }
 }

@@ -1,6 +1,7 @@
 //! Where observations come from: one real agent, a ledger, a test cluster or a history file.
 
 mod agent;
+mod binding;
 mod ledger;
 mod testbed;
 mod timeline;
@@ -9,6 +10,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use nexmoor_agent::Client;
+use nexmoor_agent::types::AnswerReport;
 use nexmoor_core::stage::Registry;
 use nexmoor_testbed::cluster::ClusterHandle;
 use nexmoor_testbed::history::HistoryEvent;
@@ -20,7 +22,8 @@ pub(crate) use self::testbed::LiveCluster;
 use self::testbed::Replay;
 use crate::DashboardError;
 use crate::layout::Layout;
-use crate::observation::Observation;
+use crate::observation::{Failure, Observation, is_stage_failure};
+use crate::report::{Report, ReportRequest};
 
 /// What a dashboard shows.
 pub struct Source(Kind);
@@ -30,6 +33,13 @@ enum Kind {
     Cluster(Box<LiveCluster>),
     Agent(Box<AttachedAgent>),
     Ledger(Box<Mutex<LedgerReader>>),
+}
+
+/// Returns the first stage failure among one agent's `answers`.
+fn find_failure(answers: &[AnswerReport]) -> Option<Failure> {
+    answers.iter().find_map(|answer| {
+        Some(Failure { reason: answer.reason.filter(is_stage_failure)?, detail: answer.detail.clone() })
+    })
 }
 
 impl Source {
@@ -49,12 +59,28 @@ impl Source {
     }
 
     /// Shows the ledger at `path`, which a recorder may be writing.
-    pub fn from_ledger(path: &Path) -> Result<Self, DashboardError> {
-        Ok(Self(Kind::Ledger(Box::new(Mutex::new(LedgerReader::open(path)?)))))
+    pub fn from_ledger(path: &Path, registry: Registry) -> Result<Self, DashboardError> {
+        Ok(Self(Kind::Ledger(Box::new(Mutex::new(LedgerReader::open(path, registry)?)))))
     }
 
     pub(crate) fn get_cluster(&self) -> Option<&LiveCluster> {
         if let Kind::Cluster(cluster) = &self.0 { Some(cluster) } else { None }
+    }
+
+    pub(crate) async fn build_report(&self, request: ReportRequest) -> Result<Report, DashboardError> {
+        // A report can take seconds, so it has its own connection and thread.
+        let mut reader = match &self.0 {
+            Kind::Replay(replay) => return replay.build_report(&request),
+            Kind::Cluster(cluster) => return cluster.build_report(&request).await,
+            Kind::Agent(agent) => &agent.reader,
+            Kind::Ledger(reader) => reader,
+        }
+        .lock()
+        .unwrap_or_else(PoisonError::into_inner)
+        .open_copy()?;
+        tokio::task::spawn_blocking(move || reader.build_report(&request))
+            .await
+            .map_err(std::io::Error::from)?
     }
 
     /// Returns the mesh now or, in a replay or a ledger, at `time_s`.

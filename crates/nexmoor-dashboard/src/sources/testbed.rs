@@ -14,10 +14,13 @@ use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::scenario::Scenario;
 use tokio::sync::Mutex;
 
+use super::find_failure;
 use super::timeline::Timeline;
 use crate::DashboardError;
 use crate::layout::Layout;
 use crate::observation::{Delay, Observation, State};
+use crate::report::{Report, ReportRequest};
+use crate::snapshot::locate_cycle;
 
 const CLUSTER_AGENT_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -125,6 +128,10 @@ impl Replay {
         self.timeline.observe_mesh(&self.layout, 0.0, &mut observation);
         (self.layout.clone(), observation)
     }
+
+    pub fn build_report(&self, request: &ReportRequest) -> Result<Report, DashboardError> {
+        self.timeline.build_report(&self.layout, (0.0, &self.observe_mesh(None).1), request)
+    }
 }
 
 pub(crate) struct LiveCluster {
@@ -168,7 +175,40 @@ impl LiveCluster {
         {
             observation.delay = Delay::MissingDevices(self.layout.find_nodes(&answer.missing));
         }
+        self.fetch_failure_details(&mut observation).await;
         Ok((self.layout.clone(), observation))
+    }
+
+    /// Reads the processor's messages, which a history lacks, from a device that has the failure.
+    async fn fetch_failure_details(&self, observation: &mut Observation) -> Option<()> {
+        let (states, (cycle, _)) =
+            (observation.list_states(), locate_cycle(&self.layout, observation.time_s));
+        let is_healthy = |node: &NodeId| {
+            matches!(states[node.to_index()], State::Settled | State::Partial)
+                && !observation.corrupt.contains(node)
+        };
+        let client = self
+            .handle
+            .get_client(self.layout.mesh.get_nodes().find(is_healthy)?)?
+            .with_timeout(CLUSTER_AGENT_TIMEOUT);
+        let cycle_failure = observation.cycles.get_mut(&cycle).and_then(|result| result.failure.as_mut());
+        for (failure, is_binding) in [(observation.failure.as_mut(), false), (cycle_failure, true)] {
+            let Some(failure) = failure else { continue };
+            let list =
+                if is_binding { client.list_binding_answers().await } else { client.list_answers().await };
+            if let Some(reported) =
+                find_failure(&list.ok()?.answers).filter(|reported| reported.reason == failure.reason)
+            {
+                failure.detail = reported.detail.or(failure.detail.take());
+            }
+        }
+        Some(())
+    }
+
+    pub async fn build_report(&self, request: &ReportRequest) -> Result<Report, DashboardError> {
+        let (layout, observation) = self.observe_mesh().await?;
+        let epoch_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() - self.handle.get_time_s();
+        self.history.lock().await.1.build_report(&layout, (epoch_s, &observation), request)
     }
 
     /// Asks for a round at a device that no fault affects, and returns that device.

@@ -3,14 +3,19 @@
 use std::collections::BTreeMap;
 
 use nexmoor_core::{NodeId, Reason, Round};
+use nexmoor_ledger::find_allocation_stage;
 use nexmoor_testbed::history::{AnswerEvent, HistoryEvent};
 
+use super::binding::{BindingRound, RoundSummary};
+use crate::DashboardError;
 use crate::layout::Layout;
 use crate::observation::{
-    CycleResult, Delay, DeviceObservation, HISTORY_CYCLE_COUNT, InputObservation, Membership, Observation,
-    ShownRound, StageAnswer, is_stage_failure,
+    CycleResult, Delay, DeviceObservation, Failure, HISTORY_CYCLE_COUNT, InputObservation, Membership,
+    Observation, Outcome, ShownRound, StageAnswer, is_running, is_stage_failure,
 };
+use crate::report::{Report, ReportRequest};
 use crate::snapshot::locate_cycle;
+use crate::water::Delivery;
 
 /// A live view keeps this many values of each series, so its memory is bounded.
 const LIVE_VALUE_COUNT: usize = 32;
@@ -43,16 +48,6 @@ impl<T> Series<T> {
     }
 }
 
-/// What every answer of one decided round states.
-#[derive(Clone)]
-struct RoundSummary {
-    /// When the first device reported it.
-    time_s: f64,
-    is_binding: bool,
-    membership: Membership,
-    parameters: Vec<Option<f64>>,
-}
-
 #[derive(Clone, Default)]
 struct DeviceTimeline {
     answers: Vec<Series<(Round, StageAnswer)>>,
@@ -61,18 +56,22 @@ struct DeviceTimeline {
     submissions: Series<Vec<f64>>,
     /// The input that each round counted.
     reads: Series<(Round, Option<Vec<f64>>)>,
-    /// The latest cycle whose binding round has ended at this device.
-    finished_cycle: Option<usize>,
 }
 
 pub(super) struct Timeline {
     devices: Vec<DeviceTimeline>,
     rounds: BTreeMap<Round, RoundSummary>,
-    /// For each cycle: when its binding round ended at each present device, and the failure of a stage there.
-    cycles: BTreeMap<usize, Series<Option<Reason>>>,
+    /// By the index of the cycle in the run.
+    cycles: BTreeMap<usize, BindingRound>,
+    allocation_stage: Option<usize>,
     keeps_past: bool,
     /// The time of the latest event.
     pub end_s: f64,
+}
+
+/// Returns the cycle that holds the history's time 0. An aligned epoch starts a cycle, and may have been rounded down.
+fn find_first_cycle(layout: &Layout, epoch_s: f64) -> u64 {
+    locate_cycle(layout, epoch_s + 1e-3).0
 }
 
 impl DeviceTimeline {
@@ -116,6 +115,7 @@ impl Timeline {
             devices: vec![device; layout.mesh.get_node_count()],
             rounds: BTreeMap::new(),
             cycles: BTreeMap::new(),
+            allocation_stage: find_allocation_stage(layout.get_workflow()),
             keeps_past,
             end_s: 0.0,
         }
@@ -168,7 +168,7 @@ impl Timeline {
             self.keeps_past,
         );
         if answer.contributor_count > 0 || reason == Some(Reason::NoContributors) {
-            self.rounds.entry(round).or_insert_with(|| RoundSummary {
+            let summary = self.rounds.entry(round).or_insert_with(|| RoundSummary {
                 time_s,
                 is_binding: binding_cycle.is_some(),
                 membership: Membership {
@@ -178,15 +178,113 @@ impl Timeline {
                 },
                 parameters: answer.parameters.clone(),
             });
-            self.rounds.entry(round).and_modify(|summary| summary.time_s = summary.time_s.min(time_s));
+            summary.time_s = summary.time_s.min(time_s);
+            if let Some(cycle) = binding_cycle {
+                let create_round = || BindingRound::new(round, summary.clone(), self.devices.len());
+                self.cycles.entry(cycle).or_insert_with(create_round).summary.time_s = summary.time_s;
+            }
         }
-        let first_reason = device.observe_round(Some(round), time_s).find_first_reason();
-        if let Some(cycle) = binding_cycle.filter(|_| !answer.absent.contains(&node))
-            && first_reason.as_ref().is_none_or(is_stage_failure)
-            && device.finished_cycle.replace(cycle) != Some(cycle)
+        let Some(binding) = self.cycles.values_mut().rfind(|binding| binding.round <= round) else { return };
+        let answers = self.devices[node.to_index()].observe_round(Some(round), time_s).answers;
+        let mut reasons = answers.iter().filter_map(|answer| answer.reason);
+        let has_ended = !reasons.clone().any(is_running);
+        if let Some(allocation) = self.allocation_stage.map(|index| answers[index])
+            && binding.round == round
+            && (has_ended || allocation.reason.is_none())
         {
-            self.cycles.entry(cycle).or_default().insert_value(time_s, first_reason, self.keeps_past);
+            binding.add_allocation(node, time_s, allocation);
         }
+        // A history omits the rest of a binding round once an extra round has replaced it, so that one's end counts.
+        if has_ended {
+            binding.add_end(node, time_s, reasons.find(is_stage_failure).filter(|_| binding.round == round));
+        }
+    }
+
+    /// Adds the device with the largest minimum to an infeasible `round`, since a history lacks the processor's message.
+    fn explain_failure(&self, layout: &Layout, round: Round, failure: &mut Option<Failure>) -> Option<()> {
+        let failure = failure.as_mut().filter(|failure| failure.reason == Reason::Infeasible)?;
+        let field_index = layout.find_minimum_field()?;
+        let get_minimum = |node: NodeId| {
+            let input = self.devices[node.to_index()].observe_round(Some(round), f64::INFINITY).input?;
+            Some((node, *input.values.get(field_index).filter(|_| input.is_counted)?))
+        };
+        let (node, minimum) = layout
+            .mesh
+            .get_nodes()
+            .filter_map(get_minimum)
+            .max_by(|left, right| left.1.total_cmp(&right.1))?;
+        failure.detail =
+            Some(format!("the largest minimum is {minimum}, at device {}", layout.format_names(&[node])));
+        Some(())
+    }
+
+    fn get_history_time(&self, epoch_s: f64, observation: &Observation) -> f64 {
+        if self.keeps_past { observation.time_s - epoch_s } else { f64::INFINITY }
+    }
+
+    /// Returns the result and the water of `cycle`, once its binding round is known at the time of `observation`.
+    fn observe_cycle(
+        &self,
+        layout: &Layout,
+        (epoch_s, observation): (f64, &Observation),
+        cycle: u64,
+    ) -> Option<(CycleResult, Option<Delivery>)> {
+        let (time_s, index) = (
+            self.get_history_time(epoch_s, observation),
+            cycle.checked_sub(find_first_cycle(layout, epoch_s))?,
+        );
+        let mut rounds =
+            self.cycles.range(index as usize..).filter(|(_, binding)| binding.summary.time_s <= time_s);
+        let (_, binding) = rounds.next().filter(|(own_index, _)| **own_index as u64 == index)?;
+        // A device that failed during the round is left out of a later one.
+        let later_membership =
+            rounds.next().map(|(_, next)| &next.summary.membership).or(observation.membership.as_ref());
+        let faulty = observation.stopped.iter().chain(&observation.corrupt).copied();
+        let window_end_s = (layout.mesh.get_policy().get_window_end(cycle).as_secs_f64() - epoch_s).max(0.0);
+        let (mut result, devices) = binding.observe_round(
+            (time_s, window_end_s),
+            faulty.chain(later_membership.into_iter().flat_map(Membership::list_nodes)),
+        );
+        if cycle == locate_cycle(layout, observation.time_s).0 {
+            self.explain_failure(layout, binding.round, &mut result.failure);
+        }
+        let (time_s, quota) =
+            (epoch_s + binding.summary.time_s, layout.find_quota(&binding.summary.parameters));
+        Some((result, self.allocation_stage.map(|_| Delivery { cycle, time_s, quota, devices })))
+    }
+
+    /// Lists the cycles of `request` up to the time of `observation`, which [`Self::observe_mesh`] has filled.
+    pub fn build_report(
+        &self,
+        layout: &Layout,
+        (epoch_s, observation): (f64, &Observation),
+        request: &ReportRequest,
+    ) -> Result<Report, DashboardError> {
+        let (first, (current, _)) =
+            (find_first_cycle(layout, epoch_s), locate_cycle(layout, observation.time_s));
+        let [start, end] =
+            [request.interval_s.start, request.interval_s.end].map(|time_s| locate_cycle(layout, time_s).0);
+        let cycles = start.max(first)..end.min(current) + 1;
+        let mut report = Report::new(request, cycles.end.saturating_sub(cycles.start))?;
+        let is_truncated = !self.keeps_past && self.cycles.len() as u64 >= HISTORY_CYCLE_COUNT;
+        let first_kept =
+            first + self.cycles.keys().next().filter(|_| is_truncated).map_or(0, |index| *index as u64);
+        for cycle in cycles {
+            let start_s = layout.mesh.get_policy().get_cycle_start(cycle).as_secs_f64();
+            match self.observe_cycle(layout, (epoch_s, observation), cycle) {
+                _ if !request.interval_s.contains(&start_s) => {}
+                Some((result, delivery)) => {
+                    report.add_cycle(layout, (cycle, cycle == current), &result, delivery.as_ref())
+                }
+                None if cycle == current => {}
+                None => report.add_gap(
+                    start_s,
+                    1,
+                    if cycle < first_kept { Outcome::Unknown } else { Outcome::NoRound },
+                ),
+            }
+        }
+        Ok(report)
     }
 
     /// Fills `observation` with the state at its time, in which the history's time 0 is `epoch_s`. Returns a device
@@ -197,26 +295,27 @@ impl Timeline {
         epoch_s: f64,
         observation: &mut Observation,
     ) -> Option<NodeId> {
-        let time_s = if self.keeps_past { observation.time_s - epoch_s } else { f64::INFINITY };
+        let time_s = self.get_history_time(epoch_s, observation);
         let latest = self.rounds.iter().rfind(|(_, summary)| summary.time_s <= time_s);
         let round = latest.map(|(round, _)| *round);
         observation.devices = self.devices.iter().map(|device| device.observe_round(round, time_s)).collect();
-        if let Some((_, summary)) = latest {
+        if let Some((round, summary)) = latest {
+            let mut reasons = observation.devices.iter().filter_map(DeviceObservation::find_first_reason);
+            observation.failure = reasons.find(is_stage_failure).map(Failure::new);
+            self.explain_failure(layout, *round, &mut observation.failure);
             observation.round =
                 Some(ShownRound { time_s: epoch_s + summary.time_s, is_binding: summary.is_binding });
             (observation.membership, observation.parameters) =
                 (Some(summary.membership.clone()), summary.parameters.clone());
         }
-        // An aligned epoch is the start of a cycle, and may have been rounded down.
-        let (first_cycle, _) = locate_cycle(layout, epoch_s + 1e-3);
-        let observe_cycle = |(index, series): (&usize, &Series<Option<Reason>>)| {
-            let ((end_s, failure), cycle) =
-                (series.list_entries(time_s).next()?, first_cycle.checked_add(*index as u64)?);
-            let duration_s =
-                epoch_s + end_s - layout.mesh.get_policy().get_window_end(cycle).as_secs_f64().max(epoch_s);
-            Some((cycle, CycleResult { duration_s: Some(duration_s.max(0.0)), failure: *failure }))
-        };
-        observation.cycles = self.cycles.iter().filter_map(observe_cycle).collect();
+        let known_rounds = self.cycles.iter().rev().filter(|(_, binding)| binding.summary.time_s <= time_s);
+        for (index, _) in known_rounds.take(HISTORY_CYCLE_COUNT as usize) {
+            let cycle = find_first_cycle(layout, epoch_s).saturating_add(*index as u64);
+            if let Some((result, delivery)) = self.observe_cycle(layout, (epoch_s, observation), cycle) {
+                observation.cycles.insert(cycle, result);
+                observation.delivery = observation.delivery.take().or(delivery);
+            }
+        }
         let is_waiting = |node: &NodeId| {
             self.devices[node.to_index()].waiting_rounds.get_value(time_s).copied().flatten() > round
                 && !observation.stopped.contains(node)

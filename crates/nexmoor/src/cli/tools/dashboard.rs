@@ -55,7 +55,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             let scenario = arguments.input.read_scenario_or_deployment(directory)?;
             Source::from_history(&scenario, read_histories(&scenario.deployment, &arguments.histories)?)?
         }
-        (None, Some(path)) => Source::from_ledger(path)?,
+        (None, Some(path)) => Source::from_ledger(path, context.registry.clone())?,
         (None, None) => Source::from_agent(arguments.connection.build_client()?, context.registry.clone())?,
     };
     let dashboard = arguments.listen.start_dashboard(source, true)?;

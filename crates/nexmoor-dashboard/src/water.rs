@@ -1,0 +1,66 @@
+//! The water of one binding round. No other round hands any out.
+
+use nexmoor_core::NodeId;
+use serde::Serialize;
+
+use crate::observation::StageAnswer;
+
+/// Whether a device may act on its allocation.
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Release {
+    Released,
+    /// The result may or may not have reached the device.
+    Unknown,
+    Withheld,
+    /// The device is still computing.
+    Pending,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub(crate) struct DeviceWater {
+    pub amount: Option<f64>,
+    pub release: Release,
+}
+
+impl DeviceWater {
+    /// `answer` is the device's own, final answer.
+    pub fn from_answer(answer: StageAnswer) -> Self {
+        let release = if answer.reason.is_none() { Release::Released } else { Release::Withheld };
+        Self { amount: answer.value, release }
+    }
+}
+
+#[derive(Clone, Copy, Default, Serialize)]
+pub(crate) struct WaterSum {
+    pub released: f64,
+    /// The known allocations of the devices whose delivery is unknown.
+    pub unknown: f64,
+    pub unknown_count: usize,
+}
+
+#[derive(Clone)]
+pub(crate) struct Delivery {
+    pub cycle: u64,
+    /// When the round ran.
+    pub time_s: f64,
+    pub quota: Option<f64>,
+    pub devices: Vec<DeviceWater>,
+}
+
+impl Delivery {
+    pub fn sum_water<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> WaterSum {
+        let mut sum = WaterSum::default();
+        for DeviceWater { amount, release } in nodes.into_iter().map(|node| self.devices[node.to_index()]) {
+            match release {
+                Release::Released => sum.released += amount.unwrap_or(0.0),
+                Release::Unknown => {
+                    sum.unknown += amount.unwrap_or(0.0);
+                    sum.unknown_count += 1;
+                }
+                Release::Withheld | Release::Pending => {}
+            }
+        }
+        sum
+    }
+}
