@@ -19,7 +19,7 @@ import {
 
 /** Starts a 4 x 4 grid with a fast radio. Device 0 is a corner, and the neighbors of device 10 are 6, 9, 11 and 14. */
 async function startGrid(context, periodS) {
-  const directory = createDirectory(context);
+  const directory = createDirectory();
   const options = `--nodes 16 --topology grid --cycles 1 --cycle-s ${periodS} --input-window-s 3 --radio wisun_ofdm_1200`;
   runCommand("generate", "ideal", ...options.split(" "), "--out", directory);
   return startCommand(context, "cluster", "up", directory, "--set", "groundwater.method=direct");
@@ -34,6 +34,15 @@ test("a test cluster", async (context) => {
   await waitForText(page, "#stages", "groundwater16 of 16");
   await waitForText(page, "#sentence", "This cycle is finished.");
   await findDevice(page, "15");
+
+  await context.test("counts down by the agents' clocks, which are shifted", async () => {
+    const [archive, snapshot] = await Promise.all(
+      [`http://${cluster.devices[0].api_address}/v1/archive`, `${cluster.dashboard_url}/api/snapshot`].map(
+        fetchJson,
+      ),
+    );
+    assert.ok(Math.abs(snapshot.next_round_in_s - (603 - (archive.mesh_unix_s % 600))) < 2);
+  });
 
   await context.test("keeps the scheduled round's water after the quota has changed", async () => {
     const previousQuota = await page.locator("#quota").textContent();
@@ -183,7 +192,7 @@ test("a dashboard that is attached to an agent", async (context) => {
   );
 
   await context.test("agrees with a ledger, whose slider shows earlier cycles", async (context) => {
-    const ledger = join(createDirectory(context), "ledger.sqlite");
+    const ledger = join(createDirectory(), "ledger.sqlite");
     await startCommand(context, "record", ledger, "--agent", cluster.devices[12].api_address);
     const url = (await startCommand(context, "dashboard", "--ledger", ledger)).dashboard_url;
     const ledgerPage = await openPage(context, url);
@@ -203,7 +212,7 @@ test("a dashboard that is attached to an agent", async (context) => {
 
 test("an infeasible minimum names its device in every source, and its cycle is not on time", async (context) => {
   const cluster = await startGrid(context, 6);
-  const [agent, ledger] = [cluster.devices[0].api_address, join(createDirectory(context), "ledger.sqlite")];
+  const [agent, ledger] = [cluster.devices[0].api_address, join(createDirectory(), "ledger.sqlite")];
   const clusterPage = await openPage(context, cluster.dashboard_url);
   await waitForText(clusterPage, "#quota", "100.0%");
   const input = ["moisture=0.1", "priority=1", "min_m3=500", "max_m3=600"];
@@ -277,7 +286,7 @@ test("the page reloads when another mesh takes the dashboard's or the agent's po
 });
 
 test("names stay text, and a mesh without coordinates gets a layout", async (context) => {
-  const directory = createDirectory(context);
+  const directory = createDirectory();
   const [name, farm] = ["<img src=x onerror=alert(1)>", "</div><script>alert(2)</script> مزرعة"];
   writeFileSync(join(directory, "nodes.csv"), `node_id,farm\nV-1,${farm}\n${name},${farm}\nV-3,北\n`);
   writeFileSync(join(directory, "links.csv"), `node_a,node_b\nV-1,${name}\n${name},V-3\n`);

@@ -22,9 +22,10 @@ export const runSql = (path, statement) =>
     statement,
   ]);
 
-export function createDirectory(context) {
+/** It is removed when the process exits, since a recorder that still runs would create its file again. */
+export function createDirectory() {
   const directory = mkdtempSync(join(tmpdir(), "nexmoor-browser-test-"));
-  context.after(() => rmSync(directory, { recursive: true }));
+  process.on("exit", () => rmSync(directory, { recursive: true }));
   return directory;
 }
 

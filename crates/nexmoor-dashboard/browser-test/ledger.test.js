@@ -18,7 +18,7 @@ const FIXTURE = new URL("../../nexmoor/tests/fixtures/7fad743/", import.meta.url
 const [MISSING_CYCLE, LATE_CYCLE] = [359879707, 359879709];
 
 test("a ledger that lacks a cycle", async (context) => {
-  const ledger = join(createDirectory(context), "ledger.sqlite");
+  const ledger = join(createDirectory(), "ledger.sqlite");
   copyFileSync(new URL("ledger.sqlite", FIXTURE), ledger);
   for (const table of ["cycles", "devices", "regions", "certificates"])
     runSql(ledger, `DELETE FROM ${table} WHERE cycle = ${MISSING_CYCLE}`);

@@ -64,7 +64,7 @@ async function startReplay(context, directory) {
 }
 
 test("a replay", async (context) => {
-  const directory = createDirectory(context);
+  const directory = createDirectory();
   generateScenario(directory, "valley", REPLAY_DEVICE_COUNT, "2");
   const url = await startReplay(context, directory);
   const page = await openPage(context, url);
@@ -188,8 +188,8 @@ test("a replay", async (context) => {
     await phone.waitForFunction(() => window.drawnTexts.some((text) => /^\d+$/.test(text)));
   });
 
-  await context.test("refuses the history of another scenario", (context) => {
-    const otherDirectory = createDirectory(context);
+  await context.test("refuses the history of another scenario", () => {
+    const otherDirectory = createDirectory();
     generateScenario(otherDirectory, "valley", REPLAY_DEVICE_COUNT, "2", "--seed", "77");
     assert.throws(
       () => runCommand("dashboard", otherDirectory, join(directory, "history.jsonl")),
@@ -199,7 +199,7 @@ test("a replay", async (context) => {
 });
 
 test("a device without a valid reading and a stale sensor are listed with the cause", async (context) => {
-  const directory = createDirectory(context);
+  const directory = createDirectory();
   generateScenario(directory, "ideal", "12", "5");
   const path = join(directory, "readings.csv");
   const [header, ...lines] = readFileSync(path, "utf8").trim().split("\n");

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use nexmoor_agent::ClientError;
 use nexmoor_agent::types::WaitOptions;
@@ -153,12 +153,11 @@ impl LiveCluster {
     pub async fn observe_mesh(&self) -> Result<(Arc<Layout>, Observation), DashboardError> {
         let (reader, timeline) = &mut *self.history.lock().await;
         reader.read_new_events()?.into_iter().for_each(|event| timeline.add_event(event));
-        let (run_time_s, time_s) =
-            (self.handle.get_time_s(), UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
+        let epoch_s = self.handle.get_schedule_epoch_s();
         let stopped =
             self.handle.list_devices().into_iter().filter(|device| device.state != ProcessState::Running);
         let mut observation = Observation {
-            time_s,
+            time_s: epoch_s + self.handle.get_time_s(),
             stopped: stopped.map(|device| device.node).collect(),
             ..Observation::default()
         };
@@ -168,7 +167,7 @@ impl LiveCluster {
             .for_each(|fault| add_fault(&mut observation, &self.layout, fault));
         // A history does not name the missing devices, but the agent that waits for them does.
         if let Some(client) = timeline
-            .observe_mesh(&self.layout, time_s - run_time_s, &mut observation)
+            .observe_mesh(&self.layout, epoch_s, &mut observation)
             .and_then(|node| self.handle.get_client(node))
             && let Ok(list) = client.with_timeout(CLUSTER_AGENT_TIMEOUT).list_answers().await
             && let Some(answer) = list.answers.first()
@@ -207,7 +206,7 @@ impl LiveCluster {
 
     pub async fn build_report(&self, request: &ReportRequest) -> Result<Report, DashboardError> {
         let (layout, observation) = self.observe_mesh().await?;
-        let epoch_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() - self.handle.get_time_s();
+        let epoch_s = self.handle.get_schedule_epoch_s();
         self.history.lock().await.1.build_report(&layout, (epoch_s, &observation), request)
     }
 

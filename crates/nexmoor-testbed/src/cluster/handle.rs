@@ -119,6 +119,11 @@ impl ClusterHandle {
         self.shared.get_time_s()
     }
 
+    /// Returns what the agents' wall clocks show at time 0, which is not the real time if they are shifted.
+    pub fn get_schedule_epoch_s(&self) -> f64 {
+        self.shared.setup.schedule_epoch_s.unwrap_or_else(|| get_unix_time_s() - self.get_time_s())
+    }
+
     /// Returns the mesh that the cluster was started with.
     pub fn get_mesh(&self) -> &Arc<Mesh> {
         &self.shared.mesh
