@@ -8,8 +8,8 @@ use nexmoor_core::manifest::{Device, ManifestError, Setting, Workflow, Zone};
 use nexmoor_core::robustness::find_robust_nodes;
 use nexmoor_core::{Manifest, Mesh, NodeId};
 use nexmoor_ledger::find_allocation_stage;
-use nexmoor_plan::Deployment;
 use nexmoor_plan::files::DeviceIndex;
+use nexmoor_plan::{Deployment, GroupNames};
 use serde_json::{Value, json};
 
 const MAX_NAMED_DEVICE_COUNT: usize = 5;
@@ -33,12 +33,18 @@ fn find_unit(name: &str) -> &'static str {
     UNITS.iter().find(|(suffix, _)| name.ends_with(suffix)).map_or("", |(_, unit)| unit)
 }
 
+/// Returns each device's farm, in one spelling for each farm.
+fn list_farm_names(devices: &[Device]) -> impl Iterator<Item = String> {
+    let mut names = GroupNames::default();
+    devices.iter().map(move |device| names.unify_name(&device.group).into())
+}
+
 impl Layout {
     pub fn new(mesh: Arc<Mesh>, title: &str) -> Self {
         let (devices, mut farms) = (&mesh.get_manifest().devices, BTreeMap::<_, Vec<_>>::new());
-        mesh.get_nodes()
-            .zip(devices)
-            .for_each(|(node, device)| farms.entry(device.group.to_string()).or_default().push(node));
+        for (node, farm) in mesh.get_nodes().zip(list_farm_names(devices)) {
+            farms.entry(farm).or_default().push(node);
+        }
         let index = DeviceIndex::new(devices.iter().map(|device| device.name.as_str()));
         Self {
             mesh,
@@ -133,10 +139,10 @@ impl Layout {
         });
         let inputs =
             workflow.inputs.iter().map(|field| json!({ "name": field.name, "unit": find_unit(&field.name) }));
-        let devices = manifest
-            .devices
-            .iter()
-            .map(|device| json!({ "name": device.name, "group": device.group, "position": device.position }));
+        let devices =
+            manifest.devices.iter().zip(list_farm_names(&self.mesh.get_manifest().devices)).map(
+                |(device, farm)| json!({ "name": device.name, "group": farm, "position": device.position }),
+            );
         json!({
             "id": self.get_id(),
             "title": self.title,

@@ -149,7 +149,11 @@ pub(crate) fn build_snapshot(layout: &Layout, observation: &Observation) -> Valu
         "interval_s": observation.interval_s,
         "last_recorded_s": observation.last_recorded_s.filter(|_| matches!(observation.delay, Delay::Gap(_))),
         "cycle": { "status": status, "sentence": sentence },
-        "next_round_in_s": (-elapsed_s).rem_euclid(policy.period.as_secs_f64()),
+        "next_round_in_s": if elapsed_s <= 0.0 {
+            -elapsed_s
+        } else {
+            policy.get_window_end(cycle + 1).as_secs_f64() - observation.time_s
+        },
         "is_out_of_contact": observation.delay == Delay::OutOfContact,
         "round": observation.round,
         "extra_round": describe_extra_round(layout, observation),

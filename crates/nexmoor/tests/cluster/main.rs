@@ -2,6 +2,7 @@
 
 mod contract;
 mod dashboard;
+mod farms;
 mod harness;
 mod ledger;
 mod run;
