@@ -64,6 +64,21 @@ fn describe_cycle(layout: &Layout, observation: &Observation, states: &[State]) 
     }
 }
 
+/// Adds the failure of the previous binding round while the current cycle has no result. The figures of a round may
+/// arrive only after its cycle, and its cause can still be corrected in the next.
+fn describe_status(layout: &Layout, observation: &Observation, states: &[State]) -> (&'static str, String) {
+    let (status, sentence) = describe_cycle(layout, observation, states);
+    let is_previous = observation.round.is_some_and(|round| round.is_binding)
+        && !observation.cycles.contains_key(&locate_cycle(layout, observation.time_s).0);
+    match observation.failure.as_ref().filter(|_| is_previous && status == "running") {
+        Some(failure) => (
+            "fault",
+            format!("{sentence} The previous one ended without a full result. {}", failure.describe_cause()),
+        ),
+        None => (status, sentence),
+    }
+}
+
 /// Lists the latest cycles from the first with a result on. The current one is listed once it has ended.
 fn list_history(layout: &Layout, observation: &Observation) -> Vec<Value> {
     let (policy, (current, _)) = (layout.mesh.get_policy(), locate_cycle(layout, observation.time_s));
@@ -128,7 +143,7 @@ pub(crate) fn build_snapshot(layout: &Layout, observation: &Observation) -> Valu
     let list_nodes =
         |state: State| Vec::from_iter(all_nodes.iter().filter(|node| states[node.to_index()] == state));
     let (membership, (status, sentence)) =
-        (observation.membership.as_ref(), describe_cycle(layout, observation, &states));
+        (observation.membership.as_ref(), describe_status(layout, observation, &states));
     let missing = match &observation.delay {
         Delay::MissingDevices(nodes) => Some(&nodes[..]).filter(|nodes| !nodes.is_empty()),
         _ => has_states.then_some(&[][..]),

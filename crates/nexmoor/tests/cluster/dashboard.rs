@@ -57,6 +57,9 @@ fn a_replayed_infeasible_cycle_names_the_device_and_is_not_on_time() {
     let snapshot = get_json(&dashboard.get_url(), "/api/snapshot");
     assert!(snapshot["cycle"]["sentence"].as_str().unwrap().ends_with("is 500, at device 5."), "{snapshot}");
     assert_eq!(snapshot["history"][0]["outcome"], "failed");
+    let next_cycle = &get_json(&dashboard.get_url(), "/api/snapshot?time_s=300.5")["cycle"];
+    let sentence = next_cycle["sentence"].as_str().unwrap();
+    assert!(sentence.contains("The previous one ended") && sentence.ends_with("at device 5."), "{sentence}");
 }
 
 #[test]
