@@ -13,9 +13,19 @@ const { CHROMIUM, NEXMOOR, SCREENSHOT_DIRECTORY } = process.env;
 
 export const runCommand = (...args) => execFileSync(NEXMOOR, args, { encoding: "utf8", stdio: "pipe" });
 
-export function createDirectory(context) {
+/** Node.js 20 has no SQLite, and Python's standard library has. */
+export const runSql = (path, statement) =>
+  execFileSync("python3", [
+    "-c",
+    "import sqlite3, sys; sqlite3.connect(sys.argv[1]).executescript(sys.argv[2])",
+    path,
+    statement,
+  ]);
+
+/** It is removed when the process exits, since a recorder that still runs would create its file again. */
+export function createDirectory() {
   const directory = mkdtempSync(join(tmpdir(), "nexmoor-browser-test-"));
-  context.after(() => rmSync(directory, { recursive: true }));
+  process.on("exit", () => rmSync(directory, { recursive: true }));
   return directory;
 }
 

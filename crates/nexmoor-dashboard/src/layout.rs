@@ -8,8 +8,8 @@ use nexmoor_core::manifest::{Device, ManifestError, Setting, Workflow, Zone};
 use nexmoor_core::robustness::find_robust_nodes;
 use nexmoor_core::{Manifest, Mesh, NodeId};
 use nexmoor_ledger::find_allocation_stage;
-use nexmoor_plan::Deployment;
 use nexmoor_plan::files::DeviceIndex;
+use nexmoor_plan::{Deployment, GroupNames};
 use serde_json::{Value, json};
 
 const MAX_NAMED_DEVICE_COUNT: usize = 5;
@@ -33,12 +33,18 @@ fn find_unit(name: &str) -> &'static str {
     UNITS.iter().find(|(suffix, _)| name.ends_with(suffix)).map_or("", |(_, unit)| unit)
 }
 
+/// Returns each device's farm, in one spelling for each farm.
+fn list_farm_names(devices: &[Device]) -> impl Iterator<Item = String> {
+    let mut names = GroupNames::default();
+    devices.iter().map(move |device| names.unify_name(&device.group).into())
+}
+
 impl Layout {
     pub fn new(mesh: Arc<Mesh>, title: &str) -> Self {
         let (devices, mut farms) = (&mesh.get_manifest().devices, BTreeMap::<_, Vec<_>>::new());
-        mesh.get_nodes()
-            .zip(devices)
-            .for_each(|(node, device)| farms.entry(device.group.to_string()).or_default().push(node));
+        for (node, farm) in mesh.get_nodes().zip(list_farm_names(devices)) {
+            farms.entry(farm).or_default().push(node);
+        }
         let index = DeviceIndex::new(devices.iter().map(|device| device.name.as_str()));
         Self {
             mesh,
@@ -73,6 +79,11 @@ impl Layout {
         Ok(Self::new(Arc::new(Mesh::new(manifest)?), title))
     }
 
+    /// Returns a text that differs between any two meshes, manifests or sources, since indexes are valid in one only.
+    pub fn get_id(&self) -> String {
+        format!("{} {:02x?}", self.title, self.mesh.get_digest().0)
+    }
+
     pub fn get_workflow(&self) -> &Workflow {
         &self.mesh.get_manifest().workflow
     }
@@ -87,6 +98,15 @@ impl Layout {
             Setting::Number(quota) => Some(*quota),
             Setting::Text(name) => *parameters
                 .get(self.get_workflow().parameters.iter().position(|field| field.name == *name)?)?,
+            _ => None,
+        }
+    }
+
+    /// Returns the index of the input field that holds a device's minimum allocation.
+    pub fn find_minimum_field(&self) -> Option<usize> {
+        let workflow = self.get_workflow();
+        match workflow.stages[find_allocation_stage(workflow)?].settings.get("minimum")? {
+            Setting::Text(name) => workflow.inputs.iter().position(|field| field.name == *name),
             _ => None,
         }
     }
@@ -119,11 +139,12 @@ impl Layout {
         });
         let inputs =
             workflow.inputs.iter().map(|field| json!({ "name": field.name, "unit": find_unit(&field.name) }));
-        let devices = manifest
-            .devices
-            .iter()
-            .map(|device| json!({ "name": device.name, "group": device.group, "position": device.position }));
+        let devices =
+            manifest.devices.iter().zip(list_farm_names(&self.mesh.get_manifest().devices)).map(
+                |(device, farm)| json!({ "name": device.name, "group": farm, "position": device.position }),
+            );
         json!({
+            "id": self.get_id(),
             "title": self.title,
             "manifest_version": manifest.version,
             "devices": Vec::from_iter(devices),
