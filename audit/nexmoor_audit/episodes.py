@@ -32,14 +32,16 @@ PLAIN_FAULTS = (
 )
 #: For each fault of a committee: the process fault, the committee's role, and the number of its members.
 COMMITTEE_FAULTS = {
-    "replica_crash_loop": ("crash_loop", "replicas", 3),
-    "replica_pause": ("pause", "replicas", 3),
-    "replica_empty_disk": ("empty_disk", "replicas", 3),
-    "replica_old_disk": ("old_disk", "replicas", 2),
-    "region_crash": ("long_crash", "replicas", 9),
+    "site_crash_loop": ("crash_loop", "replicas", 3),
+    "site_pause": ("pause", "replicas", 3),
+    "site_empty_disk": ("empty_disk", "replicas", 5),
+    "site_old_disk": ("old_disk", "replicas", 5),
+    "site_crash": ("long_crash", "replicas", 5),
+    "root_long_crash": ("long_crash", "root", 7),
     "root_crash": ("crash", "root", 7),
     "council_crash": ("crash", "council", 8),
-    "council_empty_disk": ("empty_disk", "council", 3),
+    "council_empty_disk": ("empty_disk", "council", 5),
+    "council_old_disk": ("old_disk", "council", 5),
 }
 FIRMWARE_MODES: dict[str, dict[str, Any]] = {
     **{mode: {} for mode in ("nan", "stuck", "silent", "false_witness", "false_accusation", "nan_host")},

@@ -53,6 +53,8 @@ def list_mutations(analysis: Analysis) -> Iterator[tuple[str, Check, Record]]:
         yield f"{stage} is off by 2e-6", answers.check_values, biased
     lost_input = add_lost_writes(analysis, "input", lambda index: {"serial": -index})
     yield "an input is lost", writes.check_acknowledged_writes, lost_input
+    yield "an input is acknowledged before its round", writes.check_decided_inputs, lost_input
+    yield "an input misses its binding round", writes.check_window_inputs, lost_input
     yield "an agent ignores its own input", writes.check_own_input, lost_input
     lost_quota = add_lost_writes(
         analysis, "quota", lambda index: {"body": {"version": 1 << 60, "value": -index}}
@@ -100,6 +102,8 @@ def list_mutations(analysis: Analysis) -> Iterator[tuple[str, Check, Record]]:
         analysis, "input", lambda item: replace(item, request=item.request | {"is_valid": False})
     )
     yield "an invalid input is accepted", writes.check_receipts, accepted
+    refused = edit_exchanges(analysis, "quota", lambda item: replace(item, status=409))
+    yield "the highest quota is refused", writes.check_receipts, refused
     yield "a refused input counts", answers.check_values, accepted
     yield "versions decrease", pubsub.check_versions, replace(record, exchanges=record.exchanges[::-1])
     stuck = edit_exchanges(analysis, "subscribe", lambda item: replace(item, reply=item.reply | {"value": 0}))

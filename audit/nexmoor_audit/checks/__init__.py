@@ -16,6 +16,8 @@ CHECKS: list[Check] = [
     answers.check_membership,
     answers.check_partitions,
     writes.check_acknowledged_writes,
+    writes.check_decided_inputs,
+    writes.check_window_inputs,
     writes.check_counted_inputs,
     writes.check_stated_times,
     writes.check_suspensions,

@@ -49,10 +49,11 @@ def check_values(analysis: Analysis) -> Iterator[str]:
 
 
 def is_usable(write: Exchange | None) -> bool:
+    """A round may hold a quota that a higher version supersedes before its agent has replied."""
     return (
         write is not None
         and bool(write.request.get("is_valid", True))
-        and write.status in (200, 202, 503, None)
+        and write.status in (200, 202, 409, 503, None)
     )
 
 

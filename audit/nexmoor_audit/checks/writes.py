@@ -1,7 +1,7 @@
 """Promise 1: what a 200 and a 202 mean, for inputs, quotas and suspensions."""
 
+import bisect
 import itertools
-from collections import defaultdict
 from collections.abc import Iterator
 
 from ..analysis import Analysis
@@ -27,6 +27,33 @@ def check_acknowledged_writes(analysis: Analysis) -> Iterator[str]:
                 )
         if lost := analysis.find_lost_quota(item.answer, time_s):
             yield f"{item.format_context()}: lacks the quota that device {lost.device} took at {lost.end_s:.2f} s"
+
+
+def check_decided_inputs(analysis: Analysis) -> Iterator[str]:
+    """A 200 means that a decided round holds the input. So the latest round that its agent knows counts it."""
+    rounds = sorted(analysis.rounds)
+    for poll in (poll for poll in analysis.record.list_exchanges("status") if poll.status == 200):
+        index = bisect.bisect_left(rounds, poll.reply["round"])
+        if poll.reply["is_catching_up"] or index == len(rounds):
+            continue
+        item, serial = analysis.rounds[rounds[index]], analysis.serials[rounds[index]][poll.device]
+        if poll.device not in analysis.list_dropped_devices(item.answer) and (
+            lost := analysis.find_lost_input(poll.device, serial, poll.start_s, {200})
+        ):
+            yield (
+                f"{item.format_context()}: lacks serial {lost.request['serial']} of device {poll.device}, "
+                f"which was acknowledged by round {poll.reply['round']}"
+            )
+
+
+def check_window_inputs(analysis: Analysis) -> Iterator[str]:
+    """Without faults, the binding round counts every input that was stored in its window, whatever the reply."""
+    for number, item in analysis.rounds.items():
+        if (cycle := item.answer["binding_cycle"]) in analysis.record.fault_free_cycles:
+            time_s = analysis.get_window_end_s(cycle) - ROUNDING_S
+            for device in set(analysis.deployment.devices) - analysis.list_dropped_devices(item.answer):
+                if lost := analysis.find_lost_input(device, analysis.serials[number][device], time_s, {200, 202}):
+                    yield f"{item.format_context()}: lacks serial {lost.request['serial']} of device {device}"
 
 
 def check_counted_inputs(analysis: Analysis) -> Iterator[str]:
@@ -83,14 +110,9 @@ def check_own_input(analysis: Analysis) -> Iterator[str]:
 
 
 def check_isolated_receipts(analysis: Analysis) -> Iterator[str]:
-    """No write gets a 200 on a side that holds no quorum of any committee that was ever responsible for it."""
-    committees: dict[int | None, set[tuple[frozenset[int], int]]] = defaultdict(set)
-    for poll in (poll for poll in analysis.record.list_exchanges("status") if poll.status == 200):
-        councils = [
-            (None, committee) for committee in poll.reply["committees"] if committee["role"] == "council"
-        ]
-        for key, committee in [(poll.device, poll.reply["replicas"]), *councils]:
-            committees[key].add((frozenset(committee["members"]), committee["quorum"]))
+    """No write gets a 200 on a side that holds no quorum of any council that was ever in charge."""
+    polls = (poll for poll in analysis.record.list_exchanges("status") if poll.status == 200)
+    councils = {(frozenset(poll.reply["council"]["members"]), poll.reply["council"]["quorum"]) for poll in polls}
     writes = analysis.record.list_exchanges("input", "quota")
     for episode, write in itertools.product(analysis.record.episodes, writes):
         if (
@@ -99,19 +121,21 @@ def check_isolated_receipts(analysis: Analysis) -> Iterator[str]:
         ):
             side = set(episode.devices)
             side = side if write.device in side else set(analysis.deployment.devices) - side
-            responsible = committees[write.device if write.kind == "input" else None]
-            if all(len(members & side) < quorum for members, quorum in responsible):
+            if all(len(members & side) < quorum for members, quorum in councils):
                 yield f"{write.kind} at device {write.device}, {write.end_s:.2f} s: status 200 without a quorum"
 
 
 def check_receipts(analysis: Analysis) -> Iterator[str]:
-    """Invalid writes get a 422, and valid ones a 200 or a 202."""
+    """Invalid writes get a 422, superseded quotas a 409, and all others a 200 or a 202."""
     for write in analysis.record.list_exchanges("input", "quota"):
         expected = {200, 202}
         if analysis.record.overlaps_outage(write, "full_disk"):
             expected.add(507)
-        # A quota with a higher version can overtake this one.
-        expected |= {409} if write.kind == "quota" else set()
+        if write.kind == "quota" and any(
+            other.start_s < write.end_s and other.request["body"]["version"] > write.request["body"]["version"]
+            for other in analysis.quotas.values()
+        ):
+            expected.add(409)
         expected = expected if write.request.get("is_valid", True) else {422}
         if analysis.record.overlaps_outage(write, "stopped"):
             expected.add(503)
