@@ -89,6 +89,7 @@ impl Recording {
             node,
             keys: self.plan.device_keys[node.to_index()].clone(),
             stored_state: None,
+            is_first_start: true,
             seed: [node.0 as u8; 32],
             verifier: Arc::new(CorruptKeys(keys.collect())),
         }

@@ -52,7 +52,9 @@ def check_window_inputs(analysis: Analysis) -> Iterator[str]:
         if (cycle := item.answer["binding_cycle"]) in analysis.record.fault_free_cycles:
             time_s = analysis.get_window_end_s(cycle) - ROUNDING_S
             for device in set(analysis.deployment.devices) - analysis.list_dropped_devices(item.answer):
-                if lost := analysis.find_lost_input(device, analysis.serials[number][device], time_s, {200, 202}):
+                if lost := analysis.find_lost_input(
+                    device, analysis.serials[number][device], time_s, {200, 202}
+                ):
                     yield f"{item.format_context()}: lacks serial {lost.request['serial']} of device {device}"
 
 
@@ -112,7 +114,9 @@ def check_own_input(analysis: Analysis) -> Iterator[str]:
 def check_isolated_receipts(analysis: Analysis) -> Iterator[str]:
     """No write gets a 200 on a side that holds no quorum of any council that was ever in charge."""
     polls = (poll for poll in analysis.record.list_exchanges("status") if poll.status == 200)
-    councils = {(frozenset(poll.reply["council"]["members"]), poll.reply["council"]["quorum"]) for poll in polls}
+    councils = {
+        (frozenset(poll.reply["council"]["members"]), poll.reply["council"]["quorum"]) for poll in polls
+    }
     writes = analysis.record.list_exchanges("input", "quota")
     for episode, write in itertools.product(analysis.record.episodes, writes):
         if (
@@ -132,7 +136,8 @@ def check_receipts(analysis: Analysis) -> Iterator[str]:
         if analysis.record.overlaps_outage(write, "full_disk"):
             expected.add(507)
         if write.kind == "quota" and any(
-            other.start_s < write.end_s and other.request["body"]["version"] > write.request["body"]["version"]
+            other.start_s < write.end_s
+            and other.request["body"]["version"] > write.request["body"]["version"]
             for other in analysis.quotas.values()
         ):
             expected.add(409)

@@ -179,22 +179,24 @@ impl Batches {
             self.round,
             leader,
         ) {
-            // A leader can have one table certified under any number of headers.
-            self.certified.retain(|held| {
-                (held.batch.table, held.site_index) != (batch.table, site_index)
-                    || held.batch.header.closed_ms > batch.header.closed_ms
-            });
+            // A leader can have one table certified under any number of headers. The latest stays beside the new one.
+            let is_same =
+                |held: &mut HeldBatch| (held.batch.table, held.site_index) == (batch.table, site_index);
+            let latest =
+                self.certified.extract_if(.., is_same).max_by_key(|held| held.batch.header.closed_ms);
+            self.certified.extend(latest.filter(|held| held.batch.header.closed_ms > batch.header.closed_ms));
             self.certified.push(HeldBatch { batch, site_index, record_count });
         }
         Verdict::Done
     }
 
-    /// Returns the batches that this device may summarize: those of other sites, or all if there is only one site.
+    /// Returns the batches that this device may summarize.
     pub(super) fn list_eligible(&self, runtime: &Runtime) -> impl Iterator<Item = &HeldBatch> {
-        let configuration = runtime.get_configuration();
-        let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
-        let own_index = sites.find_index(runtime.environment.node).filter(|_| sites.0.len() > 1);
-        self.certified.iter().filter(move |held| Some(held.site_index) != own_index)
+        let mesh = &runtime.environment.mesh;
+        let sites = runtime.get_chain().get_configuration(mesh).get_sites(mesh, self.region);
+        self.certified
+            .iter()
+            .filter(move |held| sites.may_summarize(runtime.environment.node, held.site_index))
     }
 
     /// Returns the eligible batch with the most records, and of those the latest.

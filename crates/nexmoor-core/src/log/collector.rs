@@ -111,7 +111,7 @@ impl Collector {
     }
 
     fn queue_hint(&mut self, entry: &Entry, record: &Record) {
-        self.hints.extend((entry.stamp != record.stamp).then_some((record.node, entry.stamp)));
+        self.hints.extend((entry.stamp.boot != record.stamp.boot).then_some((record.node, entry.stamp)));
     }
 
     /// Asks for a round that runs every stage again.
@@ -190,7 +190,8 @@ impl Collector {
                 .is_some_and(|rank| rank as usize <= sites.0[0].get_fault_tolerance())
     }
 
-    /// Takes a device's record. Returns whether the decided table holds it, so that the device has missed its outcome.
+    /// Takes a device's record. Returns whether the decided table holds it or a later one, so that the device
+    /// has missed its outcome.
     pub fn handle_record(
         &mut self,
         runtime: &mut Runtime,
@@ -209,7 +210,7 @@ impl Collector {
             .map(|base| base.get_entry(&environment.mesh, record.node));
         if let Some(entry) = entry.filter(|entry| !entry.admits_record(record)) {
             self.queue_hint(entry, record);
-            let lacks_outcome = needs_reply && entry.stamp == record.stamp;
+            let lacks_outcome = needs_reply && entry.stamp.boot == record.stamp.boot;
             let Some(leader) = self.find_other_leader(runtime).filter(|_| lacks_outcome && !is_for_recipient)
             else {
                 return lacks_outcome;
@@ -256,6 +257,10 @@ impl Collector {
         let remaining = window_end.map_or(Duration::ZERO, |end| {
             (end + environment.timing.get_timeout(0) / 2).saturating_sub(environment.get_mesh_time())
         });
+        // No proposer with a right clock asks this early, and an open roll call holds back every batch.
+        let remaining = Some(remaining)
+            .filter(|time| *time <= environment.timing.get_round_timeout())
+            .unwrap_or_default();
         let (poll_time, end) =
             (environment.now + remaining.saturating_sub(transit_time * 5 / 2), environment.now + remaining);
         // A roll call that closed before this window ended has missed some of its inputs.

@@ -68,6 +68,12 @@ impl Sites {
         self.find_index(node).is_some()
     }
 
+    /// Returns whether `node` may summarize a batch of the site at `batch_site_index`: one of another site, or any if
+    /// there is only one site.
+    pub fn may_summarize(&self, node: NodeId, batch_site_index: usize) -> bool {
+        self.0.len() == 1 || self.find_index(node) != Some(batch_site_index)
+    }
+
     /// Returns all members, in the order in which they are asked to collect records and to release outcomes.
     pub fn list_members(&self) -> Vec<NodeId> {
         self.0.iter().flat_map(|site| &site.members).copied().collect()

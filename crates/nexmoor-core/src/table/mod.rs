@@ -2,6 +2,7 @@
 //!
 //! Invariant: a table is a pure function of its predecessor and of signed records, and is immutable.
 
+mod boot;
 mod codec;
 mod entry;
 mod store;
@@ -15,6 +16,7 @@ use crate::crypto::Digest;
 use crate::wire::Record;
 use crate::{Mesh, NodeId, Round, ZoneId};
 
+pub use self::boot::BootState;
 pub use self::entry::{Entry, EntryInput};
 pub use self::store::TableStore;
 pub(crate) use self::summary::{compute_summary, get_counted_values, merge_surveys};

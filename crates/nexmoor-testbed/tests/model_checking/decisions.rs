@@ -1,13 +1,11 @@
-//! D1, D2 and the rule for empty disks. The members are the product's [`Voter`], [`UsedCycles`] and [`Committee`].
+//! D1, D2 and F1. The members are the product's [`Voter`], [`DiskHistory`], [`UsedCycles`] and [`Committee`].
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-
-use nexmoor_core::Voter;
 use nexmoor_core::manifest::Committee;
 use nexmoor_core::wire::UsedCycles;
+use nexmoor_core::{DiskHistory, NodeId, Round, Voter};
 use stateright::{Model, Property};
 
-use crate::{DiskFault, Faults, assert_counterexample, assert_invariants, create_committee};
+use crate::{assert_counterexample, assert_invariants, compute_hash};
 
 const ONE_DECISION: &str = "a round has one decision";
 const MAX_ROUND_COUNT: usize = 2;
@@ -20,10 +18,25 @@ type Proposal = usize;
 /// Whether a member has voted, by round, view and proposal.
 type Votes = [[[bool; 2]; MAX_VIEW_COUNT]; MAX_ROUND_COUNT];
 
-/// The rounds follow a decision that every member holds.
+/// What an honest member's disk is replaced with.
+#[derive(Clone, Copy, PartialEq)]
+enum DiskFault {
+    Empty,
+    /// The oldest copy, on which the member votes as if it had signed nothing.
+    Rollback,
+    /// Weakens F1: an empty disk counts as the device's first.
+    EmptyAsFounder,
+    /// Weakens the abstention: a round that was decided before the loss confirms the empty disk.
+    EmptyWithStaleConfirmation,
+}
+
+/// The first rounds of a log.
 struct Council {
     committee: Committee,
-    faults: Faults,
+    corrupt_count: usize,
+    disk_fault: DiskFault,
+    /// The most members that lose their disks.
+    disk_fault_count: usize,
     /// The number of views of each round.
     view_counts: &'static [usize],
 }
@@ -33,13 +46,13 @@ struct Member {
     /// The decision of round 0, once the member holds it.
     decision: Option<Proposal>,
     voter: Voter<Proposal>,
-    /// The first round in which the member votes.
-    complete_from: usize,
+    disk: DiskHistory,
+    /// Whether round 0 can hold the member's boot, which it cannot if it was decided before that boot.
+    is_confirmable: bool,
     has_lost_disk: bool,
     /// What it has sent, which outlives its disk.
     prepares: Votes,
     commits: Votes,
-    attestations: [bool; MAX_ROUND_COUNT],
 }
 
 impl Member {
@@ -57,16 +70,21 @@ enum Action {
     Commit { view: usize, proposal: Proposal },
     ReceiveDecision(Proposal),
     LoseDisk,
-    Attest,
 }
 
 impl Council {
-    fn new(faults: Faults, view_counts: &'static [usize]) -> Self {
-        Self { committee: create_committee(0..4), faults, view_counts }
+    fn new(member_count: u32, corrupt_count: usize, view_counts: &'static [usize]) -> Self {
+        let committee = Committee::new((0..member_count).map(NodeId).collect());
+        Self { committee, corrupt_count, disk_fault: DiskFault::Empty, disk_fault_count: 0, view_counts }
+    }
+
+    fn add_disk_faults(self, disk_fault: DiskFault, disk_fault_count: usize) -> Self {
+        Self { disk_fault, disk_fault_count, ..self }
     }
 
     fn is_quorum(&self, state: &State, has_signed: impl Fn(&Member) -> bool) -> bool {
-        self.faults.is_quorum(&self.committee, state.iter().filter(|member| has_signed(member)).count())
+        state.iter().filter(|member| has_signed(member)).count() + self.corrupt_count
+            >= self.committee.quorum.into()
     }
 
     fn is_decided(&self, state: &State, round: usize, proposal: Proposal) -> bool {
@@ -77,16 +95,16 @@ impl Council {
     fn add_vote(&self, state: &mut State, index: usize, select_vote: impl Fn(&mut Member) -> &mut bool) {
         *select_vote(&mut state[index]) = true;
         let vote_count = state.iter_mut().map(&select_vote).filter(|vote| **vote).count();
-        if self.faults.is_quorum(&self.committee, vote_count) {
+        if vote_count + self.corrupt_count >= self.committee.quorum.into() {
             state.iter_mut().for_each(|member| *select_vote(member) = true);
         }
     }
 
     fn list_member_actions(&self, state: &State, member: &Member) -> Vec<Action> {
         let (round, mut actions) = (member.get_round(), Vec::new());
+        let lost_count = state.iter().filter(|other| other.has_lost_disk).count();
         actions.extend(
-            (self.faults.disk.is_some() && !state.iter().any(|other| other.has_lost_disk))
-                .then_some(Action::LoseDisk),
+            (!member.has_lost_disk && lost_count < self.disk_fault_count).then_some(Action::LoseDisk),
         );
         if round + 1 < self.view_counts.len() {
             actions.extend(
@@ -95,11 +113,9 @@ impl Council {
                     .map(Action::ReceiveDecision),
             );
         }
-        if round < member.complete_from {
+        if !member.disk.allows_vote(Round(round as u64), Round(0), self.committee.get_spare_count()) {
             return actions;
         }
-        let needs_attestation = state.iter().any(|other| other.complete_from == usize::MAX);
-        actions.extend((needs_attestation && !member.voter.has_voted()).then_some(Action::Attest));
         for (view, proposal) in (0..self.view_counts[round]).flat_map(|view| [(view, 0), (view, 1)]) {
             let is_locked =
                 |view: &usize| self.is_quorum(state, |other| other.prepares[round][*view][proposal]);
@@ -122,7 +138,9 @@ impl Model for Council {
     type Action = (usize, Action);
 
     fn init_states(&self) -> Vec<State> {
-        vec![self.faults.list_honest_members(&self.committee).map(|_| Member::default()).collect()]
+        let disk = DiskHistory { is_founder: true, complete_from: None };
+        let founder = Member { disk, is_confirmable: true, ..Member::default() };
+        vec![vec![founder; self.committee.members.len() - self.corrupt_count]]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
@@ -144,22 +162,19 @@ impl Model for Council {
                 self.add_vote(&mut next, index, |member| &mut member.commits[round][view][proposal]);
             }
             Action::ReceiveDecision(proposal) => {
-                (member.decision, member.voter) = (Some(proposal), Voter::default())
+                (member.decision, member.voter) = (Some(proposal), Voter::default());
+                member.disk.complete_from = member.is_confirmable.then_some(Round(1));
             }
             Action::LoseDisk => {
-                member.complete_from =
-                    if self.faults.disk == Some(DiskFault::Empty) { usize::MAX } else { 0 };
+                let is_founder = matches!(self.disk_fault, DiskFault::Rollback | DiskFault::EmptyAsFounder);
+                member.disk = DiskHistory { is_founder, complete_from: None };
+                member.is_confirmable =
+                    matches!(self.disk_fault, DiskFault::Rollback | DiskFault::EmptyWithStaleConfirmation)
+                        || !(0..2).any(|proposal| self.is_decided(state, 0, proposal));
                 (member.decision, member.voter, member.has_lost_disk) = (None, Voter::default(), true);
             }
-            Action::Attest => {
-                member.attestations[round] = true;
-                if self.is_quorum(&next, |member| member.attestations[round]) {
-                    next.iter_mut().for_each(|member| member.attestations = Default::default());
-                    next.iter_mut().find(|member| member.has_lost_disk)?.complete_from = round + 1;
-                }
-            }
         }
-        next.sort_by_cached_key(|member| BuildHasherDefault::<DefaultHasher>::new().hash_one(member));
+        next.sort_by_cached_key(|member| compute_hash(member));
         (next != *state).then_some(next)
     }
 
@@ -176,10 +191,10 @@ impl Model for Council {
                 model.is_decided(state, model.view_counts.len() - 1, 0)
             }),
         ];
-        if self.faults.disk == Some(DiskFault::Empty) && self.view_counts.len() > 1 {
+        if self.disk_fault_count > 0 && self.view_counts.len() > 1 {
             properties
-                .push(Property::<Self>::sometimes("a member votes again after an empty disk", |_, state| {
-                    state.iter().any(|member| member.complete_from == 1 && member.voter.has_voted())
+                .push(Property::<Self>::sometimes("a member votes again after a lost disk", |_, state| {
+                    state.iter().any(|member| member.has_lost_disk && member.voter.has_voted())
                 }));
         }
         properties
@@ -188,25 +203,53 @@ impl Model for Council {
 
 #[test]
 fn three_views_have_one_decision_with_a_corrupt_member() {
-    assert_invariants(Council::new(crate::CORRUPT_MEMBER, &[3]));
+    assert_invariants(Council::new(4, 1, &[3]));
 }
 
 #[test]
 fn two_views_have_one_decision_with_an_old_disk() {
-    assert_invariants(Council::new(crate::OLD_DISK, &[2]));
+    assert_invariants(Council::new(4, 0, &[2]).add_disk_faults(DiskFault::Rollback, 1));
 }
 
 #[test]
 fn two_rounds_have_one_decision_each_with_a_corrupt_member_and_an_empty_disk() {
-    assert_invariants(Council::new(crate::CORRUPT_MEMBER_AND_EMPTY_DISK, &[2, 1]));
+    assert_invariants(Council::new(4, 1, &[2, 1]).add_disk_faults(DiskFault::Empty, 1));
+}
+
+#[test]
+fn two_rounds_have_one_decision_each_if_every_disk_is_emptied() {
+    assert_invariants(Council::new(4, 1, &[1, 1]).add_disk_faults(DiskFault::Empty, 3));
+    assert_invariants(Council::new(3, 0, &[1, 1]).add_disk_faults(DiskFault::Empty, 3));
+}
+
+#[test]
+fn one_of_two_members_remembers_for_an_empty_one() {
+    assert_invariants(Council::new(2, 0, &[2, 2]).add_disk_faults(DiskFault::Empty, 1));
+    assert_invariants(Council::new(2, 0, &[2]).add_disk_faults(DiskFault::Empty, 2));
 }
 
 #[test]
 fn the_checker_finds_two_decisions_with_a_weakened_quorum() {
-    assert_counterexample(Council::new(crate::WEAKENED_QUORUM, &[2]), ONE_DECISION);
+    let mut council = Council::new(4, 0, &[2]);
+    council.committee.quorum -= 1;
+    assert_counterexample(council, ONE_DECISION);
 }
 
 #[test]
-fn the_checker_finds_two_decisions_if_a_member_votes_on_an_empty_disk() {
-    assert_counterexample(Council::new(crate::CORRUPT_MEMBER_AND_VOTE_ON_EMPTY_DISK, &[2, 1]), ONE_DECISION);
+fn the_checker_finds_two_decisions_if_empty_disks_found_the_log() {
+    assert_counterexample(
+        Council::new(4, 0, &[1]).add_disk_faults(DiskFault::EmptyAsFounder, 4),
+        ONE_DECISION,
+    );
+}
+
+#[test]
+fn the_checker_finds_two_decisions_if_an_earlier_round_confirms_an_empty_disk() {
+    let council = Council::new(4, 1, &[1, 1]).add_disk_faults(DiskFault::EmptyWithStaleConfirmation, 1);
+    assert_counterexample(council, ONE_DECISION);
+}
+
+#[test]
+fn the_checker_finds_two_decisions_with_a_corrupt_member_and_an_old_disk() {
+    assert_counterexample(Council::new(4, 1, &[2, 1]).add_disk_faults(DiskFault::Rollback, 1), ONE_DECISION);
 }

@@ -1,68 +1,46 @@
-//! Exhaustive checks of the invariants in `docs/protocol.md`, on committees of four.
+//! Exhaustive checks of the rules in `docs/protocol.md`, on the product's types.
 //!
-//! A vote is an action that the checker may take at any time or never, which covers lost, late and repeated messages,
-//! partitions and crashed members. Leaders are arbitrary, and a corrupt member's signature is on every statement.
-//! `--nocapture` prints the state counts and the counterexamples.
+//! A vote or a delivery is an action that the checker may take at any time or never, which covers lost, late and
+//! repeated messages, partitions and crashed members. Leaders are arbitrary, and a corrupt member's signature is on every
+//! statement. `--nocapture` prints the state counts and the counterexamples.
 
 mod decisions;
-mod entries;
-mod replication;
+mod records;
+mod tables;
 
 use std::fmt::Debug;
-use std::hash::Hash;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
 
-use nexmoor_core::NodeId;
-use nexmoor_core::manifest::Committee;
+use nexmoor_core::crypto::encode_value;
+use serde::Serialize;
 use stateright::{Checker, HasDiscoveries, Model};
 
-/// A set of devices, with one bit for each id.
-type Signers = u8;
-
-/// What may happen once to the disk of an honest member.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum DiskFault {
-    /// The disk is emptied, and the member abstains as specified.
-    Empty,
-    /// The member loses what it has signed and keeps voting, as on an old disk.
-    Rollback,
+fn compute_hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
 }
 
-/// The faults of one committee.
-#[derive(Clone, Copy, Debug, Default)]
-struct Faults {
-    corrupt: Signers,
-    disk: Option<DiskFault>,
-    /// How many signatures every quorum lacks.
-    quorum_deficit: u8,
-}
+/// A value that is compared by the hash of its encoding, since reals do not implement `Hash`.
+#[derive(Clone, Debug)]
+struct Hashed<T>(Arc<T>, u64);
 
-const CORRUPT_MEMBER: Faults = Faults { corrupt: 0b100, disk: None, quorum_deficit: 0 };
-const CORRUPT_MEMBER_AND_EMPTY_DISK: Faults = Faults { disk: Some(DiskFault::Empty), ..CORRUPT_MEMBER };
-const OLD_DISK: Faults = Faults { corrupt: 0, disk: Some(DiskFault::Rollback), quorum_deficit: 0 };
-/// These two exceed what the protocol allows, so the checker must find a violation.
-const WEAKENED_QUORUM: Faults = Faults { corrupt: 0, disk: None, quorum_deficit: 1 };
-const CORRUPT_MEMBER_AND_VOTE_ON_EMPTY_DISK: Faults =
-    Faults { disk: Some(DiskFault::Rollback), ..CORRUPT_MEMBER };
-
-impl Faults {
-    fn is_quorum(&self, committee: &Committee, honest_vote_count: usize) -> bool {
-        let corrupt_count = committee.members.len() - self.list_honest_members(committee).count();
-        honest_vote_count + corrupt_count >= usize::from(committee.quorum - self.quorum_deficit)
-    }
-
-    fn list_honest_members(&self, committee: &Committee) -> impl Iterator<Item = usize> {
-        committee
-            .members
-            .iter()
-            .map(|member| member.to_index())
-            .filter(|index| self.corrupt >> index & 1 == 0)
+impl<T: Serialize> Hashed<T> {
+    fn new(value: T) -> Self {
+        let hash = compute_hash(encode_value(&value));
+        Self(Arc::new(value), hash)
     }
 }
 
-fn create_committee(ids: std::ops::Range<u32>) -> Committee {
-    let committee = Committee::new(ids.map(NodeId).collect());
-    assert_eq!(committee.get_fault_tolerance(), 1);
-    committee
+impl<T> PartialEq for Hashed<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.1 == other.1
+    }
+}
+
+impl<T> Hash for Hashed<T> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.1.hash(hasher);
+    }
 }
 
 /// Asserts that every reachable state keeps the invariants, and that each `sometimes` property has an example.

@@ -27,6 +27,8 @@ pub(super) struct Plan {
     pub start: Instant,
     /// `None` for the scheduled round.
     pub demand: Option<Demand>,
+    /// Whether it passes over each region's first leader, which may have withheld the records of the missing devices.
+    pub is_retry: bool,
 }
 
 #[derive(Default)]
@@ -34,6 +36,8 @@ pub(super) struct Schedule {
     plan: Option<Plan>,
     /// The cycle in which a round of this proposer was decided, whether or not it could bind that cycle.
     attempted_cycle: Option<u64>,
+    /// When the roll call that has left devices missing is retried, and the latest cycle in which that was in vain.
+    retry: (Option<Instant>, Option<u64>),
     /// When the budget is whole again.
     budget_end: Instant,
     /// The device's airtime when a round was last seen to be running.
@@ -46,6 +50,14 @@ impl Schedule {
     /// Ends the plan after a decision. `is_own` says that this proposer had a proposal for it.
     pub fn handle_decision(&mut self, runtime: &Runtime, is_own: bool) {
         let (environment, decided) = (&runtime.environment, runtime.get_latest_proposal());
+        let is_incomplete = decided.unreadable_regions.is_empty()
+            && decided.get_header().is_some_and(|header| !header.membership.missing.is_empty());
+        let cycle = Some(environment.get_cycle_position().cycle);
+        if is_incomplete && self.plan.is_some_and(|plan| plan.is_retry) {
+            self.retry.1 = cycle;
+        }
+        let retry_time = self.retry.0.unwrap_or(environment.now + environment.timing.get_round_timeout());
+        self.retry.0 = (is_incomplete && self.retry.1 != cycle).then_some(retry_time);
         let Some(plan) = self.plan.take() else { return };
         // Another proposer may have left out readable regions, but cannot have hidden all inputs.
         if plan.cycle.is_some()
@@ -121,7 +133,9 @@ impl Schedule {
         member_demand: Demand,
         earliest_starts: [Instant; 2],
     ) -> Option<Plan> {
-        let demand = self.poll_demand(runtime, summaries).max(member_demand);
+        let is_retry = self.retry.0.is_some_and(|time| runtime.environment.poll_deadline(time));
+        let demand =
+            self.poll_demand(runtime, summaries).max(if is_retry { Demand::Recovery } else { member_demand });
         let (position, previous) =
             (runtime.environment.get_cycle_position(), runtime.get_latest_proposal().clone());
         let needs_roll_call = runtime.needs_roll_call() || demand == Demand::RollCall;
@@ -151,7 +165,13 @@ impl Schedule {
                 }
             }
             _ if is_scheduled => {
-                self.plan = Some(Plan { is_roll_call: true, cycle, start: now + remaining, demand: None })
+                self.plan = Some(Plan {
+                    is_roll_call: true,
+                    cycle,
+                    start: now + remaining,
+                    demand: None,
+                    is_retry: false,
+                })
             }
             _ if is_admitted => {
                 let cycle = cycle.and(due_cycle);
@@ -160,6 +180,7 @@ impl Schedule {
                     cycle,
                     start: now,
                     demand: Some(demand),
+                    is_retry,
                 });
             }
             _ => {}

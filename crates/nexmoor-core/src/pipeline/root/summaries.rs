@@ -1,5 +1,6 @@
 //! A root member's certified summaries for the next round, and its endorsement of a proposal on them.
 
+use super::limiter::RoundLimiter;
 use super::proposal::build_proposal;
 use crate::log::is_recent;
 use alloc::sync::Arc;
@@ -30,9 +31,9 @@ impl HeldSummary {
     }
 }
 
-/// Oldest first.
+/// The summaries, oldest first, and what each proposer has had endorsed.
 #[derive(Default)]
-pub(crate) struct Summaries(Vec<HeldSummary>);
+pub(crate) struct Summaries(Vec<HeldSummary>, RoundLimiter);
 
 impl Summaries {
     /// Drops the summaries of decided rounds.
@@ -57,8 +58,13 @@ impl Summaries {
         let Some(summary) = summary.filter(|summary| summary.membership.is_within(mesh)) else {
             return Verdict::Garbled;
         };
-        let indexes =
-            Vec::from_iter((0..self.0.len()).filter(|index| self.0[*index].summary.region == region));
+        // A site member can have any number certified, and must not displace those that a proposal would use.
+        let best = [false, true].map(|is_roll_call| {
+            Some(self.find_best(environment, region, &runtime.build_query(region, is_roll_call))?.prefix)
+        });
+        let is_spare =
+            |held: &HeldSummary| held.summary.region == region && !best.contains(&Some(held.prefix));
+        let indexes = Vec::from_iter((0..self.0.len()).filter(|index| is_spare(&self.0[*index])));
         if indexes.len() >= MAX_SUMMARIES_PER_REGION {
             self.0.remove(indexes[0]);
         }
@@ -94,7 +100,7 @@ impl Summaries {
     }
 
     pub fn handle_endorse(
-        &self,
+        &mut self,
         runtime: &mut Runtime,
         header: &RequestHeader,
         choice: &ProposalChoice,
@@ -124,6 +130,7 @@ impl Summaries {
         if !summaries.iter().flatten().all(|summary| is_recent(environment, summary.read_s, 4))
             || (mesh.get_policy().absence_timeout.is_some()
                 && time_error > environment.timing.get_local_timeout())
+            || !runtime.get_configuration().list_proposers().contains(&header.author)
             || !runtime
                 .get_configuration()
                 .roots
@@ -133,9 +140,12 @@ impl Summaries {
             return Verdict::Done;
         }
         let proposal = build_proposal(runtime, &summaries, choice);
-        runtime.vote_if_expected(
-            header,
-            proposal.map(|proposal| Endorsement { proposal: Arc::new(proposal) }.get_digest(&mesh)),
-        )
+        let has_records = summaries.iter().flatten().any(|summary| summary.record_count > 0);
+        let endorsement = proposal.map(|proposal| Endorsement { proposal: Arc::new(proposal) });
+        let statement = endorsement.filter(|endorsement| {
+            endorsement.get_digest(&mesh) == header.statement
+                && self.1.poll_admission(runtime, header.author, &endorsement.proposal, has_records)
+        });
+        runtime.vote_if_expected(header, statement.map(|_| header.statement))
     }
 }

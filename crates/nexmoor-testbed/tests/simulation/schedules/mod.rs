@@ -2,6 +2,7 @@
 //!
 //! Every device is a neighbor of every other and a member of every committee. Every input starts at 1.
 
+mod corrupt_leaders;
 mod corrupt_members;
 mod disks;
 mod injector;

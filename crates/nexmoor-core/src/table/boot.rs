@@ -1,0 +1,108 @@
+//! The device's side of the record rules: what one boot may claim in a record, and what it takes from the table.
+//!
+//! Invariant: a record lists only earlier boots, and its ancestry covers only inputs that the disk's input is at least
+//! as new as (T1 and T2 in `docs/protocol.md`).
+
+use crate::Round;
+use crate::wire::{Ancestry, Boot, Input, Record, RecordStamp};
+
+/// What one start of an agent holds in memory. The input and the [`Ancestry`] are on the disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct BootState {
+    /// The stamp of the latest record, and the id of the latest submission.
+    stamp: RecordStamp,
+    input_id: RecordStamp,
+    /// The first round whose table was seen to hold this boot.
+    confirmed_round: Option<Round>,
+    is_input_current: bool,
+}
+
+impl BootState {
+    /// Starts the newly drawn `boot`, and adds it to the disk's `ancestry`.
+    pub fn new(boot: Boot, ancestry: &mut Ancestry) -> Self {
+        let stamp = RecordStamp { boot, sequence: 0 };
+        ancestry.record_stamp(stamp);
+        Self { stamp, input_id: stamp, ..Self::default() }
+    }
+
+    /// Returns the stamp of the latest record.
+    pub fn get_stamp(&self) -> RecordStamp {
+        self.stamp
+    }
+
+    /// Returns the round that has confirmed this boot.
+    pub fn get_confirmed_round(&self) -> Option<Round> {
+        self.confirmed_round
+    }
+
+    /// Returns whether the input with `id` was submitted in this boot.
+    pub fn is_own_input(&self, id: RecordStamp) -> bool {
+        id.boot == self.input_id.boot
+    }
+
+    /// Returns the id of a new submission.
+    pub fn allocate_input_id(&mut self) -> RecordStamp {
+        self.input_id.sequence = self.input_id.sequence.saturating_add(1);
+        self.input_id
+    }
+
+    /// Records that a submission of this boot is durable.
+    pub fn handle_stored_input(&mut self) {
+        self.is_input_current = true;
+    }
+
+    /// Moves on to the stamp of the next record.
+    pub fn advance_stamp(&mut self) {
+        self.stamp.sequence = self.stamp.sequence.saturating_add(1);
+    }
+
+    /// Stamps the following records with the newly drawn `boot`.
+    pub fn replace_boot(&mut self, boot: Boot) {
+        self.stamp = RecordStamp { boot, sequence: 0 };
+    }
+
+    /// Returns the record of the disk's `input` and `ancestry`. `hints` are boots that the entry may hold.
+    pub fn build_record(
+        &self,
+        input: Option<&Input>,
+        ancestry: &Ancestry,
+        hints: impl IntoIterator<Item = Boot>,
+    ) -> Record {
+        let mut ancestry =
+            if self.confirmed_round.is_none() { ancestry.clone() } else { Ancestry::default() };
+        for boot in hints {
+            ancestry.boots.extend((!ancestry.has_boot(boot)).then_some(RecordStamp { boot, sequence: 0 }));
+        }
+        ancestry.boots.retain(|stamp| stamp.boot != self.stamp.boot);
+        let Self { stamp, is_input_current, .. } = *self;
+        Record { stamp, input: input.cloned(), is_input_current, ancestry, ..Record::default() }
+    }
+
+    /// Returns whether an entry with `stamp` shows this boot, or this boot is confirmed already.
+    pub fn is_confirmed_by(&self, stamp: RecordStamp) -> bool {
+        self.confirmed_round.is_some() || stamp.boot == self.stamp.boot
+    }
+
+    /// Handles the first table that holds this boot, which is that of `round` and has the input `held`. `held_round` is
+    /// when that entered, unless it is the record's. The disk takes it over unless its own `input` is provably the newer
+    /// one. Returns whether that has discarded an input.
+    pub fn confirm_boot(
+        &mut self,
+        round: Round,
+        (held, held_round): (Option<&Input>, Option<Round>),
+        (input, ancestry): (&mut Option<Input>, &mut Ancestry),
+    ) -> bool {
+        // The table also keeps its input against a faulty record, so one that the disk has held is not taken over.
+        let is_unseen = |(held, round): &(&Input, Round)| {
+            input.as_ref().is_none_or(|own| own.id != held.id && !ancestry.covers_input(held.id, *round))
+        };
+        let unseen = held.zip(held_round).filter(|_| !self.is_input_current).filter(is_unseen);
+        let is_discarded = unseen.is_some_and(|(held, _)| input.replace(held.clone()).is_some());
+        ancestry.confirmed_round = round;
+        ancestry.boots.retain(|stamp| self.is_own_input(*stamp));
+        // If the table is replaced, a record of this boot can enter that input again in a later round.
+        held.into_iter().for_each(|held| ancestry.record_stamp(held.id));
+        (self.confirmed_round, self.is_input_current) = (Some(round), true);
+        is_discarded
+    }
+}

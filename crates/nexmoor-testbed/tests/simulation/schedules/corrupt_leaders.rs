@@ -1,0 +1,328 @@
+//! One member of a site or of a root abuses what its role may ask for. The others must not let it stop the rounds.
+
+use std::sync::{Arc, Mutex};
+
+use nexmoor_core::crypto::{Digest, sign_digest};
+use nexmoor_core::wire::{
+    Ballot, Basis, Batch, BatchHeader, Boot, Certificate, Dependency, Endorsement, Item, Justification,
+    Membership, NodeSet, Proposal, ProposalChoice, RecordStamp, Request, RequestBody, RoundHeader, Statement,
+    Summary,
+};
+use nexmoor_core::{NodeId, Round};
+use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::simulator::Simulation;
+
+use super::injector::Injector;
+use super::{
+    DropFilter, SETTLE_S, acknowledge_input, create_scenario, drop_items, get_next_round, get_total,
+    inject_fault, start_settled_mesh,
+};
+
+/// A settled mesh with one corrupt device, and the items that the other devices have sent.
+struct Fixture {
+    simulation: Simulation,
+    injector: Injector,
+    corrupt: NodeId,
+    items: Arc<Mutex<Vec<Item>>>,
+}
+
+impl Fixture {
+    /// Starts `node_count` fully connected devices. `select_corrupt` takes the proposers.
+    fn new(node_count: u32, select_corrupt: impl Fn(&[NodeId]) -> NodeId) -> Self {
+        let links = (0..node_count).flat_map(|second| (0..second).map(move |first| (first, second)));
+        let scenario = crate::support::create_scenario(node_count, links).add_readings(0, |_| vec![1.0]);
+        let (mut simulation, _) = start_settled_mesh(&scenario);
+        let corrupt = select_corrupt(&simulation.get_mesh().get_first_configuration().list_proposers());
+        let items = Arc::<Mutex<Vec<Item>>>::default();
+        let injector = Injector::install_filter(&mut simulation, corrupt);
+        let mut fixture = Self { simulation, injector, corrupt, items };
+        fixture.record_items(|_| false);
+        fixture.run_round(2.0);
+        fixture
+    }
+
+    fn record_items(&mut self, is_dropped: fn(&Item) -> bool) {
+        let items = self.items.clone();
+        drop_items(&mut self.simulation, move |item| {
+            items.lock().unwrap().push(item.clone());
+            is_dropped(item)
+        });
+        self.injector.restore_filter(&mut self.simulation);
+    }
+
+    fn find_latest<T>(&self, select: impl Fn(&Item) -> Option<T>) -> Option<T> {
+        self.items.lock().unwrap().iter().rev().find_map(select)
+    }
+
+    fn list_honest_nodes(&self) -> Vec<NodeId> {
+        self.simulation.get_mesh().get_nodes().filter(|node| *node != self.corrupt).collect()
+    }
+
+    fn run_round(&mut self, value: f64) {
+        let node = self.list_honest_nodes()[0];
+        acknowledge_input(&mut self.simulation, node, value);
+        self.simulation.run_for(1.5);
+    }
+
+    fn get_decided_proposal(&self) -> Arc<Proposal> {
+        let select = |item: &Item| match item {
+            Item::Decision(decision) => Some(decision.content.proposal.clone()),
+            _ => None,
+        };
+        self.find_latest(select).unwrap()
+    }
+
+    /// Returns `content` with the signatures of `signers`, as if they had been asked for it.
+    fn certify_statement<T: Statement>(&self, content: T, signers: &[NodeId]) -> Arc<Certificate<T>> {
+        let (plan, mut signers) = (self.simulation.get_plan(), signers.to_vec());
+        signers.sort();
+        let sign = |node: NodeId| {
+            (
+                node,
+                sign_digest(
+                    &plan.device_keys[node.to_index()].to_signing_key(),
+                    content.get_digest(&plan.mesh),
+                ),
+            )
+        };
+        Arc::new(Certificate { signatures: signers.into_iter().map(sign).collect(), content })
+    }
+
+    fn list_site_members(&self) -> Vec<NodeId> {
+        self.simulation.get_mesh().get_first_configuration().regions[0].0[0].members.clone()
+    }
+
+    fn send_item(&mut self, item: Item) {
+        let items = Vec::from_iter(self.list_honest_nodes().into_iter().map(|node| (node, item.clone())));
+        self.injector.send_items(&mut self.simulation, items);
+        self.simulation.run_for(0.1);
+    }
+
+    /// Sends the request to every device, and returns whether one has voted for `statement`.
+    fn request_vote(&mut self, statement: impl Statement, body: RequestBody) -> bool {
+        let statement = statement.get_digest(self.simulation.get_mesh());
+        let request =
+            self.injector.sign_value(&self.simulation, Request { author: self.corrupt, statement, body });
+        self.send_item(Item::Request(request));
+        self.simulation.run_for(0.2);
+        let is_vote =
+            |item: &Item| matches!(item, Item::Vote(vote) if vote.statement == statement.to_prefix());
+        self.items.lock().unwrap().iter().any(is_vote)
+    }
+
+    /// Returns a summary of the unchanged table in which `absent` are absent.
+    fn build_summary(&self, absent: &[NodeId]) -> Summary {
+        let previous = self.get_decided_proposal();
+        Summary {
+            round: previous.round.get_next(),
+            roll_call_round: previous.roll_call_round,
+            region: self.simulation.get_mesh().get_regions()[0],
+            batch: None,
+            table: previous.tables[0],
+            record_count: 0,
+            read_s: self.simulation.get_unix_time().as_secs(),
+            inputs: Digest::default(),
+            membership: Membership { absent: absent.iter().copied().collect(), ..Membership::default() },
+            surveys: vec![None],
+        }
+    }
+
+    /// Returns the proposal on `summary`, or on an unreadable region, that changes no committee.
+    fn build_proposal(&self, summary: Option<&Summary>) -> Proposal {
+        let (previous, mesh) = (self.get_decided_proposal(), self.simulation.get_mesh());
+        let (round, unreadable) = (
+            previous.round.get_next(),
+            Membership { missing: mesh.get_nodes().collect(), ..Membership::default() },
+        );
+        let header = RoundHeader {
+            round,
+            binding_cycle: None,
+            inputs_fixed_s: summary.map_or(0, |summary| summary.read_s),
+            inputs: RoundHeader::hash_inputs(summary.map(|summary| summary.inputs)),
+            membership: summary.map_or(unreadable, |summary| summary.membership.clone()),
+            ..RoundHeader::clone(previous.get_header().unwrap())
+        };
+        let basis =
+            Basis { header: Arc::new(header), read_offsets_s: vec![0], surveys: vec![None], root_index: 0 };
+        let unreadable_regions = mesh.get_regions().iter().copied().filter(|_| summary.is_none()).collect();
+        Proposal { round, basis: Some(Arc::new(basis)), unreadable_regions, ..Proposal::clone(&previous) }
+    }
+
+    fn send_summary(&mut self, summary: &Summary) {
+        let certificate = self.certify_statement(summary.clone(), &self.list_site_members());
+        self.send_item(Item::Summary(certificate, self.corrupt));
+        self.simulation.run_for(0.4);
+    }
+
+    /// Returns whether a member of the first root endorses [`Self::build_proposal`].
+    fn request_endorsement(&mut self, summary: Option<&Summary>, unresponsive: NodeSet) -> bool {
+        let proposal = Arc::new(self.build_proposal(summary));
+        let choice = ProposalChoice {
+            root_index: 0,
+            is_roll_call: false,
+            cycle: None,
+            may_keep_basis: false,
+            unresponsive,
+            time_s: 0,
+        };
+        let summaries =
+            vec![summary.map(|summary| summary.get_digest(self.simulation.get_mesh()).to_prefix())];
+        let body = RequestBody::Endorse { round: proposal.round, choice, summaries };
+        self.request_vote(Endorsement { proposal }, body)
+    }
+
+    /// Calls `send_items` every 0.1 s until every honest device has settled on the total `expected`.
+    #[track_caller]
+    fn assert_total_despite(&mut self, expected: f64, mut send_items: impl FnMut(&mut Self, u8)) {
+        let has_settled = (0..(SETTLE_S * 10.0) as u32).any(|index| {
+            send_items(self, index as u8);
+            self.list_honest_nodes().iter().all(|node| get_total(&self.simulation, *node) == Some(expected))
+        });
+        assert!(has_settled, "the honest devices did not settle on the total {expected}");
+    }
+
+    fn send_request(&mut self, body: RequestBody) {
+        let request = Request { author: self.corrupt, statement: Digest::default(), body };
+        self.send_item(Item::Request(self.injector.sign_value(&self.simulation, request)));
+    }
+}
+
+#[test]
+fn false_hints_keep_no_device_out_of_the_log() {
+    let mut fixture = Fixture::new(7, |proposers| proposers[6]);
+    let device = fixture.list_site_members()[4];
+    inject_fault(&mut fixture.simulation, FaultKind::Crash, &[device], 0.5);
+    fixture.simulation.run_for(0.6);
+    fixture.record_items(|_| false);
+    fixture.simulation.submit_input(device, &[5.0]).unwrap();
+    fixture.assert_total_despite(12.0, |fixture, index| {
+        let select = |item: &Item| match item {
+            Item::Record { record, .. } if record.content.node == device => Some(record.content.stamp.boot),
+            _ => None,
+        };
+        let boot = fixture.find_latest(select).filter(|_| index % 2 == 0).unwrap_or(Boot([index; 6]));
+        let hints = vec![(device, RecordStamp { boot, sequence: u32::MAX })];
+        fixture.send_request(RequestBody::Received { sequences: Vec::new(), hints });
+    });
+}
+
+#[test]
+fn a_roll_call_for_a_distant_cycle_holds_back_no_batch() {
+    let mut fixture = Fixture::new(7, |proposers| proposers[6]);
+    let (device, region) = (fixture.list_site_members()[4], fixture.simulation.get_mesh().get_regions()[0]);
+    let cycle =
+        fixture.get_decided_proposal().get_header().unwrap().latest_binding_cycle.map(|cycle| cycle + 1000);
+    fixture.assert_total_despite(12.0, |fixture, index| {
+        let round = get_next_round(&fixture.simulation, device);
+        fixture.send_request(RequestBody::Collect { round, region, cycle });
+        if index == 0 {
+            fixture.simulation.submit_input(device, &[5.0]).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_leader_that_polls_nobody_does_not_cost_the_cycle() {
+    let (mut simulation, members) = start_settled_mesh(&create_scenario());
+    let is_poll = |item: &Item| matches!(item, Item::Request(signed) if matches!(signed.content.body, RequestBody::Poll { .. }));
+    simulation.update_agent(members[0], |agent, _| {
+        agent.set_outbound_filter(Box::new(DropFilter(Arc::new(is_poll))))
+    });
+    simulation.run_until(65.0 + SETTLE_S);
+    for node in members {
+        let answers = simulation.get_agent(node).unwrap().get_binding_answers();
+        assert!(answers.first().is_some_and(|answer| answer.reason.is_none()), "{node:?} has {answers:?}");
+    }
+}
+
+#[test]
+fn only_a_proposer_gets_an_endorsement() {
+    let select_outsider =
+        |proposers: &[NodeId]| (0..17).map(NodeId).find(|node| !proposers.contains(node)).unwrap();
+    assert!(!Fixture::new(17, select_outsider).request_endorsement(None, NodeSet::default()));
+    assert!(Fixture::new(17, |proposers| proposers[2]).request_endorsement(None, NodeSet::default()));
+}
+
+#[test]
+fn a_proposer_gets_only_a_few_rounds_without_a_result_in_a_row() {
+    let mut fixture = Fixture::new(7, |proposers| proposers[6]);
+    let results = [3.0, 4.0, 5.0, 6.0].map(|value| {
+        fixture.run_round(value);
+        fixture.request_endorsement(None, NodeSet::default())
+    });
+    assert_eq!(results, [true, true, true, false]);
+}
+
+#[test]
+fn a_proposer_cannot_replace_members_that_only_its_own_round_has_missed() {
+    let mut fixture = Fixture::new(17, |proposers| proposers[2]);
+    let members = fixture.list_site_members()[1..3].to_vec();
+    let summary = fixture.build_summary(&members);
+    fixture.send_summary(&summary);
+    assert!(fixture.request_endorsement(Some(&summary), members.into_iter().collect()));
+}
+
+#[test]
+fn summaries_for_other_queries_do_not_displace_the_usable_one() {
+    let mut fixture = Fixture::new(7, |proposers| proposers[6]);
+    let summary = fixture.build_summary(&[]);
+    fixture.send_summary(&summary);
+    for offset in 1..12 {
+        fixture
+            .send_summary(&Summary { roll_call_round: Round(summary.round.0 + offset), ..summary.clone() });
+    }
+    assert!(fixture.request_endorsement(Some(&summary), NodeSet::default()));
+}
+
+#[test]
+fn a_past_cycle_is_not_bound_after_the_current_one() {
+    let mut fixture = Fixture::new(7, |proposers| proposers[6]);
+    let current = fixture.get_decided_proposal().get_header().unwrap().latest_binding_cycle.unwrap();
+    let results = [Some(current - 1), None].map(|binding_cycle| {
+        let mut proposal = fixture.build_proposal(Some(&fixture.build_summary(&[])));
+        Arc::make_mut(&mut Arc::make_mut(proposal.basis.as_mut().unwrap()).header).binding_cycle =
+            binding_cycle;
+        proposal.used_cycles = proposal.used_cycles.add_cycle(binding_cycle);
+        let proposal = Arc::new(proposal);
+        let endorsement = fixture
+            .certify_statement(Endorsement { proposal: proposal.clone() }, &fixture.list_site_members());
+        let body = RequestBody::Prepare { view: 6, justification: Justification::Endorsed(endorsement) };
+        fixture.request_vote(Ballot { is_commit: false, view: 6, proposal }, body)
+    });
+    assert_eq!(results, [false, true]);
+}
+
+#[test]
+fn a_member_keeps_two_headers_of_one_table() {
+    let mut fixture = Fixture::new(7, |proposers| proposers[6]);
+    let members = fixture.list_site_members();
+    // No round can be proposed without a summary.
+    fixture.record_items(|item| matches!(item, Item::Request(signed) if matches!(signed.content.body, RequestBody::SignSummary { .. })));
+    fixture.simulation.submit_input(members[4], &[5.0]).unwrap();
+    fixture.simulation.run_for(3.0);
+    let select = |item: &Item| match item {
+        Item::Batch(batch, delta) => Some((batch.content, delta.clone())),
+        _ => None,
+    };
+    let (batch, delta) = fixture.find_latest(select).unwrap();
+    let batches =
+        [5, 4, 3, 2, 1].map(|closed_ms| Batch { header: BatchHeader { closed_ms, ..batch.header }, ..batch });
+    for batch in batches {
+        fixture.send_item(Item::Batch(fixture.certify_statement(batch, &members), delta.clone()));
+        fixture.simulation.run_for(0.5);
+    }
+    let mesh = fixture.simulation.get_mesh().clone();
+    fixture.send_item(Item::Fetch(
+        batches.iter().map(|batch| Dependency::Batch(batch.get_digest(&mesh))).collect(),
+    ));
+    fixture.simulation.run_for(0.5);
+    let is_served = |batch: Batch| {
+        fixture
+            .items
+            .lock()
+            .unwrap()
+            .iter()
+            .any(|item| matches!(item, Item::Batch(held, _) if held.content == batch))
+    };
+    assert_eq!(batches.map(is_served), [false, false, false, false, true]);
+}
