@@ -49,7 +49,7 @@ The log of tables changed every certified type and the first committees, so the 
 | keep the old protocol's modules beside the new | thousands of lines in the device binary |
 | convert old parts to new ones | impossible, since signatures cover the old encoding |
 | only export old cycles | a season's record could no longer be proved |
-| a frozen reader in `nexmoor-ledger` (chosen) | about 550 lines, none in the core |
+| a frozen reader in `nexmoor-ledger` (chosen) | about 500 lines, none in the core |
 
 A reader turns a format's parts into a `CertifiedRound` and each region's inputs. One recomputation, which knows no format, follows. It reduces the zone tree in one pass, where the
 committees reduce it region by region, so it is also a second implementation of that order. The frozen reader takes the certified membership as it is, and the live one recomputes it.
