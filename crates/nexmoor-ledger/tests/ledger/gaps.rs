@@ -98,5 +98,5 @@ fn records_a_mesh_in_which_the_first_fetch_outlasts_a_cycle() {
 
 #[test]
 fn accounts_for_every_cycle_of_a_mesh_whose_rounds_outlast_the_period() {
-    assert!((10..80).contains(&record_lossy_mesh("wisun_ofdm_1200", 1.25)));
+    assert!((10..80).contains(&record_lossy_mesh("wisun_ofdm_1200", 1.5)));
 }

@@ -3,12 +3,13 @@
 use nexmoor_core::{NodeId, Reason};
 use nexmoor_ledger::{CycleRow, DeviceRow, DeviceState, InputState, LedgerError, RecorderEvent};
 use nexmoor_processors::build_registry;
-use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
+use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
+use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
 use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::simulator::Simulation;
 
 use crate::simulated_agent::SimulatedAgent;
-use crate::{TemporaryLedger, build_scenario};
+use crate::{TemporaryLedger, build_options, build_scenario};
 
 /// Asserts that the ledger verifies and holds `cycle_count` cycles, in which exactly the devices that settled are
 /// marked as settled, with the same bits. Returns the rows of the last cycle.
@@ -141,8 +142,35 @@ fn the_computing_sites_hold_a_round_that_a_restart_follows() {
 }
 
 #[test]
+fn records_a_round_whose_basis_a_later_decision_keeps_during_an_iteration() {
+    let options = GenerateOptions { delay_ms: Some(20.0), ..build_options(36, 1) };
+    let overrides = vec![("groundwater.method".into(), "jacobi".into())];
+    let scenario = generate_scenario(&GenerateOptions { overrides, ..options }).unwrap();
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    let planned = simulation.get_mesh().get_first_configuration().clone();
+    let node = simulation.get_mesh().get_nodes().find(|node| !planned.has_member(*node)).unwrap();
+    let wait_for_allocation = |simulation: &mut Simulation| loop {
+        assert!(simulation.get_time_s() < 200.0, "the binding allocation has not settled");
+        simulation.run_for(0.1);
+        let answers = simulation.get_agent(node).unwrap().get_answers();
+        if answers[1].binding_cycle.is_some() && answers[1].reason.is_none() {
+            break (answers[2].round, answers[2].reason);
+        }
+    };
+    let ((binding_round, _), time_s) = (wait_for_allocation(&mut simulation), simulation.get_time_s());
+    simulation.inject_fault(&Fault::new(FaultKind::Crash, [node.0], time_s, time_s + 0.01)).unwrap();
+    assert_eq!(wait_for_allocation(&mut simulation), (binding_round, Some(Reason::InProgress)));
+    let events =
+        SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 298.0);
+    assert_ledger_matches(&file, &simulation, 1);
+    // The recorder waits for its device's outcome, which must follow the sites' result without a failover.
+    let [(recorded_s, RecorderEvent::Recorded(row))] = &events[..] else { panic!("{events:?}") };
+    assert!(*recorded_s < scenario.get_input_window_s() + row.duration_s + 15.0, "{events:?}");
+}
+
+#[test]
 fn reports_a_cycle_whose_replicas_have_all_restarted() {
-    let scenario = build_scenario(4, 2, &[]).add_fault(FaultKind::Crash, 0..4, 100.0, 110.0);
+    let scenario = build_scenario(4, 2, &[]).add_fault(FaultKind::Crash, 0..4, 350.0, 360.0);
     let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
     simulation.run_until(400.0);
     let events =

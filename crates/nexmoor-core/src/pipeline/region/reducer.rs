@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 use crate::crypto::Digest;
 use crate::runtime::{RequestHeader, Runtime};
 use crate::transport::Topic;
-use crate::wire::{Aggregate, Certified, Item, RequestBody, Threshold};
+use crate::wire::{Aggregate, Certified, Item, Progress, RequestBody, Threshold};
 use crate::{NodeId, ZoneId};
 
 struct Reduction {
@@ -22,17 +22,20 @@ pub(super) struct Reducer {
     region: ZoneId,
     /// The proposer that has asked.
     requester: NodeId,
+    /// The number of conclusions in its latest request.
+    requested_count: u32,
     /// By phase.
     reductions: BTreeMap<Digest, Reduction>,
 }
 
 impl Reducer {
     pub fn new(region: ZoneId, requester: NodeId) -> Self {
-        Self { region, requester, reductions: BTreeMap::new() }
+        Self { region, requester, requested_count: 0, reductions: BTreeMap::new() }
     }
 
     /// Sends the aggregates again if the request is a repetition, or comes from another proposer.
-    pub fn handle_advance(&mut self, runtime: &mut Runtime, header: &RequestHeader) {
+    pub fn handle_advance(&mut self, runtime: &mut Runtime, header: &RequestHeader, progress: Progress) {
+        self.requested_count = self.requested_count.max(progress.conclusion_count);
         if core::mem::replace(&mut self.requester, header.author) != header.author || header.is_repetition {
             for aggregate in self.reductions.values().filter_map(|reduction| reduction.certified.as_ref()) {
                 runtime.send_reply(header.author, &Item::Aggregate(aggregate.to_certificate()));
@@ -58,6 +61,13 @@ impl Reducer {
         for (stage_index, phase) in
             Vec::from_iter(computation.evaluator.list_phases().map(|(index, phase)| (index, phase.clone())))
         {
+            // Only the site that has led an iteration can release its result, so none leads one unasked.
+            if phase.query.iteration.is_some()
+                && self.requested_count < computation.count_conclusions()
+                && !self.reductions.contains_key(&phase.id)
+            {
+                continue;
+            }
             let start_reduction = || Reduction {
                 collector: CommitCollector::new(&runtime.environment, computation, region, &phase),
                 aggregate: None,
