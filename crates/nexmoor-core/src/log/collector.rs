@@ -73,6 +73,10 @@ pub(crate) struct Collector {
     complaints: BTreeMap<NodeId, (Option<RecordStamp>, Instant)>,
 }
 
+fn has_new_input(entry: &Entry, record: &Record) -> bool {
+    record.input.as_ref().is_some_and(|input| entry.input.as_ref().is_none_or(|held| held.id != input.id))
+}
+
 impl Collector {
     pub fn new(mesh: &Mesh, region: ZoneId) -> Self {
         let (pool, attempt, sequences, hints, next_reply, budgets) = Default::default();
@@ -147,12 +151,6 @@ impl Collector {
                 .get_header()
                 .is_some_and(|header| header.membership.missing.contains(record.node))
         };
-        let has_new_input = || {
-            record
-                .input
-                .as_ref()
-                .is_some_and(|input| entry.input.as_ref().is_none_or(|held| held.id != input.id))
-        };
         let is_recovery = entry.stamp.boot != record.stamp.boot || is_missing();
         let demand = match () {
             _ if record.proves_fault(mesh) => Demand::None,
@@ -164,7 +162,7 @@ impl Collector {
             _ if is_recovery
                 || entry.is_faulty
                 || entry.accused & !record.accused != 0
-                || has_new_input() =>
+                || has_new_input(entry, record) =>
             {
                 Demand::Input
             }
@@ -218,6 +216,11 @@ impl Collector {
             self.forward_record(runtime, leader, signed.clone(), true);
             return false;
         }
+        // A record that only repeats the entry needs a reply because its boot has missed its confirmation.
+        let lacks_outcome = needs_reply
+            && record.demand == Demand::None
+            && entry
+                .is_some_and(|entry| entry.stamp.boot == record.stamp.boot && !has_new_input(entry, record));
         if self.pool.find_record(record.node).is_none_or(|held| held.is_provisional && !record.is_provisional)
         {
             self.attempt.last_arrival = environment.now;
@@ -233,7 +236,7 @@ impl Collector {
         {
             slot.remove_recipient(record.node);
         }
-        false
+        lacks_outcome
     }
 
     /// Returns whether the pool has a record that makes `node` present in the next round.

@@ -42,6 +42,8 @@ pub(super) struct Schedule {
     budget_end: Instant,
     /// The device's airtime when a round was last seen to be running.
     airtime: Option<Duration>,
+    /// When the latest order or summary with a demand arrived.
+    last_demand: Instant,
     /// The digest of the operator's values, and when they last changed.
     last_order: (Digest, Instant),
 }
@@ -87,6 +89,8 @@ impl Schedule {
         if self.last_order.0 != values.get_digest() {
             self.last_order = (values.get_digest(), environment.now);
         }
+        let demanding = summaries.list_summaries().filter(|held| held.summary.get_demand() > Demand::None);
+        self.last_demand = demanding.map(|held| held.arrival).fold(self.last_order.1, Instant::max);
         let has_order = previous.basis.is_some()
             && values != previous.operator_values
             && environment.poll_deadline(self.last_order.1 + mesh.get_policy().min_round_interval);
@@ -120,6 +124,9 @@ impl Schedule {
             position.window + if position.is_in_window { Duration::ZERO } else { position.period };
         let budget_time =
             environment.now + (self.budget_end - environment.now).saturating_sub(BUDGET_HORIZON);
+        // The budget rations demands that never stop. One round follows the last of them within the deadline.
+        let quiet_time = (environment.mesh.get_policy().deadline / 3).max(timing.get_round_time() * 3);
+        let budget_time = budget_time.min(self.last_demand.max(earliest) + quiet_time);
         demand > if position.is_in_window { Demand::Input } else { Demand::None }
             && position.elapsed + timing.get_round_time() < next_window_end
             && environment.poll_deadline(earliest.max(budget_time))
