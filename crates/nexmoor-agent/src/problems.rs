@@ -2,6 +2,7 @@
 
 use nexmoor_core::manifest::Workflow;
 
+use crate::DeviceName;
 use crate::types::{CommitteeReport, Problem, RefusalReport, StatusReport, UpdateReport};
 
 /// An input is stale after this many periods.
@@ -15,6 +16,7 @@ pub(crate) fn find_problems(
     status: &StatusReport,
     workflow: &Workflow,
     is_input_superseded: bool,
+    awaited_devices: &[DeviceName],
 ) -> Vec<Problem> {
     let mut problems = Vec::new();
     let mut add_problem = |code: &str, explanation: String, remedy: &str| {
@@ -23,6 +25,14 @@ pub(crate) fn find_problems(
     find_device_problems(status, &mut add_problem);
     find_neighbor_problems(status, &mut add_problem);
     find_input_problems(status, workflow, &mut add_problem);
+    if !awaited_devices.is_empty() {
+        let names = awaited_devices.iter().map(ToString::to_string).collect::<Vec<_>>().join(" ");
+        add_problem(
+            "switch_pending",
+            format!("The manifest's first decision waits for some of these devices: {names}."),
+            "If this lasts, restore them, or plan a new epoch with `--lost` for them and for the earlier lost devices.",
+        );
+    }
     if is_input_superseded {
         add_problem(
             "input_superseded",

@@ -122,8 +122,12 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         answers: report_answers(driver, report_answer),
         problems: Vec::new(),
     };
-    report.problems =
-        find_problems(&report, &mesh.get_manifest().workflow, driver.submissions.is_input_superseded);
+    report.problems = find_problems(
+        &report,
+        &mesh.get_manifest().workflow,
+        driver.submissions.is_input_superseded,
+        &DeviceName::from_nodes(mesh, &status.awaited_devices),
+    );
     report
 }
 

@@ -89,6 +89,31 @@ impl SuccessionLeader {
         Verdict::Done
     }
 
+    fn list_unreported_devices(&self) -> impl Iterator<Item = NodeId> {
+        self.named_devices.iter().filter(|node| !self.reports.contains_key(node))
+    }
+
+    /// Returns the devices that have not reported, if this device collects reports and has too few.
+    pub fn list_awaited_devices(&self) -> Vec<NodeId> {
+        self.list_unreported_devices()
+            .filter(|_| !self.reports.is_empty() && self.inheritance.is_none())
+            .collect()
+    }
+
+    fn request_reports(&self, runtime: &mut Runtime) {
+        let id = Digest::compute("report request", &());
+        for node in self.list_unreported_devices() {
+            publish_request(
+                runtime,
+                Topic::Report(node),
+                id,
+                SuccessionRequest::Report,
+                Audience::Each,
+                || Vec::from([node]),
+            );
+        }
+    }
+
     /// Returns the table of each region and its certificates, once enough sites have stored all of them.
     fn poll_derivations(&self, runtime: &mut Runtime) -> Option<(Vec<Digest>, Vec<DerivationCertificate>)> {
         let (configuration, plans) = (runtime.get_configuration(), &self.inheritance.as_ref()?.plans);
@@ -120,17 +145,7 @@ impl SuccessionLeader {
 
     /// Makes the succession the candidate, once it is complete and whenever its proposal changes.
     fn update_candidate(&mut self, runtime: &mut Runtime) -> Option<()> {
-        for node in self.named_devices.iter().filter(|node| !self.reports.contains_key(node)) {
-            let id = Digest::compute("report request", &());
-            publish_request(
-                runtime,
-                Topic::Report(node),
-                id,
-                SuccessionRequest::Report,
-                Audience::Each,
-                || Vec::from([node]),
-            );
-        }
+        self.request_reports(runtime);
         let ((tables, derivations), inheritance) =
             (self.poll_derivations(runtime)?, self.inheritance.as_ref()?);
         let proposal = Arc::new(build_proposal(runtime, inheritance, tables));
@@ -149,6 +164,12 @@ impl SuccessionLeader {
 
     /// The first reachable proposer leads, and the others take turns beside it.
     pub fn advance_succession(&mut self, runtime: &mut Runtime) {
+        // The operator's agent collects the reports too, so that its status can name the missing ones.
+        let is_submitted_here =
+            runtime.get_device_state().submitted_version == runtime.environment.mesh.get_manifest().version;
+        if is_submitted_here && self.inheritance.is_none() {
+            self.request_reports(runtime);
+        }
         let configuration = runtime.get_configuration();
         let proposers = configuration.list_proposers();
         let Some(rank) = runtime.find_rank(&proposers) else { return };

@@ -66,6 +66,10 @@ impl SuccessionRoles {
         Self { switch_revision, leader: SuccessionLeader::new(runtime), deriver: Deriver::new(runtime) }
     }
 
+    pub fn list_awaited_devices(&self) -> Vec<NodeId> {
+        self.leader.list_awaited_devices()
+    }
+
     /// Sends this device's report, once its disk shows that it has left the earlier manifests.
     fn send_report(&self, runtime: &mut Runtime, recipient: NodeId) -> Verdict {
         if runtime.store.get_durable_revision() < self.switch_revision {

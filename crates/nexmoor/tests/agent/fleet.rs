@@ -197,8 +197,14 @@ async fn a_new_epoch_continues_without_a_quorum() {
     );
     mesh.run_checked("plan . --out plan --new-epoch --lost 0 1 2 3 4 5", 1, "every device lost");
     mesh.run_checked("plan . --out plan --new-epoch --lost 2 3 4 5", 1, "common neighbor");
-    mesh.run_checked("plan . --out plan --new-epoch --lost 3 4 5", 0, "New epoch");
+    // An epoch waits for every device that is not declared lost, and the operator's agent names them.
+    mesh.run_checked("plan . --out plan --new-epoch --lost 3", 0, "New epoch");
     mesh.update_manifest("plan", &agents, 2).await;
+    let is_expected =
+        |problem: &Problem| problem.code == "switch_pending" && problem.explanation.ends_with(": 4 5.");
+    agents[0].wait_for_status(|status| status.problems.iter().any(is_expected)).await;
+    mesh.run_checked("plan . --out plan --new-epoch --lost 3 4 5", 0, "New epoch");
+    mesh.update_manifest("plan", &agents, 3).await;
     let suspension =
         format!("suspend 3 4 5 --key plan/daily.key --timeout-s 60 --agent {}", agents[0].address);
     mesh.run_checked(&suspension, 0, "suspended devices: 3, 4, 5");

@@ -104,6 +104,7 @@ impl Schedule {
                     && !nodes.iter().all(|node| header.membership.suspended.contains(node))
             }) && environment.poll_deadline(environment.now + end.saturating_sub(time))
         });
+        let follows_succession = previous.basis.is_none() && mesh.get_manifest().has_earlier_log();
         let demands = summaries.list_summaries().map(|held| {
             match previous.unreadable_regions.contains(&held.summary.region) {
                 true => held.summary.get_demand().max(Demand::Recovery),
@@ -112,7 +113,7 @@ impl Schedule {
         });
         demands
             .chain(has_order.then_some(Demand::Input))
-            .chain(has_expired.then_some(Demand::Recovery))
+            .chain((has_expired || follows_succession).then_some(Demand::Recovery))
             .max()
             .unwrap_or_default()
     }

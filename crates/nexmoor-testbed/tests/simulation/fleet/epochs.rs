@@ -125,7 +125,9 @@ fn an_epoch_recovers_each_regions_table_after_the_loss_of_every_council_disk() {
     }
     simulation.run_for(1.1);
     start_epoch(&mut simulation, &scenario.deployment, 0..0);
-    wait_for_value(&mut simulation, 2, 29.5, 180.0);
+    let has_switched = |simulation: &Simulation| simulation.get_manifest_version(NodeId(0)) == 2;
+    assert!(simulation.wait_until(120.0, has_switched));
+    wait_for_value(&mut simulation, 2, 29.5, 30.0);
     check_settled_values(&simulation, 2, 29.5);
 }
 
