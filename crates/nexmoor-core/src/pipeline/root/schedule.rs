@@ -3,6 +3,8 @@
 //! The scheduled round depends only on the clock. Every other one has a demand, fits an airtime budget, and leaves the
 //! radio to the scheduled one.
 
+use alloc::collections::BTreeSet;
+
 use super::summaries::Summaries;
 use crate::Instant;
 use crate::crypto::Digest;
@@ -89,7 +91,11 @@ impl Schedule {
         if self.last_order.0 != values.get_digest() {
             self.last_order = (values.get_digest(), environment.now);
         }
-        let demanding = summaries.list_summaries().filter(|held| held.summary.get_demand() > Demand::None);
+        // Stand-ins summarize the same table again.
+        let mut tables = BTreeSet::new();
+        let demanding = summaries
+            .list_summaries()
+            .filter(|held| held.summary.get_demand() > Demand::None && tables.insert(held.summary.table));
         self.last_demand = demanding.map(|held| held.arrival).fold(self.last_order.1, Instant::max);
         let has_order = previous.basis.is_some()
             && values != previous.operator_values
@@ -126,7 +132,7 @@ impl Schedule {
         let budget_time =
             environment.now + (self.budget_end - environment.now).saturating_sub(BUDGET_HORIZON);
         // The budget rations demands that never stop. One round follows the last of them within the deadline.
-        let quiet_time = (environment.mesh.get_policy().deadline / 3).max(timing.get_round_time() * 3);
+        let quiet_time = (environment.mesh.get_policy().deadline / 5).max(timing.get_round_time() * 2);
         let budget_time = budget_time.min(self.last_demand.max(earliest) + quiet_time);
         demand > if position.is_in_window { Demand::Input } else { Demand::None }
             && position.elapsed + timing.get_round_time() < next_window_end
