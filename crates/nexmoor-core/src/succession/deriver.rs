@@ -13,27 +13,34 @@ use crate::crypto::Digest;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::{Audience, Topic};
 use crate::wire::{
-    CarriedTable, ConfirmationStatus, Derivation, DerivationPlan, Item, RequestBody, Statement,
+    CarriedTable, ConfirmationStatus, Derivation, DerivationRequest, Item, RequestBody, Signed, Statement,
     SuccessionReply, SuccessionRequest, Threshold,
 };
 use crate::{NodeId, ZoneId};
 
-/// Whether this member leads its site, the region, and the author of the request.
-type JobKey = (bool, ZoneId, NodeId);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct JobKey {
+    /// Whether this member leads its site, and does not just vote.
+    is_leading: bool,
+    region: ZoneId,
+    /// The device that gets the answer.
+    requester: NodeId,
+    proposer: NodeId,
+}
 
 struct Job {
-    plan: Arc<DerivationPlan>,
+    request: Arc<Signed<DerivationRequest>>,
     /// The statement, once its table is stored.
     derivation: Option<Derivation>,
-    /// Whether the latest copy of the request has been answered.
-    is_answered: bool,
+    /// Whether the latest copy of the request needs no more work.
+    is_finished: bool,
 }
 
 pub(super) struct Deriver {
     /// The earlier tables on this disk, and those that the jobs have fetched.
     tables: BTreeMap<Digest, Arc<CarriedTable>>,
     own_ids: Vec<Digest>,
-    /// The latest request of each author.
+    /// The latest request of each key.
     jobs: BTreeMap<JobKey, Job>,
 }
 
@@ -45,7 +52,7 @@ impl Deriver {
     }
 
     fn is_needed(&self, id: Digest) -> bool {
-        self.jobs.values().any(|job| job.plan.locations.iter().any(|(other, _)| *other == id))
+        self.jobs.values().any(|job| job.request.content.plan.locations.iter().any(|(other, _)| *other == id))
     }
 
     pub fn handle_fetch(&self, runtime: &mut Runtime, header: &RequestHeader, id: Digest) {
@@ -68,96 +75,92 @@ impl Deriver {
         &mut self,
         runtime: &mut Runtime,
         header: &RequestHeader,
-        plan: &Arc<DerivationPlan>,
+        request: &Arc<Signed<DerivationRequest>>,
         is_leading: bool,
     ) {
         let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
+        let (DerivationRequest { proposer, plan }, requester) = (&request.content, header.author);
         let Some(site) = configuration.get_sites(&mesh, plan.region).find_site(runtime.environment.node)
         else {
             return;
         };
-        let authors = if is_leading { configuration.list_proposers() } else { site.members.clone() };
-        if !authors.contains(&header.author)
+        if !(if is_leading { requester == *proposer } else { site.contains(requester) })
+            || !configuration.list_proposers().contains(proposer)
             || !plan.locations.iter().all(|(_, holders)| holders.is_within(&mesh))
+            || !runtime.environment.verify_value(request)
         {
             return;
         }
-        let key = (is_leading, plan.region, header.author);
-        let derivation = self
-            .jobs
-            .remove(&key)
-            .filter(|job| job.plan.copies == plan.copies)
-            .and_then(|job| job.derivation);
+        let key = JobKey { is_leading, region: plan.region, requester, proposer: *proposer };
+        let previous = self.jobs.remove(&key).filter(|job| job.request.content.plan.copies == plan.copies);
         if is_leading {
-            runtime.send_confirmation(header.author, header.statement, ConfirmationStatus::Working);
+            runtime.send_confirmation(requester, header.statement, ConfirmationStatus::Working);
         }
-        self.jobs.insert(key, Job { plan: plan.clone(), derivation, is_answered: false });
+        let derivation = previous.and_then(|job| job.derivation);
+        self.jobs.insert(key, Job { request: request.clone(), derivation, is_finished: false });
         let unused = Vec::from_iter(
             self.tables.keys().copied().filter(|id| !self.own_ids.contains(id) && !self.is_needed(*id)),
         );
         self.tables.retain(|id, _| !unused.contains(id));
     }
 
-    /// Returns the statement on the table of `plan`, once that is derived and stored.
-    fn poll_table(
-        tables: &BTreeMap<Digest, Arc<CarriedTable>>,
+    pub fn advance_jobs(&mut self, runtime: &mut Runtime) {
+        for (key, job) in self.jobs.iter_mut().filter(|(_, job)| !job.is_finished) {
+            if job.derivation.is_none() {
+                job.store_table(runtime, *key, &self.tables);
+            }
+            job.send_answer(runtime, *key);
+        }
+    }
+}
+
+impl Job {
+    /// Fetches what `tables` lacks, and then derives the table and stores it.
+    fn store_table(
+        &mut self,
         runtime: &mut Runtime,
-        plan: &DerivationPlan,
-        (is_leading, region, author): JobKey,
-    ) -> Option<Derivation> {
-        let (mesh, node) = (runtime.environment.mesh.clone(), runtime.environment.node);
+        key: JobKey,
+        tables: &BTreeMap<Digest, Arc<CarriedTable>>,
+    ) {
+        let (mesh, node, plan) =
+            (runtime.environment.mesh.clone(), runtime.environment.node, &self.request.content.plan);
         for (id, holders) in plan.locations.iter().filter(|(id, _)| !tables.contains_key(id)) {
             // The member that leads the site is adjacent, and has every table.
-            let list_holders = || {
-                (!is_leading)
-                    .then_some(author)
-                    .into_iter()
-                    .chain(holders.iter())
-                    .filter(|holder| *holder != node)
-                    .collect()
-            };
-            publish_request(
-                runtime,
-                Topic::FetchTable(*id),
-                *id,
-                SuccessionRequest::FetchTable(*id),
-                Audience::Any,
-                list_holders,
-            );
+            let holders = (!key.is_leading).then_some(key.requester).into_iter().chain(holders.iter());
+            let (request, holders) =
+                (SuccessionRequest::FetchTable(*id), holders.filter(|holder| *holder != node).collect());
+            publish_request(runtime, Topic::FetchTable(*id), *id, Audience::Any, request, holders);
         }
-        let table = Arc::new(derive_table(&mesh, plan, tables)?);
+        let Some(table) = derive_table(&mesh, plan, tables) else { return };
         let derivation = Derivation { plan: plan.compute_digest(), table: table.get_digest() };
         let stored = &mut runtime.store.modify_state().member.tables;
-        stored.insert_table(table, region, mesh.get_base_round(), Some(author)).then_some(derivation)
+        let is_stored =
+            stored.insert_table(Arc::new(table), key.region, mesh.get_base_round(), Some(key.proposer));
+        (self.derivation, self.is_finished) = (is_stored.then_some(derivation), !is_stored);
     }
 
-    pub fn advance_jobs(&mut self, runtime: &mut Runtime) {
-        let (mesh, configuration) = (runtime.environment.mesh.clone(), runtime.get_configuration());
-        for (&key @ (is_leading, region, author), job) in
-            self.jobs.iter_mut().filter(|(_, job)| !job.is_answered)
-        {
-            job.derivation =
-                job.derivation.take().or_else(|| Self::poll_table(&self.tables, runtime, &job.plan, key));
-            let sites = configuration.get_sites(&mesh, region);
-            let (Some(derivation), Some(site)) = (&job.derivation, sites.find_site(runtime.environment.node))
-            else {
-                continue;
-            };
-            if !is_leading {
-                runtime.send_durable_vote(author, derivation.get_digest(&mesh));
-                job.is_answered = true;
-            } else if let Some(certified) = runtime.poll_certificate(
+    /// Sends this member's vote, or the site's certificate once it is complete.
+    fn send_answer(&mut self, runtime: &mut Runtime, key: JobKey) -> Option<()> {
+        let (mesh, derivation) = (runtime.environment.mesh.clone(), self.derivation.as_ref()?);
+        if key.is_leading {
+            let sites = mesh.get_first_configuration().get_sites(&mesh, key.region);
+            let threshold = Threshold::for_batch(&mesh, sites, sites.find_site(runtime.environment.node)?);
+            let build_body =
+                || RequestBody::Succession(SuccessionRequest::SignDerivation(self.request.clone()));
+            let certified = runtime.poll_certificate(
                 Topic::SignDerivation(derivation.plan),
-                Threshold::for_batch(&mesh, sites, site),
+                threshold,
                 derivation,
-                || RequestBody::Succession(SuccessionRequest::SignDerivation(job.plan.clone())),
-            ) {
-                runtime.send_reply(
-                    author,
-                    &Item::Succession(SuccessionReply::Derivation(certified.to_certificate())),
-                );
-                job.is_answered = true;
-            }
+                build_body,
+            )?;
+            runtime.send_reply(
+                key.requester,
+                &Item::Succession(SuccessionReply::Derivation(certified.to_certificate())),
+            );
+        } else {
+            runtime.send_durable_vote(key.requester, derivation.get_digest(&mesh));
         }
+        self.is_finished = true;
+        Some(())
     }
 }

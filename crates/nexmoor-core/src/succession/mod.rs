@@ -3,6 +3,7 @@
 //! Invariant: until a device holds that decision, it votes on nothing else and keeps its earlier tables.
 //! `docs/protocol.md` has the argument.
 
+mod collector;
 mod derivation;
 mod deriver;
 mod leader;
@@ -15,6 +16,7 @@ mod tests;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use self::collector::ReportCollector;
 use self::deriver::Deriver;
 use self::leader::SuccessionLeader;
 pub(crate) use self::proposal::verify_succession;
@@ -22,7 +24,7 @@ use self::report::build_report;
 use crate::NodeId;
 use crate::crypto::Digest;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
-use crate::transport::{Audience, Publication, Topic};
+use crate::transport::{Audience, Publication, Slot, Topic};
 use crate::wire::{Item, RequestBody, SuccessionReply, SuccessionRequest};
 
 /// Keeps `request` published under `topic` in this pass.
@@ -30,12 +32,12 @@ fn publish_request(
     runtime: &mut Runtime,
     topic: Topic,
     id: Digest,
-    request: SuccessionRequest,
     audience: Audience,
-    list_recipients: impl FnOnce() -> Vec<NodeId>,
-) {
+    request: SuccessionRequest,
+    recipients: Vec<NodeId>,
+) -> &mut Slot {
     let timing = runtime.environment.timing;
-    // The answer to an anycast waits for a whole table to cross the mesh.
+    // A whole table may have to cross the mesh.
     let response_time =
         timing.get_local_timeout() * matches!(request, SuccessionRequest::FetchTable(_)).into();
     let (work_time, failover_time) = (timing.get_phase_timeout(), timing.get_round_timeout());
@@ -47,15 +49,16 @@ fn publish_request(
             response_time,
             work_time,
             failover_time,
-            ..Publication::new(audience, list_recipients(), item)
+            ..Publication::new(audience, recipients, item)
         },
-    );
+    )
 }
 
 /// A device's parts in the succession, for as long as it lacks the decision.
 pub(crate) struct SuccessionRoles {
     /// The revision of the store that first had the running manifest.
     switch_revision: u64,
+    collector: ReportCollector,
     leader: SuccessionLeader,
     deriver: Deriver,
 }
@@ -63,11 +66,16 @@ pub(crate) struct SuccessionRoles {
 impl SuccessionRoles {
     pub fn new(runtime: &mut Runtime) -> Self {
         let switch_revision = runtime.store.request_durability();
-        Self { switch_revision, leader: SuccessionLeader::new(runtime), deriver: Deriver::new(runtime) }
+        Self {
+            switch_revision,
+            collector: ReportCollector::new(&runtime.environment.mesh),
+            leader: SuccessionLeader::new(runtime.environment.now),
+            deriver: Deriver::new(runtime),
+        }
     }
 
     pub fn list_awaited_devices(&self) -> Vec<NodeId> {
-        self.leader.list_awaited_devices()
+        self.collector.list_awaited_devices()
     }
 
     /// Sends this device's report, once its disk shows that it has left the earlier manifests.
@@ -111,7 +119,7 @@ impl SuccessionRoles {
     pub fn handle_reply(&mut self, runtime: &Runtime, reply: &SuccessionReply) -> Verdict {
         match reply {
             SuccessionReply::Report(report, checkpoints) => {
-                self.leader.handle_report(runtime, report, checkpoints)
+                self.collector.handle_report(&runtime.environment, report, checkpoints)
             }
             SuccessionReply::Table(table) => self.deriver.handle_table(table),
             SuccessionReply::Derivation(certificate) => self.leader.handle_derivation(runtime, certificate),
@@ -120,6 +128,10 @@ impl SuccessionRoles {
 
     pub fn advance_roles(&mut self, runtime: &mut Runtime) {
         self.deriver.advance_jobs(runtime);
-        self.leader.advance_succession(runtime);
+        self.leader.advance_succession(runtime, &self.collector);
+        // The operator's agent collects the reports too, so that its status can name the missing ones.
+        if runtime.get_device_state().submitted_version == runtime.environment.mesh.get_manifest().version {
+            self.collector.request_reports(runtime);
+        }
     }
 }

@@ -5,7 +5,7 @@
 use alloc::vec::Vec;
 
 use super::selection::{Inheritance, ReportSet};
-use crate::crypto::Digest;
+use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::manifest::Sites;
 use crate::runtime::Runtime;
@@ -15,6 +15,8 @@ use crate::wire::{DerivationCertificate, OperatorValues, Proposal, Report, Signe
 const REQUIRED_SITE_COUNT: usize = 2;
 /// The most councils, and the most checkpoints, in one report. It bounds the work that a corrupt device can cause.
 const MAX_LIST_LENGTH: usize = 32;
+/// A succession holds the reports, so larger ones could make it too large to send.
+const MAX_REPORT_BYTES: usize = 16_000;
 
 /// Returns the index of the one of `sites` that has signed `certificate`, without verifying the signatures.
 pub(super) fn find_signing_site(sites: &Sites, certificate: &DerivationCertificate) -> Option<usize> {
@@ -35,6 +37,7 @@ pub(super) fn verify_derivation(
 pub(super) fn verify_report(environment: &Environment, signed: &Signed<Report>) -> bool {
     let (mesh, Report { councils, checkpoints, site_members, .. }) = (&environment.mesh, &signed.content);
     councils.len().max(checkpoints.len()) <= MAX_LIST_LENGTH
+        && encode_value(signed).len() <= MAX_REPORT_BYTES
         && councils
             .iter()
             .map(|council| &council.members)
@@ -95,10 +98,9 @@ pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, table
 fn recompute_proposal(runtime: &Runtime, succession: &Succession) -> Option<Proposal> {
     let (mesh, Succession { reports, checkpoint, derivations, .. }) =
         (&*runtime.environment.mesh, succession);
-    let reports = Vec::from_iter(reports.iter().map(|signed| &signed.content));
-    reports.is_sorted_by(|first, second| first.node < second.node).then_some(())?;
+    reports.is_sorted_by(|first, second| first.content.node < second.content.node).then_some(())?;
     let find_checkpoint = |id| checkpoint.clone().filter(|checkpoint| checkpoint.compute_id() == id);
-    let inheritance = ReportSet { mesh, reports }.select_inheritance(find_checkpoint)?;
+    let inheritance = ReportSet::new(mesh, reports).select_inheritance(find_checkpoint)?;
     let mut tables = Vec::new();
     for (plan, sites) in inheritance.plans.iter().zip(&mesh.get_first_configuration().regions) {
         let selected = select_derivations(sites, plan.compute_digest(), derivations)?;

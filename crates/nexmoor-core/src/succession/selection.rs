@@ -12,7 +12,7 @@ use crate::crypto::Digest;
 use crate::ids::collect_unique_ids;
 use crate::manifest::{Committee, Sites};
 use crate::wire::{
-    Checkpoint, CheckpointId, Copies, DerivationPlan, FormerCommittee, NodeSet, Report, Source,
+    Checkpoint, CheckpointId, Copies, DerivationPlan, FormerCommittee, NodeSet, Report, Signed, Source,
 };
 use crate::{Mesh, NodeId, Round, ZoneId};
 
@@ -39,6 +39,10 @@ fn is_complete_from(report: &Report, round: Round) -> bool {
 }
 
 impl<'a> ReportSet<'a> {
+    pub fn new(mesh: &'a Mesh, reports: impl IntoIterator<Item = &'a Arc<Signed<Report>>>) -> Self {
+        Self { mesh, reports: reports.into_iter().map(|signed| &signed.content).collect() }
+    }
+
     fn list_reports(&self, members: &NodeSet) -> impl Iterator<Item = &'a Report> {
         self.reports.iter().copied().filter(|report| members.contains(report.node))
     }
@@ -63,14 +67,21 @@ impl<'a> ReportSet<'a> {
         self.mesh.get_manifest().starts_epoch() || councils.any(FormerCommittee::is_dissolved)
     }
 
-    /// Returns the endorsers and every device that a report names. In a recovery no council member may remain to name
-    /// the earlier sites, so the planned ones, which are mostly the same, are added.
-    pub fn list_named_devices(&self) -> NodeSet {
-        let councils =
-            self.reports.iter().flat_map(|report| &report.councils).map(|council| &council.members);
-        let named =
-            councils.chain(self.reports.iter().map(|report| &report.site_members)).flat_map(NodeSet::iter);
-        let planned = self.mesh.get_first_configuration().regions.iter().filter(|_| self.is_recovery());
+    /// Returns the endorsers and the devices that `mention_count` reports name. In a recovery no council member may
+    /// remain to name the earlier sites, so the planned ones, which are mostly the same, are added.
+    pub fn list_named_devices(&self, mention_count: usize) -> NodeSet {
+        let list_mentions = |report: &&Report| {
+            let councils = report.councils.iter().map(|council| &council.members);
+            collect_unique_ids(councils.chain([&report.site_members]).flat_map(NodeSet::iter))
+        };
+        let mut mentions = Vec::from_iter(self.reports.iter().flat_map(list_mentions));
+        mentions.sort_unstable();
+        let named = mentions
+            .chunk_by(PartialEq::eq)
+            .filter(|equal| equal.len() >= mention_count)
+            .map(|equal| equal[0]);
+        let is_recovery = self.is_recovery();
+        let planned = self.mesh.get_first_configuration().regions.iter().filter(|_| is_recovery);
         named
             .chain(planned.flat_map(Sites::list_members))
             .chain(self.get_endorsers().members.iter())
@@ -146,7 +157,7 @@ impl<'a> ReportSet<'a> {
     /// disk must have a history or have got the manifest from the operator, so that empty disks cannot repeat an epoch.
     fn allows_recovery(&self) -> bool {
         self.is_recovery()
-            && self.has_all_reports(&self.list_named_devices())
+            && self.has_all_reports(&self.list_named_devices(1))
             && self.reports.iter().any(|report| report.complete_from.is_some() || report.is_submitted_here)
     }
 

@@ -133,6 +133,14 @@ fn an_epoch_waits_for_every_disk_and_is_complete_if_the_intact_ones_meet_every_q
     assert_eq!([is_complete(3, 6), is_complete(3, 7), is_complete(2, 7), is_complete(0, 7)], expected);
 }
 
+#[test]
+fn one_report_alone_adds_no_device_to_those_asked_first() {
+    let mut reports = create_reports(0..2, &[9], 9);
+    reports[0].site_members = (0..100).map(NodeId).collect();
+    let reports = ReportSet { mesh: &create_mesh(false), reports: reports.iter().collect() };
+    assert_eq!([2, 1].map(|mention_count| reports.list_named_devices(mention_count).get_count()), [7, 100]);
+}
+
 /// Returns the sequence of device 0's input and whether it is unknown, from replicas that hold `sequences`.
 fn derive_entry(sequences: &[u32]) -> (Option<u32>, bool) {
     let (mesh, mut tables) = (create_mesh(false), BTreeMap::new());

@@ -159,6 +159,23 @@ impl DerivationPlan {
     }
 }
 
+/// A proposer's request for a [`Derivation`]. Members store a bounded number of tables for each proposer, so that no
+/// device can use up another's share.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct DerivationRequest {
+    pub proposer: NodeId,
+    pub plan: Arc<DerivationPlan>,
+}
+
+impl Signable for DerivationRequest {
+    const DOMAIN: &'static str = "derivation request";
+
+    fn get_signer(&self) -> NodeId {
+        self.proposer
+    }
+}
+
 /// Each signer has derived `table` by the plan with the digest `plan`, and has stored it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
@@ -195,9 +212,9 @@ pub enum SuccessionRequest {
     /// Asks any device for the [`CarriedTable`] with this id.
     FetchTable(Digest),
     /// Asks a site member to have its site certify a [`Derivation`].
-    Derive(Arc<DerivationPlan>),
+    Derive(Arc<Signed<DerivationRequest>>),
     /// Asks a site member for its vote on a [`Derivation`].
-    SignDerivation(Arc<DerivationPlan>),
+    SignDerivation(Arc<Signed<DerivationRequest>>),
 }
 
 /// The replies to a [`SuccessionRequest`], apart from votes.

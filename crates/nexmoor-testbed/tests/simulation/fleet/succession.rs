@@ -270,3 +270,19 @@ fn a_mesh_of_two_changes_its_manifest_with_one_empty_disk() {
     wait_for_value(&mut simulation, 2, 0.5, 60.0);
     check_settled_values(&simulation, 2, 0.5);
 }
+
+#[test]
+fn a_table_that_is_longer_than_a_link_message_reaches_added_devices() {
+    let mut scenario = create_small_scenario(3);
+    // A carried table holds the names of its fields, which have 80 kB.
+    let inputs = &mut scenario.deployment.workflow.inputs;
+    let template = inputs[0].clone();
+    inputs.extend((0..200).map(|index| InputField { name: format!("{index:x>400}"), ..template.clone() }));
+    scenario.readings.iter_mut().for_each(|reading| reading.values.resize(201, 1.0));
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 13), scenario.deployment);
+    wait_for_value(&mut simulation, 1, 1.0, 60.0);
+    add_fault(&mut simulation, FaultKind::Crash, 2, 1e6);
+    (0..3).for_each(|index| add_device(&mut deployment, &format!("new {index}"), [0, 1, 2]));
+    submit_update(&mut simulation, &deployment, 0);
+    wait_for_value(&mut simulation, 2, 1.0, 300.0);
+}
