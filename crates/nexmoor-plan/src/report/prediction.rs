@@ -20,15 +20,15 @@ const TYPICAL_FRAME_BYTES: u16 = 320;
 /// What the link layer adds to each frame, with its share of the acknowledgments.
 const LINK_OVERHEAD_BYTES: u16 = 24;
 /// The flooded bytes that a device sends to each neighbor in a cycle.
-const BYTES_PER_NEIGHBOR: f64 = 250.0;
-/// The hops of the root's and the council's votes.
-const AGREEMENT_HOP_COUNT: f64 = 30.0;
+const BYTES_PER_NEIGHBOR: f64 = 330.0;
+/// The hops that depend on no region's position: the trips to the computing sites, and the root's votes.
+const CENTRAL_HOP_COUNT: f64 = 45.0;
 
 /// Returns the time of a round's hop relative to its route cost, and the transmissions for each delivered frame.
 fn get_medium_factors(medium: Medium) -> (f64, f64) {
     match medium {
-        Medium::Ideal => (1.6, 2.5),
-        Medium::Hopping => (2.0, 3.0),
+        Medium::Ideal => (1.9, 2.5),
+        Medium::Hopping => (2.0, 2.75),
         Medium::Shared => (5.0, 4.0),
     }
 }
@@ -81,7 +81,7 @@ impl<Name> Prediction<Name> {
         let (radio, hop_us) = (&manifest.radio, graph.compute_mean_weight());
         let (hop_factor, transmission_count) = get_medium_factors(radio.medium);
         let (hop_count, loads_kb) = evaluate_configuration(mesh, hop_us);
-        let transit_s = hop_factor * (hop_count + AGREEMENT_HOP_COUNT) * hop_us / 1e6;
+        let transit_s = hop_factor * (hop_count + CENTRAL_HOP_COUNT) * hop_us / 1e6;
         let max_load_bytes = 1e3 * loads_kb.iter().copied().fold(0.0, f64::max);
         let backlog =
             radio.estimate_relay_time(max_load_bytes as u32).saturating_sub(mesh.get_policy().input_window);
