@@ -13,7 +13,7 @@ pub(crate) struct PartFetch {
     pub key: PartKey,
     /// By name, since the agent may run another manifest than the round did.
     holders: Vec<String>,
-    failure_count: usize,
+    pub failure_count: usize,
     retry_unix_s: f64,
     /// Why the latest copy was refused.
     last_error: Option<String>,
@@ -30,6 +30,12 @@ impl PartFetch {
             }
         }
         Self { key, holders: names, failure_count: 0, retry_unix_s: 0.0, last_error: None }
+    }
+
+    /// Moves the first `count` holders to the end.
+    pub fn rotate_holders(&mut self, count: usize) {
+        let first_index = count % self.holders.len();
+        self.holders.rotate_left(first_index);
     }
 
     pub fn is_due(&self, unix_s: f64) -> bool {

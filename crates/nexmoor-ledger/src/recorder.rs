@@ -67,8 +67,10 @@ pub struct Recorder {
     latest_round: Option<CertifiedRound>,
     /// The oldest cycle that the sites may hold.
     first_cycle: u64,
-    /// The cycle whose holders are being asked while there is no `latest_round`.
+    /// The cycle for which a holder is being asked while there is no `latest_round`.
     probed_cycle: Option<u64>,
+    /// The holders that have failed since there has been none. A newer cycle's fetch starts with the next holder.
+    probe_failure_count: usize,
     /// The cycles that provably had no binding round. A later decision may not show that, since its list is a superset.
     roundless_cycles: BTreeSet<u64>,
     fetches: BTreeMap<u64, CycleFetch>,
@@ -90,6 +92,7 @@ impl Recorder {
             latest_round: None,
             first_cycle: 0,
             probed_cycle: None,
+            probe_failure_count: 0,
             roundless_cycles: BTreeSet::new(),
             fetches: BTreeMap::new(),
             events: VecDeque::new(),
@@ -136,7 +139,8 @@ impl Recorder {
             (self.latest_round.iter().filter_map(|latest| latest.holders.get(&region)).flatten().copied())
                 .chain(planned.get_sites(mesh, region).list_members())
                 .chain(planned.regions.iter().map(|sites| sites.0[0].members[0]));
-        let certificates = PartFetch::new(PartKey { cycle, region: None }, mesh, holders);
+        let mut certificates = PartFetch::new(PartKey { cycle, region: None }, mesh, holders);
+        certificates.rotate_holders(self.probe_failure_count);
         CycleFetch { parts: vec![certificates], verified: None, is_delay_reported: false }
     }
 
@@ -226,8 +230,16 @@ impl Recorder {
             }
             // Until a decision shows which cycles have had a round, they are tried one by one.
             *poll_budget = if self.latest_round.is_some() { *poll_budget - 1 } else { 0 };
-            self.probed_cycle = Some(fetch.parts[0].key.cycle);
-            return self.poll_certificates((source, registry), report, fetch);
+            let (cycle, failure_count) = (fetch.parts[0].key.cycle, fetch.parts[0].failure_count);
+            self.poll_certificates((source, registry), report, fetch)?;
+            let has_failed = fetch.parts[0].failure_count > failure_count;
+            self.probed_cycle = Some(cycle).filter(|_| !has_failed);
+            self.probe_failure_count = if self.latest_round.is_some() {
+                0
+            } else {
+                self.probe_failure_count + usize::from(has_failed)
+            };
+            return Ok(());
         };
         for index in (0..fetch.parts.len()).rev() {
             let part = &mut fetch.parts[index];

@@ -32,7 +32,7 @@ impl SettingError {
 /// A processor's own prediction for one round of a stage.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct StageCost {
-    /// The time from the stage's start until the slowest device has its answer.
+    /// The time from the stage's start until the slowest device has its answer; if it iterates, beyond that of one phase.
     pub time_s: f64,
     /// The bytes that a device sends on average, besides those of every phase.
     pub sent_bytes: f64,

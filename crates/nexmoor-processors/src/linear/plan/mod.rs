@@ -67,7 +67,10 @@ fn format_cost(cost: Cost) -> String {
 }
 
 fn build_preparation(notes: Vec<String>, direct_cost: Cost, iteration_cost: Option<Cost>) -> Preparation {
-    let Cost { seconds, bytes } = iteration_cost.unwrap_or(direct_cost);
+    // The round's own prediction covers one phase and the way down, which are all that the direct method needs.
+    let added_cost =
+        iteration_cost.map(|cost| Cost { seconds: (cost.seconds - direct_cost.seconds).max(0.0), ..cost });
+    let Cost { seconds, bytes } = added_cost.unwrap_or(direct_cost);
     let cost = StageCost { time_s: seconds, sent_bytes: bytes, is_iterative: iteration_cost.is_some() };
     Preparation { notes, cost: Some(cost) }
 }
