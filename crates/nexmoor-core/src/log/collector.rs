@@ -67,6 +67,8 @@ pub(crate) struct Collector {
     sequences: BTreeMap<NodeId, u8>,
     hints: BTreeMap<NodeId, RecordStamp>,
     next_reply: Instant,
+    /// The latest cycle whose roll call this member has started.
+    called_cycle: Option<u64>,
     /// The cycle, and for each device the rounds that its clients have asked for in it and the latest of them.
     budgets: (u64, BTreeMap<NodeId, (u16, Round)>),
     /// The entry's stamp of each device that has asked this member to lead, and when it first did so with that stamp.
@@ -82,6 +84,7 @@ impl Collector {
         let (pool, attempt, sequences, hints, next_reply, budgets) = Default::default();
         Self {
             region,
+            called_cycle: None,
             has_replicas: mesh.get_policy().input_replicas > 0,
             pool,
             attempt,
@@ -96,7 +99,11 @@ impl Collector {
     /// Starts on the next round after a decision, with the records that the decided table still admits.
     pub fn follow_log(&mut self, runtime: &Runtime) {
         if self.attempt.round != runtime.get_next_round() {
-            self.attempt = Attempt { round: runtime.get_next_round(), ..Attempt::default() };
+            self.attempt = Attempt {
+                round: runtime.get_next_round(),
+                last_arrival: self.attempt.last_arrival,
+                ..Attempt::default()
+            };
             self.pool.forget_chunks();
         }
         if let Some(base) = runtime.find_decided_table(self.region).filter(|_| !self.attempt.is_checked) {
@@ -111,6 +118,8 @@ impl Collector {
             for record in Vec::from_iter(self.pool.list_records().cloned()) {
                 self.note_record(runtime, base.get_entry(mesh, record.node), &record);
             }
+            // These records have already waited for others.
+            self.attempt.demand_times = self.attempt.demand_times.map(|_| [self.attempt.last_arrival; 2]);
         }
     }
 
@@ -266,6 +275,7 @@ impl Collector {
             .unwrap_or_default();
         let (poll_time, end) =
             (environment.now + remaining.saturating_sub(transit_time * 5 / 2), environment.now + remaining);
+        self.called_cycle = self.called_cycle.max(cycle);
         // A roll call that closed before this window ended has missed some of its inputs.
         self.attempt.roll_call.take_if(|current| !remaining.is_zero() && end > current.end + transit_time);
         self.attempt.roll_call.get_or_insert(RollCall { poll_time, end, is_closed: false });
@@ -521,24 +531,22 @@ impl Collector {
     }
 
     /// Starts the scheduled roll call at the first reachable member, so that it does not depend on the path from the
-    /// root. The others probe for that member.
-    fn start_scheduled_roll_call(
-        &mut self,
-        runtime: &mut Runtime,
-        site: &crate::manifest::Committee,
-        is_first_member: bool,
-    ) {
+    /// root. The others of the collecting site probe for that member.
+    fn start_scheduled_roll_call(&mut self, runtime: &mut Runtime, sites: &Sites, is_first_member: bool) {
         let (position, node) = (runtime.environment.get_cycle_position(), runtime.environment.node);
         if runtime.get_latest_proposal().used_cycles.contains(position.cycle)
-            || !position.is_in_window
+            || position.elapsed > position.window + runtime.environment.timing.get_round_time()
             || !runtime.environment.poll_scheduled_lead()
         {
             return;
         }
-        if is_first_member {
+        let is_expected = position.is_in_window && sites.find_index(node) == Some(0);
+        let is_standing_in =
+            self.pool.list_records().next().is_some() && self.called_cycle != Some(position.cycle);
+        if is_first_member && (is_expected || is_standing_in) {
             self.handle_collect(runtime, Some(position.cycle));
-        } else {
-            let earlier = site.members.iter().copied().take_while(|member| *member != node);
+        } else if is_expected {
+            let earlier = sites.list_members().into_iter().take_while(|member| *member != node);
             runtime.publish_probe(
                 ProbeTarget::EarlierMembers(self.region),
                 position.cycle,
@@ -557,9 +565,7 @@ impl Collector {
         self.send_replies(runtime);
         let Some(site) = sites.find_site(node) else { return };
         let rank = runtime.find_rank(&sites.list_members());
-        if sites.find_index(node) == Some(0) {
-            self.start_scheduled_roll_call(runtime, site, rank == Some(0));
-        }
+        self.start_scheduled_roll_call(runtime, sites, rank == Some(0));
         self.poll_devices(runtime, rank == Some(0));
         let threshold = Threshold::for_batch(&mesh, sites, site);
         if let Some(roll_call) = &self.attempt.roll_call

@@ -11,13 +11,17 @@ use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::runtime::Runtime;
 use crate::time::Duration;
+use crate::timing::MAX_BUDGET_WAIT;
 use crate::wire::Demand;
 
 /// Rounds may keep the leader's radio busy for the reciprocal of this as a share of the time. The airtime is measured,
 /// so rounds become rarer when losses and repetitions make them dearer. See `journal/overload.md`.
 const BUDGET_DIVISOR: u32 = 12;
-/// How much of that time the budget saves up, which allows a recovery several rounds in a row.
-const BUDGET_HORIZON: Duration = Duration::from_secs(240);
+/// How much of that time the budget saves up: for a round that few devices need, and for one that many need. So single
+/// restarts share rounds, while a recovery gets several in a row.
+const BUDGET_HORIZONS: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(720)];
+/// The reciprocal of the share of the devices that counts as many.
+const MANY_DEVICES_DIVISOR: usize = 100;
 
 /// The kind of the next round.
 #[derive(Clone, Copy)]
@@ -40,8 +44,8 @@ pub(super) struct Schedule {
     attempted_cycle: Option<u64>,
     /// When the roll call that has left devices missing is retried, and the latest cycle in which that was in vain.
     retry: (Option<Instant>, Option<u64>),
-    /// When the budget is whole again.
-    budget_end: Instant,
+    /// When the budget is whole again, for each horizon.
+    budget_ends: [Instant; 2],
     /// The device's airtime when a round was last seen to be running.
     airtime: Option<Duration>,
     /// When the latest order or summary with a demand arrived.
@@ -78,10 +82,16 @@ impl Schedule {
         if let Some(previous) =
             core::mem::replace(&mut self.airtime, is_running.then_some(environment.airtime))
         {
-            let end =
-                self.budget_end.max(environment.now) + (environment.airtime - previous) * BUDGET_DIVISOR;
-            self.budget_end = end.min(environment.now + BUDGET_HORIZON * 2);
+            for (end, horizon) in self.budget_ends.iter_mut().zip(BUDGET_HORIZONS) {
+                let charged = (*end).max(environment.now) + (environment.airtime - previous) * BUDGET_DIVISOR;
+                *end = charged.min(environment.now + horizon + MAX_BUDGET_WAIT);
+            }
         }
+    }
+
+    /// Returns whether a round for few devices has to wait for the budget.
+    pub fn is_budget_spent(&self, now: Instant) -> bool {
+        self.budget_ends[0] > now + BUDGET_HORIZONS[0]
     }
 
     /// Returns the most urgent reason for a round, apart from failed members.
@@ -125,17 +135,32 @@ impl Schedule {
     }
 
     /// Returns whether a round with `demand` may start now. `earliest` is when the previous one leaves it the radio.
-    fn poll_admission(&self, environment: &mut Environment, demand: Demand, earliest: Instant) -> bool {
+    fn poll_admission(
+        &self,
+        environment: &mut Environment,
+        summaries: &Summaries,
+        demand: Demand,
+        earliest: Instant,
+    ) -> bool {
         let (position, timing) = (environment.get_cycle_position(), environment.timing);
         let next_window_end =
             position.window + if position.is_in_window { Duration::ZERO } else { position.period };
-        let budget_time =
-            environment.now + (self.budget_end - environment.now).saturating_sub(BUDGET_HORIZON);
-        // The budget rations demands that never stop. One round follows the last of them within the deadline.
-        let quiet_time = (environment.mesh.get_policy().deadline / 5).max(timing.get_round_time() * 2);
+        let record_count: usize =
+            summaries.list_summaries().map(|held| held.summary.record_count as usize).sum();
+        let index = usize::from(
+            demand >= Demand::Client
+                || record_count * MANY_DEVICES_DIVISOR >= environment.mesh.get_node_count(),
+        );
+        let budget_time = environment.now
+            + (self.budget_ends[index] - environment.now).saturating_sub(BUDGET_HORIZONS[index]);
+        // The budget rations demands that never stop. One round soon follows the last of them.
+        let interval = if index == 0 { timing.get_round_airtime() * BUDGET_DIVISOR } else { Duration::ZERO };
+        let quiet_time =
+            (environment.mesh.get_policy().deadline / 5).max(timing.get_round_time() * 2).max(interval);
         let budget_time = budget_time.min(self.last_demand.max(earliest) + quiet_time);
         demand > if position.is_in_window { Demand::Input } else { Demand::None }
-            && position.elapsed + timing.get_round_time() < next_window_end
+            && position.elapsed + timing.get_round_time() * if demand >= Demand::Client { 1 } else { 2 }
+                < next_window_end
             && environment.poll_deadline(earliest.max(budget_time))
     }
 
@@ -169,8 +194,9 @@ impl Schedule {
         let is_scheduled =
             cycle.is_some() && cycle != self.attempted_cycle && environment.poll_scheduled_lead();
         let earliest = earliest_starts[usize::from(demand > Demand::Input)];
-        let is_admitted =
-            self.plan.is_none() && !is_scheduled && self.poll_admission(environment, demand, earliest);
+        let is_admitted = self.plan.is_none()
+            && !is_scheduled
+            && self.poll_admission(environment, summaries, demand, earliest);
         match &mut self.plan {
             Some(plan) if plan.cycle.is_some() || !is_scheduled => {
                 plan.demand = plan.demand.map(|planned| planned.max(demand));
