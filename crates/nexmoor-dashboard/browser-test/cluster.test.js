@@ -90,6 +90,8 @@ test("a test cluster", async (context) => {
   await context.test("says how long a repaired device may stay excluded", async () => {
     await clickButton(page, "Repair");
     await waitForText(page, "#countdown", /up to 10 min 0 s.*Next scheduled round in/);
+    await clickButton(page, "Run a round now");
+    await waitForList(page, "excluded", []);
   });
 });
 

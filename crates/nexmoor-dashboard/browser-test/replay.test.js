@@ -113,7 +113,8 @@ test("a replay", async (context) => {
     await page.locator("h1").click();
     for (const key of ["Tab", "Tab", "Tab", "Home"]) await page.keyboard.press(key);
     await waitForText(page, "#sentence", "readings are collected for another 20 s");
-    await waitForText(page, "#list-excluded b", "unknown");
+    // The round that confirmed the boots precedes the corrupt firmware.
+    await waitForList(page, "excluded", []);
     await page.locator("#speed").selectOption("64");
     await clickButton(page, "Play");
     await waitForText(page, "#on-time", "of 2");
