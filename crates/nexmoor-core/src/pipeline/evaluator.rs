@@ -55,6 +55,16 @@ impl Evaluator {
         })
     }
 
+    /// Returns how long the running iterations may take.
+    pub fn get_iteration_time(&self, environment: &Environment) -> crate::time::Duration {
+        let plans = self.list_phases().filter_map(|(_, phase)| phase.query.iteration.as_ref());
+        let timing = &environment.timing;
+        plans
+            .map(|plan| timing.get_timeout(plan.timeout_hops) + timing.get_phase_timeout())
+            .max()
+            .unwrap_or_default()
+    }
+
     pub fn is_complete(&self) -> bool {
         self.list_phases().next().is_none()
     }

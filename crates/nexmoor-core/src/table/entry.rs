@@ -94,3 +94,25 @@ impl Entry {
         self.is_unknown &= self.is_faulty;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_new_boot_can_lower_the_sequence_of_the_input() {
+        let create_stamp = |boot, sequence| RecordStamp { boot: Boot([boot; 6]), sequence };
+        let input = EntryInput { id: create_stamp(1, 5), round: Round(3), values: None, submitted_s: 0 };
+        let entry = Entry { stamp: create_stamp(1, 7), input: Some(input), ..Entry::default() };
+        let is_admitted = |(boot, sequence)| {
+            let input = Some(Input { id: create_stamp(1, sequence), reading: Reading::new(None, 0) });
+            entry.admits_input(&Record {
+                stamp: create_stamp(boot, 9),
+                input,
+                is_input_current: true,
+                ..Record::default()
+            })
+        };
+        assert_eq!([(1, 4), (1, 5), (1, 6), (2, 4)].map(is_admitted), [false, true, true, true]);
+    }
+}

@@ -69,14 +69,14 @@ impl<'a> Recovery<'a> {
         .then_some(Self { case, mesh, simulation, start_s, members, evidence_start_s })
     }
 
-    /// Returns when the input of `node` was submitted that it has stored and must still hold. A disk that was lost
+    /// Returns the input that `node` has stored and must still hold. A disk that was lost
     /// earlier cannot show after a further restart that its input is the latest.
-    fn find_stored_submit_s(&self, node: NodeId) -> Option<f64> {
-        let submit_s = self.simulation.get_stored_submit_s(node)?;
+    fn find_stored_input(&self, node: NodeId) -> Option<&'a InputEvent> {
+        let input = self.simulation.get_stored_input(node)?;
         let mut faults = self.case.scenario.faults.iter().filter(|fault| fault.nodes.contains(&node));
         let has_disk_loss = faults.clone().any(|fault| fault.kind.is_disk_loss());
-        (!has_disk_loss || !faults.any(|fault| fault.kind.is_kill() && fault.until_s > submit_s))
-            .then_some(submit_s)
+        (!has_disk_loss || !faults.any(|fault| fault.kind.is_kill() && fault.until_s > input.submit_s))
+            .then_some(input)
     }
 
     fn is_last_cycle(&self) -> bool {
@@ -93,7 +93,8 @@ impl<'a> Recovery<'a> {
 
     /// Returns, for each round, the members whose record holds their last acknowledged or stored input, or a later one.
     fn find_current_records(&self) -> HashMap<Round, HashSet<NodeId>> {
-        let mut inputs = vec![Vec::new(); self.mesh.get_node_count()];
+        let mut inputs =
+            Vec::from_iter(self.mesh.get_nodes().map(|node| Vec::from_iter(self.find_stored_input(node))));
         for event in self.simulation.get_history() {
             if let HistoryEvent::Input(input) = event
                 && input.submit_s <= self.start_s
@@ -110,7 +111,7 @@ impl<'a> Recovery<'a> {
                 .iter()
                 .rposition(|input| {
                     (input.ack_s.is_some() && !lossy_nodes.contains(&input.node))
-                        || self.find_stored_submit_s(input.node) == Some(input.submit_s)
+                        || self.find_stored_input(input.node) == Some(*input)
                 })
                 .map(|index| inputs.split_off(index))
         };
@@ -153,7 +154,12 @@ impl<'a> Recovery<'a> {
         let mut members = self.members.clone();
         members.retain(|node| !self.is_suspect(*node));
         let removed: Vec<_> = self.mesh.get_nodes().filter(|node| !members.contains(node)).collect();
-        let (records, robust_flags) = (self.find_current_records(), find_robust_nodes(self.mesh, &removed));
+        // The proof of robustness is a heuristic, and an agent does not remove a device that is only dead.
+        let [without_removed, with_all] =
+            [&removed[..], &[]].map(|removed| find_robust_nodes(self.mesh, removed));
+        let robust_flags =
+            Vec::from_iter(without_removed.iter().zip(with_all).map(|(first, second)| *first && second));
+        let records = self.find_current_records();
         let find_uncounted = |answer: &AnswerEvent| {
             members
                 .iter()

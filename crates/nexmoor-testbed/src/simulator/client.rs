@@ -2,7 +2,7 @@
 
 use nexmoor_core::agent::{Receipt, Ticket};
 
-use crate::history::HistoryEvent;
+use crate::history::{HistoryEvent, InputEvent};
 use crate::workload::InputSubmission;
 
 #[derive(Default)]
@@ -12,8 +12,8 @@ pub(super) struct Client {
     outstanding: Vec<(Ticket, HistoryEvent, Option<f64>)>,
     /// How long the agent lets a stored submission wait for its acknowledgment.
     pub timeout_s: f64,
-    /// When the latest input that became durable was submitted.
-    pub stored_submit_s: Option<f64>,
+    /// The latest input that became durable. The history gets it only with its reply.
+    pub stored_input: Option<InputEvent>,
     /// The latest input, while it is one to retry and has no reply. It has a ticket if an agent received it.
     unanswered: Option<(Option<Ticket>, InputSubmission)>,
 }
@@ -52,7 +52,7 @@ impl Client {
             {
                 deadline_s.get_or_insert(now_s + self.timeout_s);
                 if let HistoryEvent::Input(input) = event {
-                    self.stored_submit_s = Some(input.submit_s);
+                    self.stored_input = Some(input.clone());
                 }
             }
             return;

@@ -213,7 +213,7 @@ fn each_alteration_violates_its_rule() {
 fn an_unacknowledged_input_may_count_or_not() {
     let mut run = Run::new(&[], &[]);
     run.inputs[20].ack_s = None;
-    run.inputs.push(InputEvent { submit_s: 310.0, ack_s: None, ..run.inputs[5].clone() });
+    run.inputs.push(InputEvent { submit_s: 315.1, ack_s: None, ..run.inputs[5].clone() });
     assert_eq!(run.list_violated_rules(), []);
 }
 
@@ -238,6 +238,54 @@ fn absence_needs_an_outage_the_timeout_and_a_quorum() {
     assert_eq!(list_rules(&[5], &[5], 20), [Rule::Absence]);
     assert_eq!(list_rules(&[5], &[], 1), [Rule::Absence]);
     assert_eq!(list_rules(&[5, 6], &[5, 6], 1), [Rule::Quorum]);
+}
+
+#[test]
+fn the_absence_timeout_of_a_device_that_stays_suspended_does_not_start_again() {
+    let mut run = Run::new(&[], &[5]).kill_devices(&[5]);
+    run.answers.iter_mut().for_each(|answer| answer.suspended = std::mem::take(&mut answer.absent));
+    run.scenario.deployment.workflow.policy.absence_timeout = Some(std::time::Duration::from_secs(10));
+    assert_eq!(run.list_violated_rules(), [Rule::Absence]);
+    // An earlier round, which did not settle, has missed the device.
+    run.replica_reads.push(SealEvent { round: Round(0), time_s: 5.0, ..run.seals[0].clone() });
+    assert_eq!(run.list_violated_rules(), []);
+}
+
+#[test]
+fn a_device_may_settle_two_rounds_at_one_time_but_no_stage_on_a_replaced_upstream_value() {
+    let mut run = Run::new(&[], &[]);
+    for index in [0, 1, 2, 48, 49, 50] {
+        run.answers[index].time_s = 330.0;
+    }
+    run.answers.reverse();
+    assert_eq!(run.list_violated_rules(), []);
+    run.answers.reverse();
+    for index in [1, 2, 49, 50] {
+        run.answers[index].time_s = 330.1;
+    }
+    run.answers.reverse();
+    assert_eq!(run.list_violated_rules(), [Rule::UpstreamOrder]);
+}
+
+#[test]
+fn a_counted_input_must_stay_although_no_client_saw_its_acknowledgment() {
+    let (mut run, without_device) = (Run::new(&[], &[]), Run::new(&[], &[5]));
+    run.answers.truncate(48);
+    run.answers.extend_from_slice(&without_device.answers[45..]);
+    (run.inputs[5].ack_s, run.inputs[21].ack_s) = (None, None);
+    assert_eq!(run.list_violated_rules(), [Rule::Absence]);
+}
+
+#[test]
+fn a_stored_input_must_count_unless_its_device_had_an_outage() {
+    let mut run = Run::new(&[], &[]);
+    run.inputs.push(InputEvent { submit_s: 310.0, ack_s: None, ..run.inputs[5].clone() });
+    assert_eq!(run.list_violated_rules(), [Rule::StaleInput]);
+    run.replica_reads = std::mem::take(&mut run.seals);
+    assert_eq!(run.list_violated_rules(), []);
+    assert_eq!(run.check_events(&CheckOptions::default()).missed_cycles, [1]);
+    run.scenario.faults.push(Fault::new(FaultKind::Crash, [5], 310.0, 311.0));
+    assert!(run.check_events(&CheckOptions::default()).is_passed());
 }
 
 #[test]
@@ -320,6 +368,7 @@ fn the_on_time_share_counts_required_devices_that_settle_the_binding_round_on_th
     let options = CheckOptions { min_on_time_share: Some(0.9), ..CheckOptions::default() };
     let mut run = Run::new(&[], &[]);
     assert!(run.check_events(&options).is_passed());
+    run.replica_reads = std::mem::take(&mut run.seals);
     // In cycle 0, device 0 is late, 1 has no binding answer, and the round lacks the stored input of 2 and 3.
     run.answers[2].time_s = 50.1;
     run.answers[3..6].iter_mut().for_each(|answer| answer.binding_cycle = None);
@@ -338,6 +387,8 @@ fn the_on_time_share_counts_required_devices_that_settle_the_binding_round_on_th
     let strict_options = CheckOptions { min_on_time_share: Some(0.93), ..options };
     assert!(!run.check_events(&strict_options).is_passed());
     assert!(run.check_events(&CheckOptions { counts_any_round: true, ..strict_options }).is_passed());
-    run.inputs[7].ack_s = Some(11.5);
+    run.inputs[7].ack_s = Some(50.0);
+    assert!(run.check_events(&options).is_passed());
+    run.inputs[7].ack_s = Some(50.1);
     assert!(run.check_events(&options).is_share_missed);
 }

@@ -20,8 +20,9 @@ pub(super) struct Received {
 
 #[derive(Default)]
 pub(super) struct Inbox {
-    /// By publisher, and then by stage index and units.
-    slots: BTreeMap<NodeId, BTreeMap<(u16, [u32; 2]), Received>>,
+    /// By publisher, and then by stage index, units and whether the round follows `min_round`. So no other round's value
+    /// evicts one that a unit has used.
+    slots: BTreeMap<NodeId, BTreeMap<(u16, [u32; 2], bool), Received>>,
     min_round: Round,
     /// The serial of the latest arrival.
     pub serial: u64,
@@ -30,8 +31,10 @@ pub(super) struct Inbox {
 impl Inbox {
     /// Stores an authenticated value unless its slot holds one as new.
     pub fn insert_value(&mut self, now: Instant, iterate: &Iterate, is_routed: bool) {
-        let (slots, key) =
-            (self.slots.entry(iterate.publisher).or_default(), (iterate.stage_index, iterate.units));
+        let (slots, key) = (
+            self.slots.entry(iterate.publisher).or_default(),
+            (iterate.stage_index, iterate.units, iterate.round > self.min_round),
+        );
         let other_bytes: usize = slots
             .iter()
             .filter(|(other, _)| **other != key)
@@ -65,7 +68,7 @@ impl Inbox {
     ) -> Option<&Received> {
         self.slots
             .get(&publisher)?
-            .get(&(stage_index as u16, units))
+            .get(&(stage_index as u16, units, false))
             .filter(|held| held.iterate.round == round)
     }
 
@@ -73,7 +76,12 @@ impl Inbox {
     pub fn set_min_round(&mut self, round: Round) {
         if round > self.min_round {
             self.min_round = round;
-            self.slots.values_mut().for_each(|slots| slots.retain(|_, held| held.iterate.round >= round));
+            for slots in self.slots.values_mut() {
+                let kept = core::mem::take(slots).into_values().filter(|held| held.iterate.round >= round);
+                slots.extend(kept.map(|held| {
+                    ((held.iterate.stage_index, held.iterate.units, held.iterate.round > round), held)
+                }));
+            }
             self.slots.retain(|_, slots| !slots.is_empty());
         }
     }
@@ -83,22 +91,35 @@ impl Inbox {
 mod tests {
     use super::*;
 
+    fn insert_value(inbox: &mut Inbox, round: u64, sequence: u64) {
+        let iterate = Iterate {
+            round: Round(round),
+            stage_index: 0,
+            units: [0, 1],
+            publisher: NodeId(0),
+            version: crate::Version { incarnation: 1, sequence },
+            has_restarted: false,
+            receiver_incarnation: None,
+            payload: alloc::vec![1.0].into(),
+        };
+        inbox.insert_value(Instant(0), &iterate, false);
+    }
+
     #[test]
     fn a_value_of_a_far_round_does_not_block_the_current_one() {
         let mut inbox = Inbox::default();
-        for round in [Round(u64::MAX), Round(1)] {
-            let iterate = Iterate {
-                round,
-                stage_index: 0,
-                units: [0, 1],
-                publisher: NodeId(0),
-                version: Default::default(),
-                has_restarted: false,
-                receiver_incarnation: None,
-                payload: alloc::vec![1.0].into(),
-            };
-            inbox.insert_value(Instant(0), &iterate, false);
-        }
+        [u64::MAX, 1].into_iter().for_each(|round| insert_value(&mut inbox, round, 0));
+        inbox.set_min_round(Round(1));
         assert!(inbox.find_value(Round(1), NodeId(0), 0, [0, 1]).is_some());
+    }
+
+    #[test]
+    fn a_value_of_another_round_does_not_let_an_older_version_in() {
+        let mut inbox = Inbox::default();
+        inbox.set_min_round(Round(6));
+        for (round, sequence) in [(6, 9), (u64::MAX, 1), (7, 1), (5, 1), (6, 8)] {
+            insert_value(&mut inbox, round, sequence);
+        }
+        assert_eq!(inbox.find_value(Round(6), NodeId(0), 0, [0, 1]).unwrap().iterate.version.sequence, 9);
     }
 }

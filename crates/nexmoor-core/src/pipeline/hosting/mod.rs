@@ -115,6 +115,8 @@ impl Hosting {
         is_replica: bool,
         build_members: impl Fn(&Environment, usize, &[NodeId]) -> Result<Vec<Member<'a>>, StageError>,
     ) {
+        // A site member may be rounds ahead of its own outcome, and no earlier round's value may evict one that it has used.
+        self.state.inbox.set_min_round(evaluator.header.round);
         for (stage_index, phase) in evaluator.list_phases() {
             let plan = phase.query.iteration.as_ref();
             let Some(plan) = plan.filter(|plan| is_replica || plan.placement.is_per_device()) else {
@@ -182,7 +184,7 @@ impl Hosting {
             (crate::Version::compute_incarnation(confirmed_round), confirmed_round);
         if let Some(view) = outcomes.get_latest() {
             let source = (&view.evaluator, runtime.environment.mesh.get_cell(runtime.environment.node));
-            self.state.inbox.set_min_round(view.evaluator.header.round);
+
             self.advance_zone(runtime, &mut previous, source, false, |environment, stage_index, nodes| {
                 nodes.iter().map(|node| view.build_member(environment, stage_index, *node)).collect()
             });

@@ -1,5 +1,7 @@
 //! Versions never go back: not through restarts, lost disks, reset clocks or replays.
 
+use std::collections::BTreeSet;
+
 use std::collections::BTreeMap;
 
 use nexmoor_core::NodeId;
@@ -181,8 +183,9 @@ fn a_wiped_subscriber_ignores_replays_while_the_publisher_is_down() {
     run.wait_for_newest_values(30.0);
 }
 
-/// Runs 80 s of random faults. With `keeps_quorum`, no more disks are wiped than a committee can spare.
-fn run_random_faults(seed: u64, keeps_quorum: bool) -> PubsubRun {
+/// Runs 80 s of random faults. With `keeps_quorum`, no more disks are wiped than a committee can spare. Also
+/// returns whether the council has had a quorum throughout, which a wiped member rejoins once it has caught up.
+fn run_random_faults(seed: u64, keeps_quorum: bool) -> (PubsubRun, bool) {
     let mut generator = ChaCha8Rng::seed_from_u64(seed);
     let stall = FaultKind::Stall { duration_ms: 300.0, mean_interval_s: 5.0 };
     let duplicates = FaultKind::Duplicates { probability: 0.05, max_delay_ms: 2000.0 };
@@ -194,7 +197,7 @@ fn run_random_faults(seed: u64, keeps_quorum: bool) -> PubsubRun {
     }
     [4, 11].into_iter().for_each(|relay| start_replaying(&mut run, relay));
     let spare_count = run.simulation.get_mesh().get_first_configuration().council.get_spare_count();
-    let mut wiped_nodes = Vec::new();
+    let (mut wiped_nodes, mut abstaining_nodes, mut has_quorum) = (Vec::new(), BTreeSet::new(), true);
     for step in 0..400 {
         run.publish_value(0, "tag");
         run.publish_value(7, "tag");
@@ -217,22 +220,30 @@ fn run_random_faults(seed: u64, keeps_quorum: bool) -> PubsubRun {
                     false => kind = FaultKind::Crash,
                 }
             }
+            abstaining_nodes.extend((kind == FaultKind::WipeDisk).then_some(NodeId(node)));
+            has_quorum &= abstaining_nodes.len() <= spare_count;
             run.inject_fault(kind, [node], generator.random_range(0.0..3.0));
         }
         run.run_for(0.2);
+        abstaining_nodes
+            .retain(|node| run.simulation.get_status(*node).is_none_or(|status| status.is_catching_up));
     }
     run.run_for(3.0);
     run.publish_value(0, "tag").unwrap();
     run.publish_value(7, "tag").unwrap();
-    run
+    (run, has_quorum)
 }
 
-/// No quorum may remain, and then a restarted publisher gets no version. So only the deliveries' order is checked.
+/// Without a quorum, a restarted publisher gets no version, and only the order of the deliveries is checked.
 #[test]
 fn any_number_of_wiped_disks_never_takes_a_subscriber_back() {
     for seed in get_seeds(0..6).chain([212]) {
-        let mut run = run_random_faults(seed, false);
-        run.run_for(30.0);
+        let (mut run, has_quorum) = run_random_faults(seed, false);
+        if has_quorum {
+            run.wait_for_newest_values(30.0);
+        } else {
+            run.run_for(30.0);
+        }
         assert!(run.received.values().all(|history| history.len() > 10), "seed {seed}");
     }
 }
@@ -240,7 +251,7 @@ fn any_number_of_wiped_disks_never_takes_a_subscriber_back() {
 #[test]
 fn random_faults_and_replaying_relays_never_take_a_subscriber_back() {
     for seed in get_seeds(0..6).chain([212]) {
-        let mut run = run_random_faults(seed, true);
+        let (mut run, _) = run_random_faults(seed, true);
         let recovery_s = run.wait_for_newest_values(30.0);
         assert!(run.received.values().all(|history| history.len() > 10), "seed {seed}");
         println!(

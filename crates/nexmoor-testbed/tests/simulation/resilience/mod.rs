@@ -2,6 +2,7 @@
 
 mod certificates;
 mod committees;
+mod findings;
 mod inputs;
 mod labels;
 mod missing_devices;
