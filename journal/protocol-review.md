@@ -6,7 +6,7 @@ second result, lose an input, exhaust memory, or let one corrupt device stop the
 ## Findings
 
 T1 to T3, D1 to D6 and F1 held for intact tables. No schedule within the assumptions gave a wrong settled value. The weak side was liveness: "no rule trusts a leader" was true of safety only.
-Each fix has a test in `tests/simulation/schedules/corrupt_leaders.rs` or in the models.
+Each fix has a test in `tests/simulation/schedules/` or in the models.
 
 | one corrupt device could | fix |
 | --- | --- |
@@ -19,16 +19,19 @@ Each fix has a test in `tests/simulation/schedules/corrupt_leaders.rs` or in the
 | carry a third of the mesh, call all its honest devices unresponsive, and so fill the council with its accomplices | Only members that two rounds have missed are replaced. |
 | evict the usable summary with others, or fill a member's memory with headers of one table | The best summaries stay, and two headers. |
 
-The checker found one more: after a table was replaced, an older input could enter it in a later round than the disk had seen, and then beat a stored one without any disk fault.
-A confirmed disk now keeps the id of the table's input.
+| without any corrupt device | fix |
+| --- | --- |
+| A replaced table admitted any delayed record, so an older input came back. | Its entries have a reserved boot id. |
+| The checker found that an input could enter a replaced table in a later round than the disk had seen, and then beat a stored one. | A confirmed disk keeps the id of the table's input. |
+| While no round was decided, a leader stored one more table in each cycle. After 8, its site signed no more, so the next binding round had old inputs. | Its own tables count against the limit, and past half of it only the root starts a roll call. |
 
 ## Open, by reading
 
 | finding | why it stays |
 | --- | --- |
-| A replaced table admits a replayed record, so a dead device that is resumed can count with an older input, and a restarting one can take that over. | It needs the loss of all three sites and a suspension. A proof of freshness in the record would close it. |
+| A replaced table admits a replayed record that a corrupt member had hinted the reserved boot id to, or that an earlier replacement asked for. | It also needs the loss of all three sites, and a suspension. The id would have to depend on the decision. |
 | A corrupt proposer makes the latest answers partial once in a round timeout or two, can keep changing a summarizer's query, and can split the root's votes on an iteration. | Root members would have to ask the regions themselves, and sites keep a draft for each proposer. |
-| A corrupt site member's polls make devices sign without a budget, and with `input_replicas = 0` for future rounds. | A poll would need a nonce from the previous decision. |
+| A corrupt site member's polls make devices sign without a budget. With `input_replicas = 0` it can poll early, and so omit an acknowledged input. | Only a clock could show that an answer is recent. |
 | A corrupt leader misstates `inputs_fixed_unix_s`. | Checking it would make every round depend on the signers' clocks. |
 | Any device can fetch whole tables, limited only by its request budget. | |
 

@@ -1,4 +1,4 @@
-//! An edited stored state of either format, with a valid checksum. The device starts from it and receives its recorded
+//! An edited stored state of the current format or of format 1, with a valid checksum. The device starts from it and receives its recorded
 //! round.
 #![no_main]
 

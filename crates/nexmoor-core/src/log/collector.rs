@@ -482,7 +482,7 @@ impl Collector {
             Arc::new(table),
             self.region,
             attempt.round,
-            None,
+            Some(header.leader),
         );
         Some(())
     }
@@ -534,7 +534,9 @@ impl Collector {
     /// root. The others of the collecting site probe for that member.
     fn start_scheduled_roll_call(&mut self, runtime: &mut Runtime, sites: &Sites, is_first_member: bool) {
         let (position, node) = (runtime.environment.get_cycle_position(), runtime.environment.node);
+        // Each roll call of an undecided round uses up one of its batches, so only the root asks for the last ones.
         if runtime.get_latest_proposal().used_cycles.contains(position.cycle)
+            || self.attempt.draft_count >= TableStore::MAX_TABLES_PER_LEADER / 2
             || position.elapsed > position.window + runtime.environment.timing.get_round_time()
             || !runtime.environment.poll_scheduled_lead()
         {

@@ -49,6 +49,16 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// The boot of an entry that replaces a lost one. A record lists it only once its device has been told of it, so no
+    /// delayed record can bring back an older input.
+    pub const LOST_BOOT: Boot = Boot([u8::MAX; 6]);
+
+    /// Returns an entry without a record. `is_unknown` says that it replaces a lost one.
+    pub fn create_blank(is_unknown: bool) -> Self {
+        let boot = if is_unknown { Self::LOST_BOOT } else { Boot::default() };
+        Self { stamp: RecordStamp { boot, sequence: 0 }, is_unknown, ..Self::default() }
+    }
+
     /// Returns whether `record` was provably signed after the entry's.
     pub fn admits_record(&self, record: &Record) -> bool {
         match self.stamp.boot {

@@ -43,7 +43,7 @@ impl Table {
 
     /// Returns a table without records. `is_unknown` says that its devices may have had acknowledged inputs.
     pub fn create_blank(mesh: &Mesh, region: ZoneId, is_unknown: bool) -> Self {
-        Self::new(alloc::vec![Entry { is_unknown, ..Entry::default() }; mesh.get_zone_nodes(region).len()])
+        Self::new(alloc::vec![Entry::create_blank(is_unknown); mesh.get_zone_nodes(region).len()])
     }
 
     /// Returns the hash by which decisions name the table.

@@ -35,6 +35,8 @@ enum Weakening {
     AnyOutcome,
     /// A disk does not remember its boots.
     NoAncestry,
+    /// The entry that replaces a lost one is empty.
+    EmptyReplacement,
 }
 
 struct Device {
@@ -42,7 +44,7 @@ struct Device {
     /// The most boots, inputs and records. Each record can have its own round.
     limits: [u8; 3],
     max_disk_fault_count: u8,
-    /// Whether the table may be replaced by a blank one, which voids the records so far.
+    /// Whether the table may be replaced by a blank one.
     has_reset: bool,
     weakening: Option<Weakening>,
 }
@@ -65,6 +67,8 @@ struct State {
     counts: [u8; 3],
     disk_fault_count: u8,
     is_reset: bool,
+    /// The latest input that a table has held.
+    counted_serial: Option<u64>,
     /// The latest round that an earlier boot can have known.
     boot_round: Round,
     has_discarded_input: bool,
@@ -130,16 +134,15 @@ impl Device {
         state.round = state.round.get_next();
         entry.apply_record(&self.mesh, state.round, &record);
         (entry != *previous).then_some(())?;
+        let is_earlier =
+            (entry.stamp.boot, entry.stamp.sequence) <= (previous.stamp.boot, previous.stamp.sequence);
         let violations = [
-            (
-                STAMPS_ADVANCE,
-                (entry.stamp.boot, entry.stamp.sequence) <= (previous.stamp.boot, previous.stamp.sequence),
-            ),
-            (INPUTS_ADVANCE, get_serial(&entry) < get_serial(&previous)),
+            (STAMPS_ADVANCE, is_earlier && !previous.is_unknown),
+            (INPUTS_ADVANCE, get_serial(&entry) < state.counted_serial),
             (STORED_INPUTS_COUNT, entry.is_input_refused && state.disk_fault_count == 0),
         ];
         state.violation = violations.into_iter().find(|(_, is_violated)| *is_violated).map(|(name, _)| name);
-        state.entry = Hashed::new(entry);
+        (state.counted_serial, state.entry) = (get_serial(&entry), Hashed::new(entry));
         self.offer_outcome(state);
         Some(())
     }
@@ -179,6 +182,7 @@ impl Model for Device {
             counts: [0; 3],
             disk_fault_count: 0,
             is_reset: false,
+            counted_serial: None,
             boot_round: Round(0),
             has_discarded_input: false,
             violation: None,
@@ -229,15 +233,17 @@ impl Model for Device {
             Action::SignRecord { has_hints } => {
                 state.counts[2] += 1;
                 state.boot.advance_stamp();
-                let hints = (1..state.counts[0]).filter(|_| has_hints).map(|number| Boot([number; 6]));
+                let hints = (1..state.counts[0]).map(|number| Boot([number; 6]));
+                let hints = hints.chain(state.is_reset.then_some(Entry::LOST_BOOT)).filter(|_| has_hints);
                 let mut record = state.boot.build_record(input.as_ref(), ancestry, hints);
                 record.is_input_current |= self.is_weakened(Weakening::TrustedDisk);
                 state.records.push(Hashed::new(record));
             }
             Action::DecideRecord(index) => self.decide_record(&mut state, index)?,
             Action::ResetTable => {
-                (state.round, state.is_reset, state.records) = (state.round.get_next(), true, Vec::new());
-                state.entry = Hashed::new(Entry { is_unknown: true, ..Entry::default() });
+                (state.round, state.is_reset) = (state.round.get_next(), true);
+                state.entry =
+                    Hashed::new(Entry::create_blank(!self.is_weakened(Weakening::EmptyReplacement)));
             }
             Action::ReceiveOutcome { index, is_stated } => self.receive_outcome(&mut state, index, is_stated),
             Action::TakeSnapshot => state.snapshot = Some(state.disk.clone()),
@@ -306,4 +312,7 @@ fn the_checker_finds_a_violation_without_each_rule() {
     ] {
         assert_counterexample(Device { weakening: Some(weakening), ..Device::new([3, 2, 3], 1) }, invariant);
     }
+    let device =
+        Device { weakening: Some(Weakening::EmptyReplacement), has_reset: true, ..Device::new([1, 2, 3], 0) };
+    assert_counterexample(device, INPUTS_ADVANCE);
 }

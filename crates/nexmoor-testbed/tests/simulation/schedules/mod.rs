@@ -7,6 +7,7 @@ mod corrupt_members;
 mod disks;
 mod injector;
 mod malformed;
+mod stalls;
 
 use std::sync::Arc;
 

@@ -1,0 +1,48 @@
+//! No round is decided for many cycles, in each of which a device submits another input.
+
+use nexmoor_core::NodeId;
+use nexmoor_core::wire::{Item, RequestBody};
+use nexmoor_testbed::simulator::Simulation;
+
+use super::{SETTLE_S, create_scenario, drop_items, start_settled_mesh};
+
+const PERIOD_S: f64 = 60.0;
+
+/// Drops the requests for which `predicate` holds, and returns the mesh with the members of its site.
+fn start_stalled_mesh(predicate: fn(&RequestBody) -> bool) -> (Simulation, Vec<NodeId>) {
+    let (mut simulation, members) = start_settled_mesh(&create_scenario());
+    drop_items(
+        &mut simulation,
+        move |item| matches!(item, Item::Request(signed) if predicate(&signed.content.body)),
+    );
+    (simulation, members)
+}
+
+/// Submits the number of each of `cycles` as an input in its window.
+fn submit_inputs(simulation: &mut Simulation, node: NodeId, cycles: std::ops::Range<u32>) {
+    for cycle in cycles.map(f64::from) {
+        simulation.run_until(cycle * PERIOD_S + 1.0);
+        simulation.submit_input(node, &[cycle]).unwrap();
+    }
+}
+
+#[test]
+fn the_state_of_a_leader_stops_growing() {
+    let (mut simulation, members) = start_stalled_mesh(|body| matches!(body, RequestBody::Endorse { .. }));
+    let [earlier_bytes, later_bytes] = [1..70, 70..95].map(|cycles| {
+        submit_inputs(&mut simulation, members[4], cycles);
+        simulation.get_stored_state(members[0]).unwrap().len()
+    });
+    assert_eq!(later_bytes, earlier_bytes);
+}
+
+#[test]
+fn the_first_binding_round_after_an_outage_of_the_root_counts_the_latest_input() {
+    let (mut simulation, members) =
+        start_stalled_mesh(|body| matches!(body, RequestBody::Endorse { .. } | RequestBody::Collect { .. }));
+    submit_inputs(&mut simulation, members[4], 1..16);
+    drop_items(&mut simulation, |_| false);
+    simulation.run_for(SETTLE_S);
+    let answer = &simulation.get_agent(members[4]).unwrap().get_binding_answers()[0];
+    assert_eq!(answer.value, Some(vec![(15.0 + 6.0) / 7.0]));
+}
