@@ -10,33 +10,22 @@ use alloc::vec::Vec;
 use super::{Agent, AgentConfig, StartError};
 use crate::crypto::PublicKey;
 use crate::distribution::{UpdateError, UpdateStatus};
-use crate::ids::collect_unique_ids;
 use crate::link::LinkEvent;
 use crate::manifest::{ManifestHeader, SignedManifest, Workflow};
 use crate::protocol::Protocol;
 use crate::runtime::Runtime;
 use crate::time::Duration;
-use crate::{Answer, Instant, Mesh, NodeId};
+use crate::{Instant, Mesh, NodeId};
 
-/// Returns the `answers` of `previous` in the ids of `mesh`, or none if the stages, parameters or cycles differ.
-fn convert_answers(answers: &[Answer], previous: &Mesh, mesh: &Mesh) -> Vec<Answer> {
+/// Returns whether both meshes have the same stages, parameters and cycles.
+fn has_same_layout(previous: &Mesh, mesh: &Mesh) -> bool {
     let [previous_layout, layout] = [previous, mesh].map(|mesh| {
         let Workflow { stages, parameters, policy, .. } = &mesh.get_manifest().workflow;
         let stage_names: Vec<_> = stages.iter().map(|stage| &stage.name).collect();
         let parameter_names: Vec<_> = parameters.iter().map(|parameter| &parameter.name).collect();
         (stage_names, parameter_names, policy.period, policy.schedule_offset)
     });
-    let convert_nodes = |nodes: &[NodeId]| {
-        let keys = nodes.iter().map(|node| &previous.get_manifest().devices[node.to_index()].signing_key);
-        collect_unique_ids(keys.filter_map(|key| mesh.find_node(key)))
-    };
-    let convert_answer = |answer: &Answer| Answer {
-        excluded: convert_nodes(&answer.excluded),
-        absent: convert_nodes(&answer.absent),
-        suspended: convert_nodes(&answer.suspended),
-        ..answer.clone()
-    };
-    answers.iter().filter(|_| previous_layout == layout).map(convert_answer).collect()
+    previous_layout == layout
 }
 
 impl Agent {
@@ -136,8 +125,9 @@ impl Agent {
         });
         successor.protocol.pubsub.publisher.inherit_values(&mut self.protocol.pubsub.publisher);
         successor.protocol.archive = core::mem::take(&mut self.protocol.archive);
-        successor.previous_binding_answers =
-            convert_answers(self.get_binding_answers(), self.get_mesh(), successor.get_mesh());
+        successor.previous_binding =
+            Some((self.get_binding_mesh().clone(), self.get_binding_answers().to_vec()))
+                .filter(|(mesh, _)| has_same_layout(mesh, successor.get_mesh()));
         successor.run_protocol(now, |agent| agent.inherit_links(now, self));
         *self = successor;
         Ok(())

@@ -188,14 +188,20 @@ fn a_wiped_device_is_not_excluded_for_an_input_that_the_new_limits_refuse() {
 
 #[test]
 fn the_binding_answer_stays_readable_until_its_cycle_ends() {
-    let scenario = create_small_scenario(7).add_fault(FaultKind::Crash, [6], 20.0, Fault::NEVER_S);
+    let scenario = create_small_scenario(7).add_fault(FaultKind::Crash, [0, 6], 20.0, Fault::NEVER_S);
     let (mut simulation, mut deployment) = (start_simulation(&scenario, 10), scenario.deployment);
     simulation.run_until(70.0);
     remove_device(&mut deployment, 0);
     submit_update(&mut simulation, &deployment, 1);
     wait_for_value(&mut simulation, 2, 3.5, 45.0);
-    let answer = &simulation.get_agent(NodeId(1)).unwrap().get_binding_answers()[0];
-    assert_eq!((answer.value.as_deref(), &answer.absent[..]), (Some(&[3.0][..]), &[NodeId(5)][..]));
+    let agent = simulation.get_agent(NodeId(1)).unwrap();
+    let (answer, devices) =
+        (&agent.get_binding_answers()[0], &agent.get_binding_mesh().get_manifest().devices);
+    assert_eq!(answer.value.as_deref(), Some(&[3.0][..]));
+    assert_eq!(
+        Vec::from_iter(answer.absent.iter().map(|node| devices[node.to_index()].name.as_str())),
+        ["0", "6"]
+    );
     simulation.run_until(120.5);
     assert!(simulation.get_agent(NodeId(1)).unwrap().get_binding_answers().is_empty());
 }
