@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use nexmoor_core::crypto::SigningKey;
 use nexmoor_core::input::{SignedParameter, SignedSuspension};
 
-use crate::types::{StatusReport, SubmissionReport};
+use crate::types::SubmissionReport;
 use crate::{Client, ClientError};
 
 /// No sequence of increments reaches a higher version, so one comes from a stolen key or a corrupt agent.
@@ -27,7 +27,7 @@ impl Client {
         name: &str,
         value: f64,
     ) -> Result<SubmissionReport, ClientError> {
-        self.submit_next_version(Some(name), |_, version| {
+        self.submit_next_version(Some(name), |version| {
             self.submit_parameter(SignedParameter::sign(key, name, version, value))
         })
         .await
@@ -37,10 +37,10 @@ impl Client {
     pub async fn set_suspension(
         &self,
         key: &SigningKey,
-        mut list_devices: impl FnMut(&StatusReport) -> Vec<String>,
+        devices: &[String],
     ) -> Result<SubmissionReport, ClientError> {
-        self.submit_next_version(None, |status, version| {
-            self.submit_suspension(SignedSuspension::sign(key, version, list_devices(status)))
+        self.submit_next_version(None, |version| {
+            self.submit_suspension(SignedSuspension::sign(key, version, devices.into()))
         })
         .await
     }
@@ -50,13 +50,13 @@ impl Client {
     async fn submit_next_version<F: Future<Output = Result<SubmissionReport, ClientError>>>(
         &self,
         parameter_name: Option<&str>,
-        mut submit_order: impl FnMut(&StatusReport, u64) -> F,
+        submit_order: impl Fn(u64) -> F,
     ) -> Result<SubmissionReport, ClientError> {
         let mut is_retry = false;
         loop {
             let status = self.get_status().await?;
             let version = compute_next_version(status.find_highest_version(parameter_name));
-            match submit_order(&status, version).await {
+            match submit_order(version).await {
                 Err(ClientError::Refused { status: 409, .. }) if !is_retry => is_retry = true,
                 result => return result,
             }

@@ -56,9 +56,9 @@ struct PartOptions {
     region: Option<u32>,
 }
 
-/// Fetch one part of a cycle's binding round from a replica. Repeat the request until it is no longer pending.
+/// Fetch one part of a cycle's binding round from a site member. Repeat the request until it is no longer pending.
 #[utoipa::path(post, path = "/v1/archive/{cycle}/{device}",
-    params(("cycle" = u64, Path), ("device" = String, Path, description = "The replica"), PartOptions),
+    params(("cycle" = u64, Path), ("device" = String, Path, description = "The site member"), PartOptions),
     responses(
         (status = 200, description = "The progress", body = PartReport),
         (status = "4XX", description = "Invalid cycle or unknown device", body = ErrorReport),

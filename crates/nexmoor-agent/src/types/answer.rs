@@ -85,7 +85,7 @@ pub struct AnswerReport {
     pub excluded: Vec<DeviceName>,
     /// The devices that the round still waits for.
     pub missing: Vec<DeviceName>,
-    /// The devices that were silent. Their inputs were read from their replicas, and count.
+    /// The devices that were silent. Their last acknowledged inputs count.
     pub absent: Vec<DeviceName>,
     /// The devices whose inputs the operator or `absence_timeout` has dropped.
     #[serde(default)]

@@ -187,9 +187,7 @@ pub(super) async fn submit_suspension(
     let SuspensionSubmission { mut at_s, devices, .. } = submission;
     while shared.get_time_s() < deadline_s
         && wait_for_agent(shared, device, at_s, deadline_s).await
-        && !has_reply(
-            &build_client(shared, device, deadline_s).set_suspension(operator_key, |_| devices.clone()).await,
-        )
+        && !has_reply(&build_client(shared, device, deadline_s).set_suspension(operator_key, &devices).await)
     {
         at_s = shared.get_time_s() + RETRY_INTERVAL_S;
     }

@@ -47,7 +47,7 @@ fn format_event(event: &RecorderEvent) -> String {
         RecorderEvent::FileUnavailable { cause } => format!("warning: {cause}"),
         RecorderEvent::FileReplaced => {
             "warning: the ledger was deleted, moved or overwritten; recording continues \
-            under the same name, from the oldest cycle that the replicas hold"
+            under the same name, from the oldest cycle that the sites hold"
                 .into()
         }
     }

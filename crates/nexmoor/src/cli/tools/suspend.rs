@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use nexmoor_agent::types::{DeviceReport, StatusReport, SubmissionReport};
-use nexmoor_agent::{DeviceName, read_operator_key};
+use nexmoor_agent::types::{DeviceReport, SubmissionReport};
+use nexmoor_agent::{DeviceName, compute_next_version, read_operator_key};
+use nexmoor_core::input::SignedSuspension;
 use nexmoor_plan::build_group_key;
 use serde::Serialize;
 
@@ -89,17 +90,16 @@ pub(super) fn run_command(
              could undo later changes; pass another --agent, or --force",
             status.device
         );
-        let mut suspended = Vec::new();
-        let list_devices = |status: &StatusReport| {
-            let previous: BTreeSet<_> = status.suspension.iter().flat_map(|list| list.devices.iter().cloned()).collect();
-            let names = match change {
-                Change::Suspend => &previous | &selected,
-                Change::Resume => &previous - &selected,
-            };
-            suspended = devices.iter().map(|device| device.name.clone()).filter(|name| names.contains(name)).collect();
-            suspended.iter().map(ToString::to_string).collect()
+        // A refusal is not retried, since the agent may not hold the list that has superseded this one yet.
+        let version = compute_next_version(status.find_highest_version(None));
+        let previous: BTreeSet<_> = status.suspension.into_iter().flat_map(|suspension| suspension.devices).collect();
+        let names = match change {
+            Change::Suspend => &previous | &selected,
+            Change::Resume => &previous - &selected,
         };
-        let report = arguments.acknowledgment.configure_client(client)?.set_suspension(&key, list_devices).await?;
+        let suspended: Vec<_> = devices.into_iter().map(|device| device.name).filter(|name| names.contains(name)).collect();
+        let suspension = SignedSuspension::sign(&key, version, suspended.iter().map(ToString::to_string).collect());
+        let report = arguments.acknowledgment.configure_client(client)?.submit_suspension(suspension).await?;
         Ok(Summary { report, suspended })
     })?;
     context.print_result(&summary, || {
