@@ -94,7 +94,10 @@ fn loss_of_the_newest_slot_is_reported_and_then_repaired() {
         assert!(recovery.damage.unwrap().contains("state.0 is missing or unreadable"));
         store.write_state(b"fourth").unwrap();
         drop(store);
-        assert_eq!(read_recovery(&directory), Recovery { state: Some(b"fourth".into()), damage: None });
+        assert_eq!(
+            read_recovery(&directory),
+            Recovery { state: Some(b"fourth".into()), damage: None, has_completed_write: true }
+        );
     }
 }
 
@@ -123,7 +126,10 @@ fn failed_writes_never_touch_the_last_durable_state() {
     store.write_state(b"fourth").unwrap();
     assert_eq!(fs::read(&durable_path).unwrap(), durable_content);
     drop(store);
-    assert_eq!(read_recovery(&directory), Recovery { state: Some(b"fourth".into()), damage: None });
+    assert_eq!(
+        read_recovery(&directory),
+        Recovery { state: Some(b"fourth".into()), damage: None, has_completed_write: true }
+    );
 }
 
 #[test]

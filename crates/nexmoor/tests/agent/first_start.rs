@@ -4,7 +4,7 @@ use std::fs;
 
 use nexmoor::agent::types::WaitOptions;
 
-use crate::harness::{TestAgent, TestMesh, assert_settled, has_problem};
+use crate::harness::{BINARY, TestAgent, TestMesh, assert_settled, has_problem};
 
 /// Asserts that every agent names the council and the remedy, and that none is settled.
 async fn assert_log_stalls(agents: &[TestAgent]) {
@@ -133,4 +133,31 @@ async fn a_plan_issues_a_token_only_with_new_keys() {
     mesh.run_checked("plan . --out plan --replace 2", 0, "Replaced: 2");
     let has_token = |name| mesh.get_path(&format!("plan/devices/{name}/first-start")).exists();
     assert_eq!([0, 1, 2].map(has_token), [false, false, true]);
+}
+
+#[tokio::test]
+async fn a_token_in_a_read_only_directory_counts_only_once_it_is_moved() {
+    let mesh = TestMesh::new(1);
+    let build_command = |script: &str| {
+        let mut command = mesh.build_command("unshare");
+        let script = format!("mount --bind -o ro 0 0 && {script}");
+        command.args(["--map-root-user", "--mount", "sh", "-c", &script, BINARY]);
+        command.env("PATH", std::env::var_os("PATH").unwrap_or_default());
+        command
+    };
+    if !build_command("true").status().is_ok_and(|status| status.success()) {
+        return eprintln!("skipped: mount namespaces are not available");
+    }
+    let start_agent = |data_directory: &str| {
+        TestAgent::spawn(&mut build_command(&format!(
+            r#"exec "$0" agent 0 --json --data-directory {data_directory} "$@""#
+        )))
+    };
+    let agents = [start_agent("lost")];
+    assert_log_stalls(&agents).await;
+    assert_never_settled(&agents).await;
+    drop(agents);
+    fs::create_dir(mesh.get_path("new")).unwrap();
+    fs::rename(mesh.get_path("0/first-start"), mesh.get_path("new/first-start")).unwrap();
+    start_agent("new").submit_moisture(0.25).await;
 }
