@@ -122,7 +122,7 @@ impl SuccessionLeader {
         if self.proposer.get_candidate().is_none_or(|candidate| candidate.get_lock_view().is_none()) {
             self.update_candidate(runtime, collector);
         }
-        if let Some(decision) = self.proposer.poll_decision(runtime, true) {
+        if let Some(decision) = self.proposer.poll_decision(runtime, true, crate::Instant(0)) {
             let recipients = [&configuration.council.members[..], &proposers].concat();
             runtime.send_item(Audience::Committee, &recipients, &Item::Decision(decision.to_certificate()));
         }
