@@ -59,8 +59,8 @@ pub(super) struct HeldBatch {
 pub(crate) struct Batches {
     region: ZoneId,
     round: Round,
-    /// The verified chunks of each leader, oldest first.
-    chunks: BTreeMap<NodeId, VecDeque<(ChunkId, Arc<RecordChunk>)>>,
+    /// The verified chunks of each leader with the round in which they arrived, oldest first.
+    chunks: BTreeMap<NodeId, VecDeque<(ChunkId, Arc<RecordChunk>, Round)>>,
     certified: Vec<HeldBatch>,
 }
 
@@ -69,10 +69,12 @@ impl Batches {
         Self { region, round: Round(0), chunks: BTreeMap::new(), certified: Vec::new() }
     }
 
-    /// Drops the state of decided rounds.
+    /// Drops the state of decided rounds. A chunk stays for one more, since its batch may have missed its round.
     pub fn follow_log(&mut self, runtime: &Runtime) {
         if self.round != runtime.get_next_round() {
-            *self = Self { round: runtime.get_next_round(), ..Self::new(self.region) };
+            let previous = core::mem::replace(&mut self.round, runtime.get_next_round());
+            self.chunks.values_mut().for_each(|held| held.retain(|(_, _, round)| *round >= previous));
+            self.certified.clear();
         }
     }
 
@@ -84,8 +86,8 @@ impl Batches {
         round: Round,
         chunk: &Arc<RecordChunk>,
     ) -> Verdict {
-        if round != self.round {
-            return if round > self.round { Verdict::Deferred } else { Verdict::Done };
+        if round > self.round {
+            return Verdict::Deferred;
         }
         let (environment, id) = (&runtime.environment, compute_chunk_id(chunk));
         if !runtime.get_configuration().get_sites(&environment.mesh, self.region).contains(leader)
@@ -94,17 +96,17 @@ impl Batches {
             return Verdict::Done;
         }
         let held = self.chunks.entry(leader).or_default();
-        if held.iter().all(|(other, _)| *other != id) {
+        if held.iter().all(|(other, ..)| *other != id) {
             if leader != environment.node
                 && !chunk.iter().all(|signed| verify_record(environment, self.region, signed))
             {
                 return Verdict::Garbled;
             }
-            held.push_back((id, chunk.clone()));
+            held.push_back((id, chunk.clone(), self.round));
         }
         let capacity =
             (MAX_RECORDS_PER_DEVICE * environment.mesh.get_zone_nodes(self.region).len()).max(4 * CHUNK_SIZE);
-        while held.iter().map(|(_, chunk)| chunk.len().max(1)).sum::<usize>() > capacity {
+        while held.iter().map(|(_, chunk, _)| chunk.len().max(1)).sum::<usize>() > capacity {
             held.pop_front();
         }
         Verdict::Done
@@ -120,7 +122,7 @@ impl Batches {
     ) -> Verdict {
         let (mesh, Self { region, round, .. }) = (runtime.environment.mesh.clone(), &*self);
         let find_chunk =
-            |id: &ChunkId| Some(&self.chunks.get(&request.author)?.iter().find(|(other, _)| other == id)?.1);
+            |id: &ChunkId| Some(&self.chunks.get(&request.author)?.iter().find(|(other, ..)| other == id)?.1);
         let lacking = Vec::from_iter(
             ids.iter().filter(|id| find_chunk(id).is_none()).map(|id| Dependency::Records(*id)),
         );

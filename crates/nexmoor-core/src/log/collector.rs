@@ -55,6 +55,8 @@ struct Attempt {
     transit_time: Option<Duration>,
     draft: Option<Draft>,
     draft_count: usize,
+    /// The member that has the latest offer.
+    summarizer: Option<NodeId>,
 }
 
 pub(crate) struct Collector {
@@ -104,7 +106,6 @@ impl Collector {
                 last_arrival: self.attempt.last_arrival,
                 ..Attempt::default()
             };
-            self.pool.forget_chunks();
         }
         if let Some(base) = runtime.find_decided_table(self.region).filter(|_| !self.attempt.is_checked) {
             let mesh = &runtime.environment.mesh;
@@ -417,6 +418,10 @@ impl Collector {
             .list_records()
             .any(|record| record.is_provisional && !record.proves_fault(&runtime.environment.mesh));
         let deadline = (poll_time + transit_time * 3).max(self.attempt.last_arrival + transit_time);
+        // A poll that began in time has given every device its chance, so stragglers cannot delay the round.
+        if poll_time + transit_time * 2 <= end && runtime.environment.poll_deadline(end + transit_time / 2) {
+            return Some(true);
+        }
         if has_provisional && !runtime.environment.poll_deadline(deadline.max(end + transit_time * 2)) {
             return Some(false);
         }
@@ -514,24 +519,30 @@ impl Collector {
             };
             runtime.send_item(Audience::Each, &members, item);
         }
-        let digest = certified.as_ref()?.0;
-        runtime.publish_request(
+        let (digest, previous) = (certified.as_ref()?.0, self.attempt.summarizer);
+        let slot = runtime.publish_request(
             Topic::Offer(region),
             digest,
             || RequestBody::Offer { round, region },
             |item| {
                 let mut members =
                     Vec::from_iter(sites.list_computing_members().into_iter().filter(is_other_site));
-                members.sort_by_key(|member| *member != node);
+                members.sort_by_key(|member| *member != previous.unwrap_or(node));
                 let (work_time, failover_time) = (timing.get_phase_timeout(), timing.get_round_timeout());
-                Publication { work_time, failover_time, ..Publication::new(Audience::Any, members, item) }
+                Publication {
+                    work_time,
+                    failover_time,
+                    avoids_detours: true,
+                    ..Publication::new(Audience::Any, members, item)
+                }
             },
         );
+        self.attempt.summarizer = slot.get_target().or(previous);
         Some(())
     }
 
     /// Starts the scheduled roll call at the first reachable member, so that it does not depend on the path from the
-    /// root. The others of the collecting site probe for that member.
+    /// root. The others of the collecting site probe for that member, and one that has kept records stands in.
     fn start_scheduled_roll_call(&mut self, runtime: &mut Runtime, sites: &Sites, is_first_member: bool) {
         let (position, node) = (runtime.environment.get_cycle_position(), runtime.environment.node);
         // Each roll call of an undecided round uses up one of its batches, so only the root asks for the last ones.
@@ -545,7 +556,7 @@ impl Collector {
         let is_expected = position.is_in_window && sites.find_index(node) == Some(0);
         let is_standing_in =
             self.pool.list_records().next().is_some() && self.called_cycle != Some(position.cycle);
-        if is_first_member && (is_expected || is_standing_in) {
+        if (is_first_member && is_expected) || is_standing_in {
             self.handle_collect(runtime, Some(position.cycle));
         } else if is_expected {
             let earlier = sites.list_members().into_iter().take_while(|member| *member != node);
@@ -561,13 +572,22 @@ impl Collector {
     /// Does the work that is due.
     pub fn advance_batch(&mut self, runtime: &mut Runtime, sites: &Sites) {
         let (mesh, node) = (runtime.environment.mesh.clone(), runtime.environment.node);
+        let can_lead = self.can_lead(runtime);
+        if !can_lead
+            && self.find_other_leader(runtime).is_some()
+            && self.attempt.draft.as_ref().is_none_or(|draft| draft.certified.is_none())
+        {
+            (self.attempt.roll_call, self.attempt.draft) = (None, None);
+        }
         if self.attempt.roll_call.is_none() && self.pool.list_records().next().is_some() {
             self.yield_records(runtime);
         }
         self.send_replies(runtime);
         let Some(site) = sites.find_site(node) else { return };
         let rank = runtime.find_rank(&sites.list_members());
-        self.start_scheduled_roll_call(runtime, sites, rank == Some(0));
+        if can_lead {
+            self.start_scheduled_roll_call(runtime, sites, rank == Some(0));
+        }
         self.poll_devices(runtime, rank == Some(0));
         let threshold = Threshold::for_batch(&mesh, sites, site);
         if let Some(roll_call) = &self.attempt.roll_call

@@ -47,7 +47,7 @@ impl RecordPool {
         is_new
     }
 
-    /// Removes and returns the records for which `predicate` holds. All others count as unsent.
+    /// Removes and returns the records for which `predicate` holds. The others of their chunks count as unsent.
     pub fn take_records(
         &mut self,
         mut predicate: impl FnMut(&PooledRecord) -> bool,
@@ -56,15 +56,15 @@ impl RecordPool {
             self.records.extract_if(.., |_, pooled| predicate(pooled)).map(|(_, pooled)| pooled.signed),
         );
         if !taken.is_empty() {
-            self.forget_chunks();
+            let is_current = |signed: &Arc<Signed<Record>>| {
+                self.records.get(&signed.content.node).is_some_and(|pooled| pooled.signed == *signed)
+            };
+            self.chunks.retain(|(_, chunk)| chunk.iter().all(is_current));
+            for pooled in self.records.values_mut() {
+                pooled.chunk.take_if(|id| self.chunks.iter().all(|(other, _)| other != id));
+            }
         }
         taken
-    }
-
-    /// Makes every record count as unsent.
-    pub fn forget_chunks(&mut self) {
-        self.chunks.clear();
-        self.records.values_mut().for_each(|pooled| pooled.chunk = None);
     }
 
     /// Returns the next chunk to send. It has fewer records than fit only if `is_closing`.

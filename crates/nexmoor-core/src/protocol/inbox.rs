@@ -15,7 +15,9 @@ const MAX_BYTES: usize = 256_000;
 
 pub(super) struct Pending {
     pub arrival: Arrival,
-    pub time: Instant,
+    time: Instant,
+    /// How many dependencies it lacks, and since when.
+    pub lacking: (usize, Instant),
     /// Whether its source has been asked for what it lacks.
     pub has_fetched: bool,
     /// The size, once the item has been deferred.
@@ -41,7 +43,13 @@ impl Inbox {
         self.0.retain(|pending| {
             pending.arrival.source != arrival.source || !is_superseded(&pending.arrival.item, &arrival.item)
         });
-        self.0.push_back(Pending { arrival, time: now, has_fetched: false, byte_count: None });
+        self.0.push_back(Pending {
+            arrival,
+            time: now,
+            lacking: (0, now),
+            has_fetched: false,
+            byte_count: None,
+        });
     }
 
     /// Removes and returns the items that have not expired, oldest first.

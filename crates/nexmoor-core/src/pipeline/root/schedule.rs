@@ -19,7 +19,7 @@ use crate::wire::Demand;
 const BUDGET_DIVISOR: u32 = 12;
 /// How much of that time the budget saves up: for a round that few devices need, and for one that many need. So single
 /// restarts share rounds, while a recovery gets several in a row.
-const BUDGET_HORIZONS: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(720)];
+const BUDGET_HORIZONS: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(420)];
 /// The reciprocal of the share of the devices that counts as many.
 const MANY_DEVICES_DIVISOR: usize = 100;
 
@@ -46,6 +46,10 @@ pub(super) struct Schedule {
     retry: (Option<Instant>, Option<u64>),
     /// When the budget is whole again, for each horizon.
     budget_ends: [Instant; 2],
+    /// The rounds in a row that have started beyond the budget.
+    overdraft_count: u32,
+    /// Until when a round counts as part of a recovery that many devices have needed, or that has delayed a round.
+    recovery_end: Instant,
     /// The device's airtime when a round was last seen to be running.
     airtime: Option<Duration>,
     /// When the latest order or summary with a demand arrived.
@@ -67,6 +71,9 @@ impl Schedule {
         let retry_time = self.retry.0.unwrap_or(environment.now + environment.timing.get_round_timeout());
         self.retry.0 = (is_incomplete && self.retry.1 != cycle).then_some(retry_time);
         let Some(plan) = self.plan.take() else { return };
+        if environment.now > plan.start + environment.mesh.get_policy().deadline * 2 / 3 {
+            self.recovery_end = environment.now + environment.timing.get_round_timeout();
+        }
         // Another proposer may have left out readable regions, but cannot have hidden all inputs.
         if plan.cycle.is_some()
             && decided.roll_call_round == decided.round
@@ -136,7 +143,7 @@ impl Schedule {
 
     /// Returns whether a round with `demand` may start now. `earliest` is when the previous one leaves it the radio.
     fn poll_admission(
-        &self,
+        &mut self,
         environment: &mut Environment,
         summaries: &Summaries,
         demand: Demand,
@@ -147,21 +154,28 @@ impl Schedule {
             position.window + if position.is_in_window { Duration::ZERO } else { position.period };
         let record_count: usize =
             summaries.list_summaries().map(|held| held.summary.record_count as usize).sum();
-        let index = usize::from(
-            demand >= Demand::Client
-                || record_count * MANY_DEVICES_DIVISOR >= environment.mesh.get_node_count(),
-        );
+        let is_recovery = record_count * MANY_DEVICES_DIVISOR >= environment.mesh.get_node_count();
+        let index =
+            usize::from(is_recovery || demand >= Demand::Client || environment.now < self.recovery_end);
         let budget_time = environment.now
             + (self.budget_ends[index] - environment.now).saturating_sub(BUDGET_HORIZONS[index]);
-        // The budget rations demands that never stop. One round soon follows the last of them.
+        // The budget rations demands that never stop. A round soon follows the last of them.
         let interval = if index == 0 { timing.get_round_airtime() * BUDGET_DIVISOR } else { Duration::ZERO };
         let quiet_time =
-            (environment.mesh.get_policy().deadline / 5).max(timing.get_round_time() * 2).max(interval);
-        let budget_time = budget_time.min(self.last_demand.max(earliest) + quiet_time);
-        demand > if position.is_in_window { Demand::Input } else { Demand::None }
+            (environment.mesh.get_policy().deadline / 5).max(timing.get_round_time() * 2).max(interval)
+                * (1 << self.overdraft_count.min(8));
+        let start = budget_time.min(self.last_demand.max(earliest) + quiet_time).max(earliest);
+        let is_admitted = demand > if position.is_in_window { Demand::Input } else { Demand::None }
             && position.elapsed + timing.get_round_time() * if demand >= Demand::Client { 1 } else { 2 }
                 < next_window_end
-            && environment.poll_deadline(earliest.max(budget_time))
+            && environment.poll_deadline(start);
+        if is_admitted {
+            self.overdraft_count = if budget_time > environment.now { self.overdraft_count + 1 } else { 0 };
+            if is_recovery {
+                self.recovery_end = environment.now + timing.get_round_timeout() * 2;
+            }
+        }
+        is_admitted
     }
 
     /// Returns the plan of the next round, once that round is needed. `member_demand` is that of failed members.
