@@ -419,7 +419,9 @@ impl Collector {
             .any(|record| record.is_provisional && !record.proves_fault(&runtime.environment.mesh));
         let deadline = (poll_time + transit_time * 3).max(self.attempt.last_arrival + transit_time);
         // A poll that began in time has given every device its chance, so stragglers cannot delay the round.
-        if poll_time + transit_time * 2 <= end && runtime.environment.poll_deadline(end + transit_time / 2) {
+        let grace =
+            (runtime.environment.mesh.get_policy().deadline / 8).clamp(transit_time, transit_time * 2);
+        if poll_time + transit_time * 2 <= end && runtime.environment.poll_deadline(end + grace) {
             return Some(true);
         }
         if has_provisional && !runtime.environment.poll_deadline(deadline.max(end + transit_time * 2)) {
