@@ -20,16 +20,16 @@ const TYPICAL_FRAME_BYTES: u16 = 320;
 /// What the link layer adds to each frame, with its share of the acknowledgments.
 const LINK_OVERHEAD_BYTES: u16 = 24;
 /// The flooded bytes that a device sends to each neighbor in a cycle.
-const BYTES_PER_NEIGHBOR: f64 = 330.0;
+const BYTES_PER_NEIGHBOR: f64 = 370.0;
 /// The hops that depend on no region's position: the trips to the computing sites, and the root's votes.
-const CENTRAL_HOP_COUNT: f64 = 45.0;
+const CENTRAL_HOP_COUNT: f64 = 35.0;
 
 /// Returns the time of a round's hop relative to its route cost, and the transmissions for each delivered frame.
 fn get_medium_factors(medium: Medium) -> (f64, f64) {
     match medium {
-        Medium::Ideal => (1.9, 2.5),
-        Medium::Hopping => (2.0, 2.75),
-        Medium::Shared => (5.0, 4.0),
+        Medium::Ideal => (2.1, 2.5),
+        Medium::Hopping => (4.6, 2.85),
+        Medium::Shared => (6.5, 4.0),
     }
 }
 
