@@ -80,3 +80,40 @@ which the sweep pays for.
 - At 40,000 devices the window holds ten times the breakpoints, so the top payloads reach several hundred bytes, and a quarter of the `Outliers` runs need more
   sweeps. The likely cause, not tested: a few hundred large devices set the sketch's noise, while the many small ones fill the cap.
 - The sketch assumes that the reference is the mean of the level. `begin` sees no upstream value, so it cannot correct for a median or a trimmed mean.
+
+## All kinds of readings
+
+`cargo run --release -p nexmoor-processors --example allocation_sweeps` runs the irrigation workflow's allocation 100 times for each row,
+without a network, with quotas from 2% to 98% of the way from the minimums to the demands. Bytes are the largest payload in each of
+the three zone levels below the root, averaged over the runs. The error bound is the largest absolute one at any device.
+
+| readings | devices | one phase | mean phases | most phases | pre-aggregation bytes | first phase bytes | error bound |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Valley | 50 | 100% | 1.00 | 1 | 152 | 98 | 2e-12 |
+| Valley | 1000 | 100% | 1.00 | 1 | 160 / 176 / 178 | 123 / 92 / 78 | 2e-13 |
+| Valley | 4000 | 99% | 1.01 | 2 | 166 / 162 / 177 | 154 / 107 / 87 | 2e-13 |
+| Valley | 40000 | 99% | 1.01 | 2 | 153 / 145 / 178 | 579 / 231 / 131 | 2e-14 |
+| Wide | 50 | 93% | 1.07 | 2 | 134 | 114 | 7e-8 |
+| Wide | 1000 | 97% | 1.04 | 3 | 132 / 176 / 173 | 123 / 98 / 89 | 6e-9 |
+| Wide | 4000 | 98% | 1.03 | 3 | 136 / 135 / 178 | 184 / 130 / 104 | 2e-9 |
+| Wide | 40000 | 100% | 1.00 | 1 | 139 / 139 / 138 | 725 / 288 / 166 | 9e-10 |
+| Narrow | 50 | 100% | 1.00 | 1 | 130 | 59 | 5e-15 |
+| Narrow | 1000 | 100% | 1.00 | 1 | 169 / 157 / 162 | 66 / 62 / 60 | 2e-15 |
+| Narrow | 4000 | 100% | 1.00 | 1 | 161 / 174 / 170 | 71 / 64 / 60 | 2e-15 |
+| Narrow | 40000 | 100% | 1.00 | 1 | 135 / 133 / 178 | 98 / 86 / 71 | 2e-15 |
+| Bimodal | 50 | 100% | 1.00 | 1 | 147 | 91 | 3e-11 |
+| Bimodal | 1000 | 100% | 1.00 | 1 | 161 / 171 / 177 | 103 / 82 / 74 | 1e-13 |
+| Bimodal | 4000 | 100% | 1.00 | 1 | 167 / 174 / 177 | 139 / 102 / 83 | 5e-14 |
+| Bimodal | 40000 | 100% | 1.00 | 1 | 163 / 173 / 168 | 427 / 191 / 119 | 4e-14 |
+| Ties | 50 | 100% | 1.00 | 1 | 69 | 65 | 3e-15 |
+| Ties | 1000 | 100% | 1.00 | 1 | 69 / 69 / 69 | 66 / 65 / 65 | 3e-15 |
+| Ties | 4000 | 100% | 1.00 | 1 | 69 / 69 / 69 | 66 / 66 / 65 | 3e-15 |
+| Ties | 40000 | 100% | 1.00 | 1 | 69 / 69 / 69 | 66 / 66 / 66 | 3e-15 |
+| Outliers | 50 | 99% | 1.01 | 2 | 152 | 95 | 6e-10 |
+| Outliers | 1000 | 93% | 1.13 | 4 | 156 / 175 / 178 | 134 / 95 / 82 | 6e-9 |
+| Outliers | 4000 | 89% | 1.16 | 5 | 171 / 166 / 178 | 202 / 117 / 92 | 2e-9 |
+| Outliers | 40000 | 75% | 1.29 | 4 | 171 / 176 / 175 | 509 / 216 / 139 | 3e-9 |
+
+`Valley` has the readings of the generated scenarios. `Wide` spreads priorities and maximums over six decades, with shares up to 10,000.
+`Narrow` has nearly equal devices, `Bimodal` two very different regions, and `Ties` five kinds of identical devices. `Outliers` is `Valley` with 2% of
+the devices at the limits of every field.

@@ -83,3 +83,39 @@ eigenvector only if they divide by the true eigenvalue. Lockstep would fix that 
 Instead each failed check supplies its Rayleigh quotient, whose error is second order; the model needs 4 to 8
 checks. Requiring symmetry gives a lower bound from that quotient. The two-sided Collatz-Wielandt bound would
 have to wait for the eigenvector's exponentially small tails.
+
+## All methods
+
+These figures are from the round protocol of release 0.1.0. They were simulated on meshes of the `calm` scenario:
+150 kbit/s, 20% loss and stalls of 300 ms, in a 300 s cycle. Times are
+the slowest device's, and bytes are those that the median device sends. Virtual time does not depend on the host.
+A range covers three meshes.
+
+| method | 100 devices | sent | 1,000 devices | sent |
+| --- | --- | --- | --- | --- |
+| `certified` mean, for comparison | 3 to 4 s | 5 to 6 kB | 8 s | 8 kB |
+| `push_sum` | 184 s on one mesh; else partial, bound 6e-6 to 1e-4 | 1.1 to 1.6 MB | partial, bound 1e-3 | 1.6 MB |
+| `push_flow` | partial, bound 1e-4 to 3e-3 | 0.8 MB | partial, bound 4e-3 | 0.9 MB |
+| `admm` | 47 to 107 s | 0.3 to 0.6 MB | 104 s | 0.6 MB |
+| `sonata`, `tracked_gradient` | partial, bound 0.02 to 2 | 2.3 to 2.4 MB | partial, no useful bound | 2.5 MB |
+| `gradient_descent` | partial, no useful bound | 1.4 to 1.5 MB | partial, no useful bound | 1.5 MB |
+| `cola` | partial at some or all devices, bound 6e-5 to 0.5 | 1.8 to 1.9 MB | partial, bound 0.6 | 1.8 MB |
+| `power_method` | 100 to 180 s | 0.5 to 0.9 MB | 162 s | 0.8 MB |
+
+With a one-hour cycle, the first 100-device mesh settles in 663 s with `push_flow`, 464 s with `cola`, and about
+850 s with `sonata` or `tracked_gradient`.
+
+On 20 real processes (AMD EPYC, loopback, the same radio model), `admm` settles in 28 s, `push_sum` in 55 s,
+`power_method` in 56 s, `cola` in 89 s and `push_flow` in 112 s. `tracked_gradient` takes 129 and 219 s on two other
+meshes of 20. Simulated, it settles on 10 of 12 meshes of 20 to 50 devices, and the planner warns on both others.
+
+```sh
+python3 examples/measure_iterations.py SCENARIO_DIRECTORY [--stage admm] [--cycle-s 3600] [--cluster]
+```
+
+On a 16 x 16 grid of processes that share 8 cores (AMD EPYC, loopback, no radio limit), the slowest device settles after these times with the protocol of commit 7fad743. They are medians of three runs of
+`python3 benchmarks/grid_iterations.py target/release/nexmoor`.
+
+| `push_sum` | `push_flow` | [`jacobi`](../docs/solvers.md#methods) | `jacobi` without echo cancellation |
+| --- | --- | --- | --- |
+| 10.2 s | 9.6 s | 4.7 s | 7.3 s |

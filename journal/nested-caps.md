@@ -62,3 +62,21 @@ minimums fit, since always listing five would put four innocent devices beside o
 ## What remains
 
 A farm that lies wholly in one region could be solved there, and its breakpoints below its own price dropped. By estimate that saves 15% of the bytes.
+
+## All kinds of readings
+
+`cargo run --release -p nexmoor-processors --example capped_sweeps` runs each row 20 times without a network. Bytes are the first phase's largest
+payload of a sixteenth of the devices.
+
+| readings | devices | phases | bytes | relative error bound |
+| --- | --- | --- | --- | --- |
+| Valley | 4000 | 1 | 1618 | 9e-9 |
+| Wide | 4000 | 2 | 2630 | 8e-13 |
+| Narrow | 4000 | 1 | 1363 | 4e-11 |
+| Bimodal | 4000 | 1 | 1379 | 9e-9 |
+| Ties | 4000 | 1 | 675 | 2e-11 |
+| Outliers | 4000 | 2 | 1626 | 6e-14 |
+| Valley | 16000 | 2 | 5472 | 3e-12 |
+| Wide | 16000 | 2 | 9555 | 8e-13 |
+
+With the round protocol of release 0.1.0, 70 caps made a round 34% to 61% longer.
