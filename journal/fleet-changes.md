@@ -61,34 +61,26 @@ neighbors, or all responsive ones, run the new manifest.
 
 ## What a switch must carry
 
-The first version of the replicated protocol reset a device's committee state at a switch. That lost the acknowledged inputs of devices that were off, allowed a binding
-round under each manifest, left the old side running, and made wiped members look new. [The protocol](../docs/protocol.md#manifest-changes) has the replacement.
+A switch that resets the committees' state loses the inputs of devices that are off, allows a binding round under each manifest, and makes wiped members look new.
+[The protocol](../docs/protocol.md#manifest-changes) has the mechanism.
 
 | question | options | choice |
 | --- | --- | --- |
-| Where does the old state come from? | The new manifest maps old ids to new ones; or each device stores keys beside its state. | The device. The planner's previous manifest may never have run, and after a theft the operator does not know the running one. |
-| How is the last configuration proved? | By old certificates, which need every old key; or by a union that each signer checks against its own state. | The union. More councils, terms or cycles cost only liveness, so nobody verifies a claim, and stale members, locks and superseded manifests are one case. |
-| Which old committees hand over to a region? | All, which is quadratic and lets one lost committee block every region; or those that held one of its devices. | Those. It takes each device's key prefix and region, about 11 bytes a device, so only council members store that. |
-| How are added devices kept from starting anew? | A special first council; or a further committee that must sign. | The endorsers. A later plan inherits them, since after two plans in a row the added devices look like old ones. |
-| Which number does the succession have? | The first round's, or the one before it. | The one before. Otherwise every added device would abstain as a wiped one. |
+| Where does the old state come from? | The new manifest maps old ids to new ones; or each device stores keys beside its state. | The device. The planner's previous manifest may never have run. It takes about 10 bytes a device, so only council members index every region. |
+| How is the last decision proved? | By old certificates, which need every old key; by a union that each signer checks against its own state; or by signed reports. | Reports. Commit 7fad743 used the union, which was safe while every entry bore its device's signature. Tables bear none, so a leader could add a forged one. With reports, the council repeats one pure function, and no plausibility timeout is needed. |
+| What if only one member holds a lock? | Wait for a quorum that holds none; or let members vouch for what they prepared. | The second. With one more member down the first never ends. |
+| Who derives the new tables? | The root; or each region's sites. | The sites. The root would fetch and forward every input. |
+| When does an epoch stop looking for tables? | After a timeout; or once every member that is not declared lost has reported. | The second. With a timeout, nine wiped devices would settle without the tenth's table. The cost is that the operator must name each dead member. |
+| How are the replicas of state format 2 authenticated? | By the devices' signatures; or by agreement. | Agreement. Without signatures, replicas mostly hold one identical table, which is fetched once. A corrupt replica that also leads can then make a silent device `missing`. |
+| How are added devices kept from starting anew? | A special first council; or a further committee that must report. | The endorsers. A later plan inherits them, since after two plans in a row the added devices look like old ones. |
 
 ## The time of a switch
 
-From the first switch until every device has settled, each row on top of the one before. The old protocol, which carried no input of an absent device, took 21 s at 1,000 devices.
+Seconds from the first switch until every device has settled:
 
-| variant | 100 devices | 1,000 devices |
-| --- | --- | --- |
-| Every device starts as after a boot: an attestation and a receipt for each. | 44 s | 68 s |
-| Records wait a local timeout, so that the handover sees a still table. Not kept. | 39 s | 62 s |
-| No such wait; a running process keeps its attestation, incarnation and receipt. | 23 s | 43 s |
+TIMES
 
-The last row also has other changes of the protocol from the same hour. Of its 43 s, the succession takes 14, its flood 8, and the roll call and the round the rest.
-
-On a ring of 20 with 20% loss, new handshakes took 7 to 13 s, and the switch 13 to 19 s; one seed of six had not settled after 36 s. With the link sessions kept, 30 seeds took 12 to 16 s.
-I expected a gain from storing the map of regions at proposers too, which saves one refusal, and measured none.
-
-The tests found three faults outside the succession. A leader dropped the replies of former replicas, so a handover that needed one never ended. A repeated read got its
-cached certificate in an endless loop. A lagging neighbor was sent the last configuration but one, and waited 29 s for the last.
+On a ring of 20 with 20% loss, new handshakes took 7 to 13 s, and one seed of six had not settled after 36 s. So a device whose neighbors are unchanged keeps its link sessions.
 
 ## Known limits
 
@@ -96,6 +88,8 @@ cached certificate in an endless loop. A lagging neighbor was sent the last conf
 - A device serves only the newest manifest that it has heard of. If the one device that holds it fails early, the update waits for that device or for another
   `update-manifest`. By then the delay may be over, and the mesh is split for the length of the transfer.
 - The agent keeps the signed manifest in memory to serve it: 716 kB at 4,000 devices.
-- After a round timeout, signers accept terms that they do not know. A corrupt leader can then add one that never hands over, which makes absent devices `missing`.
+- If the reporters hold locks on two different proposals of one round, and too many members are down to leave either out, the succession waits for one of them.
+- An upgrade or a recovery waits for every table that a report lists. A corrupt device that withholds one must be turned off, or declared lost.
+- A replayed lock of an epoch's succession makes a wiped council member count as intact, like one on a rolled-back disk.
 - A parameter that a revoked key signs between `rotate-key` and the manifest's arrival is acknowledged and then dropped. No device can tell it from a thief's.
 - A device that restarts into the new manifest cannot fetch the old manifest's binding answer for the rest of that cycle.

@@ -1,12 +1,14 @@
-//! A device that signs false statements during a succession. Device 6 is off, so only the old table has its input.
+//! A corrupt device during a succession. Another device is off, so only the old table has its input.
 
 use nexmoor_core::crypto::SigningKey;
+use nexmoor_core::manifest::WeakNodePolicy;
 use nexmoor_core::table::{Entry, Table};
 use nexmoor_core::wire::{
     CarriedTable, Checkpoint, Envelope, Item, Justification, Proposal, Report, Request, RequestBody, Signed,
     Succession, SuccessionReply,
 };
 use nexmoor_core::{Mesh, Round};
+use nexmoor_testbed::fault::FirmwareMode;
 
 use super::*;
 
@@ -100,4 +102,35 @@ fn a_site_member_cannot_serve_another_table() {
             ..CarriedTable::clone(carried)
         }))))
     });
+}
+
+#[test]
+fn a_change_succeeds_past_a_first_proposer_with_corrupt_firmware() {
+    let modes = [
+        FirmwareMode::Nan,
+        FirmwareMode::Silent,
+        FirmwareMode::FalseWitness,
+        FirmwareMode::HugeRound,
+        FirmwareMode::Equivocate { relative_spread: 0.5 },
+        FirmwareMode::Replay { age_s: 5.0 },
+        FirmwareMode::Stealth { relative_bias: 0.1 },
+    ];
+    for mode in modes {
+        let mut scenario = create_dense_scenario();
+        scenario.deployment.workflow.policy.weak_nodes = WeakNodePolicy::SettleIfVerified;
+        let mut simulation = start_simulation(&scenario, 3);
+        let corrupt = simulation.get_mesh().get_first_configuration().list_proposers()[0].0;
+        let [absent, entry] = [11, 12].map(|step| (corrupt + step) % 24);
+        add_fault(&mut simulation, FaultKind::Crash, absent, 1e6);
+        add_fault(&mut simulation, FaultKind::CorruptFirmware(mode.clone()), corrupt, 1e6);
+        submit_update(&mut simulation, &scenario.deployment, entry);
+        let is_new = |answer: &&AnswerEvent| get_version(answer) == 2 && answer.node == NodeId(entry);
+        let has_settled = |simulation: &Simulation| list_answers(simulation).any(|answer| is_new(&answer));
+        assert!(simulation.wait_until(120.0, has_settled), "{mode:?}");
+        let answer = list_answers(&simulation).find(is_new).unwrap();
+        let excluded_sum: u32 = answer.excluded.iter().map(|node| node.0).sum();
+        let expected_value = f64::from(276 - excluded_sum) / (24 - answer.excluded.len()) as f64;
+        assert!(answer.excluded.iter().all(|node| node.0 == corrupt), "{mode:?}: {answer:?}");
+        assert!((answer.value.as_ref().unwrap()[0] - expected_value).abs() < 1e-9, "{mode:?}: {answer:?}");
+    }
 }

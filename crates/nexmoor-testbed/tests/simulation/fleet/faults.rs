@@ -247,3 +247,48 @@ fn random_crashes_during_a_series_of_changes_lose_no_acknowledged_input() {
         }
     }
 }
+
+#[test]
+fn random_changes_of_regions_keep_the_inputs_of_devices_that_are_off_or_wiped() {
+    for seed in get_seeds(0..3) {
+        println!("replay with NEXMOOR_TEST_SEEDS={seed}..{}", seed + 1);
+        let mut generator = create_generator(seed, "changes of regions", 0);
+        let edges = (0..60).flat_map(|index| [1, 2, 3, 7].map(|step| (index, (index + step) % 60)));
+        let mut scenario =
+            crate::support::create_scenario(60, edges).add_readings(0, |index| vec![index.into()]);
+        scenario.deployment.workflow.policy.region_size = 1;
+        let (mut simulation, mut deployment) = (start_simulation(&scenario, seed), scenario.deployment);
+        wait_for_value(&mut simulation, 1, 29.5, 60.0);
+        let mut inputs: Vec<f64> = (0..60).map(f64::from).collect();
+        for version in 2..6 {
+            // Each writer fails right after its acknowledgment, and device 0 takes the manifest.
+            let writer = generator.random_range(1..40);
+            if simulation.get_agent(NodeId(writer)).is_some() {
+                inputs[writer as usize] = generator.random_range(0..100).into();
+                simulation.submit_input(NodeId(writer), &[inputs[writer as usize]]).unwrap();
+                simulation.run_for(0.1);
+                assert!(simulation.wait_until(90.0, |simulation| is_acknowledged(simulation, writer)));
+                let kind = if generator.random() { FaultKind::WipeDisk } else { FaultKind::Crash };
+                add_fault(&mut simulation, kind, writer, generator.random_range(1.0..150.0));
+            }
+            inputs.pop();
+            remove_device(&mut deployment, inputs.len() as u32);
+            deployment.workflow.policy.region_size = [1, 25, 100][generator.random_range(0..3)];
+            submit_update(&mut simulation, &deployment, 0);
+            assert!(
+                simulation
+                    .wait_until(200.0, |simulation| simulation.get_manifest_version(NodeId(0)) == version)
+            );
+            let configuration = simulation.get_status(NodeId(0)).unwrap().configuration;
+            for member in [configuration.list_proposers()[0], configuration.regions[0].0[0].members[0]] {
+                simulation.run_for(generator.random_range(0.0..2.0));
+                add_fault(&mut simulation, FaultKind::Crash, member.0, generator.random_range(0.1..5.0));
+            }
+            simulation.run_for(5.1);
+            let expected_value = inputs.iter().sum::<f64>() / inputs.len() as f64;
+            wait_for_value(&mut simulation, version, expected_value, 90.0);
+            check_settled_values(&simulation, version, expected_value);
+        }
+        list_binding_rounds(&simulation);
+    }
+}
