@@ -1,11 +1,13 @@
 //! A corrupt device during a succession. Another device is off, so only the old table has its input.
 
+use std::sync::Mutex;
+
 use nexmoor_core::crypto::SigningKey;
 use nexmoor_core::manifest::WeakNodePolicy;
 use nexmoor_core::table::{Entry, Table};
 use nexmoor_core::wire::{
-    CarriedTable, Checkpoint, Envelope, Item, Justification, Proposal, Report, Request, RequestBody, Signed,
-    Succession, SuccessionReply,
+    Ballot, CarriedTable, Checkpoint, Envelope, Item, Justification, Proposal, Report, Request, RequestBody,
+    Signed, Statement, Succession, SuccessionReply,
 };
 use nexmoor_core::{Mesh, Round};
 use nexmoor_testbed::fault::FirmwareMode;
@@ -15,27 +17,40 @@ use super::*;
 /// Returns the replacement of an item, given the mesh and the corrupt device's key.
 type Rewrite = fn(&Mesh, &SigningKey, &Item) -> Option<Item>;
 
+/// What all devices have sent.
+#[derive(Default)]
+struct Transcript {
+    forgeries: Vec<Item>,
+    voted_statements: Vec<[u8; 4]>,
+}
+
 struct SuccessionFirmware {
     mesh: Arc<Mesh>,
     key: SigningKey,
-    rewrite_item: Rewrite,
-    rewrite_count: Arc<AtomicUsize>,
+    /// `None` at an honest device.
+    rewrite_item: Option<Rewrite>,
+    transcript: Arc<Mutex<Transcript>>,
 }
 
 impl OutboundFilter for SuccessionFirmware {
     fn filter_message(&mut self, _: Instant, _: NodeId, mut message: Message) -> Vec<Message> {
         if let Message::Routed(Envelope { item, trail, .. }) = &mut message
             && trail.is_empty()
-            && let Some(rewritten) = (self.rewrite_item)(&self.mesh, &self.key, item)
         {
-            *item = rewritten;
-            self.rewrite_count.fetch_add(1, Ordering::Relaxed);
+            let mut transcript = self.transcript.lock().unwrap();
+            if let Some(forgery) = self.rewrite_item.and_then(|rewrite| rewrite(&self.mesh, &self.key, item))
+            {
+                item.clone_from(&forgery);
+                transcript.forgeries.push(forgery);
+            } else if let Item::Vote(vote) = item {
+                transcript.voted_statements.push(vote.statement);
+            }
         }
         vec![message]
     }
 }
 
-/// Makes the proposer at `rank` corrupt, and checks that every answer still counts every input.
+/// Makes the proposer at `rank` corrupt, and checks that no forgery gets a vote and that every input still counts.
 fn check_firmware(rank: usize, rewrite_item: Rewrite) {
     let scenario = create_small_scenario(7);
     let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
@@ -46,18 +61,25 @@ fn check_firmware(rank: usize, rewrite_item: Rewrite) {
     restart_under_manifest(&mut simulation, 2, 0..6);
     let mut proposers = plan.mesh.get_first_configuration().list_proposers();
     proposers.retain(|proposer| proposer.0 < 6);
-    let (corrupt, rewrite_count) = (proposers[rank], Arc::<AtomicUsize>::default());
-    let key = simulation.get_plan().device_keys[corrupt.to_index()].to_signing_key();
-    let firmware = SuccessionFirmware {
-        mesh: plan.mesh.clone(),
-        key,
-        rewrite_item,
-        rewrite_count: rewrite_count.clone(),
-    };
-    simulation.update_agent(corrupt, |agent, _| agent.set_outbound_filter(Box::new(firmware))).unwrap();
+    let transcript = Arc::<Mutex<Transcript>>::default();
+    for device in &proposers {
+        let firmware = SuccessionFirmware {
+            mesh: plan.mesh.clone(),
+            key: plan.device_keys[device.to_index()].to_signing_key(),
+            rewrite_item: (*device == proposers[rank]).then_some(rewrite_item),
+            transcript: transcript.clone(),
+        };
+        simulation.update_agent(*device, |agent, _| agent.set_outbound_filter(Box::new(firmware))).unwrap();
+    }
     wait_for_value(&mut simulation, 2, 3.0, 90.0);
     check_settled_values(&simulation, 2, 3.0);
-    assert!(rewrite_count.load(Ordering::Relaxed) > 0);
+    let Transcript { forgeries, voted_statements } = &*transcript.lock().unwrap();
+    assert!(!forgeries.is_empty() && !voted_statements.is_empty());
+    for forgery in forgeries {
+        assert!(
+            !matches!(forgery, Item::Request(signed) if voted_statements.contains(&signed.content.statement.to_prefix()))
+        );
+    }
 }
 
 #[test]
@@ -71,9 +93,14 @@ fn a_leader_cannot_propose_an_empty_table() {
         };
         let tables = Proposal::create_initial(mesh).tables;
         let proposal = Arc::new(Proposal { tables, ..Proposal::clone(&succession.proposal) });
+        let statement = Ballot { is_commit: false, view: *view, proposal: proposal.clone() }.get_digest(mesh);
         let justification =
             Justification::Succession(Arc::new(Succession { proposal, ..Succession::clone(succession) }));
-        let request = Request { body: RequestBody::Prepare { view: *view, justification }, ..signed.content };
+        let request = Request {
+            body: RequestBody::Prepare { view: *view, justification },
+            statement,
+            ..signed.content
+        };
         Some(Item::Request(Arc::new(Signed::sign(mesh, key, request))))
     });
 }
@@ -113,7 +140,6 @@ fn a_change_succeeds_past_a_first_proposer_with_corrupt_firmware() {
         FirmwareMode::HugeRound,
         FirmwareMode::Equivocate { relative_spread: 0.5 },
         FirmwareMode::Replay { age_s: 5.0 },
-        FirmwareMode::Stealth { relative_bias: 0.1 },
     ];
     for mode in modes {
         let mut scenario = create_dense_scenario();

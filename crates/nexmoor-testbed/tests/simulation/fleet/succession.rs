@@ -292,3 +292,28 @@ fn a_table_that_is_longer_than_a_link_message_reaches_added_devices() {
     submit_update(&mut simulation, &deployment, 0);
     wait_for_value(&mut simulation, 2, 1.0, 300.0);
 }
+
+#[test]
+fn a_decision_that_only_its_failed_proposer_knows_is_taken_over_from_the_locks() {
+    let scenario = create_small_scenario(7);
+    let mut simulation = start_simulation(&scenario, 14);
+    simulation.plan_update(&scenario.deployment, &[]).unwrap();
+    let proposers = simulation.get_mesh().get_first_configuration().list_proposers();
+    let get_round = |simulation: &Simulation, device| simulation.get_status(device).unwrap().round;
+    let (proposer, writer, previous_round) =
+        (proposers[0], proposers[6], get_round(&simulation, proposers[0]));
+    simulation.run_until(61.0);
+    simulation.submit_input(writer, &[f64::from(writer.0) + 7.0]).unwrap();
+    while get_round(&simulation, proposer) == previous_round {
+        assert!(simulation.get_time_s() < 90.0);
+        simulation.run_for(0.001);
+    }
+    assert!(proposers[1..].iter().all(|device| get_round(&simulation, *device) == previous_round));
+    [proposer, writer]
+        .into_iter()
+        .for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device.0, 1e6));
+    restart_under_manifest(&mut simulation, 2, proposers[1..6].iter().map(|device| device.0));
+    wait_for_value(&mut simulation, 2, 4.0, 45.0);
+    check_settled_values(&simulation, 2, 4.0);
+    assert!(!list_binding_rounds(&simulation).contains(&(1, 2)));
+}
