@@ -78,7 +78,14 @@ A switch that resets the committees' state loses the inputs of devices that are 
 
 Seconds from the first switch until every device has settled:
 
-TIMES
+| variant | 100 devices | 1,000 devices | 4,000 devices |
+| --- | --- | --- | --- |
+| replicas and their handover, as in commit 7fad743 | 23 s | 43 s | not measured |
+| reports and derived tables | 14 s | 32 s | 55 s |
+| an epoch after every council disk was wiped | not measured | 39 s | 113 s |
+
+At 4,000 devices the prepare request has 13 kB, and 43 kB in that epoch, for which 246 members report. At first no round followed an epoch until the next cycle, which took 231 s at
+1,000 devices, so a succession now demands one.
 
 On a ring of 20 with 20% loss, new handshakes took 7 to 13 s, and one seed of six had not settled after 36 s. So a device whose neighbors are unchanged keeps its link sessions.
 
