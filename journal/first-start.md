@@ -13,4 +13,5 @@
 the device has not voted, and every crash leaves the token or the state. A token that the agent cannot delete does not count.
 
 **Cost.** A never-started plan of an earlier release looks exactly like a mesh whose disks were all wiped, so it needs `nexmoor init` or a new epoch. A copy of a token that is
-installed again is a rolled-back disk.
+installed again is a rolled-back disk: 9 of 10 devices that were reinstalled from the plan founded a second log in 8 of 8 runs. They now fetch and flood the decision of any later round
+that a neighbor announces, which gave 0 of 8. That is a race and no proof, and it does not cover a log that has only its first round.

@@ -54,6 +54,21 @@ async fn nine_wiped_disks_of_ten_stall_the_log_until_a_new_epoch() {
 }
 
 #[tokio::test]
+async fn devices_that_are_reinstalled_with_copied_tokens_learn_of_the_log_from_the_remaining_one() {
+    let mesh = TestMesh::new(10);
+    let mut agents = mesh.install_devices();
+    agents[5].submit_moisture(0.25).await;
+    agents[0].wait_for_fresh_answer().await;
+    // A device announces a round to its neighbors only after this delay.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    agents.truncate(1);
+    let reinstall_device = |name: u32| mesh.install_device(&name.to_string(), &format!("new{name}"));
+    let reinstalled: Vec<_> = (1..10).map(reinstall_device).collect();
+    assert_log_stalls(&reinstalled).await;
+    assert_never_settled(&reinstalled).await;
+}
+
+#[tokio::test]
 async fn a_mesh_whose_disks_are_all_wiped_or_damaged_does_not_start_anew() {
     let mesh = TestMesh::new(4);
     mesh.start_agents()[0].submit_moisture(0.25).await;
