@@ -35,7 +35,7 @@ def compute_error_m(valley, aquifer, directory, allocations_m3):
 
 @pytest.mark.parametrize(
     ("layer_count", "method", "condense"),
-    [(1, "direct", False), (2, "block_jacobi", False), (1, "auto", True)],
+    [(1, "direct", False), (2, "block_jacobi", False), (1, "auto", True), (1, "jacobi", True)],
 )
 def test_a_mesh_settles_within_a_millimeter_of_modflow(tmp_path, layer_count, method, condense):
     valley = Valley(layer_count=layer_count)

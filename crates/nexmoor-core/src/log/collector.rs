@@ -53,6 +53,8 @@ struct Attempt {
     last_arrival: Instant,
     /// The time from the farthest device to this one.
     transit_time: Option<Duration>,
+    /// The stamp of each device's latest record that another member has passed on.
+    relayed_stamps: BTreeMap<NodeId, RecordStamp>,
     draft: Option<Draft>,
     draft_count: usize,
     /// The member that has the latest offer.
@@ -203,13 +205,21 @@ impl Collector {
     pub fn handle_record(
         &mut self,
         runtime: &mut Runtime,
-        signed: &Arc<Signed<Record>>,
+        (signed, source): (&Arc<Signed<Record>>, NodeId),
         needs_reply: bool,
         is_for_recipient: bool,
     ) -> bool {
         let (environment, record) = (&runtime.environment, &signed.content);
         if self.pool.find_record(record.node) != Some(record)
             && !verify_record(environment, self.region, signed)
+        {
+            return false;
+        }
+        // Members pass a record on once, so a relay that duplicates it cannot keep its copies circling.
+        if source != record.node
+            && self.attempt.relayed_stamps.insert(record.node, record.stamp) == Some(record.stamp)
+            && !is_for_recipient
+            && self.find_other_leader(runtime).is_some()
         {
             return false;
         }
@@ -446,8 +456,12 @@ impl Collector {
             return false;
         }
         let (demand, first, latest, backoff) = (*demand, *first, *latest, 1 << draft_count.saturating_sub(1));
+        let is_last = draft_count + 1 == limit;
         let (quiet_time, environment) = (self.get_transit_time(runtime), &mut runtime.environment);
         match demand {
+            // The round may be far off, so the last batch is kept for the final records.
+            _ if is_last => environment
+                .poll_deadline(latest + quiet_time.max(environment.mesh.get_policy().min_round_interval) * 2),
             Demand::None | Demand::Input => {
                 let quiet_time = quiet_time.max(environment.mesh.get_policy().min_round_interval);
                 environment.poll_due_cycle().is_some()

@@ -64,7 +64,7 @@ impl SiteMember {
         let is_for_recipient = *is_for_recipient
             && (arrival.source != record.content.node
                 || self.collector.may_stand_in(runtime, record.content.node));
-        if self.collector.handle_record(runtime, record, *needs_reply, is_for_recipient) {
+        if self.collector.handle_record(runtime, (record, arrival.source), *needs_reply, is_for_recipient) {
             self.stages.handle_fetch(runtime, computations, record.content.node, &[], false);
         }
     }

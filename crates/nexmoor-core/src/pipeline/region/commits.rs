@@ -178,7 +178,7 @@ impl CommitCollector {
         self.requests.push(request);
     }
 
-    /// Fetches and forwards commits. Returns `Some` once every unit has committed or the iteration has timed out.
+    /// Fetches and forwards commits. Returns `Some` once every unit of a reachable host has committed, or the iteration has timed out.
     pub fn advance_collection(
         &mut self,
         runtime: &mut Runtime,
@@ -207,7 +207,9 @@ impl CommitCollector {
             true => self.last_arrival + timing.get_stall_timeout(),
             false => commit_time.max(self.last_arrival) + timing.get_phase_timeout(),
         };
-        if self.awaited.is_empty() || runtime.environment.poll_deadline(deadline) {
+        let is_reachable =
+            |(host, _): &(NodeId, u32)| runtime.transport.is_reachable(&runtime.environment, *host);
+        if !self.awaited.iter().any(is_reachable) || runtime.environment.poll_deadline(deadline) {
             if !self.unsent.commits.is_empty() {
                 self.forward_batch(runtime, store, members);
             }

@@ -50,6 +50,8 @@ pub(super) struct Schedule {
     overdraft_count: u32,
     /// Until when a round counts as part of a recovery that many devices have needed, or that has delayed a round.
     recovery_end: Instant,
+    /// Until when the latest decision is being sent to the members, which is most of the airtime of a short round.
+    spread_end: Instant,
     /// The device's airtime when a round was last seen to be running.
     airtime: Option<Duration>,
     /// When the latest order or summary with a demand arrived.
@@ -71,6 +73,7 @@ impl Schedule {
         let retry_time = self.retry.0.unwrap_or(environment.now + environment.timing.get_round_timeout());
         self.retry.0 = (is_incomplete && self.retry.1 != cycle).then_some(retry_time);
         let Some(plan) = self.plan.take() else { return };
+        self.spread_end = environment.now + environment.timing.get_local_timeout();
         if environment.now > plan.start + environment.mesh.get_policy().deadline * 2 / 3 {
             self.recovery_end = environment.now + environment.timing.get_round_timeout();
         }
@@ -85,7 +88,9 @@ impl Schedule {
 
     /// Charges the budget with the airtime since the previous call, if a round was running then.
     pub fn charge_airtime(&mut self, environment: &Environment, has_open_round: bool) {
-        let is_running = has_open_round || self.plan.is_some_and(|plan| plan.start <= environment.now);
+        let is_running = has_open_round
+            || self.plan.is_some_and(|plan| plan.start <= environment.now)
+            || environment.now < self.spread_end;
         if let Some(previous) =
             core::mem::replace(&mut self.airtime, is_running.then_some(environment.airtime))
         {
@@ -154,7 +159,8 @@ impl Schedule {
             position.window + if position.is_in_window { Duration::ZERO } else { position.period };
         let record_count: usize =
             summaries.list_summaries().map(|held| held.summary.record_count as usize).sum();
-        let is_recovery = record_count * MANY_DEVICES_DIVISOR >= environment.mesh.get_node_count();
+        let is_recovery =
+            record_count > 1 && record_count * MANY_DEVICES_DIVISOR >= environment.mesh.get_node_count();
         let index =
             usize::from(is_recovery || demand >= Demand::Client || environment.now < self.recovery_end);
         let budget_time = environment.now

@@ -1,6 +1,10 @@
 //! What is acknowledged counts in every later round.
 
-use nexmoor_core::NodeId;
+use std::time::Duration;
+
+use nexmoor_core::agent::Receipt;
+use nexmoor_core::input::SignedParameter;
+use nexmoor_core::{Event, NodeId};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::simulator::Simulation;
@@ -107,4 +111,55 @@ fn each_of_many_inputs_in_one_period_is_used_in_time() {
         assert_total(&mut simulation, 0..10, 9.0 + value);
     }
     assert!(simulation.get_time_s() < super::PERIOD_S);
+}
+
+/// The cut-off device's version is lower than the decided one, or the same with a value that would win a tie.
+#[test]
+fn a_superseded_parameter_is_refused_and_never_acknowledged() {
+    for (version, value) in [(7, 2.0), (600_000_000, 9.0)] {
+        let mut simulation = start_settled_mesh(&create_ring(10));
+        let submit_quota = |simulation: &mut Simulation, node, version, value| {
+            let parameter =
+                SignedParameter::sign(&simulation.get_plan().operator_key, "quota", version, value);
+            simulation
+                .update_agent(NodeId(node), |agent, now| agent.submit_parameter(now, parameter).unwrap());
+        };
+        let list_receipts = |simulation: &Simulation, node| {
+            let events = simulation.get_other_events().iter().filter(|(_, other, _)| *other == NodeId(node));
+            Vec::from_iter(events.filter_map(|(.., event)| match event {
+                Event::Submission { receipt, .. } => Some(*receipt),
+                _ => None,
+            }))
+        };
+        isolate_nodes(&mut simulation, &[NodeId(9)], 60.0);
+        submit_quota(&mut simulation, 0, 600_000_000, 8.0);
+        assert_share(&mut simulation, 0.8);
+        submit_quota(&mut simulation, 9, version, value);
+        simulation.run_until(90.0 + SETTLE_S);
+        assert_eq!(list_receipts(&simulation, 0), [Receipt::Stored, Receipt::Acknowledged]);
+        assert_eq!(
+            list_receipts(&simulation, 9),
+            [Receipt::Stored, Receipt::Superseded],
+            "version {version}"
+        );
+        assert!(simulation.is_mesh_settled(), "version {version}");
+        run_fresh_round(&mut simulation, NodeId(9));
+        assert_eq!(get_answer(&simulation, 9, SHARE).parameters[1], Some(8.0), "version {version}");
+    }
+}
+
+#[test]
+fn an_input_counts_until_max_input_age_whether_or_not_its_device_lives() {
+    let mut scenario = create_ring(10);
+    scenario.deployment.workflow.policy.max_input_age = Some(Duration::from_secs(100));
+    let mut simulation = start_settled_mesh(&scenario);
+    simulation.run_until(60.0);
+    for (node, value) in [(0, 2.0), (9, 5.0)] {
+        acknowledge_input(&mut simulation, NodeId(node), value);
+    }
+    inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(8), NodeId(9)], Fault::NEVER_S);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 15.0);
+    simulation.run_until(120.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 7.0);
+    assert_eq!(get_answer(&simulation, 0, MEAN).contributor_count, 2);
 }

@@ -2,9 +2,16 @@
 
 use nexmoor_core::NodeId;
 use nexmoor_testbed::fault::{Fault, FaultKind};
+use nexmoor_testbed::generate::{GenerateOptions, Kind};
+use nexmoor_testbed::simulator::Simulation;
 
-use super::{SHARE, assert_total, create_ring, create_scenario, list_settled_answers, start_settled_mesh};
-use crate::schedules::{SETTLE_S, acknowledge_input, inject_fault, is_acknowledgment, isolate_nodes};
+use super::{
+    PERIOD_S, SHARE, assert_total, create_ring, create_scenario, generate_with, has_binding_answers,
+    list_settled_answers, start_settled_mesh,
+};
+use crate::schedules::{
+    SETTLE_S, acknowledge_input, get_total, inject_fault, is_acknowledgment, isolate_nodes,
+};
 
 #[test]
 fn an_acknowledged_input_survives_every_kind_of_disk_and_clock() {
@@ -111,4 +118,58 @@ fn members_with_empty_disks_do_not_complete_a_quorum() {
     simulation.run_for(1.0);
     assert!(!simulation.wait_until(89.0, |mesh| mesh.is_settled(NodeId(0))));
     assert_total(&mut simulation, 0..9, 14.0);
+}
+
+/// A paused survivor cannot tell the others of the log in time, so only their disks keep them from founding another.
+#[test]
+fn nine_wiped_devices_of_ten_never_settle_without_the_acknowledged_inputs() {
+    for (survivor, pause_s) in (0..10).flat_map(|node| [(NodeId(node), 0.0), (NodeId(node), 40.0)]) {
+        let mut simulation = start_settled_mesh(&create_ring(10));
+        let wiped = Vec::from_iter(simulation.get_mesh().get_nodes().filter(|node| *node != survivor));
+        acknowledge_input(&mut simulation, wiped[0], 5.0);
+        inject_fault(&mut simulation, FaultKind::Pause, &[survivor], pause_s);
+        inject_fault(&mut simulation, FaultKind::WipeDisk, &wiped, 1.0);
+        simulation.run_for(1.1);
+        simulation.submit_input(wiped[1], &[2.0]).unwrap();
+        let is_wrong = simulation.wait_until(PERIOD_S + SETTLE_S, |mesh| {
+            wiped.iter().any(|node| get_total(mesh, *node).is_some_and(|total| total != 15.0))
+        });
+        assert!(!is_wrong, "survivor {survivor:?}, pause_s {pause_s}");
+        assert!(
+            simulation.get_mesh().get_nodes().all(|node| simulation.get_status(node).unwrap().is_log_stalled)
+        );
+    }
+}
+
+/// The power fails in the input window, in each step of the binding round, and after it.
+#[test]
+fn all_devices_settle_in_time_after_a_power_failure_and_keep_the_binding_round() {
+    let scenario = generate_with(GenerateOptions::new(Kind::Calm, 150, 1), &[]);
+    for failure_s in [10.0, 21.0, 23.0, 25.0, 27.0, 60.0] {
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
+        let list_binding_answers = |mesh: &Simulation| {
+            let get_answers = |node: &NodeId| {
+                Some(mesh.get_agent(*node)?.get_binding_answers().to_vec())
+                    .filter(|_| has_binding_answers(mesh, *node))
+            };
+            Vec::from_iter(nodes.iter().map(get_answers))
+        };
+        simulation.run_until(failure_s);
+        let earlier = list_binding_answers(&simulation);
+        assert!(failure_s < 60.0 || earlier.iter().all(Option::is_some));
+        inject_fault(&mut simulation, FaultKind::Crash, &nodes, 10.0);
+        simulation.run_for(10.0);
+        let has_recovered = simulation.wait_until(SETTLE_S, |mesh| {
+            mesh.is_mesh_settled() && nodes.iter().all(|node| has_binding_answers(mesh, *node))
+        });
+        println!("failure at {failure_s} s: recovery in {:.1} s", simulation.get_time_s() - failure_s - 10.0);
+        assert!(has_recovered, "failure at {failure_s} s");
+        for (earlier, later) in earlier.iter().zip(list_binding_answers(&simulation)) {
+            assert!(
+                earlier.is_none() || *earlier == later,
+                "failure at {failure_s} s: {earlier:?} became {later:?}"
+            );
+        }
+    }
 }

@@ -14,7 +14,7 @@ use nexmoor_testbed::simulator::Simulation;
 
 use super::injector::Injector;
 use super::{
-    DropFilter, SETTLE_S, acknowledge_input, create_scenario, drop_items, get_next_round, get_total,
+    SETTLE_S, acknowledge_input, create_scenario, drop_items, edit_messages, get_next_round, get_total,
     inject_fault, start_settled_mesh,
 };
 
@@ -225,9 +225,11 @@ fn a_roll_call_for_a_distant_cycle_holds_back_no_batch() {
 fn a_leader_that_polls_nobody_does_not_cost_the_cycle() {
     let (mut simulation, members) = start_settled_mesh(&create_scenario());
     let is_poll = |item: &Item| matches!(item, Item::Request(signed) if matches!(signed.content.body, RequestBody::Poll { .. }));
-    simulation.update_agent(members[0], |agent, _| {
-        agent.set_outbound_filter(Box::new(DropFilter(Arc::new(is_poll))))
-    });
+    edit_messages(
+        &mut simulation,
+        [members[0]],
+        move |message| !matches!(message, nexmoor_core::wire::Message::Routed(envelope) if is_poll(&envelope.item)),
+    );
     simulation.run_until(65.0 + SETTLE_S);
     for node in members {
         let answers = simulation.get_agent(node).unwrap().get_binding_answers();

@@ -3,7 +3,9 @@
 use std::sync::{Arc, OnceLock};
 
 use nexmoor_core::NodeId;
-use nexmoor_core::wire::{Demand, Item, Justification, Record, RecordStamp, RequestBody};
+use nexmoor_core::wire::{
+    Abridged, AbridgedContent, Demand, Item, Justification, Record, RecordStamp, RequestBody,
+};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::injector::Injector;
@@ -59,6 +61,16 @@ fn repeated_polls_do_not_keep_a_device_from_fetching_a_lost_outcome() {
     });
 }
 
+fn is_prepare_request(item: &Item) -> bool {
+    match item {
+        Item::Request(signed)
+        | Item::Abridged(Abridged { content: AbridgedContent::Request(signed), .. }) => {
+            matches!(signed.content.body, RequestBody::Prepare { .. })
+        }
+        _ => false,
+    }
+}
+
 #[test]
 fn a_proposer_that_keeps_opening_views_does_not_stop_the_decision() {
     let (mut simulation, members) = start_settled_mesh(&create_scenario());
@@ -67,10 +79,10 @@ fn a_proposer_that_keeps_opening_views_does_not_stop_the_decision() {
     let justification = Arc::new(OnceLock::<Justification>::new());
     let captured = justification.clone();
     drop_items(&mut simulation, move |item| {
-        let Item::Request(signed) = item else { return false };
-        let RequestBody::Prepare { justification, .. } = &signed.content.body else { return false };
-        captured.get_or_init(|| justification.clone());
-        true
+        if let Item::Endorsement(endorsement) = item {
+            captured.get_or_init(|| Justification::Endorsed(endorsement.clone()));
+        }
+        is_prepare_request(item)
     });
     injector.restore_filter(&mut simulation);
     simulation.submit_input(members[0], &[5.0]).unwrap();
@@ -87,7 +99,7 @@ fn a_proposer_that_keeps_opening_views_does_not_stop_the_decision() {
 }
 
 #[test]
-fn a_device_that_keeps_sending_each_replica_another_record_stops_neither_writes_nor_reads() {
+fn a_device_that_keeps_sending_each_member_another_record_stops_no_round() {
     let (mut simulation, members) = start_settled_mesh(&create_scenario());
     let (honest, corrupt) = (&members[..6], members[6]);
     let injector = Injector::install_filter(&mut simulation, corrupt);

@@ -1,16 +1,22 @@
 //! Values that are signed or checksummed, but do not fit the manifest.
 
-use nexmoor_core::crypto::Digest;
+use std::sync::{Arc, Mutex};
+
+use nexmoor_core::ZoneId;
+use nexmoor_core::crypto::{Digest, encode_value};
 use nexmoor_core::link::MAX_MESSAGE_BYTES;
+use nexmoor_core::table::Table;
 use nexmoor_core::wire::{Input, Item, Reading, Record, RecordStamp};
-use nexmoor_core::{Event, NodeId};
 use nexmoor_testbed::fault::FaultKind;
 
 use super::injector::Injector;
-use super::{acknowledge_input, create_scenario, inject_fault, run_fresh_round, start_settled_mesh};
+use super::{
+    SETTLE_S, acknowledge_input, create_scenario, drop_items, inject_fault, run_fresh_round,
+    start_settled_mesh,
+};
 
 #[test]
-fn a_record_that_fills_a_message_does_not_stop_the_reads() {
+fn a_record_that_fills_a_message_stops_no_round() {
     let (mut simulation, members) = start_settled_mesh(&create_scenario());
     let injector = Injector::install_filter(&mut simulation, members[6]);
     let stamp = RecordStamp { sequence: 1000, ..injector.get_stamp() };
@@ -30,21 +36,35 @@ fn a_record_that_fills_a_message_does_not_stop_the_reads() {
     assert_eq!(run_fresh_round(&mut simulation, members[4]), 11.0);
 }
 
+/// The checksum is valid, but the tables have one entry too few for their region.
 #[test]
-fn a_stored_table_that_names_an_unknown_device_counts_as_damage() {
-    let (mut simulation, _) = start_settled_mesh(&create_scenario());
-    inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(0)], 1.0);
+fn a_stored_table_of_another_size_is_fetched_again() {
+    let (mut simulation, members) = start_settled_mesh(&create_scenario());
+    let (node, fetched) = (members[0], Arc::new(Mutex::new(None)));
+    let captured = fetched.clone();
+    drop_items(&mut simulation, move |item| {
+        if let Item::Table(_, entries) = item {
+            *captured.lock().unwrap() = Some(entries.clone());
+        }
+        false
+    });
+    // A wiped member fetches the table, which shows its encoding.
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &members[6..], 0.1);
+    assert!(simulation.wait_until(SETTLE_S, |_| fetched.lock().unwrap().is_some()));
+    inject_fault(&mut simulation, FaultKind::Crash, &[node], 1.0);
     simulation.run_for(0.5);
-    let mut state = simulation.get_stored_state(NodeId(0)).unwrap().to_vec();
+    let entries = fetched.lock().unwrap().take().unwrap();
+    let table =
+        Table::create_blank(simulation.get_mesh(), ZoneId::ROOT, false).apply_delta(&entries).unwrap();
+    let [stored, shortened] = [table.get_entries(), &table.get_entries()[1..]]
+        .map(|entries| encode_value(&Table::new(entries.into())));
+    let mut state = simulation.get_stored_state(node).unwrap().to_vec();
     state.truncate(state.len() - size_of::<Digest>());
-    // The table's key of device 6, its entry's record count, and the record's device.
-    let offset = state.windows(3).position(|bytes| bytes == [6, 1, 6]).unwrap();
-    state[offset] = 100;
+    let offset = state.windows(stored.len()).position(|bytes| bytes == stored).unwrap();
+    state.splice(offset..offset + stored.len(), shortened);
     state.extend(Digest::compute("stored state", &state[..]).0);
-    simulation.set_stored_state(NodeId(0), Some(state));
-    simulation.run_for(10.0);
-    assert!(
-        simulation.get_other_events().iter().any(|(_, _, event)| matches!(event, Event::StoredStateDamaged))
-    );
-    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 7.0);
+    simulation.set_stored_state(node, Some(state));
+    simulation.run_for(1.0);
+    acknowledge_input(&mut simulation, node, 5.0);
+    assert_eq!(run_fresh_round(&mut simulation, node), 11.0);
 }

@@ -48,23 +48,39 @@ pub fn isolate_nodes(simulation: &mut Simulation, nodes: &[NodeId], duration_s: 
     inject_fault(simulation, partition, &[], duration_s);
 }
 
-struct DropFilter(Arc<dyn Fn(&Item) -> bool + Send + Sync>);
+/// Alters an outgoing message, and returns whether it is sent.
+struct EditFilter(Arc<dyn Fn(&mut Message) -> bool + Send + Sync>);
 
-impl OutboundFilter for DropFilter {
-    fn filter_message(&mut self, _: Instant, _: NodeId, message: Message) -> Vec<Message> {
-        let is_dropped = matches!(&message, Message::Routed(Envelope { item, .. }) if self.0(item));
-        Vec::from_iter((!is_dropped).then_some(message))
+impl OutboundFilter for EditFilter {
+    fn filter_message(&mut self, _: Instant, _: NodeId, mut message: Message) -> Vec<Message> {
+        Vec::from_iter(self.0(&mut message).then_some(message))
     }
 }
 
-/// Makes every running agent drop the outgoing items for which `predicate` holds.
-pub fn drop_items(simulation: &mut Simulation, predicate: impl Fn(&Item) -> bool + Send + Sync + 'static) {
-    let predicate = Arc::new(predicate);
-    for node in simulation.get_mesh().get_nodes() {
-        simulation.update_agent(node, |agent, _| {
-            agent.set_outbound_filter(Box::new(DropFilter(predicate.clone())))
-        });
+/// Makes the running agents of `nodes` apply `edit` to each outgoing message, and drop it if that returns false.
+pub fn edit_messages(
+    simulation: &mut Simulation,
+    nodes: impl IntoIterator<Item = NodeId>,
+    edit: impl Fn(&mut Message) -> bool + Send + Sync + 'static,
+) {
+    let edit = Arc::new(edit);
+    for node in nodes {
+        simulation
+            .update_agent(node, |agent, _| agent.set_outbound_filter(Box::new(EditFilter(edit.clone()))));
     }
+}
+
+/// As [`edit_messages`], for the items that every running agent originates.
+pub fn edit_items(simulation: &mut Simulation, edit: impl Fn(&mut Item) -> bool + Send + Sync + 'static) {
+    edit_messages(simulation, simulation.get_mesh().get_nodes(), move |message| match message {
+        Message::Routed(Envelope { item, trail, .. }) if trail.is_empty() => edit(item),
+        _ => true,
+    });
+}
+
+/// Makes every running agent drop the items for which `predicate` holds, instead of originating them.
+pub fn drop_items(simulation: &mut Simulation, predicate: impl Fn(&Item) -> bool + Send + Sync + 'static) {
+    edit_items(simulation, move |item| !predicate(item));
 }
 
 pub fn is_acknowledgment(event: &HistoryEvent) -> bool {

@@ -1,0 +1,168 @@
+//! Whole sites of one region that are dead or wiped. The region's table is the only copy of an acknowledged input.
+
+use nexmoor_core::input::SignedSuspension;
+use nexmoor_core::{NodeId, Reason};
+use nexmoor_testbed::fault::{Fault, FaultKind};
+use nexmoor_testbed::simulator::Simulation;
+
+use super::{MEAN, assert_total, create_regions, find_ordinary_device, get_answer, start_settled_mesh};
+use crate::schedules::{SETTLE_S, acknowledge_input, inject_fault, isolate_nodes};
+
+/// A mesh that has counted the input 5 of `device`, which is cut off since.
+struct Run {
+    simulation: Simulation,
+    /// A device of the first region, and one of the second.
+    device: NodeId,
+    observer: NodeId,
+    /// The members of the failed sites of the first region.
+    failed: Vec<NodeId>,
+    suspension_version: u64,
+}
+
+impl Run {
+    fn start(site_indexes: &[usize], kind: FaultKind, outage_s: f64, isolation_s: f64) -> Self {
+        let mut simulation = start_settled_mesh(&create_regions());
+        let mesh = simulation.get_mesh().clone();
+        let configuration = mesh.get_first_configuration();
+        let [device, observer] = [0, 1].map(|index| find_ordinary_device(&mesh, index));
+        let failed = Vec::from_iter(
+            site_indexes.iter().flat_map(|index| configuration.regions[0].0[*index].members.clone()),
+        );
+        let council = &configuration.council;
+        assert!(failed.iter().filter(|node| council.contains(**node)).count() <= council.get_spare_count());
+        acknowledge_input(&mut simulation, device, 5.0);
+        isolate_nodes(&mut simulation, &[device], isolation_s);
+        inject_fault(&mut simulation, kind, &failed, outage_s);
+        Self { simulation, device, observer, failed, suspension_version: 0 }
+    }
+
+    /// Replaces the list of suspended devices.
+    fn suspend_nodes(&mut self, nodes: &[NodeId]) {
+        let devices = &self.simulation.get_mesh().get_manifest().devices;
+        let names = nodes.iter().map(|node| devices[node.to_index()].name.to_string()).collect();
+        self.suspension_version += 1;
+        let suspension =
+            SignedSuspension::sign(&self.simulation.get_plan().operator_key, self.suspension_version, names);
+        self.simulation
+            .update_agent(self.observer, |agent, now| agent.submit_suspension(now, suspension).unwrap());
+    }
+
+    /// Asserts that all devices but `unsettled` settle on the total `expected` in time.
+    #[track_caller]
+    fn assert_total(&mut self, unsettled: &[NodeId], expected: f64) {
+        assert_total(
+            &mut self.simulation,
+            (0..96).filter(|node| !unsettled.contains(&NodeId(*node))),
+            expected,
+        );
+    }
+
+    /// Asserts that the observer comes to wait for exactly the `expected` devices, and does not settle meanwhile.
+    #[track_caller]
+    fn assert_missing(&mut self, expected: &[NodeId]) {
+        let (observer, mut expected) = (self.observer, expected.to_vec());
+        expected.sort_unstable();
+        let is_expected = self
+            .simulation
+            .wait_until(2.0 * SETTLE_S, |mesh| get_answer(mesh, observer.0, MEAN).missing == expected);
+        let answer = get_answer(&self.simulation, observer.0, MEAN);
+        assert!(is_expected && answer.reason == Some(Reason::MissingDevices), "{answer:?}");
+        assert!(!self.simulation.wait_until(SETTLE_S, |mesh| mesh.is_settled(observer)));
+    }
+
+    fn list_region_nodes(&self) -> Vec<NodeId> {
+        let mesh = self.simulation.get_mesh();
+        mesh.get_zone_nodes(mesh.get_regions()[0]).to_vec()
+    }
+}
+
+fn assert_survival(site_indexes: &[usize]) {
+    for (is_dead, is_suspended) in [(true, false), (true, true), (false, false), (false, true)] {
+        println!("sites {site_indexes:?}, is_dead {is_dead}, is_suspended {is_suspended}");
+        let (kind, outage_s) =
+            if is_dead { (FaultKind::Crash, Fault::NEVER_S) } else { (FaultKind::WipeDisk, 0.0) };
+        let mut run = Run::start(site_indexes, kind, outage_s, Fault::NEVER_S);
+        let suspended = if is_suspended { run.failed.clone() } else { Vec::new() };
+        if is_suspended {
+            run.suspend_nodes(&suspended);
+        }
+        run.simulation.submit_input(run.observer, &[2.0]).unwrap();
+        let dead = run.failed.iter().copied().filter(|_| is_dead);
+        run.assert_total(&Vec::from_iter(dead.chain([run.device])), 101.0 - suspended.len() as f64);
+    }
+}
+
+#[test]
+fn the_loss_of_one_site_costs_no_input() {
+    (0..3).for_each(|index| assert_survival(&[index]));
+}
+
+#[test]
+fn the_loss_of_two_sites_costs_no_input() {
+    [[0, 1], [0, 2], [1, 2]].iter().for_each(|indexes| assert_survival(indexes));
+}
+
+#[test]
+fn a_dead_site_is_replaced_although_all_other_devices_restart() {
+    for index in 0..3 {
+        let mut run = Run::start(&[index], FaultKind::Crash, Fault::NEVER_S, Fault::NEVER_S);
+        inject_fault(&mut run.simulation, FaultKind::Crash, &Vec::from_iter((0..96).map(NodeId)), 1.0);
+        run.simulation.run_for(1.1);
+        let failed = run.failed.clone();
+        run.suspend_nodes(&failed);
+        run.assert_total(&[&failed[..], &[run.device]].concat(), 95.0);
+        let configuration = run.simulation.get_status(run.observer).unwrap().configuration;
+        assert!(failed.iter().all(|node| !configuration.regions[0].contains(*node)), "site {index}");
+    }
+}
+
+#[test]
+fn a_region_is_missing_until_one_of_its_sites_returns() {
+    let mut run = Run::start(&[0, 1, 2], FaultKind::Crash, 120.0, Fault::NEVER_S);
+    let end_s = run.simulation.get_time_s() + 120.0;
+    run.simulation.submit_input(run.observer, &[2.0]).unwrap();
+    run.assert_missing(&run.list_region_nodes());
+    run.simulation.run_until(end_s);
+    run.assert_total(&[run.device], 101.0);
+}
+
+/// After the resumption, a device is missing until it reports, since the log has lost its input.
+#[test]
+fn a_region_that_has_lost_its_table_is_suspended_and_resumed() {
+    for (kind, outage_s) in [(FaultKind::Crash, Fault::NEVER_S), (FaultKind::WipeDisk, 0.0)] {
+        println!("{kind:?}");
+        let is_dead = kind == FaultKind::Crash;
+        let mut run = Run::start(&[0, 1, 2], kind, outage_s, 220.0);
+        let (end_s, region, failed) =
+            (run.simulation.get_time_s() + 220.0, run.list_region_nodes(), run.failed.clone());
+        let dead = if is_dead { failed.clone() } else { Vec::new() };
+        run.simulation.submit_input(run.observer, &[2.0]).unwrap();
+        run.assert_missing(&region);
+        run.suspend_nodes(&region);
+        run.assert_total(&[&region[..], &dead].concat(), 97.0 - region.len() as f64);
+
+        // A wiped member of the region has no input left.
+        let lost = Vec::from_iter(failed.into_iter().filter(|node| region.contains(node)));
+        run.suspend_nodes(if is_dead { &lost } else { &[] });
+        run.assert_missing(&[run.device]);
+        assert!(run.simulation.get_time_s() < end_s);
+        run.simulation.run_until(end_s);
+        run.assert_total(&dead, 101.0 - lost.len() as f64);
+    }
+}
+
+#[test]
+fn every_agent_reports_a_council_with_too_many_wiped_disks() {
+    for (wiped_count, is_stalled) in [(5, false), (6, true)] {
+        let mut simulation = start_settled_mesh(&create_regions());
+        let council = simulation.get_mesh().get_first_configuration().council.members.clone();
+        inject_fault(&mut simulation, FaultKind::WipeDisk, &council[..wiped_count], 1.0);
+        simulation.run_for(1.0 + 2.0 * SETTLE_S);
+        assert_eq!(simulation.get_status(council[0]).unwrap().is_log_stalled, is_stalled);
+        simulation.run_until(super::PERIOD_S + super::WINDOW_S + SETTLE_S);
+        for node in simulation.get_mesh().get_nodes() {
+            assert_eq!(simulation.get_status(node).unwrap().is_log_stalled, is_stalled, "{node:?}");
+            assert_eq!(simulation.is_settled(node), !is_stalled, "{node:?}");
+        }
+    }
+}
