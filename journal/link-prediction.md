@@ -46,3 +46,19 @@ neighbors are busy too, so it is 0.105.
 | simulated second cycle, with an allowance of 300 bytes, s | 57 | 70 | 47 | 53 | 72 |
 
 The factors for `ideal` and `shared` were fitted to these seeds and not checked on others. The model leaves out failures, so first cycles took up to 2.3 times the prediction.
+
+## With collecting and computing sites
+
+The figures above are the replicated protocol's. The load now includes each region's paths to its computing sites and the root, which make the root the busiest device from about 16 regions on.
+The constants were fitted to `valley`, seeds 1 to 3, 11 and 12. Predicted / the median of three simulated cycles, on seeds 21 and 22:
+
+| medium, devices | round, s | median device, kB | busiest device, kB |
+| --- | --- | --- | --- |
+| `ideal`, 200 | 8.1 / 6.9; 8.3 / 7.5 | 6.5 / 6.2; 6.0 / 5.8 | 141 / 135; 132 / 105 |
+| `ideal`, 1,000 | 13.7 / 13.3; 15.0 / 14.6 | 6.2 / 6.7; 6.5 / 6.9 | 153 / 180; 152 / 126 |
+| `ideal`, 4,000 | 23.7 / 25.0; 23.0 / 19.3 | 6.5 / 7.1; 7.1 / 7.0 | 305 / 269; 332 / 233 |
+| `hopping`, 200 | 28 / 21; 26 / 19 | 7.4 / 6.0; 6.9 / 5.3 | 161 / 202; 150 / 129 |
+| `hopping`, 1,000 | 43 / 53; 46 / 49 | 7.1 / 8.2; 7.4 / 6.5 | 174 / 344; 173 / 185 |
+| `hopping`, 4,000 | 99 / 211; 104 / 68 | 7.4 / 11.0; 8.1 / 6.3 | 348 / 973; 379 / 229 |
+
+A first cycle sends up to three times the median bytes. On `hopping`, meshes with equal predictions differ threefold, so no factor fits them all.

@@ -66,11 +66,18 @@ fn format_cost(cost: Cost) -> String {
     format!("predicted {:.1} s and {:.1} kB per device", cost.seconds, cost.bytes / 1e3)
 }
 
+/// Returns what an iteration adds to a round, whose own prediction covers one direct phase and the way down.
+fn compute_added_cost(cost: Cost, direct_cost: Cost) -> Cost {
+    Cost { seconds: (cost.seconds - direct_cost.seconds).max(0.0), ..cost }
+}
+
+fn format_added_cost(cost: Cost, direct_cost: Cost) -> String {
+    format!("{} more than direct", format_cost(compute_added_cost(cost, direct_cost)))
+}
+
 fn build_preparation(notes: Vec<String>, direct_cost: Cost, iteration_cost: Option<Cost>) -> Preparation {
-    // The round's own prediction covers one phase and the way down, which are all that the direct method needs.
-    let added_cost =
-        iteration_cost.map(|cost| Cost { seconds: (cost.seconds - direct_cost.seconds).max(0.0), ..cost });
-    let Cost { seconds, bytes } = added_cost.unwrap_or(direct_cost);
+    let Cost { seconds, bytes } =
+        iteration_cost.map_or(direct_cost, |cost| compute_added_cost(cost, direct_cost));
     let cost = StageCost { time_s: seconds, sent_bytes: bytes, is_iterative: iteration_cost.is_some() };
     Preparation { notes, cost: Some(cost) }
 }
@@ -161,7 +168,7 @@ pub(super) fn build_plan(
         "jacobi: spectral radius at most {:.6}; about {} iterations; {}",
         1.0 - 1.0 / residual_gain,
         jacobi.iteration_count,
-        format_cost(prediction.cost)
+        format_added_cost(prediction.cost, direct_cost)
     ));
     let preceding_seconds = model.predict_preceding_phases(count_preceding_sweeps(mesh, spec));
     let worst_seconds = ROUND_MARGIN
@@ -175,7 +182,7 @@ pub(super) fn build_plan(
         Method::BlockJacobi => {
             let (block_jacobi, line, cost) = plan_block_jacobi(mesh, &model, system, options.overlap, jacobi)
                 .map_err(|cause| refuse_method(&cause))?;
-            report.push(format!("block_jacobi: {line}; {}", format_cost(cost)));
+            report.push(format!("block_jacobi: {line}; {}", format_added_cost(cost, direct_cost)));
             block_jacobi_cost = Some(cost);
             plan.block_jacobi = Some(block_jacobi);
             "block_jacobi, as set"
