@@ -1,5 +1,7 @@
 # Allocation in one sweep
 
+> The round protocol under these measurements (census, witnesses, replicas) is deleted code, succeeded by [one-log.md](one-log.md). The choice still holds.
+
 ## Problem
 
 The allocation needs the price at which the total share meets the quota. The total is a sum over all devices, so each evaluation is a sweep,

@@ -1,5 +1,7 @@
 # An audit from outside, and a review of the safety argument
 
+> The runs and findings describe deleted code: the two earlier protocols, succeeded by [one-log.md](one-log.md). The method is still in use.
+
 ## Problem
 
 The testbed's checker reads `seal` events that the product writes, and its authors read the promises as the protocol's did. A second

@@ -1,5 +1,7 @@
 # The baseline
 
+> Describes deleted code: the first protocol. Successor: [one-log.md](one-log.md).
+
 Commit `6f9c86b42ba272dbc3f1156479c43057325955aa`, tagged `baseline`, is the first that ran the irrigation cycle on 1,000 processes.
 It already had signatures and certificates, because the messages were shaped for them from the start, but no regions.
 

@@ -1,5 +1,7 @@
 # Jacobi: regions as blocks, an overlap condensed onto the cut, and convergence by a propagated bound
 
+> The round protocol under these measurements (census, witnesses, replicas) is deleted code, succeeded by [one-log.md](one-log.md). The choice still holds.
+
 The first design had one host per cell. Its record is [the second part](#the-first-design-one-host-per-cell); its error bound and its check remain.
 
 ## Problem

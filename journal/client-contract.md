@@ -1,5 +1,7 @@
 # The client's side of acknowledgments and binding rounds
 
+> The timings describe deleted code: the replicated registers, succeeded by [one-log.md](one-log.md).
+
 An acknowledgment now takes a quorum's signatures and not one local write, and a cycle has one binding round. This entry records how the API,
 the testbed's clients and the valve example carry that. Figures are from release builds on a 32-core AMD EPYC virtual machine that ran other work (load 10 to 17).
 

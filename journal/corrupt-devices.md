@@ -1,6 +1,6 @@
 # Evidence against corrupt devices
 
-This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+> Describes deleted code: the first protocol. Successor: [one-log.md](one-log.md), which keeps the self-tests and accusations.
 
 ## Reports ride in records
 

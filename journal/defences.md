@@ -1,5 +1,7 @@
 # Does each defence have a test that can fail?
 
+> Describes deleted code: the defenses of the two earlier protocols. Successor: [protocol-review.md](protocol-review.md).
+
 ## The replicated protocol
 
 Each fault below once gave a wrong result with default settings. Its test is in `tests/simulation/resilience`. One build of the core held every

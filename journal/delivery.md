@@ -1,6 +1,6 @@
 # Delivery: when to repeat an item, and when to escalate
 
-This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+> Describes deleted code: the first protocol. Successor: [overload.md](overload.md) and [pipelined-items.md](pipelined-items.md).
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # The direct solver: one sweep, short values, and a bound that holds near zero
 
+> The round protocol under these measurements (census, witnesses, replicas) is deleted code, succeeded by [one-log.md](one-log.md). The choice still holds.
+
 ## Problem
 
 On `steady` the planner bounds point Jacobi's spectral radius at 0.99965, and no iteration settles within a cycle. A

@@ -1,5 +1,7 @@
 # Corrupt firmware is a filter on outgoing messages
 
+> The messages and results describe deleted code: the first protocol, succeeded by [one-log.md](one-log.md). The filter is still in use.
+
 ## Problem
 
 Tests of the promise about corrupt devices are worthless if the injector is gentle or if the core knows about it. The same

@@ -1,6 +1,6 @@
 # Valid messages that stop a round
 
-This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+> Describes deleted code: the first protocol. Successor: [protocol-review.md](protocol-review.md) and [overload.md](overload.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # The agent's CPU time and memory
 
-This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+> Measures deleted code: the first protocol. Successor: [one-log.md](one-log.md). The build profile is still in use.
 
 With 4,000 devices an agent was resident in 10.8 MB (target 10, goal 5), and the busiest used 348 ms of CPU a cycle (target 200,
 goal 50). All figures are from a 32-core AMD EPYC virtual machine that other jobs shared, at load averages of 20 to 70, on `valley`

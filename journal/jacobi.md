@@ -1,5 +1,7 @@
 # Jacobi on every device: one phase, a travelling bound, and echo cancellation
 
+> The round protocol under these measurements (census, witnesses, replicas) is deleted code, succeeded by [one-log.md](one-log.md). The choice still holds.
+
 ## Problem
 
 The method called `jacobi` was overlapping Schwarz on one host for each region ([block-jacobi.md](block-jacobi.md)). The requirement is that each device

@@ -1,5 +1,7 @@
 # Choosing a method: Jacobi only where a failed check still fits
 
+> The round protocol under these measurements (census, witnesses, replicas) is deleted code, succeeded by [one-log.md](one-log.md). The choice still holds.
+
 ## Problem
 
 `auto` should use Jacobi wherever it meets the deadline. But its time has a long tail: one host that lies, or one slow

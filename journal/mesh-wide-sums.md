@@ -1,5 +1,7 @@
 # How to add up one number over the whole mesh
 
+> The round protocol under these measurements (census, witnesses, replicas) is deleted code, succeeded by [one-log.md](one-log.md). The choice still holds.
+
 ## Problem
 
 Every stage needs a sum over all devices, exact to 1e-6, while a fifth of the frames are lost and 2% of the devices

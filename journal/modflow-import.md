@@ -50,3 +50,18 @@ On the unconfined test valley, with 60 log-normal allocations and 29 wells' cell
 
 It advanced by time, which does not identify a stress period of length 0; it now reads MODFLOW's period counter. Terms that MODFLOW keeps on the right-hand side
 (XT3D `RHS`, explicit ghost nodes) did not respond to pumping, which cost 0.13 m; the temporary copy makes them implicit.
+
+## Error against MODFLOW
+
+The largest error against MODFLOW 6.8.1, on the [test valley](../python/tests/modflow_valley.py) of 705 cells, at least 20 m of saturated thickness and 30 devices:
+
+| pumping, relative to the model's | largest change of an unconfined head | confined | unconfined | unconfined, with `NEWTON` |
+| --- | --- | --- | --- | --- |
+| 0 | 1.8 m | 2e-8 m | 0.20 m | 0.059 m |
+| 1 | 0 | 2e-8 m | 1e-7 m | 2e-6 m |
+| 1.1 | 0.18 m | 2e-8 m | 0.019 m | 0.0006 m |
+| 1.5 | 0.9 m | 2e-8 m | 0.090 m | 0.015 m |
+| 2 | 1.8 m | 2e-8 m | 0.17 m | 0.062 m |
+| 4 | 5.4 m | 2e-8 m | 1.2 m | 0.66 m |
+
+The valid ranges excluded all 58 dried cells of 114 runs on that valley. The heads within them were off by at most 0.6 m, or by 3.2 m while another well was dry, since MODFLOW then stops that well.

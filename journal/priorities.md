@@ -1,5 +1,7 @@
 # Which messages are worth a second copy
 
+> The messages describe deleted code: the earlier protocols, succeeded by [one-log.md](one-log.md). The link's priorities are still in use.
+
 The link layer can send a frame twice back to back (`Critical`), which saves a retransmission timeout and doubles the airtime
 ([link-loss-repair.md](link-loss-repair.md)). A device has one transmitter, so a second copy also delays its other neighbors.
 

@@ -1,5 +1,7 @@
 # Pubsub: leases, stamps and confirmed incarnations
 
+> The boot proofs and confirmed incarnations are deleted code: a decided round now holds each start ([one-log.md](one-log.md)). The leases and stamps are still in use.
+
 ## Problem
 
 Applications want any device's newest value, at any update rate, on radios that the rounds need. Versions must not go back although
@@ -80,3 +82,23 @@ that a restarted device publishes nothing without a quorum of its replicas.
 
 - Relays do not ration pubsub by sender. A corrupt device cannot displace rounds, but can slow other pubsub traffic near it.
 - Pubsub's timeouts penalize relays in the router that the rounds use too.
+
+## Latencies, with the replicated registers
+
+In the simulator, on the default radio (150 kbit/s, 30 ms of delay), with
+`NEXMOOR_TEST_SEEDS=200..220 cargo test -p nexmoor-testbed --test simulation pubsub -- --nocapture`:
+
+| case | median | maximum |
+| --- | --- | --- |
+| 5,000 updates a second, no loss: newest value at a neighbor after a 300 ms stall of the publisher | 82 ms | 259 ms |
+| the same, after a stall of the subscriber | 60 ms | 96 ms |
+| an update over 6 hops at 20% loss | 0.44 s | 0.69 s |
+| the first value of a new subscription over those hops | 1.9 s | 2.7 s |
+| the first update after the relays die | 6.3 s | 7.3 s |
+| the first update after the relays start to acknowledge and drop | 7.0 s | 13.8 s |
+| each further update while they do | 0.6 s | 1.5 s |
+| a round of 24 devices, alone | 4.8 s | 6.0 s |
+| the same, while all subscribe to a tag at 5,000 updates a second | 5.1 s | 7.8 s |
+
+An idle subscription costs 14 bytes a second on each hop. When 99 devices subscribe to one publisher at the same moment, the last
+has its value after about 9 s.

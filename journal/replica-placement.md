@@ -1,5 +1,7 @@
 # Where the replicas go
 
+> Describes deleted code: the replicated registers. Successor: [one-log.md](one-log.md).
+
 ## Problem
 
 A region's nine replicas span three farms, so that losing one farm leaves a quorum. Placed around the first protocol's sites, which crowd the center, nothing settled at 1,000

@@ -1,5 +1,7 @@
 # Replicated inputs and a council's decisions
 
+> Describes deleted code: the replicated registers. Successor: [one-log.md](one-log.md), which keeps the council.
+
 ## Problem
 
 The first protocol ([rounds.md](rounds.md)) acknowledged after a local write, dropped a silent device after a timeout, and let a better census replace

@@ -1,6 +1,6 @@
 # Rounds, restarts and absence
 
-This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+> Describes deleted code: the first protocol. Successor: [one-log.md](one-log.md) and [recovery.md](recovery.md).
 
 ## Starting a round without a start certificate
 

@@ -1,6 +1,6 @@
 # Routing aggregates between sites
 
-This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+> Describes deleted code: the first protocol. Successor: [overload.md](overload.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # The way down: regions evaluate their cells
 
-This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+> Describes deleted code: the first protocol. Successor: [one-log.md](one-log.md), whose sites still evaluate their cells.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Zones: the partition, the cell size and the fan-out
 
-This entry is about the first protocol, which [replication-and-decisions.md](replication-and-decisions.md) replaced.
+> Measures deleted code: the first protocol. Successor: [one-log.md](one-log.md). The partition and its defaults are still in use.
 
 ## Problem
 

@@ -1,5 +1,5 @@
 //! The product, on a workflow of one mean. Unlike the models, its traffic covers the whole cycle, so it includes
-//! input replication, the parameters and the council's decisions.
+//! the regions' tables, the parameters and the council's decisions.
 
 use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::simulator::{CycleSummary, Simulation, SimulationOptions};

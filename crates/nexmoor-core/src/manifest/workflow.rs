@@ -174,7 +174,7 @@ pub struct Policy {
     /// its committee.
     pub witness_count: u8,
     /// The most devices in a region, for inputs of up to four fields, and proportionally fewer for more.
-    /// Larger regions load their replicas more and the root less. With 0, each cell has its own replicas.
+    /// Larger regions load their sites more and the root less. With 0, each cell has its own sites.
     pub region_size: u32,
     /// Lets stages settle that cannot be verified against corrupt devices. It is off because one corrupt device can
     /// then make a settled answer wrong. Turn it on only for a custom processor without a check, on a mesh whose

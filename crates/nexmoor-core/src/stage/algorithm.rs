@@ -170,7 +170,7 @@ pub trait Algorithm: Send + Sync {
     ///
     /// `commits` is empty without an iteration. Otherwise it has one entry for the cell's unit, or one for each
     /// member, as the placement says. An entry is `None` if the unit does not exist or its host is late.
-    /// A corrupt host or replica can substitute any valid payload.
+    /// A corrupt host or site member can substitute any valid payload.
     fn reduce_cell(
         &self,
         context: &Context<'_>,
@@ -194,7 +194,7 @@ pub trait Algorithm: Send + Sync {
     fn finish(&self, context: &Context<'_>, query: &Query, total: Payload) -> Result<Step, StageError>;
 
     /// Returns what the devices of `cell` need from `details`, the last phase's details from the root down to that
-    /// cell. A region's replicas do this for all its cells, so that only the output is sent to the devices.
+    /// cell. A region's site does this for all its cells, so that only the output is sent to the devices.
     fn evaluate_cell(
         &self,
         _context: &Context<'_>,

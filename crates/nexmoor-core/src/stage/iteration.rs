@@ -18,7 +18,7 @@ pub enum Placement {
     /// hosts the unit if the device is absent or the unit has moved.
     Device,
     /// The largest zones within `max_device_count` and the region size are units, as is each larger cell. A unit
-    /// is numbered by its [`ZoneId`] and hosted by one of its replicas.
+    /// is numbered by its [`ZoneId`] and hosted by a member of its sites.
     Zone {
         /// The most devices in a unit that is not a cell. With 0, the units are the cells.
         max_device_count: u32,

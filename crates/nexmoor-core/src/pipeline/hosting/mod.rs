@@ -58,7 +58,7 @@ impl Hosting {
         unit.map_or(Instant::NEVER, |unit| unit.next_update.max(Instant(now.0 + 1)))
     }
 
-    /// Notes that a replica of `region` asks for the commits of the phase `header.statement`.
+    /// Notes that a site member of `region` asks for the commits of the phase `header.statement`.
     pub fn handle_fetch(
         &mut self,
         runtime: &Runtime,
@@ -112,14 +112,14 @@ impl Hosting {
         runtime: &mut Runtime,
         previous: &mut HostedUnits,
         (evaluator, zone): (&Evaluator, ZoneId),
-        is_replica: bool,
+        is_member: bool,
         build_members: impl Fn(&Environment, usize, &[NodeId]) -> Result<Vec<Member<'a>>, StageError>,
     ) {
         // A site member may be rounds ahead of its own outcome, and no earlier round's value may evict one that it has used.
         self.state.inbox.set_min_round(evaluator.header.round);
         for (stage_index, phase) in evaluator.list_phases() {
             let plan = phase.query.iteration.as_ref();
-            let Some(plan) = plan.filter(|plan| is_replica || plan.placement.is_per_device()) else {
+            let Some(plan) = plan.filter(|plan| is_member || plan.placement.is_per_device()) else {
                 continue;
             };
             let (mesh, node) = (runtime.environment.mesh.clone(), runtime.environment.node);

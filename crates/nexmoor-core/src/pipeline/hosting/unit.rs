@@ -32,7 +32,7 @@ pub(super) struct HostState {
     pub first_own_round: Round,
     /// The state of each stage and unit at its latest commit, for warm starts in later rounds.
     pub saved_states: BTreeMap<(usize, u32), Payload>,
-    /// By stage index, region and replica: the phase whose commits it has asked for, and the request's serial.
+    /// By stage index, region and member: the phase whose commits it has asked for, and the request's serial.
     pub commit_requests: BTreeMap<(usize, ZoneId, NodeId), (Digest, u64)>,
     pub request_serial: u64,
 }
@@ -301,9 +301,9 @@ impl Unit {
             (*stage_index, *other, *phase) == (self.stage_index, *region, self.phase)
                 && Some(*serial) > answered_serial
         });
-        let replicas: Vec<NodeId> = requests.map(|((.., replica), _)| *replica).collect();
-        if !replicas.is_empty() {
-            runtime.send_item(Audience::Each, &replicas, item);
+        let members: Vec<NodeId> = requests.map(|((.., member), _)| *member).collect();
+        if !members.is_empty() {
+            runtime.send_item(Audience::Each, &members, item);
         } else if answered_serial.is_none() {
             let members = runtime
                 .find_configuration(header)
