@@ -167,9 +167,11 @@ impl Schedule {
             + (self.budget_ends[index] - environment.now).saturating_sub(BUDGET_HORIZONS[index]);
         // The budget rations demands that never stop. A round soon follows the last of them.
         let interval = if index == 0 { timing.get_round_airtime() * BUDGET_DIVISOR } else { Duration::ZERO };
-        let quiet_time =
-            (environment.mesh.get_policy().deadline / 5).max(timing.get_round_time() * 2).max(interval)
-                * (1 << self.overdraft_count.min(8));
+        let deadline = environment.mesh.get_policy().deadline;
+        let quiet_time = (deadline / 5).max(timing.get_round_time() * 2).max(interval);
+        // The wait doubles, but leaves time for the round wherever the deadline can be met.
+        let limit = if quiet_time < deadline / 2 { deadline / 2 } else { Duration::MAX };
+        let quiet_time = (quiet_time * (1 << self.overdraft_count.min(8))).min(limit);
         let start = budget_time.min(self.last_demand.max(earliest) + quiet_time).max(earliest);
         let is_admitted = demand > if position.is_in_window { Demand::Input } else { Demand::None }
             && position.elapsed + timing.get_round_time() * if demand >= Demand::Client { 1 } else { 2 }
