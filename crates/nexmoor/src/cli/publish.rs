@@ -53,7 +53,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     let (text, outcome) = match report.version {
         Some(version) => (format!("published {tag}, version {version}"), Outcome::Success),
         None if arguments.delete => (format!("deleted {tag}"), Outcome::Success),
-        None => (format!("{tag} will be published once the agent has caught up"), Outcome::Unmet),
+        None => (format!("{tag} will be published when the agent has caught up"), Outcome::Unmet),
     };
     context.print_result(&report, || text)?;
     Ok(outcome)
