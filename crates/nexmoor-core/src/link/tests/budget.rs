@@ -38,3 +38,21 @@ fn background_traffic_leaves_budget_for_other_priorities() {
     network.send_message(0, 1, 0, Critical, &[0; 50_000]);
     assert!(network.run_until(|network| network.get_messages(2).count() == 1) < Duration::from_secs(4));
 }
+
+#[test]
+fn background_traffic_gets_an_eighth_of_a_budget_that_other_priorities_use_up() {
+    let mut network = Network::connect_nodes(LIMITED_RADIO, 0, &[(0, 1, 0.0), (0, 2, 0.0)]);
+    let run_saturated = |network: &mut Network, minute_count| {
+        for _ in 0..minute_count {
+            (0..4).for_each(|key| network.send_message(0, 0, key, Normal, &[0; 60_000]));
+            network.run_for(Duration::from_secs(60));
+        }
+    };
+    run_saturated(&mut network, 5);
+    let first_sent_bytes = network.nodes[0].sent_bytes;
+    (0..200).for_each(|key| network.send_message(0, 1, key, Background, &[0; 1000]));
+    run_saturated(&mut network, 60);
+    let share = (network.get_messages(2).count() * 1000) as f64
+        / (network.nodes[0].sent_bytes - first_sent_bytes) as f64;
+    assert!((0.09..0.13).contains(&share), "{share}");
+}
