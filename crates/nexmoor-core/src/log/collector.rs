@@ -276,9 +276,12 @@ impl Collector {
     /// Starts a roll call, which ends once the inputs from the last moment of the window of `cycle` have arrived.
     pub fn handle_collect(&mut self, runtime: &mut Runtime, cycle: Option<u64>) {
         let (transit_time, environment) = (self.get_transit_time(runtime), &runtime.environment);
-        let window_end = cycle.map(|cycle| environment.mesh.get_policy().get_window_end(cycle));
-        let remaining = window_end.map_or(Duration::ZERO, |end| {
-            (end + environment.timing.get_timeout(0) / 2).saturating_sub(environment.get_mesh_time())
+        let policy = environment.mesh.get_policy();
+        let remaining = cycle.map_or(Duration::ZERO, |cycle| {
+            // The margin leaves most of a short cycle to its round. The next cycle would postpone an open roll call.
+            let (window, period) = policy.get_cycle_lengths(cycle);
+            let margin = (environment.timing.get_timeout(0) / 2).min(period.saturating_sub(window) / 8);
+            (policy.get_window_end(cycle) + margin).saturating_sub(environment.get_mesh_time())
         });
         // No proposer with a right clock asks this early, and an open roll call holds back every batch.
         let remaining = Some(remaining)

@@ -77,8 +77,10 @@ impl Schedule {
         if environment.now > plan.start + environment.mesh.get_policy().deadline * 2 / 3 {
             self.recovery_end = environment.now + environment.timing.get_round_timeout();
         }
-        // Another proposer may have left out readable regions, but cannot have hidden all inputs.
+        // Another proposer may have left out readable regions, but cannot have hidden all inputs. A round that was
+        // proposed for an earlier cycle is no attempt at this one.
         if plan.cycle.is_some()
+            && decided.get_binding_cycle().is_none_or(|cycle| Some(cycle) == plan.cycle)
             && decided.roll_call_round == decided.round
             && (is_own || decided.unreadable_regions.is_empty())
         {
