@@ -25,11 +25,23 @@ collection that overruns ends as an extra round, which can make the next cycle o
 | 12 real agents, 20% loss, 150 kbit/s | 12 of the first 45 |
 | 12 simulated agents, 20% loss, 1,200 kbit/s, while readings arrive | 0 of 60, with 53 extra rounds |
 
-A decision's list of used cycles has three ranges and absorbs the smallest gap, so it cannot prove every skipped cycle. Consecutive round numbers prove more.
-With extra rounds in between, a skipped cycle still counts as not recorded. A decision that named the previous binding cycle would make the proof exact.
+These figures are of the replicated registers. Under the log, the last mesh binds 59 of 60 cycles and runs no extra round. With a period of 1.25 s it first decided no round at all:
+a roll call closed 0.5 s after the window, and the next cycle postponed it. The margin is now at most an eighth of the rest of the cycle, and the scheduled round lets the previous
+binding round finish its phases. Then 55 of 90 cycles settle.
 
-In the first mesh one round was lost although its allocation had settled: the next round replaced it during the groundwater iteration, and replicas
-archive only complete rounds. `verify` reports such a cycle as not recorded.
+A decision's list of used cycles has three ranges and absorbs the smallest gap, so it cannot prove every skipped cycle. Each header therefore names the previous binding cycle.
+That costs no byte, since the field used to repeat a binding round's own cycle.
+
+## A round that is replaced during an iteration
+
+Devices may have acted on its allocation, but only complete rounds were archived.
+
+| option | verdict |
+| --- | --- |
+| Finish the old round beside the new one | Both would be late. |
+| Have the root certify that the round ended early | Another phase before every scheduled round that follows a late one. |
+| Archive the conclusions so far, and accept any prefix | One holder could hide the allocation. |
+| Accept a prefix only with the allocation, and only after every holder was asked (chosen) | The water is always certified. A later stage's result can be omitted, which `verify` shows. |
 
 The second mesh also showed a fault of the recorder. Until its first certificate it asked for the newest cycle only, and each new cycle displaced the
 fetch. With 4 s cycles at 150 kbit/s it recorded 0 of 100. It now finishes a pass over the holders first.

@@ -17,6 +17,8 @@ pub(crate) struct PartFetch {
     retry_unix_s: f64,
     /// Why the latest copy was refused.
     last_error: Option<String>,
+    /// The longest valid copy that lacks a stage's result. It is used if no holder has a complete one.
+    unfinished_copy: Option<Vec<u8>>,
 }
 
 impl PartFetch {
@@ -29,7 +31,14 @@ impl PartFetch {
                 names.push(name);
             }
         }
-        Self { key, holders: names, failure_count: 0, retry_unix_s: 0.0, last_error: None }
+        Self {
+            key,
+            holders: names,
+            failure_count: 0,
+            retry_unix_s: 0.0,
+            last_error: None,
+            unfinished_copy: None,
+        }
     }
 
     /// Moves the first `count` holders to the end.
@@ -50,19 +59,31 @@ impl PartFetch {
             .then(|| self.last_error.clone().unwrap_or_else(describe_absence))
     }
 
-    /// Returns the part and the output of `verify_part`, once a copy has arrived that passes.
+    /// Returns the part and the output of `verify_part`, once a copy has arrived that passes. A copy whose output fails
+    /// `is_complete` is returned only after every holder has been asked.
     pub fn poll_part<T>(
         &mut self,
         source: &mut impl ArchiveSource,
         unix_s: f64,
         verify_part: impl FnOnce(&[u8]) -> Result<T, LedgerError>,
+        is_complete: impl FnOnce(&T) -> bool,
     ) -> Result<Option<(Vec<u8>, T)>, LedgerError> {
-        let holder = &self.holders[self.failure_count % self.holders.len()];
+        let holder_index = self.failure_count % self.holders.len();
+        if let Some(bytes) = self.unfinished_copy.take_if(|_| holder_index == 0) {
+            return verify_part(&bytes).map(|output| Some((bytes, output)));
+        }
+        let holder = &self.holders[holder_index];
         match source.poll_part(holder, self.key)? {
             PartStatus::Pending => return Ok(None),
             PartStatus::Unavailable => {}
             PartStatus::Complete(bytes) => match verify_part(&bytes) {
-                Ok(output) => return Ok(Some((bytes, output))),
+                Ok(output) => match is_complete(&output) {
+                    true => return Ok(Some((bytes, output))),
+                    false => {
+                        self.unfinished_copy =
+                            self.unfinished_copy.take().into_iter().chain([bytes]).max_by_key(Vec::len)
+                    }
+                },
                 Err(error @ (LedgerError::Setting(_) | LedgerError::Database(_))) => return Err(error),
                 Err(error) => {
                     self.last_error = Some(format!("the copy from device {holder} was refused: {error}"))
@@ -70,7 +91,7 @@ impl PartFetch {
             },
         }
         self.failure_count += 1;
-        if self.failure_count.is_multiple_of(self.holders.len()) {
+        if self.failure_count.is_multiple_of(self.holders.len()) && self.unfinished_copy.is_none() {
             let doubling_count =
                 (self.failure_count / self.holders.len() - 1).min(MAX_DOUBLING_COUNT as usize);
             self.retry_unix_s = unix_s + f64::from(2 << doubling_count);

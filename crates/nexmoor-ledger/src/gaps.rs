@@ -96,8 +96,10 @@ impl<'a> Span<'a> {
             return (self.neighbors[1]?.manifest_version == 1).then_some(next.used_cycles);
         };
         let earlier = read_round(previous)?;
-        // A list has few ranges, and may have absorbed this gap. Consecutive rounds leave no room for another.
-        if earlier.round.get_next() == next.round {
+        // A list has few ranges, and may have absorbed this gap. So the earlier list counts if no binding round lies between.
+        if earlier.round.get_next() == next.round
+            || (earlier.round < next.round && next.previous_binding_cycle == Some(previous.cycle))
+        {
             return Some(earlier.used_cycles);
         }
         // A list that lacks the previous cycle began under a later manifest, or before the clocks were set back.

@@ -3,12 +3,12 @@
 use std::sync::{Arc, OnceLock};
 
 use nexmoor_core::Mesh;
-use nexmoor_core::archive::{RoundReplay, verify_certificates};
+use nexmoor_core::archive::{ReplayError, RoundReplay, verify_certificates};
 use nexmoor_core::crypto::PublicKey;
 use nexmoor_core::manifest::{ManifestError, SignedManifest};
 use nexmoor_core::stage::{Algorithm, Registry};
 
-use crate::{LedgerError, format1};
+use crate::{LedgerError, find_allocation_stage, format1};
 
 /// One verified manifest.
 pub struct LedgerManifest {
@@ -50,6 +50,11 @@ impl LedgerManifest {
         let replay = RoundReplay::new(self.mesh.clone(), stages, round, reader)?;
         if replay.get_round().binding_cycle != Some(cycle) {
             return Err(LedgerError::Invalid("the certificates belong to another cycle".into()));
+        }
+        // Nothing certifies that a round was replaced. So a copy that omits conclusions must not hide the allocation.
+        let required_index = find_allocation_stage(&self.mesh.get_manifest().workflow).unwrap_or(0);
+        if replay.find_unfinished_stage().is_some_and(|stage_index| stage_index <= required_index) {
+            return Err(ReplayError::InvalidCertificate("result").into());
         }
         Ok(replay)
     }

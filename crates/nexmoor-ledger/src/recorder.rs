@@ -73,6 +73,8 @@ pub struct Recorder {
     probe_failure_count: usize,
     /// The cycles that provably had no binding round. A later decision may not show that, since its list is a superset.
     roundless_cycles: BTreeSet<u64>,
+    /// For the cycle of each verified round: the cycle of the binding round before it.
+    previous_cycles: BTreeMap<u64, u64>,
     fetches: BTreeMap<u64, CycleFetch>,
     events: VecDeque<RecorderEvent>,
 }
@@ -94,6 +96,7 @@ impl Recorder {
             probed_cycle: None,
             probe_failure_count: 0,
             roundless_cycles: BTreeSet::new(),
+            previous_cycles: BTreeMap::new(),
             fetches: BTreeMap::new(),
             events: VecDeque::new(),
         })
@@ -119,11 +122,13 @@ impl Recorder {
         let current_cycle = Some(report.finished_cycle.saturating_add(1));
         if self.latest_round.take_if(|latest| latest.binding_cycle > current_cycle).is_some() {
             self.roundless_cycles.clear();
+            self.previous_cycles.clear();
         }
         let policy = manifest.mesh.get_policy();
         let retention_start = policy.get_cycle_start(report.finished_cycle).saturating_sub(RETENTION_TIME);
         self.first_cycle = policy.locate_cycle(retention_start).0;
         self.roundless_cycles = self.roundless_cycles.split_off(&self.first_cycle);
+        self.previous_cycles = self.previous_cycles.split_off(&self.first_cycle);
         Ok((report, manifest.mesh.clone()))
     }
 
@@ -163,7 +168,9 @@ impl Recorder {
                 (previous, next),
                 (Some((_, Some(round))), Some((_, Some(next_round)))) if round + 1 == *next_round
             );
-            if !is_unlisted && !is_between_consecutive_rounds {
+            let is_skipped = (self.previous_cycles.range(cycle + 1..).next())
+                .is_some_and(|(_, previous_cycle)| *previous_cycle < cycle);
+            if !is_unlisted && !is_between_consecutive_rounds && !is_skipped {
                 missing.push(cycle);
             } else if previous.is_some() {
                 self.roundless_cycles.insert(cycle);
@@ -196,12 +203,15 @@ impl Recorder {
             let manifest = self.writer.read_manifest(read_manifest_version(bytes)?)?;
             Ok((manifest.start_replay(registry, cycle, bytes)?, manifest))
         };
+        let is_complete = |(replay, _): &(RoundReplay, _)| replay.find_unfinished_stage().is_none();
         let Some((certificates, (replay, manifest))) =
-            fetch.parts[0].poll_part(source, report.mesh_unix_s, verify_part)?
+            fetch.parts[0].poll_part(source, report.mesh_unix_s, verify_part, is_complete)?
         else {
             return Ok(());
         };
         let round = replay.get_round();
+        self.previous_cycles
+            .extend(round.previous_binding_cycle.map(|previous_cycle| (cycle, previous_cycle)));
         if manifest.get_version() == report.manifest_version
             && self.latest_round.as_ref().is_none_or(|latest| latest.round < round.round)
         {
@@ -249,9 +259,8 @@ impl Recorder {
                 continue;
             };
             *poll_budget -= 1;
-            if let Some((bytes, ())) =
-                part.poll_part(source, report.mesh_unix_s, |bytes| Ok(replay.insert_region(region, bytes)?))?
-            {
+            let verify_part = |bytes: &[u8]| Ok(replay.insert_region(region, bytes)?);
+            if let Some((bytes, ())) = part.poll_part(source, report.mesh_unix_s, verify_part, |_| true)? {
                 evidence.regions.push((region, bytes));
                 fetch.parts.remove(index);
             }

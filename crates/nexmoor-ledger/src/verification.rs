@@ -26,6 +26,8 @@ pub struct Verification {
     pub gaps: Vec<[u64; 2]>,
     /// The first and last cycle of each gap in which it provably had none.
     pub gaps_without_round: Vec<[u64; 2]>,
+    /// The valid cycles that lack the result of a stage after the allocation, as when the next round replaced them.
+    pub unfinished_cycles: Vec<u64>,
     /// The Unix times at which the first and the last valid cycle began.
     pub interval_unix_s: Option<[f64; 2]>,
     /// The first fault in the file's structure, as in a copy that was made during a write.
@@ -85,13 +87,13 @@ fn compare_rows(
     Ok(())
 }
 
-/// Returns the row of `cycle`, if all its rows are right.
+/// Returns the row of `cycle`, if all its rows are right, and whether every stage has its result.
 fn verify_cycle(
     ledger: &mut Ledger,
     registry: &Registry,
     trusted: &LedgerManifest,
     cycle: u64,
-) -> Result<CycleRow, LedgerError> {
+) -> Result<(CycleRow, bool), LedgerError> {
     let (manifest, mut replay) = ledger.start_replay(registry, cycle)?;
     if manifest.get_version() == trusted.get_version()
         && manifest.mesh.get_digest() != trusted.mesh.get_digest()
@@ -102,6 +104,7 @@ fn verify_cycle(
         replay.insert_region(region, &content)?;
     }
     let workflow = &manifest.mesh.get_manifest().workflow;
+    let is_complete = replay.find_unfinished_stage().is_none();
     let (row, devices) = compute_rows(&manifest.mesh, cycle, replay)?;
     compare_rows(
         ledger,
@@ -121,7 +124,7 @@ fn verify_cycle(
         &DeviceRow::list_columns(workflow),
         &Vec::from_iter(device_rows),
     )?;
-    Ok(row)
+    Ok((row, is_complete))
 }
 
 /// Verifies `ledger` against `manifest_bytes`, which are any signed manifest of the mesh, from a trusted copy.
@@ -146,7 +149,10 @@ pub fn verify_ledger(
         (Verification { damage: ledger.find_damage()?, ..Verification::default() }, Vec::new());
     for cycle in ledger.query_rows(&format!("{query} ORDER BY cycle"), [], |row| row.get(0))? {
         match verify_cycle(ledger, registry, &trusted, cycle) {
-            Ok(row) => rows.push(row),
+            Ok((row, is_complete)) => {
+                verification.unfinished_cycles.extend((!is_complete).then_some(cycle));
+                rows.push(row);
+            }
             Err(error @ (LedgerError::Setting(_) | LedgerError::Locked)) => return Err(error),
             Err(error) => {
                 verification

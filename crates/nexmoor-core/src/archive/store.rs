@@ -1,4 +1,4 @@
-//! A site member's archive, in memory. Every member that follows a round to its end keeps a copy.
+//! A site member's archive, in memory. Every member that follows a round until it ends or is replaced keeps a copy.
 
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
@@ -33,7 +33,7 @@ impl Archive {
         self.parts.iter().map(|part| size_of::<Part>() + part.bytes.len()).sum()
     }
 
-    /// Stores the parts of the binding rounds that have become complete.
+    /// Stores the parts of the binding rounds that have become complete or have been replaced.
     pub fn store_rounds(&mut self, runtime: &Runtime, computations: &Computations) {
         let now = runtime.environment.now;
         for (key, mut bytes) in self.capture.poll_parts(runtime, computations) {

@@ -189,6 +189,7 @@ pub(crate) fn verify_certificates(
     let round = CertifiedRound {
         round: basis.round,
         binding_cycle: basis.binding_cycle,
+        previous_binding_cycle: None,
         used_cycles: decision.content.used_cycles,
         inputs_fixed_s: basis.inputs_fixed_s,
         holders: BTreeMap::new(),

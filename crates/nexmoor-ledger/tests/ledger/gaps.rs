@@ -60,7 +60,7 @@ fn record_verify_and_export_tell_cycles_without_a_round_from_unrecorded_ones() {
 /// Records 100 cycles of a lossy mesh, and asserts that the ledger holds each binding round that settled in the first
 /// 90, and that `verify` lists every other cycle. Returns the number of those rounds.
 #[track_caller]
-fn record_lossy_mesh(radio_profile: &str, cycle_duration_s: f64) -> usize {
+fn record_lossy_mesh(radio_profile: &str, cycle_duration_s: f64, duty_cycle_ppm: u32) -> usize {
     let options = GenerateOptions {
         cycle_count: 1,
         cycle_duration_s,
@@ -69,8 +69,7 @@ fn record_lossy_mesh(radio_profile: &str, cycle_duration_s: f64) -> usize {
         ..GenerateOptions::new(Kind::Calm, 12, 1)
     };
     let mut scenario = generate_scenario(&options).unwrap();
-    // Rounds at this rate leave nothing of the default airtime budget for a recorder.
-    scenario.deployment.radio.duty_cycle_ppm = Some(1_000_000);
+    scenario.deployment.radio.duty_cycle_ppm = Some(duty_cycle_ppm);
     let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
     SimulatedAgent::new(&mut simulation, NodeId(0))
         .record_until(&mut file.create_recorder(), 100.0 * cycle_duration_s);
@@ -93,10 +92,77 @@ fn record_lossy_mesh(radio_profile: &str, cycle_duration_s: f64) -> usize {
 
 #[test]
 fn records_a_mesh_in_which_the_first_fetch_outlasts_a_cycle() {
-    assert!(record_lossy_mesh("wisun_fsk_150", 4.0) > 80);
+    assert!(record_lossy_mesh("wisun_fsk_150", 4.0, 1_000_000) > 80);
 }
 
 #[test]
 fn accounts_for_every_cycle_of_a_mesh_whose_rounds_outlast_the_period() {
-    assert!((10..80).contains(&record_lossy_mesh("wisun_ofdm_1200", 1.5)));
+    assert!((10..80).contains(&record_lossy_mesh("wisun_ofdm_1200", 1.25, 1_000_000)));
+}
+
+/// The busiest device's budget falls below the level of background data after about 60 cycles.
+#[test]
+fn records_a_mesh_whose_rounds_exceed_the_airtime_budget() {
+    assert!(record_lossy_mesh("wisun_fsk_150", 4.0, 400_000) > 80);
+}
+
+#[test]
+fn readings_in_every_short_cycle_leave_the_cycles_their_binding_rounds() {
+    let options = GenerateOptions {
+        cycle_count: 60,
+        cycle_duration_s: 2.0,
+        input_window_s: 1.0,
+        radio_profile: "wisun_ofdm_1200".into(),
+        ..GenerateOptions::new(Kind::Calm, 12, 1)
+    };
+    let (mut simulation, file) =
+        (Simulation::new(&generate_scenario(&options).unwrap(), 1).unwrap(), TemporaryLedger::new());
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 120.0);
+    let verification = file.verify_against(&simulation).unwrap();
+    assert!(verification.valid_cycle_count >= 54 && verification.gaps.is_empty(), "{verification:?}");
+}
+
+/// The list of used cycles has absorbed these gaps, and each restart runs a round that binds no cycle.
+#[test]
+fn proves_many_cycles_without_a_round_between_extra_rounds() {
+    let mut scenario = build_short_scenario(4, 18, 60.0);
+    for start_s in (0..6).map(|index| f64::from(index) * 180.0) {
+        scenario = (scenario.add_fault(FaultKind::Crash, [3], start_s + 20.0, start_s + 21.0)).add_fault(
+            FaultKind::Pause,
+            1..4,
+            start_s + 59.0,
+            start_s + 120.5,
+        );
+    }
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(1060.0);
+    let events =
+        SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 1078.0);
+    let first_cycle = file.open_ledger().find_next_cycle(0.0).unwrap().unwrap().cycle;
+    let expected_gaps = Vec::from_iter((0..6).map(|index| [first_cycle + 1 + 3 * index; 2]));
+    let verification = file.verify_against(&simulation).unwrap();
+    assert_eq!((&verification.gaps_without_round, verification.gaps.len()), (&expected_gaps, 0));
+    let reported_gaps = BTreeSet::from_iter(events.iter().filter_map(|(_, event)| match event {
+        RecorderEvent::NoRound { first_cycle, last_cycle } => Some([*first_cycle, *last_cycle]),
+        _ => None,
+    }));
+    assert_eq!(Vec::from_iter(reported_gaps), expected_gaps, "{events:?}");
+}
+
+/// Some of the pauses begin between the first round's endorsement and its decision.
+#[test]
+fn a_late_decision_for_the_previous_cycle_leaves_the_current_one_its_binding_round() {
+    let mut late_count = 0;
+    for pause_s in (0..40).map(|index| 2.4 + 0.01 * f64::from(index)) {
+        let scenario = build_short_scenario(4, 2, 60.0).add_fault(FaultKind::Pause, 0..4, pause_s, 90.0);
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        simulation.run_until(119.0);
+        let answers = simulation.get_agent(NodeId(0)).unwrap().get_binding_answers();
+        let cycle = answers.first().and_then(|answer| answer.binding_cycle);
+        assert_eq!(cycle, Some(simulation.get_first_cycle() + 1), "pause at {pause_s} s");
+        late_count += usize::from(simulation.get_history().iter().any(|event| {
+            matches!(event, HistoryEvent::Answer(answer) if answer.binding_cycle == Some(0) && answer.time_s > 90.0)
+        }));
+    }
+    assert!(late_count > 0);
 }

@@ -1,5 +1,9 @@
 //! The recorder against a mesh with faults.
 
+use std::collections::BTreeMap;
+
+use nexmoor_core::crypto::{decode_value, encode_value};
+use nexmoor_core::wire::{Ballot, Certificate, Conclusion, PartKey};
 use nexmoor_core::{NodeId, Reason};
 use nexmoor_ledger::{CycleRow, DeviceRow, DeviceState, InputState, LedgerError, RecorderEvent};
 use nexmoor_processors::build_registry;
@@ -8,7 +12,7 @@ use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
 use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::simulator::Simulation;
 
-use crate::simulated_agent::SimulatedAgent;
+use crate::simulated_agent::{SimulatedAgent, invert_bit};
 use crate::{TemporaryLedger, build_options, build_scenario};
 
 /// Asserts that the ledger verifies and holds `cycle_count` cycles, in which exactly the devices that settled are
@@ -106,8 +110,13 @@ fn fills_a_gap_of_over_an_hour_although_one_replica_is_dead_one_wiped_and_one_co
     let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
     simulation.run_until(4000.0);
     let node = simulation.get_mesh().get_nodes().find(|node| !replicas.contains(node)).unwrap();
-    SimulatedAgent { simulation: &mut simulation, node, corrupt_holder: Some(replicas[2]) }
-        .record_until(&mut file.create_recorder(), 4190.0);
+    SimulatedAgent {
+        simulation: &mut simulation,
+        node,
+        corrupt_holders: vec![replicas[2]],
+        alter_part: invert_bit,
+    }
+    .record_until(&mut file.create_recorder(), 4190.0);
     assert_ledger_matches(&file, &simulation, 14);
 }
 
@@ -166,6 +175,67 @@ fn records_a_round_whose_basis_a_later_decision_keeps_during_an_iteration() {
     // The recorder waits for its device's outcome, which must follow the sites' result without a failover.
     let [(recorded_s, RecorderEvent::Recorded(row))] = &events[..] else { panic!("{events:?}") };
     assert!(*recorded_s < scenario.get_input_window_s() + row.duration_s + 15.0, "{events:?}");
+}
+
+#[test]
+fn records_the_allocation_of_a_round_that_is_replaced_during_an_iteration() {
+    let overrides = vec![("groundwater.method".into(), "jacobi".into())];
+    let options = GenerateOptions { delay_ms: Some(300.0), overrides, ..build_options(36, 1) };
+    let scenario =
+        generate_scenario(&GenerateOptions { cycle_duration_s: 90.0, input_window_s: 5.0, ..options })
+            .unwrap();
+    // The first binding round starts too late for its iteration.
+    let scenario = scenario.add_fault(FaultKind::Pause, 0..36, 4.9, 60.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(61.0);
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 400.0);
+    let verification = file.verify_against(&simulation).unwrap();
+    assert!(verification.failures.is_empty(), "{verification:?}");
+    let (workflow, cycle) = (&simulation.get_mesh().get_manifest().workflow, simulation.get_first_cycle());
+    assert_eq!(verification.unfinished_cycles.first(), Some(&cycle), "{verification:?}");
+    assert!(verification.gaps.is_empty() && verification.gaps_without_round.is_empty(), "{verification:?}");
+    let devices = file.open_ledger().read_cycle(workflow, cycle).unwrap().1;
+    assert!(devices.iter().all(|device| device.can_act() && device.reason == Some(Reason::InProgress)));
+    let settled_values =
+        BTreeMap::from_iter(simulation.get_history().iter().filter_map(|event| match event {
+            HistoryEvent::Answer(answer) if answer.binding_cycle == Some(0) && answer.is_settled() => {
+                (answer.stage_index == 1).then(|| (answer.node, answer.value.clone()))
+            }
+            _ => None,
+        }));
+    // The others submit their readings after the pause, and hold a newer input.
+    assert!(settled_values.len() > devices.len() / 2, "{settled_values:?}");
+    for (node, value) in settled_values {
+        assert_eq!(devices[node.to_index()].values[1], value);
+    }
+}
+
+/// Removes all but the first `COUNT` conclusions from a round's certificates.
+fn truncate_conclusions<const COUNT: usize>(key: PartKey, bytes: &mut Vec<u8>) {
+    type Part = (u8, u32, Vec<Certificate<Ballot>>, Certificate<Ballot>, Vec<Certificate<Conclusion>>);
+    if key.region.is_none() {
+        let mut part: Part = decode_value(bytes).unwrap();
+        assert!(part.4.len() > COUNT);
+        part.4.truncate(COUNT);
+        *bytes = encode_value(&part);
+    }
+}
+
+#[test]
+fn holders_that_omit_conclusions_hide_no_allocation_and_lose_to_one_complete_copy() {
+    let record_round = |honest_count: usize, alter_part| {
+        let (mut simulation, file) =
+            (Simulation::new(&build_scenario(9, 1, &[]), 1).unwrap(), TemporaryLedger::new());
+        let mut corrupt_holders = simulation.get_mesh().get_first_configuration().regions[0].list_members();
+        corrupt_holders.truncate(corrupt_holders.len() - honest_count);
+        SimulatedAgent { simulation: &mut simulation, node: NodeId(0), corrupt_holders, alter_part }
+            .record_until(&mut file.create_recorder(), 100.0);
+        let verification = file.verify_against(&simulation).unwrap();
+        (verification.valid_cycle_count, verification.unfinished_cycles.len())
+    };
+    assert_eq!(record_round(0, truncate_conclusions::<0>), (0, 0));
+    assert_eq!(record_round(0, truncate_conclusions::<1>), (1, 1));
+    assert_eq!(record_round(1, truncate_conclusions::<1>), (1, 0));
 }
 
 #[test]

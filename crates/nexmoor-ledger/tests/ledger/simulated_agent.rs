@@ -11,8 +11,15 @@ use nexmoor_testbed::simulator::Simulation;
 pub struct SimulatedAgent<'a> {
     pub simulation: &'a mut Simulation,
     pub node: NodeId,
-    /// The device whose parts arrive with one bit inverted.
-    pub corrupt_holder: Option<NodeId>,
+    /// The devices whose parts pass through `alter_part`.
+    pub corrupt_holders: Vec<NodeId>,
+    pub alter_part: fn(PartKey, &mut Vec<u8>),
+}
+
+#[allow(clippy::ptr_arg)]
+pub fn invert_bit(_key: PartKey, bytes: &mut Vec<u8>) {
+    let index = bytes.len() / 2;
+    bytes[index] ^= 1;
 }
 
 impl ArchiveSource for SimulatedAgent<'_> {
@@ -36,10 +43,9 @@ impl ArchiveSource for SimulatedAgent<'_> {
             .update_agent(self.node, |agent, now| agent.poll_archive_part(now, holder, key))
             .unwrap();
         if let PartStatus::Complete(bytes) = &mut status
-            && self.corrupt_holder == Some(holder)
+            && self.corrupt_holders.contains(&holder)
         {
-            let index = bytes.len() / 2;
-            bytes[index] ^= 1;
+            (self.alter_part)(key, bytes);
         }
         Ok(status)
     }
@@ -47,7 +53,7 @@ impl ArchiveSource for SimulatedAgent<'_> {
 
 impl<'a> SimulatedAgent<'a> {
     pub fn new(simulation: &'a mut Simulation, node: NodeId) -> Self {
-        Self { simulation, node, corrupt_holder: None }
+        Self { simulation, node, corrupt_holders: Vec::new(), alter_part: invert_bit }
     }
 
     /// Runs the simulation and `recorder` until `end_s`, and returns each event with its time.

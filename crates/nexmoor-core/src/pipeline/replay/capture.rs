@@ -1,14 +1,14 @@
 //! Turns the binding rounds that a site member follows into parts.
 //!
 //! A later decision may keep a round's basis, with other tables, before its stages have finished. So the round's own
-//! decision and tables are captured when they arrive, and encoded once the result is complete.
+//! decision and tables are captured when they arrive, and encoded once the result is complete. A round that is
+//! replaced earlier is encoded with the conclusions that it has, since devices may have acted on its finished stages.
 
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::parts::{CertificatePart, PART_FORMAT_VERSION, RegionPart};
-use crate::ZoneId;
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::pipeline::Computations;
@@ -16,33 +16,35 @@ use crate::pipeline::computation::Computation;
 use crate::runtime::Runtime;
 use crate::table::Table;
 use crate::wire::PartKey;
+use crate::{Mesh, ZoneId};
 
 /// One binding round whose parts are not all encoded yet, or were while its computation is still kept.
 struct CapturedRound {
+    cycle: u64,
     /// The digest of each region's table.
     digests: Vec<Digest>,
-    /// `None` once it has been encoded, as is each table.
+    /// `None` once it has been encoded, as is each region's.
     certificates: Option<CertificatePart>,
-    tables: BTreeMap<ZoneId, Option<Arc<Table>>>,
+    regions: BTreeMap<ZoneId, Option<CapturedRegion>>,
+}
+
+struct CapturedRegion {
+    table: Arc<Table>,
+    /// The part without its table and time. It is `None` while the details of a concluded iteration are lacking.
+    part: Option<RegionPart>,
 }
 
 /// The binding rounds among a member's computations, by the digest of their basis.
 #[derive(Default)]
 pub(crate) struct RoundCapture(BTreeMap<Digest, CapturedRound>);
 
-fn encode_region(
-    environment: &Environment,
-    computation: &Computation,
-    region: ZoneId,
-    table: &Table,
-) -> Option<Vec<u8>> {
+/// Returns a part with the details of the concluded iterations.
+fn collect_details(mesh: &Mesh, computation: &Computation, region: ZoneId) -> Option<RegionPart> {
     let (state, mut part) = (computation.regions.get(&region)?, RegionPart::default());
     let last_phases =
         (0..computation.evaluator.stages.len()).filter_map(|index| computation.get_last_phase(index));
     for (_, conclusion) in last_phases.filter(|(phase, _)| phase.query.iteration.is_some()) {
-        for (zone, digest) in
-            conclusion.details.iter().filter(|(zone, _)| environment.mesh.is_subzone(region, *zone))
-        {
+        for (zone, digest) in conclusion.details.iter().filter(|(zone, _)| mesh.is_subzone(region, *zone)) {
             match *zone == region {
                 true => {
                     part.region_details.push(state.find_details((conclusion.phase, Some(*digest)))?.clone())
@@ -51,9 +53,7 @@ fn encode_region(
             }
         }
     }
-    (part.finished_unix_ms, part.table) =
-        (environment.get_mesh_time().as_millis() as u64, table.encode_entries());
-    Some(encode_value(&(PART_FORMAT_VERSION, part)))
+    Some(part)
 }
 
 impl CapturedRound {
@@ -72,37 +72,48 @@ impl CapturedRound {
             conclusions: Vec::new(),
         };
         let digests = certificates.decision.content.proposal.tables.clone();
-        Some(Self { digests, certificates: Some(certificates), tables: BTreeMap::new() })
+        let cycle = computation.basis.header.binding_cycle?;
+        Some(Self { cycle, digests, certificates: Some(certificates), regions: BTreeMap::new() })
     }
 
-    /// Returns the parts that have become complete, each with its region.
-    fn poll_parts(
-        &mut self,
-        environment: &Environment,
-        computation: &Computation,
-    ) -> Vec<(Option<ZoneId>, Vec<u8>)> {
-        for (region, state) in &computation.regions {
-            let digest =
-                environment.mesh.find_region_index(*region).and_then(|index| self.digests.get(index));
-            if digest == Some(&state.table.get_digest()) {
-                self.tables.entry(*region).or_insert_with(|| Some(state.table.clone()));
-            }
-        }
-        let mut parts = Vec::new();
-        if !computation.evaluator.is_complete() {
-            return parts;
-        }
-        if let Some(mut part) = self.certificates.take() {
+    /// Copies the tables, conclusions and details that `computation` has gained.
+    fn follow_computation(&mut self, mesh: &Mesh, computation: &Computation) {
+        let is_outdated =
+            |part: &&mut CertificatePart| part.conclusions.len() != computation.count_conclusions() as usize;
+        let outdated = self.certificates.as_mut().filter(is_outdated);
+        let has_new_conclusion = outdated.is_some();
+        if let Some(part) = outdated {
             let phases = computation.history.iter().flatten();
             part.conclusions = phases.map(|(_, conclusion)| conclusion.to_certificate()).collect();
-            parts.push((None, encode_value(&(PART_FORMAT_VERSION, part))));
         }
-        for (region, held) in &mut self.tables {
-            if let Some(bytes) =
-                held.as_ref().and_then(|table| encode_region(environment, computation, *region, table))
+        for (region, state) in &computation.regions {
+            let digest = mesh.find_region_index(*region).and_then(|index| self.digests.get(index));
+            if digest == Some(&state.table.get_digest()) {
+                let capture_region = || Some(CapturedRegion { table: state.table.clone(), part: None });
+                self.regions.entry(*region).or_insert_with(capture_region);
+            }
+            if let Some(Some(held)) = self.regions.get_mut(region)
+                && (has_new_conclusion || held.part.is_none())
             {
-                *held = None;
-                parts.push((Some(*region), bytes));
+                held.part = collect_details(mesh, computation, *region);
+            }
+        }
+    }
+
+    /// Encodes the parts that are ready and have not been encoded yet.
+    fn encode_parts(&mut self, environment: &Environment) -> Vec<(PartKey, Vec<u8>)> {
+        let (cycle, mut parts) = (self.cycle, Vec::new());
+        if let Some(part) = self.certificates.take() {
+            parts.push((PartKey { cycle, region: None }, encode_value(&(PART_FORMAT_VERSION, part))));
+        }
+        for (region, held) in &mut self.regions {
+            if let Some(CapturedRegion { table, part: Some(mut part) }) =
+                held.take_if(|held| held.part.is_some())
+            {
+                (part.finished_unix_ms, part.table) =
+                    (environment.get_mesh_time().as_millis() as u64, table.encode_entries());
+                let key = PartKey { cycle, region: Some(*region) };
+                parts.push((key, encode_value(&(PART_FORMAT_VERSION, part))));
             }
         }
         parts
@@ -110,20 +121,27 @@ impl CapturedRound {
 }
 
 impl RoundCapture {
-    /// Returns the parts that have become complete. It returns each part once.
+    /// Returns the parts of the rounds that have become complete or have been replaced. It returns each part once.
     pub fn poll_parts(&mut self, runtime: &Runtime, computations: &Computations) -> Vec<(PartKey, Vec<u8>)> {
-        self.0.retain(|digest, _| computations.0.iter().any(|computation| computation.digest == *digest));
-        let mut parts = Vec::new();
+        let (environment, mut parts) = (&runtime.environment, Vec::new());
+        self.0.retain(|digest, round| {
+            let is_kept = computations.0.iter().any(|computation| computation.digest == *digest);
+            if !is_kept {
+                parts.extend(round.encode_parts(environment));
+            }
+            is_kept
+        });
         for computation in computations.0.iter().filter(|computation| !computation.regions.is_empty()) {
-            let Some(cycle) = computation.basis.header.binding_cycle else { continue };
-            if !self.0.contains_key(&computation.digest) {
+            if computation.basis.header.binding_cycle.is_some() && !self.0.contains_key(&computation.digest) {
                 self.0.extend(
                     CapturedRound::new(runtime, computation).map(|round| (computation.digest, round)),
                 );
             }
             let Some(round) = self.0.get_mut(&computation.digest) else { continue };
-            let complete = round.poll_parts(&runtime.environment, computation).into_iter();
-            parts.extend(complete.map(|(region, bytes)| (PartKey { cycle, region }, bytes)));
+            round.follow_computation(&environment.mesh, computation);
+            if computation.evaluator.is_complete() {
+                parts.extend(round.encode_parts(environment));
+            }
         }
         parts
     }

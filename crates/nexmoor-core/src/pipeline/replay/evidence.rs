@@ -35,6 +35,8 @@ pub struct CertifiedRound {
     pub round: Round,
     /// The cycle whose binding round it is.
     pub binding_cycle: Option<u64>,
+    /// The cycle of the previous binding round under the same manifest. Part format 1 does not state it.
+    pub previous_binding_cycle: Option<u64>,
     /// The cycles that have had a binding round, this one included.
     pub used_cycles: UsedCycles,
     /// The Unix time at which the round began to fix its inputs.

@@ -210,8 +210,12 @@ fn false_hints_keep_no_device_out_of_the_log() {
 fn a_roll_call_for_a_distant_cycle_holds_back_no_batch() {
     let mut fixture = Fixture::new(7, |proposers| proposers[6]);
     let (device, region) = (fixture.list_site_members()[4], fixture.simulation.get_mesh().get_regions()[0]);
-    let cycle =
-        fixture.get_decided_proposal().get_header().unwrap().latest_binding_cycle.map(|cycle| cycle + 1000);
+    let cycle = fixture
+        .get_decided_proposal()
+        .get_header()
+        .unwrap()
+        .get_latest_binding_cycle()
+        .map(|cycle| cycle + 1000);
     fixture.assert_total_despite(12.0, |fixture, index| {
         let round = get_next_round(&fixture.simulation, device);
         fixture.send_request(RequestBody::Collect { round, region, cycle });
@@ -279,7 +283,7 @@ fn summaries_for_other_queries_do_not_displace_the_usable_one() {
 #[test]
 fn a_past_cycle_is_not_bound_after_the_current_one() {
     let mut fixture = Fixture::new(7, |proposers| proposers[6]);
-    let current = fixture.get_decided_proposal().get_header().unwrap().latest_binding_cycle.unwrap();
+    let current = fixture.get_decided_proposal().get_header().unwrap().get_latest_binding_cycle().unwrap();
     let results = [Some(current - 1), None].map(|binding_cycle| {
         let mut proposal = fixture.build_proposal(Some(&fixture.build_summary(&[])));
         Arc::make_mut(&mut Arc::make_mut(proposal.basis.as_mut().unwrap()).header).binding_cycle =

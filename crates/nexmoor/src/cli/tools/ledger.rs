@@ -166,8 +166,15 @@ pub(super) struct VerifyArguments {
 }
 
 fn format_verification(verification: &Verification) -> String {
-    let Verification { valid_cycle_count, failures, gaps, gaps_without_round, interval_unix_s, damage } =
-        verification;
+    let Verification {
+        valid_cycle_count,
+        failures,
+        gaps,
+        gaps_without_round,
+        unfinished_cycles,
+        interval_unix_s,
+        damage,
+    } = verification;
     let mut text = String::new();
     if let Some(damage) = damage {
         let _ = writeln!(text, "the file is damaged, or was copied during a write: {damage}");
@@ -184,6 +191,12 @@ fn format_verification(verification: &Verification) -> String {
     }
     for bounds in gaps_without_round.iter().take(MAX_LISTED_COUNT) {
         let _ = writeln!(text, "{}", format_roundless_cycles(*bounds));
+    }
+    for cycle in unfinished_cycles.iter().take(MAX_LISTED_COUNT) {
+        let _ = writeln!(
+            text,
+            "cycle {cycle} lacks a later stage's result, as when the next round has replaced it"
+        );
     }
     if let Some([first, last]) = interval_unix_s.map(|bounds| bounds.map(format_time)) {
         let _ = writeln!(text, "the first valid cycle began at {first}, and the last at {last}");
