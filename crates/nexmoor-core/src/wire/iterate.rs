@@ -59,7 +59,7 @@ impl Signable for Commit {
     }
 }
 
-/// Commits that a region's leader forwards to the other replicas.
+/// Commits that a region's leader forwards to the other members of its site.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CommitBatch {
     /// [`Phase::id`](super::Phase::id).

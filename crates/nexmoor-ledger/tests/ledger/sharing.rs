@@ -74,7 +74,7 @@ fn cycles_outlast_a_lock_a_restart_of_the_recorder_and_the_loss_of_the_replicas(
         );
         assert_copy_is_complete(&file, &simulation, 2);
         drop(other_program);
-        // A new simulation has the same manifest, and replicas that lack the pending cycles.
+        // A new simulation has the same manifest, and sites that lack the pending cycles.
         let mut restarted = Simulation::new(&scenario, 1).unwrap();
         record_cycles(&mut restarted, &mut file.create_recorder(), 1);
         assert_copy_is_complete(&file, &simulation, 4);

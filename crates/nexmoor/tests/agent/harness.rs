@@ -192,7 +192,7 @@ impl TestAgent {
         assert_eq!(report.receipt, SubmissionReceipt::Acknowledged);
     }
 
-    /// Submits an input that no quorum of replicas can acknowledge.
+    /// Submits an input that no round can acknowledge.
     pub fn store_moisture(&self, moisture: f64) {
         let body = json!({ "moisture": moisture }).to_string();
         assert_eq!(self.post_json("/v1/input?timeout_s=0", &body).status, 202);

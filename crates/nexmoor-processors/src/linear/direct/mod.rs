@@ -87,7 +87,7 @@ impl<T: Real> Direct<T> {
         Self { factors: Factors::new(mesh, system.clone(), MatrixKind::Original), system, gains }
     }
 
-    /// Computes the fronts that `node` uses in the planned committees: a replica's region, and the zones above the
+    /// Computes the fronts that `node` uses in the planned committees: a site member's region, and the zones above the
     /// regions at a root member. A device that joins a committee later computes them in its first round.
     pub fn prepare_device(&self, mesh: &Mesh, node: NodeId) -> Result<(), FactorError> {
         let configuration = mesh.get_first_configuration();

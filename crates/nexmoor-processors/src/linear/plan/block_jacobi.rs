@@ -16,7 +16,7 @@ use crate::linear::system::{System, get_level_count};
 
 /// The deepest overlap. See journal/block-jacobi.md for this and the limits below.
 pub(in crate::linear) const MAX_OVERLAP: u32 = 32;
-/// The most rows of a unit that is not a cell, since its commit goes to the other replicas in one piece.
+/// The most rows of a unit that is not a cell, since its commit goes to the other site members in one piece.
 const MAX_UNIT_ROW_COUNT: usize = 500;
 /// The default overlap keeps a subdomain within this many rows and this share of the system, so that no host
 /// solves the whole system, and a unit within this many peers, each of which gets its own publications.

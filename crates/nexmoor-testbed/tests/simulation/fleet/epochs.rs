@@ -63,7 +63,7 @@ fn inputs_that_no_survivor_is_known_to_hold_are_missing_until_their_devices_are_
     wait_for_value(&mut simulation, 2, 1.0, 90.0);
     assert!(check_settled_values(&simulation, 2, 1.0)[0] > 175.0);
 
-    // A later manifest must not take the new replicas' empty entries for the devices' inputs.
+    // A later manifest must not take the new sites' empty entries for the devices' inputs.
     submit_update(&mut simulation, &scenario.deployment, 0);
     wait_for_value(&mut simulation, 3, 1.0, 90.0);
     suspend_devices(&mut simulation, 4..9);

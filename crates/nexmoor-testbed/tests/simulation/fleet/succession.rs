@@ -220,7 +220,7 @@ fn a_change_takes_over_from_committees_that_have_left_the_planned_ones() {
     simulation.submit_input(NodeId(writer), &[f64::from(writer + retired) + 23.0]).unwrap();
     simulation.run_until(150.01);
     assert!(is_acknowledged(&simulation, writer));
-    // The failed replicas have just returned, and know only the planned committees.
+    // The failed members have just returned, and know only the planned committees.
     add_fault(&mut simulation, FaultKind::Crash, writer, 1e6);
     remove_device(&mut deployment, retired);
     simulation.plan_update(&deployment, &[]).unwrap();

@@ -42,7 +42,7 @@ pub(super) struct Arguments {
     /// Count any round of the cycle as on time, binding or not
     #[arg(long)]
     any_round: bool,
-    /// The run has no replicas, so a lost disk may lose acknowledged inputs
+    /// The run has input_replicas = 0, so a lost disk may lose acknowledged inputs
     #[arg(long)]
     local_acks: bool,
     /// Earlier cycles need not settle
