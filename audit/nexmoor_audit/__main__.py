@@ -115,6 +115,7 @@ def run_audit() -> int:
     parser.add_argument("--devices", type=int, choices=range(10, 301), metavar="10..300")
     parser.add_argument("--short", action="store_true", help="two faults of the plain phase")
     parser.add_argument("--phase", action="append", choices=PHASES, help="run only this phase; repeatable")
+    parser.add_argument("--keep", action="store_true", help="keep the record even without a violation")
     faults = [*PLAIN_FAULTS, *FIRMWARE_MODES, *FLEET_CHANGES, *COMMITTEE_FAULTS]
     parser.add_argument("--fault", action="append", choices=faults, help="repeatable")
     arguments = parser.parse_args()
@@ -126,10 +127,10 @@ def run_audit() -> int:
     for phase in arguments.phase or (["plain"] if arguments.short else PHASES):
         directory = Path(tempfile.mkdtemp(prefix=f"nexmoor-audit-{arguments.seed}-{phase}-"))
         analysis = run_phase(arguments, phase, directory)
-        if violation_count := report_violations(analysis):
+        if (violation_count := report_violations(analysis)) or arguments.keep:
             analysis.record.write_lines(directory / "record.jsonl")
             print(f"  {violation_count} violations; the record and the logs are in {directory}")
-            exit_code = 1
+            exit_code = 1 if violation_count else exit_code
         else:
             shutil.rmtree(directory)
             print("  no violation, and every planted violation was detected")
