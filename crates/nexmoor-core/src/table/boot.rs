@@ -99,9 +99,10 @@ impl BootState {
         let unseen = held.zip(held_round).filter(|_| !self.is_input_current).filter(is_unseen);
         let is_discarded = unseen.is_some_and(|(held, _)| input.replace(held.clone()).is_some());
         ancestry.confirmed_round = round;
-        ancestry.boots.retain(|stamp| self.is_own_input(*stamp));
+        let own = ancestry.boots.iter().copied().find(|stamp| self.is_own_input(*stamp));
         // If the table is replaced, a record of this boot can enter that input again in a later round.
-        held.into_iter().for_each(|held| ancestry.record_stamp(held.id));
+        let earlier = held.map(|held| held.id).filter(|id| !self.is_own_input(*id));
+        ancestry.boots = earlier.into_iter().chain(own).collect();
         (self.confirmed_round, self.is_input_current) = (Some(round), true);
         is_discarded
     }

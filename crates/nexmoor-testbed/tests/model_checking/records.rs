@@ -289,6 +289,7 @@ impl Model for Device {
 #[test]
 fn entries_advance_across_old_and_empty_disks() {
     assert_invariants(Device::new([3, 3, 3], 2));
+    assert_invariants(Device::new([4, 2, 3], 2));
 }
 
 #[test]

@@ -46,3 +46,13 @@ fn the_first_binding_round_after_an_outage_of_the_root_counts_the_latest_input()
     let answer = &simulation.get_agent(members[4]).unwrap().get_binding_answers()[0];
     assert_eq!(answer.value, Some(vec![(15.0 + 6.0) / 7.0]));
 }
+
+#[test]
+fn the_roots_are_disjoint_even_if_the_sites_take_every_device() {
+    let mut scenario = crate::support::create_ring(40);
+    scenario.deployment.workflow.policy.region_size = 10;
+    let mesh = crate::support::build_mesh(&scenario);
+    let [first, second] = &mesh.get_first_configuration().roots[..] else { panic!("expected two roots") };
+    assert!(mesh.get_regions().len() > 2);
+    assert!(first.members.iter().all(|member| !second.contains(*member)), "{first:?} and {second:?}");
+}
