@@ -14,13 +14,13 @@ SIZES = [250, 1000, 4000]
 SUM_METHODS = ["push_sum", "flooded_inputs", "routed_zones", "spanning_tree"]
 TOPOLOGIES = {"chain": ("calm", 301), "dense": ("valley", 1000), "uneven": ("valley", 1000)}
 CONTINUAL_SCENARIOS = {
-    "field 4000": Scenario("field", 4000, 6, "auto", deadline_s=30),
-    "dusk 4000": Scenario("dusk", 4000, 4, "auto", deadline_s=30),
+    "field 4000": Scenario("field", 4000, 12, "auto", deadline_s=30),
+    "dusk 4000": Scenario("dusk", 4000, 12, "auto", deadline_s=30),
     "streaming 4000": Scenario("streaming", 4000, 2, "auto", deadline_s=30),
     "field 1000": Scenario("field", 1000, 12, "auto", deadline_s=30),
-    "dusk 1000": Scenario("dusk", 1000, 6, "auto", deadline_s=30),
+    "dusk 1000": Scenario("dusk", 1000, 12, "auto", deadline_s=30),
     "streaming 1000": Scenario("streaming", 1000, 3, "auto", deadline_s=30),
-    "field 1000 hopping": Scenario("field", 1000, 4, "auto", medium="hopping", deadline_s=60),
+    "field 4000 hopping": Scenario("field", 4000, 6, "auto", medium="hopping", deadline_s=90),
 }
 
 

@@ -55,6 +55,7 @@ def write_scenario(
     else:
         source = None
         options = [f"--nodes={scenario.device_count}", f"--seed={seed}", f"--out={output_directory}"]
+        options += [f"--cycles={max(3, scenario.cycle_count)}"]
         options += [f"--topology={scenario.topology}"] if scenario.topology else []
         subprocess.run(
             [program, "generate", scenario.kind, *options], check=True, capture_output=True, text=True

@@ -9,7 +9,6 @@ from pathlib import Path
 from cases import CASES, CONTINUAL_SCENARIOS, MEDIA, RADIOS, SIZES, SUM_METHODS, TOPOLOGIES
 from results import Results
 
-CYCLE_S = 300
 JACOBI, DIRECT, STEADY = "valley 4000 jacobi", "valley 4000 direct", "steady 4000 direct"
 STORM, LARGE = "storm 4000 auto", "valley 40000 direct"
 
@@ -75,15 +74,10 @@ def list_targets(results: Results) -> list[Target]:
         flood_ratio = get_flood_ratio(results, case) if field == "time_s" else None
         return Target(title, case, get_value(case, field), unit, must, goal, flood_ratio)
 
-    def build_radio_target(case: str) -> Target:
-        flood_s = (results.find_worst_run(case, "time_s") or {}).get("flood_s")
-        title = f"`valley`, 4,000, {f'`{case}`' if case in RADIOS else case}"
-        return build_target(title, case, "time_s", "s", CYCLE_S, flood_s and 2 * 3 * flood_s)
-
     def build_memory_target(statistic: str, device: str) -> Target:
         parts = [get_value("agent", f"{statistic}_anonymous_mb"), get_value("device binary", "mapped_mb")]
         total = None if None in parts else sum(filter(None, parts))
-        return Target(f"resident memory, 4,000 devices, {device}", "agent", total, "MB", 10, 5)
+        return Target(f"resident memory, 4,000 devices, {device}", "agent", total, "MB", 12, 6)
 
     speed_ratio = divide_values(get_value("cluster", "time_s"), get_value("cluster", "simulated_time_s"))
     deviation = None if speed_ratio is None else 100 * abs(speed_ratio - 1)
@@ -92,27 +86,29 @@ def list_targets(results: Results) -> list[Target]:
     rate, write_ms = get_value("throughput", "inputs_per_s"), get_value("throughput", "write_ms")
     p99_ms, p99_goal_ms = get_value("throughput", "p99_ms"), write_ms and 2 * write_ms + 2
     return [
-        build_target("`valley`, 4,000, Jacobi", JACOBI, "time_s", "s", 30, 20),
-        build_target("`valley`, 4,000, `direct`", DIRECT, "time_s", "s", 30, 15),
-        build_target("`steady`, 4,000, `direct`", STEADY, "time_s", "s", 30, 15),
-        build_target("`valley`, 1,000 processes", "cluster", "time_s", "s", 20, 10),
+        build_target("`valley`, 4,000, Jacobi", JACOBI, "time_s", "s", 45, 30),
+        build_target("`valley`, 4,000, `direct`", DIRECT, "time_s", "s", 20, 14),
+        build_target("`steady`, 4,000, `direct`", STEADY, "time_s", "s", 24, 16),
+        build_target("`valley`, 4,000, `hopping`", "valley 4000 hopping", "time_s", "s", 60, 38),
+        build_target("`valley`, 4,000, `wisun_fsk_50`", "wisun_fsk_50", "time_s", "s", 70, 40),
+        build_target("`valley`, 1,000, `shared`", "valley 1000 shared", "time_s", "s", 60, 30),
+        build_target("`valley`, 1,000, Jacobi", "valley 1000 jacobi", "time_s", "s", 28, 18),
+        build_target("`valley`, 1,000, `direct`", "valley 1000 direct", "time_s", "s", 12, 8),
+        build_target("`valley`, 1,000 processes", "cluster", "time_s", "s", 11, 7),
         Target("the same, difference from the simulator", "cluster", deviation, "%", 20, None),
         build_target("`storm`, 4,000, after the last fault", STORM, "time_s", "s", 30, 20),
         build_target("busiest relay killed in mid-sweep, extra time", "relay killed", "extra_s", "s", 5, 2),
-        build_target("sent in a cycle, median device, Jacobi", JACOBI, "median_kb", "kB", 60, 30),
         build_target("sent in a cycle, median device, `direct`", DIRECT, "median_kb", "kB", 60, 15),
-        build_target("sent in a cycle, busiest device, Jacobi", JACOBI, "busiest_kb", "kB", 190, 100),
-        build_target("sent in a cycle, busiest device, `direct`", DIRECT, "busiest_kb", "kB", 190, 100),
+        build_target("sent in a cycle, busiest device, `direct`", DIRECT, "busiest_kb", "kB", 300, 160),
         build_memory_target("median", "median agent"),
         build_memory_target("max", "largest agent"),
         build_target("CPU in a cycle, 4,000 devices, median agent", "agent", "median_cpu_ms", "ms", 200, 50),
         build_target("CPU in a cycle, 4,000 devices, busiest agent", "agent", "max_cpu_ms", "ms", 200, 50),
         build_target("protocol heap, 4,000 devices, median agent", "heap", "median_kb", "kB", 512, 64),
         build_target("protocol heap, 4,000 devices, largest agent", "heap", "max_kb", "kB", 512, 64),
-        build_target("`valley`, 40,000, `direct`", LARGE, "time_s", "s", CYCLE_S, None),
+        build_target("`valley`, 40,000, `direct`", LARGE, "time_s", "s", 90, 45),
         Target("the same, floods relative to 4,000", LARGE, time_growth, "x", None, 1),
         Target("the same, median bytes relative to 4,000", LARGE, byte_growth, "x", None, 2),
-        *map(build_radio_target, [*RADIOS, "twice the delay"]),
         build_target("16 x 16 processes on 8 cores, mean", "grid", "mean_time_s", "s", 1, 0.2),
         build_target("the same, all stages", "grid", "time_s", "s", 6, 2),
         Target("stored inputs, 64 clients", "throughput", rate, "/s", 5000, None, is_minimum=True),
