@@ -21,6 +21,9 @@ use crate::wire::{
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
+/// A roll call that started late ends after this many unanswered polls.
+const POLL_TIMEOUT_COUNT: u32 = 2;
+
 /// The root's request to ask every device.
 struct RollCall {
     /// The poll starts then, and no batch closes before `end`.
@@ -287,8 +290,10 @@ impl Collector {
         let remaining = Some(remaining)
             .filter(|time| *time <= environment.timing.get_round_timeout())
             .unwrap_or_default();
+        // An earlier poll would reach many devices before their input, and so double their records.
+        let lead = (transit_time * 5 / 2).min(environment.get_cycle_position().window / 4);
         let (poll_time, end) =
-            (environment.now + remaining.saturating_sub(transit_time * 5 / 2), environment.now + remaining);
+            (environment.now + remaining.saturating_sub(lead), environment.now + remaining);
         self.called_cycle = self.called_cycle.max(cycle);
         // A roll call that closed before this window ended has missed some of its inputs.
         self.attempt.roll_call.take_if(|current| !remaining.is_zero() && end > current.end + transit_time);
@@ -391,6 +396,7 @@ impl Collector {
                     .filter(|node| !self.is_heard(*node) && is_lacking(*node))
                     .collect()
             };
+            let quiet_end = self.attempt.last_arrival + self.attempt.transit_time.unwrap_or_default() / 2;
             let id = Digest::compute("poll", &(round, is_open));
             let slot = runtime.publish_request(
                 Topic::Poll(self.region),
@@ -398,6 +404,10 @@ impl Collector {
                 || RequestBody::Poll { round },
                 |item| Publication::new(Audience::Each, list_awaited(), item),
             );
+            // While records arrive, the others may be in a queue.
+            if is_open {
+                slot.delay_timeout(quiet_end);
+            }
             // The rest of the absent devices are polled when a link to them is reported to work again.
             if membership.is_some_and(|membership| membership.missing.is_empty())
                 && slot.get_timeout_count() > 0
@@ -425,7 +435,9 @@ impl Collector {
             !self.is_heard(*node)
                 && (was_present || !self.has_replicas)
                 && !previous.operator_values.suspension.1.contains(*node)
+                && runtime.transport.is_reachable(&runtime.environment, *node)
         };
+        let has_awaited = nodes.iter().zip(base.get_entries()).any(is_awaited);
         let has_provisional = self
             .pool
             .list_records()
@@ -434,16 +446,18 @@ impl Collector {
         // A poll that began in time has given every device its chance, so stragglers cannot delay the round.
         let grace =
             (runtime.environment.mesh.get_policy().deadline / 8).clamp(transit_time, transit_time * 2);
-        if poll_time + transit_time * 2 <= end && runtime.environment.poll_deadline(end + grace) {
+        if poll_time + transit_time * 3 / 2 <= end && runtime.environment.poll_deadline(end + grace) {
             return Some(true);
         }
         if has_provisional && !runtime.environment.poll_deadline(deadline.max(end + transit_time * 2)) {
             return Some(false);
         }
-        Some(
-            !nodes.iter().zip(base.get_entries()).any(is_awaited)
-                || runtime.environment.poll_deadline(deadline),
-        )
+        // Otherwise a second round would take far longer than a repeated poll.
+        let is_repeated = runtime
+            .transport
+            .get_slot(Topic::Poll(self.region))
+            .is_some_and(|slot| slot.get_timeout_count() >= POLL_TIMEOUT_COUNT);
+        Some(!has_awaited || (runtime.environment.poll_deadline(deadline) && is_repeated))
     }
 
     /// Returns whether the records since the latest batch call for another. Inputs wait until they stop arriving, since
