@@ -444,12 +444,12 @@ impl Collector {
             .any(|record| record.is_provisional && !record.proves_fault(&runtime.environment.mesh));
         let deadline = (poll_time + transit_time * 3).max(self.attempt.last_arrival + transit_time);
         // A poll that began in time has given every device its chance, so stragglers cannot delay the round.
-        let grace =
-            (runtime.environment.mesh.get_policy().deadline / 8).clamp(transit_time, transit_time * 2);
+        let grace = (runtime.environment.mesh.get_policy().deadline / 7)
+            .clamp(transit_time, transit_time * if has_provisional { 3 } else { 2 });
         if poll_time + transit_time * 3 / 2 <= end && runtime.environment.poll_deadline(end + grace) {
             return Some(true);
         }
-        if has_provisional && !runtime.environment.poll_deadline(deadline.max(end + transit_time * 2)) {
+        if has_provisional && !runtime.environment.poll_deadline(deadline.max(end + transit_time * 3)) {
             return Some(false);
         }
         // Otherwise a second round would take far longer than a repeated poll.
