@@ -25,13 +25,14 @@ Each fix has a test in `tests/simulation/schedules/` or in the models.
 | The checker found that an input could enter a replaced table in a later round than the disk had seen, and then beat a stored one. | A confirmed disk keeps the id of the table's input. |
 | While no round was decided, a leader stored one more table in each cycle. After 8, its site signed no more, so the next binding round had old inputs. | Its own tables count against the limit, and past half of it only the root starts a roll call. |
 
-## Open, by reading
+## Open
 
 | finding | why it stays |
 | --- | --- |
 | A replaced table admits a replayed record that a corrupt member had hinted the reserved boot id to, or that an earlier replacement asked for. | It also needs the loss of all three sites, and a suspension. The id would have to depend on the decision. |
 | A corrupt proposer makes the latest answers partial once in a round timeout or two, can keep changing a summarizer's query, and can split the root's votes on an iteration. | Root members would have to ask the regions themselves, and sites keep a draft for each proposer. |
 | A corrupt site member's polls make devices sign without a budget. With `input_replicas = 0` it can poll early, and so omit an acknowledged input. | Only a clock could show that an answer is recent. |
+| A device that is both the first proposer and the collecting leader, and garbles what it forwards, lost every second cycle in a simulation. | It confirms requests, and those count as progress. Not fixed. |
 | A corrupt leader misstates `inputs_fixed_unix_s`. | Checking it would make every round depend on the signers' clocks. |
 | Any device can fetch whole tables, limited only by its request budget. | |
 
@@ -39,11 +40,12 @@ Each fix has a test in `tests/simulation/schedules/` or in the models.
 
 | model | states | counterexamples when weakened |
 | --- | --- | --- |
-| records: 3 boots, inputs and records, 2 disk faults | 637,484 | 5, of 5 to 12 steps |
-| records: 4 boots, lost writes; with a replaced table | 172,126; 490,852 | |
+| records: 3 boots, inputs and records, 2 disk faults | 636,751 | 6, of 5 to 12 steps |
+| records: 4 boots, 2 inputs, 2 disk faults | 1,527,513 | |
+| records: 4 boots, lost writes; with a replaced table | 171,339; 772,496 | |
 | tables: 3 sites; 2 sites and a leader at its limit | 143,500; 3,353 | 3, of 6 to 9 steps |
 | decisions: 3 views and a corrupt member; 2 views and an old disk | 43,168; 92,348 | 2, of 8 and 9 steps |
 | founding: a corrupt member and an empty disk; every disk emptied; two members | 132,220; 7,926; 45,214 | 2, of 14 and 19 steps |
 
-All take 13 s on one core. Sorting the members and forgetting who signed a complete certificate removes 98% of the states of the decisions.
+All take 19 s on one core. Sorting the members and forgetting who signed a complete certificate removes 98% of the states of the decisions.
 Two members that are both emptied can decide a later round again from a replayed decision. No outcome of the first can exist then, since both sign it after storing the decision.
