@@ -18,11 +18,14 @@ pub(super) struct Received {
     pub serial: u64,
 }
 
+/// The stage index, the units and whether the round follows `min_round`. So no other round's value evicts one that a
+/// unit has used.
+type SlotKey = (u16, [u32; 2], bool);
+
 #[derive(Default)]
 pub(super) struct Inbox {
-    /// By publisher, and then by stage index, units and whether the round follows `min_round`. So no other round's value
-    /// evicts one that a unit has used.
-    slots: BTreeMap<NodeId, BTreeMap<(u16, [u32; 2], bool), Received>>,
+    /// By publisher.
+    slots: BTreeMap<NodeId, BTreeMap<SlotKey, Received>>,
     min_round: Round,
     /// The serial of the latest arrival.
     pub serial: u64,
