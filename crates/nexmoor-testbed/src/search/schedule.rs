@@ -88,6 +88,9 @@ pub(super) fn build_schedule(
     for _ in 0..builder.generator.random_range(1..=12) {
         if builder.generator.random_bool(0.3) { builder.add_calls() } else { builder.add_faults() }
     }
+    if builder.generator.random_bool(0.1) {
+        builder.add_suspension();
+    }
     builder.calls.retain(|call| call.at_s <= builder.interval_s.end);
     builder.calls.sort_by(|first, second| first.at_s.total_cmp(&second.at_s));
     builder.calls
@@ -218,6 +221,13 @@ impl Builder<'_> {
             }
         };
         self.add_tolerated_fault(Fault::new(kind, nodes, at_s, until_s));
+    }
+
+    /// The operator suspends some devices, and resumes them.
+    fn add_suspension(&mut self) {
+        let (nodes, (at_s, until_s)) =
+            (self.sample_nodes(self.scenario.get_node_count() / 4), self.sample_interval());
+        self.scenario.faults.push(Fault::new(FaultKind::Suspend, nodes, at_s, until_s));
     }
 
     fn add_crash_loop(&mut self, nodes: &[u32], interval_s: Range<f64>) {
