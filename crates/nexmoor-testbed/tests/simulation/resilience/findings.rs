@@ -147,11 +147,12 @@ fn an_iteration_runs_again_when_a_needed_signer_has_lost_its_disk() {
 
 #[test]
 fn a_needed_member_with_an_empty_disk_gets_the_whole_decision() {
-    for node in [0, 1].map(NodeId) {
+    for (node, outage_s) in [0, 1].map(NodeId).into_iter().flat_map(|node| [(node, 0.1), (node, 10.0)]) {
         let mut simulation = start_settled_mesh(&create_scenario(2, [(0, 1)]));
-        acknowledge_input(&mut simulation, node, 2.0);
-        restart_nodes(&mut simulation, FaultKind::WipeDisk, &[node]);
-        assert_total(&mut simulation, 0..2, 3.0);
+        inject_fault(&mut simulation, FaultKind::WipeDisk, &[node], outage_s);
+        simulation.run_for(outage_s + 0.1);
+        assert!(simulation.wait_until(5.0, Simulation::is_mesh_settled));
+        assert_total(&mut simulation, 0..2, 2.0);
     }
 }
 
