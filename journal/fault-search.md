@@ -39,6 +39,7 @@ The first 700 seeds had 25 failures.
 | | A refused request counted as a view, and a deferred one opened its view after its author had yielded. | A refusal is immediate. Only a repetition is deferred. |
 | No round for 25 to 240 s after the faults. | The stalled round had spent the airtime budget. | The budget's wait ends soon after the last demand. |
 | A region stayed absent. | Its corrupt leader confirmed the roll call and closed no batch. | Another member polls a carried region. |
+| Cycles settled 47 s late. | A corrupt device was the first proposer and the collecting leader. Its rival asked it for the roll call, and the summaries went to it. | A rival asks the next member, and asks for the summaries: 12 to 30 s. |
 | One device stayed unconfirmed or missing. | It missed its outcome and then signed again, or it answered a poll to a stand-in. | A record that only repeats its entry fetches the outcome. A poll is answered to its author. |
 | An outcome stayed incomplete. | Serving a partial outcome ended the wait for the rest, or firmware dropped the rest and its announcement. | Both the member and the device keep fetching. |
 | A repaired relay cut the mesh for a period. | Nothing tested it again after a violation. | A violation starts the tests. |

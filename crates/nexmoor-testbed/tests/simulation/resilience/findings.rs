@@ -218,3 +218,30 @@ fn a_round_follows_the_last_input_in_time_although_the_airtime_budget_is_spent()
     }
     assert_total(&mut simulation, 0..16, 44.0);
 }
+
+#[test]
+fn a_corrupt_first_proposer_that_also_collects_costs_a_turn_and_no_cycle() {
+    let edges = (0..24).flat_map(|index| [1, 2, 5, 9].map(|step| (index, (index + step) % 24)));
+    let mut scenario = crate::support::create_scenario(24, edges).add_readings(0, |index| vec![index.into()]);
+    scenario.deployment.workflow.policy.weak_nodes = nexmoor_core::manifest::WeakNodePolicy::SettleIfVerified;
+    let mut simulation = Simulation::new(&scenario, 3).unwrap();
+    simulation.run_until(20.0);
+    let configuration = simulation.get_mesh().get_first_configuration().clone();
+    let leader = configuration.list_proposers()[0];
+    assert_eq!(leader, configuration.regions[0].0[0].members[0]);
+    let firmware = FaultKind::CorruptFirmware(FirmwareMode::Stealth { relative_bias: 0.1 });
+    inject_fault(&mut simulation, firmware, &[leader], Fault::NEVER_S);
+    inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(12)], Fault::NEVER_S);
+    simulation.run_until(360.0);
+    let find_delay_s = |cycle: usize| {
+        let mut answers = list_settled_answers(simulation.get_history());
+        let answer =
+            answers.find(|answer| answer.node != leader && answer.binding_cycle == Some(cycle)).unwrap();
+        answer.time_s % scenario.get_cycle_duration_s() - scenario.get_input_window_s()
+    };
+    let delays_s = [1, 2, 3, 4, 5].map(find_delay_s);
+    assert!(
+        delays_s.iter().sum::<f64>() / 5.0 < 3.0 * simulation.get_mesh().get_round_timeout().as_secs_f64(),
+        "{delays_s:?}"
+    );
+}
