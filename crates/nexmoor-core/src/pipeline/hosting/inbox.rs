@@ -10,10 +10,6 @@ use crate::{Instant, NodeId, Round};
 const MAX_VALUES_PER_PUBLISHER: usize = 512;
 const MAX_BYTES_PER_PUBLISHER: usize = 256_000;
 
-/// The stage index, the units, and whether the round follows the running one. So no other round's value evicts one that
-/// a unit has used.
-type SlotKey = (u16, [u32; 2], bool);
-
 pub(super) struct Received {
     pub iterate: Iterate,
     pub is_routed: bool,
