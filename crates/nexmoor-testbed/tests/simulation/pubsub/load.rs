@@ -10,8 +10,8 @@ const UPDATE_INTERVAL_S: f64 = 1.0 / 5000.0;
 /// Two link delays, and the airtime of one value and its acknowledgment.
 const ROUND_TRIP_S: f64 = 0.07;
 const STALL_S: f64 = 0.3;
-/// The first scheduled round.
-const ROUND_START_S: f64 = 5.0;
+/// The second scheduled round. The first may begin before every device has caught up.
+const ROUND_START_S: f64 = 65.0;
 
 fn publish_for(run: &mut PubsubRun, duration_s: f64) {
     for _ in 0..(duration_s / UPDATE_INTERVAL_S).round() as usize {
@@ -59,7 +59,7 @@ fn a_busy_tag_starves_neither_a_round_nor_another_tag() {
     for seed in get_seeds(0..2) {
         let [(idle_round_s, idle_tag_s), (round_s, tag_s)] = [false, true].map(|is_busy| {
             let stall = FaultKind::Stall { duration_ms: STALL_S * 1e3, mean_interval_s: 10.0 };
-            let scenario = create_mesh(24, 0.2).add_readings(0, |index| vec![index.into()]);
+            let scenario = create_mesh(24, 0.2).add_readings(1, |index| vec![index.into()]);
             let mut run = PubsubRun::new(&scenario.add_fault(stall, 0..24, 0.0, 1e9), seed);
             (1..24).for_each(|subscriber| run.add_subscription((subscriber, 0, "busy")));
             run.add_subscription((12, 0, "quiet"));
