@@ -602,8 +602,8 @@ impl Collector {
         }
     }
 
-    /// Does the work that is due.
-    pub fn advance_batch(&mut self, runtime: &mut Runtime, sites: &Sites) {
+    /// Does the work that is due. Once the round `is_proposed`, a further batch would only delay its decision.
+    pub fn advance_batch(&mut self, runtime: &mut Runtime, sites: &Sites, is_proposed: bool) {
         let (mesh, node) = (runtime.environment.mesh.clone(), runtime.environment.node);
         let can_lead = self.can_lead(runtime);
         if !can_lead
@@ -634,7 +634,7 @@ impl Collector {
                 || members,
             );
         }
-        if self.poll_roll_call(runtime).unwrap_or_else(|| self.poll_demand(runtime)) {
+        if self.poll_roll_call(runtime).unwrap_or_else(|| !is_proposed && self.poll_demand(runtime)) {
             self.close_batch(runtime, &threshold);
         } else if self.attempt.roll_call.is_some()
             || self.attempt.demand > Demand::Input

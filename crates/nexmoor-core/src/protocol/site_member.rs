@@ -142,7 +142,8 @@ impl SiteMember {
         }
         let configuration = runtime.get_configuration();
         let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
-        self.collector.advance_batch(runtime, sites);
+        let is_proposed = computations.find_endorsement(runtime.get_next_round()).is_some();
+        self.collector.advance_batch(runtime, sites, is_proposed);
         if let Some(site) = sites.find_site(runtime.environment.node) {
             self.tables.advance_fetches(runtime);
             self.summarizer.advance_summary(runtime, &self.batches, site);

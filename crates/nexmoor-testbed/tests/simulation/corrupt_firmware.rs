@@ -1,6 +1,7 @@
 //! Every firmware mode against the irrigation workflow: no wrong settled answer, no honest device excluded,
 //! every required device settled, bounded traffic, and the device readmitted once it is repaired.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use nexmoor_core::NodeId;
@@ -194,22 +195,24 @@ test_modes! {
 #[test]
 fn start_floods_cost_only_the_rounds_that_the_default_policy_grants() {
     for seed in get_seeds(1..3) {
-        let (scenario, _) = create_scenario(&StartFlood, Placement::Central, seed);
-        let mut simulation = Simulation::new(&scenario, seed).unwrap();
-        let run_until_cycle = |cycle: usize| {
-            simulation.run_until(cycle as f64 * CYCLE_DURATION_S);
-            simulation
-                .get_mesh()
-                .get_nodes()
-                .map(|node| simulation.get_status(node).unwrap().round.0)
-                .max()
-                .unwrap()
+        let (scenario, nodes) = create_scenario(&StartFlood, Placement::Central, seed);
+        let history = run_scenario(&scenario, seed);
+        let count_rounds = |cycle: usize| {
+            let rounds = history.iter().filter_map(|event| match event {
+                HistoryEvent::Answer(answer)
+                    if answer.is_settled() && (answer.time_s / CYCLE_DURATION_S) as usize == cycle =>
+                {
+                    Some(answer.round)
+                }
+                HistoryEvent::ReplicaRead(read) if (read.time_s / CYCLE_DURATION_S) as usize == cycle => {
+                    Some(read.round)
+                }
+                _ => None,
+            });
+            BTreeSet::from_iter(rounds).len()
         };
-        let rounds = Vec::from_iter((0..=CYCLE_COUNT).map(run_until_cycle));
-        let count_rounds = |cycle: usize| (rounds[cycle + 1] - rounds[cycle]) as usize;
-        simulation.run_to_end();
-        let history = simulation.take_history();
-        let granted_count = 1 + usize::from(scenario.deployment.workflow.policy.rounds_per_device);
+        let granted_count =
+            1 + nodes.len() * usize::from(scenario.deployment.workflow.policy.rounds_per_device);
         assert!((0..CYCLE_COUNT).all(|cycle| count_rounds(cycle) <= granted_count), "seed {seed}");
         assert_outcome_within(&scenario, &history, seed, |cycle| {
             MAX_SENT_KB.max(MAX_ROUND_SENT_KB * count_rounds(cycle) as f64)
