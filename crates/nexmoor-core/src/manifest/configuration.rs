@@ -79,7 +79,13 @@ impl Sites {
         self.0.iter().flat_map(|site| &site.members).copied().collect()
     }
 
-    /// Returns all members, in the order in which they are asked to summarize and to reduce.
+    /// Returns all members, in the order in which the root asks them for a summary. Every site has an early turn, since
+    /// the region counts as unreadable before all members have had one.
+    pub fn list_summarizing_members(&self) -> Vec<NodeId> {
+        interleave_members(self.0.iter().skip(1).chain(self.0.first()))
+    }
+
+    /// Returns all members, in the order in which they are offered a batch and asked to reduce.
     pub fn list_computing_members(&self) -> Vec<NodeId> {
         [interleave_members(self.0.iter().skip(1)), interleave_members(self.0.iter().take(1))].concat()
     }

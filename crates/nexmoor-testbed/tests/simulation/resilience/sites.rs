@@ -111,8 +111,11 @@ fn a_dead_site_is_replaced_although_all_other_devices_restart() {
         let failed = run.failed.clone();
         run.suspend_nodes(&failed);
         run.assert_total(&[&failed[..], &[run.device]].concat(), 95.0);
-        let configuration = run.simulation.get_status(run.observer).unwrap().configuration;
-        assert!(failed.iter().all(|node| !configuration.regions[0].contains(*node)), "site {index}");
+        let is_replaced = run.simulation.wait_until(SETTLE_S, |mesh| {
+            let configuration = mesh.get_status(run.observer).unwrap().configuration;
+            failed.iter().all(|node| !configuration.regions[0].contains(*node))
+        });
+        assert!(is_replaced, "site {index}");
     }
 }
 
