@@ -30,7 +30,7 @@ a lost acknowledged write, a decreasing version or an excluded honest device.
 | `fleet`, after the fix | 2 | 253,120 | 24.5 s | none |
 | `committees` | 3 | 322,368 | over 30 s | 4 of 11 recoveries, 2 subscriptions, lost 202s |
 | `committees`, 2 faults, after the fixes | 3 | 132,607 | over 30 s | 1 of 3 recoveries |
-| `plain`, where `auto` tries Jacobi | 4 | 561,445 | over 30 s | 3 of 19 recoveries |
+| `plain`, where `auto` tries Jacobi | 4 | 561,445 | over 30 s | 3 of 20 recoveries |
 | `plain`, 2 faults | 4 | 100,636 | over 30 s | 1 of 3 recoveries |
 | `jacobi`, without a fault | 3 | 56,792 | about 30 s | 15 devices without the binding round |
 
