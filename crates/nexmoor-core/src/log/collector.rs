@@ -24,6 +24,9 @@ use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 /// A roll call that started late ends after this many unanswered polls.
 const POLL_TIMEOUT_COUNT: u32 = 2;
 
+/// A mesh with more absent devices than this, and than 2%, is degraded.
+const MIN_DEGRADED_COUNT: usize = 10;
+
 /// The root's request to ask every device.
 struct RollCall {
     /// The poll starts then, and no batch closes before `end`.
@@ -389,11 +392,14 @@ impl Collector {
                         || (self.has_replicas && membership.absent.contains(node))
                 })
             };
+            // The record that follows a provisional one may have been lost.
+            let is_provisional =
+                |node| is_open && self.pool.find_record(node).is_some_and(|record| record.is_provisional);
             let list_awaited = || {
                 mesh.get_zone_nodes(self.region)
                     .iter()
                     .copied()
-                    .filter(|node| !self.is_heard(*node) && is_lacking(*node))
+                    .filter(|node| (!self.is_heard(*node) || is_provisional(*node)) && is_lacking(*node))
                     .collect()
             };
             let quiet_end = self.attempt.last_arrival + self.attempt.transit_time.unwrap_or_default() / 2;
@@ -446,7 +452,18 @@ impl Collector {
         // A poll that began in time has given every device its chance, so stragglers cannot delay the round.
         let grace = (runtime.environment.mesh.get_policy().deadline / 7)
             .clamp(transit_time, transit_time * if has_provisional { 3 } else { 2 });
-        if poll_time + transit_time * 3 / 2 <= end && runtime.environment.poll_deadline(end + grace) {
+        // Where many devices are absent, the routes are long and leave no time for that.
+        let absent_count = previous.get_header().map_or(0, |header| header.membership.absent.get_count());
+        let is_degraded =
+            absent_count > MIN_DEGRADED_COUNT.max(runtime.environment.mesh.get_node_count() / 50);
+        let grace =
+            if is_degraded { grace.min(runtime.environment.mesh.get_policy().deadline / 20) } else { grace };
+        if (is_degraded
+            && poll_time < end
+            && transit_time < runtime.environment.mesh.get_policy().deadline / 5
+            || poll_time + transit_time * 3 / 2 <= end)
+            && runtime.environment.poll_deadline(end + grace)
+        {
             return Some(true);
         }
         if has_provisional && !runtime.environment.poll_deadline(deadline.max(end + transit_time * 3)) {
@@ -480,7 +497,13 @@ impl Collector {
             _ if is_last => environment
                 .poll_deadline(latest + quiet_time.max(environment.mesh.get_policy().min_round_interval) * 2),
             Demand::None | Demand::Input => {
-                let quiet_time = quiet_time.max(environment.mesh.get_policy().min_round_interval);
+                // An input that has just missed the roll call can still overtake the slowest region.
+                let is_straggler = self.attempt.roll_call.is_some() && self.attempt.draft_count == 1;
+                let quiet_time = if is_straggler {
+                    quiet_time / 8
+                } else {
+                    quiet_time.max(environment.mesh.get_policy().min_round_interval)
+                };
                 environment.poll_due_cycle().is_some()
                     && environment.poll_deadline(latest + quiet_time * backoff)
             }

@@ -161,10 +161,13 @@ impl Schedule {
             position.window + if position.is_in_window { Duration::ZERO } else { position.period };
         let record_count: usize =
             summaries.list_summaries().map(|held| held.summary.record_count as usize).sum();
+        let is_straggler = demand == Demand::Input
+            && position.elapsed < position.window + environment.mesh.get_policy().deadline * 3 / 2;
         let is_recovery =
             record_count > 1 && record_count * MANY_DEVICES_DIVISOR >= environment.mesh.get_node_count();
-        let index =
-            usize::from(is_recovery || demand >= Demand::Client || environment.now < self.recovery_end);
+        let index = usize::from(
+            is_recovery || is_straggler || demand >= Demand::Client || environment.now < self.recovery_end,
+        );
         let budget_time = environment.now
             + (self.budget_ends[index] - environment.now).saturating_sub(BUDGET_HORIZONS[index]);
         // The budget rations demands that never stop. A round soon follows the last of them.
