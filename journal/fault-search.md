@@ -14,7 +14,8 @@ the findings are kept as scripts (`resilience/findings.rs`), not as seeds.
 | recovery is required on every *stored* input | the history has an input only once it has a reply, so a mesh without any link passed before |
 | a wiped member counts again once it is confirmed | the earlier rule never counted it again |
 
-In 7,140 seeds during the last fixes, 60 runs were late or unsettled: 22 of 5,770 with one or two regions, and 38 of 1,370 with more.
+After the last fix, 2,766 new seeds from 40,000 had no safety failure and 10 late or unsettled runs. Three of those were faults of the schedule, which
+resumed a device while all were off. In 7,140 earlier seeds there were 60: 22 of 5,770 with one or two regions, and 38 of 1,370 with more.
 A fifth of the seeds leave no quorum, and are checked for safety only.
 
 ## Safety findings

@@ -14,6 +14,7 @@ use super::case::{Call, Request, choose_item};
 use crate::fault::{Fault, FaultKind, FirmwareMode};
 use crate::random::{Generator, sample_exponential};
 use crate::scenario::Scenario;
+use crate::workload::find_main_mesh;
 
 const FIRMWARE_MODES: [FirmwareMode; 28] = {
     use FirmwareMode::*;
@@ -227,7 +228,10 @@ impl Builder<'_> {
     fn add_suspension(&mut self) {
         let (nodes, (at_s, until_s)) =
             (self.sample_nodes(self.scenario.get_node_count() / 4), self.sample_interval());
-        self.scenario.faults.push(Fault::new(FaultKind::Suspend, nodes, at_s, until_s));
+        // The simulated operator submits once, so a device must stay up to take each order.
+        if !find_main_mesh(self.scenario, at_s, until_s + self.scenario.get_cycle_duration_s()).is_empty() {
+            self.scenario.faults.push(Fault::new(FaultKind::Suspend, nodes, at_s, until_s));
+        }
     }
 
     fn add_crash_loop(&mut self, nodes: &[u32], interval_s: Range<f64>) {
