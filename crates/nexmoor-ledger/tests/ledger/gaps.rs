@@ -154,7 +154,7 @@ fn proves_many_cycles_without_a_round_between_extra_rounds() {
 fn a_late_decision_for_the_previous_cycle_leaves_the_current_one_its_binding_round() {
     let mut late_count = 0;
     for pause_s in (0..40).map(|index| 2.4 + 0.01 * f64::from(index)) {
-        let scenario = build_short_scenario(4, 2, 60.0).add_fault(FaultKind::Pause, 0..4, pause_s, 90.0);
+        let scenario = build_short_scenario(4, 1, 60.0).add_fault(FaultKind::Pause, 0..4, pause_s, 90.0);
         let mut simulation = Simulation::new(&scenario, 1).unwrap();
         simulation.run_until(119.0);
         let answers = simulation.get_agent(NodeId(0)).unwrap().get_binding_answers();
