@@ -1,0 +1,202 @@
+//! Decides whom a collecting leader polls, and when its roll call has heard enough.
+
+use super::{Collector, RollCall};
+use crate::crypto::Digest;
+use crate::manifest::Sites;
+use crate::runtime::Runtime;
+use crate::table::{Entry, TableStore};
+use crate::time::Duration;
+use crate::transport::{Audience, ProbeTarget, Publication, Topic};
+use crate::wire::RequestBody;
+use crate::{Mesh, NodeId};
+
+/// A roll call that started late ends after this many unanswered polls.
+const POLL_TIMEOUT_COUNT: u32 = 2;
+/// A mesh with more absent devices than this, and than 2%, is degraded.
+const MIN_DEGRADED_COUNT: usize = 10;
+
+/// Returns how long after its end a roll call waits at most, if its poll has had a `lead` that gave every device its
+/// chance. `absent_count` is that of the previous round.
+fn compute_grace_time(
+    mesh: &Mesh,
+    lead: Duration,
+    transit_time: Duration,
+    absent_count: usize,
+    has_provisional: bool,
+) -> Option<Duration> {
+    let deadline = mesh.get_policy().deadline;
+    let grace = (deadline / 7).clamp(transit_time, transit_time * if has_provisional { 3 } else { 2 });
+    let is_timely = lead >= transit_time * 3 / 2;
+    // Where many devices are absent, the routes are long and leave no time for stragglers.
+    match absent_count > MIN_DEGRADED_COUNT.max(mesh.get_node_count() / 50) {
+        true => (is_timely || (!lead.is_zero() && transit_time < deadline / 5))
+            .then_some(grace.min(deadline / 20)),
+        false => is_timely.then_some(grace),
+    }
+}
+
+impl Collector {
+    pub(super) fn get_transit_time(&mut self, runtime: &mut Runtime) -> Duration {
+        let Runtime { environment, transport, .. } = runtime;
+        *self.attempt.transit_time.get_or_insert_with(|| {
+            transport.estimate_transit_time(environment, environment.mesh.get_zone_nodes(self.region))
+        })
+    }
+
+    /// Starts a roll call, which ends once the inputs from the last moment of the window of `cycle` have arrived.
+    pub fn handle_collect(&mut self, runtime: &mut Runtime, cycle: Option<u64>) {
+        let (transit_time, environment) = (self.get_transit_time(runtime), &runtime.environment);
+        let policy = environment.mesh.get_policy();
+        let remaining = cycle.map_or(Duration::ZERO, |cycle| {
+            // The margin leaves most of a short cycle to its round. The next cycle would postpone an open roll call.
+            let (window, period) = policy.get_cycle_lengths(cycle);
+            let margin = (environment.timing.get_timeout(0) / 2).min(period.saturating_sub(window) / 8);
+            (policy.get_window_end(cycle) + margin).saturating_sub(environment.get_mesh_time())
+        });
+        // No proposer with a right clock asks this early, and an open roll call holds back every batch.
+        let remaining = Some(remaining)
+            .filter(|time| *time <= environment.timing.get_round_timeout())
+            .unwrap_or_default();
+        // An earlier poll would reach many devices before their input, and so double their records.
+        let lead = (transit_time * 5 / 2).min(environment.get_cycle_position().window / 4);
+        let (poll_time, end) =
+            (environment.now + remaining.saturating_sub(lead), environment.now + remaining);
+        self.called_cycle = self.called_cycle.max(cycle);
+        // A roll call that closed before this window ended has missed some of its inputs.
+        self.attempt.roll_call.take_if(|current| !remaining.is_zero() && end > current.end + transit_time);
+        self.attempt.roll_call.get_or_insert(RollCall { poll_time, end, is_closed: false });
+    }
+
+    /// Polls the devices that the latest roll call lacks. The poll outlives its round, so that a device whose record an
+    /// outage has dropped sends it again as soon as that ends.
+    pub(super) fn poll_devices(&self, runtime: &mut Runtime, is_first_member: bool) {
+        let (mesh, round, previous) =
+            (runtime.environment.mesh.clone(), self.attempt.round, runtime.get_latest_proposal().clone());
+        let is_open = self
+            .attempt
+            .roll_call
+            .as_ref()
+            .is_some_and(|roll_call| runtime.environment.poll_deadline(roll_call.poll_time));
+        let membership = previous
+            .get_header()
+            .map(|header| &header.membership)
+            .filter(|_| is_first_member && self.attempt.roll_call.is_none());
+        if is_open || membership.is_some() {
+            let is_lacking = |node: NodeId| {
+                membership.is_none_or(|membership| {
+                    membership.missing.contains(node)
+                        || (self.has_replicas && membership.absent.contains(node))
+                })
+            };
+            // The record that follows a provisional one may have been lost.
+            let is_provisional =
+                |node| is_open && self.pool.find_record(node).is_some_and(|record| record.is_provisional);
+            let list_awaited = || {
+                mesh.get_zone_nodes(self.region)
+                    .iter()
+                    .copied()
+                    .filter(|node| (!self.is_heard(*node) || is_provisional(*node)) && is_lacking(*node))
+                    .collect()
+            };
+            let quiet_end = self.attempt.last_arrival + self.attempt.transit_time.unwrap_or_default() / 2;
+            let id = Digest::compute("poll", &(round, is_open));
+            let slot = runtime.publish_request(
+                Topic::Poll(self.region),
+                id,
+                || RequestBody::Poll { round },
+                |item| Publication::new(Audience::Each, list_awaited(), item),
+            );
+            // While records arrive, the others may be in a queue.
+            if is_open {
+                slot.delay_timeout(quiet_end);
+            }
+            // The rest of the absent devices are polled when a link to them is reported to work again.
+            if membership.is_some_and(|membership| membership.missing.is_empty())
+                && slot.get_timeout_count() > 0
+            {
+                slot.cancel_repetitions();
+            }
+        }
+    }
+
+    /// Returns whether the roll call has heard every device that was present in the previous one, or hears no more.
+    pub(super) fn poll_roll_call(&mut self, runtime: &mut Runtime) -> Option<bool> {
+        let RollCall { poll_time, end, .. } =
+            *self.attempt.roll_call.as_ref().filter(|roll_call| !roll_call.is_closed)?;
+        if !runtime.environment.poll_deadline(end) {
+            return Some(false);
+        }
+        let (transit_time, previous) =
+            (self.get_transit_time(runtime), runtime.get_latest_proposal().clone());
+        let (nodes, base) = (
+            runtime.environment.mesh.get_zone_nodes(self.region).to_vec(),
+            runtime.find_decided_table(self.region)?.clone(),
+        );
+        let is_awaited = |(node, entry): (&NodeId, &Entry)| {
+            let was_present = entry.record_round >= previous.roll_call_round && !entry.is_faulty;
+            !self.is_heard(*node)
+                && (was_present || !self.has_replicas)
+                && !previous.operator_values.suspension.1.contains(*node)
+                && runtime.transport.is_reachable(&runtime.environment, *node)
+        };
+        let has_awaited = nodes.iter().zip(base.get_entries()).any(is_awaited);
+        let has_provisional = self
+            .pool
+            .list_records()
+            .any(|record| record.is_provisional && !record.proves_fault(&runtime.environment.mesh));
+        let deadline = (poll_time + transit_time * 3).max(self.attempt.last_arrival + transit_time);
+        let absent_count = previous.get_header().map_or(0, |header| header.membership.absent.get_count());
+        let grace = compute_grace_time(
+            &runtime.environment.mesh,
+            end - poll_time,
+            transit_time,
+            absent_count,
+            has_provisional,
+        );
+        if grace.is_some_and(|grace| runtime.environment.poll_deadline(end + grace)) {
+            return Some(true);
+        }
+        if has_provisional && !runtime.environment.poll_deadline(deadline.max(end + transit_time * 3)) {
+            return Some(false);
+        }
+        // Otherwise a second round would take far longer than a repeated poll.
+        let is_repeated = runtime
+            .transport
+            .get_slot(Topic::Poll(self.region))
+            .is_some_and(|slot| slot.get_timeout_count() >= POLL_TIMEOUT_COUNT);
+        Some(!has_awaited || (runtime.environment.poll_deadline(deadline) && is_repeated))
+    }
+
+    /// Starts the scheduled roll call at the first reachable member, so that it does not depend on the path from the
+    /// root. The others of the collecting site probe for that member, and one that has kept records stands in.
+    pub(super) fn start_scheduled_roll_call(
+        &mut self,
+        runtime: &mut Runtime,
+        sites: &Sites,
+        is_first_member: bool,
+    ) {
+        let (position, node) = (runtime.environment.get_cycle_position(), runtime.environment.node);
+        // Each roll call of an undecided round uses up one of its batches, so only the root asks for the last ones.
+        if runtime.get_latest_proposal().used_cycles.contains(position.cycle)
+            || self.attempt.draft_count >= TableStore::MAX_TABLES_PER_LEADER / 2
+            || position.elapsed > position.window + runtime.environment.timing.get_round_time()
+            || !runtime.environment.poll_scheduled_lead()
+        {
+            return;
+        }
+        let is_expected = position.is_in_window && sites.find_index(node) == Some(0);
+        let is_standing_in =
+            self.pool.list_records().next().is_some() && self.called_cycle != Some(position.cycle);
+        if (is_first_member && is_expected) || is_standing_in {
+            self.handle_collect(runtime, Some(position.cycle));
+        } else if is_expected {
+            let earlier = sites.list_members().into_iter().take_while(|member| *member != node);
+            runtime.publish_probe(
+                ProbeTarget::EarlierMembers(self.region),
+                position.cycle,
+                Audience::Any,
+                || earlier.collect(),
+            );
+        }
+    }
+}
