@@ -97,7 +97,7 @@ That was not the cause of those two seeds. Their minimized schedules show a *pub
 incarnation in a later round. The version of a value now starts with its round, which is certified.
 Comparing only that pair made the simulator's monitor blind to a lower incarnation in any later round, so it still checks the rest of the version,
 and excuses only a publisher that has both a disk loss and a clock fault. In 4,000 new seeds that found one more cause, in 302182: five restarts
-in half a second took the incarnation past a correct clock, and the disk was then lost. Incarnations therefore [count milliseconds](fault-search.md#defects).
+in half a second took the incarnation past a correct clock, and the disk was then lost. Incarnations therefore [count milliseconds](fault-search.md).
 
 ## Result
 

@@ -7,7 +7,7 @@ airtime for one copy on `wisun_fsk_150`, and the mesh is dozens of hops across. 
 are running, neither side is complete.
 
 All figures are from `examples/fleet_change.rs` in `nexmoor-testbed`: `calm`, seed 1, one run each, the manifest handed to device 0. The protocol changed
-between the tables, so compare rows within one. [docs/operations.md](../docs/operations.md#cost) has the final figures.
+between the tables, so compare rows within one. [The last section](#cost) has the final figures.
 
 ## The transfer
 
@@ -100,3 +100,15 @@ On a ring of 20 with 20% loss, new handshakes took 7 to 13 s, and one seed of si
 - A replayed lock of an epoch's succession makes a wiped council member count as intact, like one on a rolled-back disk.
 - A parameter that a revoked key signs between `rotate-key` and the manifest's arrival is acknowledged and then dropped. No device can tell it from a thief's.
 - A device that restarts into the new manifest cannot fetch the old manifest's binding answer for the rest of that cycle.
+
+## Cost
+
+In the simulator, on `calm` with `wisun_fsk_150` and 20% loss, with the manifest handed to device 0. Sent bytes include all overhead.
+`cargo run --release -p nexmoor-testbed --example fleet_change -- 1000 retire` gives one row.
+
+| devices | change | changed, of the manifest | stored everywhere | switch | from the first switch until all have settled | sent per device: mean, busiest |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100 | retire a device | 7.4 of 19 kB | 11 s | 30 to 32 s | 14 s | 20 kB, 64 kB |
+| 1,000 | replace a device | 2.9 of 178 kB | 15 s | 40 to 43 s | 32 s | 12 kB, 38 kB |
+| 4,000 | replace a device | 2.6 of 712 kB | 35 s | 66 to 71 s | 55 s | 10 kB, 32 kB |
+| 4,000 | a new epoch, with every council disk wiped | 0.8 of 712 kB | 26 s | 64 to 70 s | 113 s | 8 kB, 179 kB |

@@ -70,3 +70,14 @@ I first measured the cipher for each byte of a 200-byte frame, at 0.00026. That 
 
 With the first round protocol, `valley` at 1,000 devices (seed 1, worse of two cycles) settled in 10.4 s with free computation, 11.3 s on `cortex_a`
 and 19.6 s on `cortex_m4`. On the last, the median traffic rose from 12.7 to 16.2 kB.
+
+## Flood times
+
+`cargo run -p nexmoor-testbed --example flood_times` gives these ranges over five seeds of `valley`, in virtual time:
+
+| medium | 1,000 devices | 4,000 devices |
+| --- | --- | --- |
+| `ideal` | 1.9 to 2.4 s | 3.3 to 4.1 s |
+| `hopping` | 2.3 to 2.7 s | 4.0 to 5.0 s |
+| `shared` | 2.3 to 2.8 s | 4.4 to 5.0 s |
+| `hopping`, with 7 MAC retries and 90 bytes of overhead | 2.4 to 3.0 s | 5.1 to 5.5 s |
