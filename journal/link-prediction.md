@@ -34,6 +34,22 @@ The busiest of 1,000 devices sends 270 to 580 kB on `hopping`, and a round ends 
 
 This is a fixed allowance, and a mesh whose busiest relay serves several regions can still exceed it. A timeout that follows the measured backlog was not built.
 
+## MAC retries
+
+With MAC retries, records waited longer than their timeout, and their repetitions saturated the collecting leader. So the hop time and the queueing term are doubled on `hopping`
+and quadrupled on `shared` if `mac_retry_count` is above 0. Failover is slower by the same factor. Median seconds until the first cycle of `valley` settles, with 7 retries and 90 bytes of overhead
+(in parentheses, the seeds above 60 s):
+
+| timeouts | `hopping`, 60 devices | `hopping`, 200 devices | `shared`, 60 devices |
+| --- | --- | --- | --- |
+| as without retries | 77 (15 of 24) | 288 (12 of 12) | never |
+| only records and their receipts slower | 47 (6 of 24) | | |
+| only the hop time doubled | 18 (2 of 48) | 50 (3 of 12) | |
+| both doubled | 18 (0 of 48) | 42 (1 of 12) | never (11 of 12) |
+| both quadrupled | | | 53 (9 of 24) |
+
+A mesh that was not saturated can be slower: with 3 retries and the default overhead, 1,000 devices on `hopping` take 52 s instead of 45 s (6 seeds).
+
 ## Prediction
 
 The planner takes the committee placement's load model. A round is the hops of the slowest region, plus the time by which the busiest device's
