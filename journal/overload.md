@@ -13,6 +13,8 @@ an unanswered route. Blaming the next hop by staggered timeouts would locate it,
 
 ## Every collapse was a feedback loop
 
+This section and the next three describe the replicated registers, which [one-log.md](one-log.md) replaced.
+
 The design worked at the first attempt on 60 devices, and collapsed at 300. A trace of every message by kind, sender and time found each loop. Figures are bytes handed to the links.
 
 | symptom | cause | fix |
@@ -64,3 +66,23 @@ and misrouting tests, so it is tuned to those tests.
 A region reports its read when its leader sees the decision. Other regions settle the first stage from its summary alone, so a region that is cut off in between
 leaves a history that cannot be checked. Reporting the leader's own last summary for a missed round failed: another leader's read may be the decided one, and 15 of
 1,200 search seeds then showed a wrong value. The fix is to log every read with its digest, and to let the testbed keep those that a decision names.
+
+## The airtime budget of the log
+
+Each restart needs a round, and a round costs its busiest device about 200 kB at 4,000 devices. The prototype was 0% on time after `overload` had ended, since relays had used up their duty cycle.
+
+| rule for rounds beyond the scheduled one | `overload`, after its end | `storm` at 4,000 |
+| --- | --- | --- |
+| A fixed gap of 30 s (prototype) | 50% to 100% | up to 87 s |
+| A bucket of predicted airtime | 0% to 70%: losses make a round three times dearer than predicted | 39 to 69 s |
+| A bucket of the leader's measured airtime, a twelfth of the time, saved for 240 s | 97% to 100% | 29 to 128 s |
+| Two buckets: 120 s for few devices, 720 s for many | 75% to 100%, 4 MB | 26 to 111 s |
+| **120 s and 420 s, a wait of at most 120 s, and a doubling wait for rounds beyond the budget** | 100% | 26 to 49 s |
+
+Ending the wait once no new demand arrived voided the budget: under overload the leaders stop closing batches, which looks like quiet. Hence the doubling.
+A summary that waits for the budget used to fail over to the second proposer, whose budget was unspent. The root now answers that it is postponed.
+
+On a 50 kbit/s radio a phase never ended. The root's queue delayed every region at once, each timeout named another member, and each new member needed the data again.
+The root now repeats nothing while most regions are late, and a fetch waits for half of a round's airtime.
+
+`field` still costs its busiest device up to 1.3 MB in the cycle in which a farm returns, against a target of 900 kB. That cycle has five or six rounds.

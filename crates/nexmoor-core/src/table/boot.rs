@@ -42,7 +42,7 @@ impl BootState {
 
     /// Returns the id of a new submission.
     pub fn allocate_input_id(&mut self) -> RecordStamp {
-        self.input_id.sequence = self.input_id.sequence.saturating_add(1);
+        self.input_id.sequence = self.input_id.sequence.saturating_add(1).min(Input::MAX_SEQUENCE);
         self.input_id
     }
 

@@ -245,3 +245,18 @@ fn a_corrupt_first_proposer_that_also_collects_costs_a_turn_and_no_cycle() {
         "{delays_s:?}"
     );
 }
+
+#[test]
+fn a_forged_input_id_does_not_displace_the_stored_input_after_a_restart() {
+    let (mut scenario, node) = (create_irrigation(Topology::Grid, 9, &[]), NodeId(8));
+    scenario = scenario.add_fault(FaultKind::CorruptFirmware(FirmwareMode::HugeVersion), [node.0], 0.0, 30.0);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(29.0);
+    isolate_nodes(&mut simulation, &[node], 10.0);
+    let values = [0.123, 1.0, 0.0, 1.0];
+    simulation.submit_input(node, &values).unwrap();
+    simulation.run_for(2.0);
+    restart_nodes(&mut simulation, FaultKind::Crash, &[node]);
+    simulation.run_until(110.0);
+    assert_eq!(simulation.get_status(node).unwrap().input.as_deref(), Some(&values[..]));
+}
