@@ -4,12 +4,16 @@ use std::sync::{Arc, OnceLock};
 
 use nexmoor_core::NodeId;
 use nexmoor_core::wire::{
-    Abridged, AbridgedContent, Demand, Item, Justification, Record, RecordStamp, RequestBody,
+    Abridged, AbridgedContent, Demand, Item, Justification, LinkReport, Message, Record, RecordStamp,
+    RequestBody, Signed,
 };
 use nexmoor_testbed::simulator::Simulation;
 
 use super::injector::Injector;
-use super::{SETTLE_S, create_scenario, drop_items, get_next_round, get_total, start_settled_mesh};
+use super::{
+    SETTLE_S, acknowledge_input, create_scenario, drop_items, edit_messages, get_next_round, get_total,
+    start_settled_mesh,
+};
 
 /// Calls `send_items` every `interval_s`, and asserts that `nodes` settle on the total `expected` in `timeout_s`.
 #[track_caller]
@@ -118,4 +122,29 @@ fn a_device_that_keeps_sending_each_member_another_record_stops_no_round() {
         injector.send_items(simulation, items);
     });
     assert!(simulation.get_history().iter().any(super::is_acknowledgment));
+}
+
+/// The mesh is a ring with a tail, on which `relay` is the only neighbor of `leaf`.
+#[test]
+fn a_repaired_relay_withdraws_a_link_report_of_any_version() {
+    let (relay, leaf) = (NodeId(20), NodeId(21));
+    let ring = (0..20).flat_map(|index| [1, 2].map(|step| (index, (index + step) % 20)));
+    let links = ring.chain([(0, relay.0), (relay.0, leaf.0)]);
+    let scenario = crate::support::create_scenario(22, links).add_readings(0, |_| vec![1.0]);
+    for version in [u64::MAX - 1, u64::MAX] {
+        let (mut simulation, _) = start_settled_mesh(&scenario);
+        let key = simulation.get_plan().device_keys[relay.to_index()].to_signing_key();
+        let report = LinkReport { node: relay, version, failed: 0b11 };
+        let report = Arc::new(Signed::sign(simulation.get_mesh(), &key, report));
+        edit_messages(&mut simulation, [relay], move |message| {
+            if matches!(message, Message::Order(_)) {
+                *message = Message::LinkReport(report.clone(), Vec::new());
+            }
+            true
+        });
+        simulation.submit_parameter(relay, "limit", 2.0).unwrap();
+        simulation.run_for(1.0);
+        edit_messages(&mut simulation, [relay], |_| true);
+        acknowledge_input(&mut simulation, leaf, 2.0);
+    }
 }
