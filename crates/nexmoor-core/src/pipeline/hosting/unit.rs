@@ -322,7 +322,9 @@ impl Unit {
         let is_converged = self.update_iteration(runtime, host, running);
         self.send_values(runtime, host);
         // An iteration without updates waits for a unit that has failed, and only a check moves that unit.
-        let stall_time = self.next_update + runtime.environment.timing.get_stall_timeout();
+        // The values of a moved unit are routed, and only their repetition finds a relay that alters them.
+        let timeout_count = if running.plan.moves.is_empty() { 1 } else { 2 };
+        let stall_time = self.next_update + runtime.environment.timing.get_stall_timeout() * timeout_count;
         let deadline = if running.plan.placement.is_per_device() {
             self.deadline.min(stall_time)
         } else {
