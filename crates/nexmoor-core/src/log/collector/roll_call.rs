@@ -88,9 +88,12 @@ impl Collector {
                         || (self.has_replicas && membership.absent.contains(node))
                 })
             };
-            // The record that follows a provisional one may have been lost.
-            let is_provisional =
-                |node| is_open && self.pool.find_record(node).is_some_and(|record| record.is_provisional);
+            // The record that follows a provisional one may have been lost. In a period shorter than the deadline, the
+            // replies would delay the round into the next cycle.
+            let polls_provisional = is_open && mesh.get_policy().period >= mesh.get_policy().deadline;
+            let is_provisional = |node| {
+                polls_provisional && self.pool.find_record(node).is_some_and(|record| record.is_provisional)
+            };
             let list_awaited = || {
                 mesh.get_zone_nodes(self.region)
                     .iter()
