@@ -41,7 +41,7 @@ Someone who had not written them reviewed the checks that were relaxed while the
 | relaxation | verdict |
 | --- | --- |
 | 845 kB instead of 400 kB for `item_flood` | Not justified. Restored, and the budgets were fixed. |
-| The same for `start_flood` | 400 kB contradicts the default policy, which grants ten rounds of 30 to 110 kB each. Replaced by two tests: 400 kB with `rounds_per_device = 2`, and under the default a limit on the rounds and 130 kB for each. |
+| The same for `start_flood` | 400 kB contradicted the default policy, which granted ten rounds of 30 to 110 kB each. The limit stays, and a `period` below 300 s now scales down the rounds of a device that asks for roll calls. A smaller airtime budget alone left 450 to 680 kB. |
 | No traffic limit for repaired devices | Too wide. Only the two modes that queue a flood are exempt, and only in the cycle after the repair. |
 | No acknowledgment during a late census | Not justified: it hid rounds that dropping relays and start floods had stalled. Removed. |
 | No acknowledgment from a device that was corrupt | Right while the latest census excludes it. Otherwise it is now required in the last cycle. |

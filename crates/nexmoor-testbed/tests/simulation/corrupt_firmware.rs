@@ -21,8 +21,6 @@ const REPAIR_S: f64 = 2.0 * CYCLE_DURATION_S;
 const CYCLE_COUNT: usize = 4;
 /// What an honest device may send in a cycle. A full radio sends 1,690 kB.
 const MAX_SENT_KB: f64 = 400.0;
-/// What an honest device may send for each round that it is made to run.
-const MAX_ROUND_SENT_KB: f64 = 130.0;
 
 /// Returns a mesh whose corrupt devices are central, where they are committee members, hosts and relays.
 pub fn create_scenario(mode: &FirmwareMode, placement: Placement, seed: u64) -> (Scenario, Vec<NodeId>) {
@@ -66,15 +64,10 @@ fn check_run(scenario: &Scenario, history: &[HistoryEvent]) -> Report {
 }
 
 fn assert_outcome(scenario: &Scenario, history: &[HistoryEvent], seed: u64) {
-    assert_outcome_within(scenario, history, seed, |_| MAX_SENT_KB);
+    assert_outcome_within(scenario, history, seed, MAX_SENT_KB);
 }
 
-fn assert_outcome_within(
-    scenario: &Scenario,
-    history: &[HistoryEvent],
-    seed: u64,
-    get_max_sent_kb: impl Fn(usize) -> f64,
-) {
+fn assert_outcome_within(scenario: &Scenario, history: &[HistoryEvent], seed: u64, max_sent_kb: f64) {
     let report = check_run(scenario, history);
     let context = format!("replay with NEXMOOR_TEST_SEEDS={seed}..{}\n{report}", seed + 1);
     assert!(report.is_passed(), "{context}");
@@ -99,7 +92,7 @@ fn assert_outcome_within(
     let excessive = history.iter().find(|event| {
         let HistoryEvent::Traffic(traffic) = event else { return false };
         let is_limited = traffic.cycle >= first_limited_cycle || !corrupt_nodes.contains(&traffic.node);
-        is_limited && traffic.sent_bytes as f64 >= 1e3 * get_max_sent_kb(traffic.cycle)
+        is_limited && traffic.sent_bytes as f64 >= 1e3 * max_sent_kb
     });
     assert_eq!(excessive, None, "{context}");
     let last_answer = list_settled_answers(history).last().unwrap();
@@ -214,9 +207,7 @@ fn start_floods_cost_only_the_rounds_that_the_default_policy_grants() {
         let granted_count =
             1 + nodes.len() * usize::from(scenario.deployment.workflow.policy.rounds_per_device);
         assert!((0..CYCLE_COUNT).all(|cycle| count_rounds(cycle) <= granted_count), "seed {seed}");
-        assert_outcome_within(&scenario, &history, seed, |cycle| {
-            MAX_SENT_KB.max(MAX_ROUND_SENT_KB * count_rounds(cycle) as f64)
-        });
+        assert_outcome(&scenario, &history, seed);
     }
 }
 
@@ -227,7 +218,7 @@ fn pubsub_floods_stop_no_round() {
     for seed in get_seeds(1..2) {
         let (scenario, _) =
             create_scenario(&FirmwareMode::PubsubFlood { message_count: 5 }, Placement::Central, seed);
-        assert_outcome_within(&scenario, &run_scenario(&scenario, seed), seed, |_| f64::INFINITY);
+        assert_outcome_within(&scenario, &run_scenario(&scenario, seed), seed, f64::INFINITY);
     }
 }
 
