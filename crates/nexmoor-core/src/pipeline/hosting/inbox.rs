@@ -75,6 +75,11 @@ impl Inbox {
             .filter(|held| held.iterate.round == round)
     }
 
+    /// Returns the earliest round whose values are accepted.
+    pub fn get_min_round(&self) -> Round {
+        self.min_round
+    }
+
     /// Drops and from now on refuses the values of the rounds before `round`.
     pub fn set_min_round(&mut self, round: Round) {
         if round > self.min_round {

@@ -117,6 +117,10 @@ impl Hosting {
     ) {
         // A site member may be rounds ahead of its own outcome, and no earlier round's value may evict one that it has used.
         self.state.inbox.set_min_round(evaluator.header.round);
+        // A unit of an earlier round would receive nothing, and would publish higher versions than the later round's.
+        if evaluator.header.round < self.state.inbox.get_min_round() {
+            return;
+        }
         for (stage_index, phase) in evaluator.list_phases() {
             let plan = phase.query.iteration.as_ref();
             let Some(plan) = plan.filter(|plan| is_member || plan.placement.is_per_device()) else {

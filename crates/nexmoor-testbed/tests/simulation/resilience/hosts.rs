@@ -1,14 +1,14 @@
-//! Hosts of block Jacobi's units that fail while they iterate.
+//! Hosts of Jacobi units that fail or fall behind while they iterate.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
-use nexmoor_core::NodeId;
 use nexmoor_core::wire::{Envelope, Item, Message};
+use nexmoor_core::{Instant, NodeId, OutboundFilter};
 use nexmoor_testbed::check::{CheckOptions, check_history};
 use nexmoor_testbed::fault::{Fault, FaultKind};
-use nexmoor_testbed::generate::{GenerateOptions, Kind};
+use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
@@ -126,4 +126,72 @@ fn a_restarted_host_uses_no_replayed_value() {
         assert!(state.1.load(Ordering::Relaxed) > 0, "seed {}: no value was replayed", run.seed);
         run.assert_settled(run.observer);
     }
+}
+
+/// Withholds the outcomes for `host`, and sends those from before `is_dropping` was set once `is_released` is.
+#[derive(Clone)]
+struct OutcomeDelay {
+    host: NodeId,
+    held: Vec<Message>,
+    is_dropping: Arc<AtomicBool>,
+    is_released: Arc<AtomicBool>,
+}
+
+impl OutboundFilter for OutcomeDelay {
+    fn filter_message(&mut self, _: Instant, neighbor: NodeId, message: Message) -> Vec<Message> {
+        match message {
+            _ if neighbor != self.host => vec![message],
+            Message::Routed(Envelope { item: Item::Outcome(_) | Item::OutcomePart(_), .. }) => {
+                self.held.extend((!self.is_dropping.load(Ordering::Relaxed)).then_some(message));
+                Vec::new()
+            }
+            _ if self.is_released.load(Ordering::Relaxed) => self.held.drain(..).chain([message]).collect(),
+            _ => vec![message],
+        }
+    }
+}
+
+/// A site member iterates on its own computation, which may be a round ahead of its outcome.
+#[test]
+fn a_late_outcome_does_not_restart_the_unit_of_an_earlier_round() {
+    let options = GenerateOptions {
+        topology: Some(Topology::Dense),
+        cycle_count: 1,
+        cycle_duration_s: 300.0,
+        input_window_s: 1.0,
+        corrupt_fraction: Some(0.0),
+        ..GenerateOptions::new(Kind::Calm, 9, 1)
+    };
+    let scenario = generate_with(options, &[("groundwater.method", "jacobi")]);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(60.0);
+    let mesh = simulation.get_mesh().clone();
+    let members = mesh.get_first_configuration().regions[0].list_members();
+    let (leader, host) = (members[0], members[1]);
+    let (held, is_dropping, is_released) = Default::default();
+    let delay = OutcomeDelay { host, held, is_dropping, is_released };
+    for node in mesh.get_nodes() {
+        simulation.update_agent(node, |agent, _| agent.set_outbound_filter(Box::new(delay.clone())));
+    }
+    let rounds = Arc::new(Mutex::new(Vec::new()));
+    let shared = rounds.clone();
+    edit_messages(&mut simulation, [host], move |message| {
+        if let Message::Iterate(iterate) = message {
+            let mut rounds = shared.lock().unwrap();
+            rounds.push(iterate.round);
+            rounds.dedup();
+        }
+        true
+    });
+    for (round_count, flag) in [(1, &delay.is_dropping), (2, &delay.is_released)] {
+        simulation.submit_input(leader, &[0.1 * round_count as f64, 1.0, 0.0, round_count as f64]).unwrap();
+        assert!(simulation.wait_until(2.0 * SETTLE_S, |_| rounds.lock().unwrap().len() == round_count));
+        simulation.run_for(0.5);
+        flag.store(true, Ordering::Relaxed);
+    }
+    let is_delivered = simulation
+        .wait_until(SETTLE_S, |mesh| get_answer(mesh, host.0, 0).round == rounds.lock().unwrap()[0]);
+    assert!(is_delivered);
+    simulation.run_for(5.0);
+    assert!(rounds.lock().unwrap().is_sorted(), "the host published the rounds {rounds:?}");
 }
