@@ -6,13 +6,14 @@
 use alloc::collections::BTreeSet;
 
 use super::summaries::Summaries;
-use crate::Instant;
+
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::timing::MAX_BUDGET_WAIT;
 use crate::wire::Demand;
+use crate::{Instant, ZoneId};
 
 /// Rounds may keep the leader's radio busy for the reciprocal of this as a share of the time. The airtime is measured,
 /// so rounds become rarer when losses and repetitions make them dearer. See `journal/overload.md`.
@@ -24,7 +25,7 @@ const BUDGET_HORIZONS: [Duration; 2] = [Duration::from_secs(120), Duration::from
 const MANY_DEVICES_DIVISOR: usize = 100;
 
 /// The kind of the next round.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Plan {
     pub is_roll_call: bool,
     /// The cycle that it is to bind.
@@ -33,8 +34,40 @@ pub(super) struct Plan {
     pub start: Instant,
     /// `None` for the scheduled round.
     pub demand: Option<Demand>,
-    /// Whether it passes over each region's first leader, which may have withheld the records of the missing devices.
-    pub is_retry: bool,
+    /// The regions whose first leader it skips, since that may have withheld the records of the missing devices.
+    pub retried_regions: BTreeSet<ZoneId>,
+}
+
+/// The roll call under other leaders that follows a round with missing devices.
+#[derive(Default)]
+struct Retry {
+    due_time: Option<Instant>,
+    /// The regions with missing devices since the latest complete round. Others keep their leader, since their second
+    /// member may be the corrupt one.
+    regions: BTreeSet<ZoneId>,
+    /// The cycle, and the regions in which a retry of that cycle has left devices missing.
+    failures: (u64, BTreeSet<ZoneId>),
+}
+
+impl Retry {
+    /// Follows the latest decision, for which this proposer had `plan`.
+    fn handle_decision(&mut self, runtime: &Runtime, plan: Option<&Plan>) {
+        let (environment, decided) = (&runtime.environment, runtime.get_latest_proposal());
+        let header = decided.get_header().filter(|_| decided.unreadable_regions.is_empty());
+        let missing = header.iter().flat_map(|header| header.membership.missing.iter());
+        let incomplete = BTreeSet::from_iter(missing.map(|node| environment.mesh.get_node_region(node)));
+        let cycle = environment.get_cycle_position().cycle;
+        if self.failures.0 != cycle {
+            self.failures = (cycle, BTreeSet::new());
+        }
+        self.failures.1.extend(plan.iter().flat_map(|plan| plan.retried_regions.intersection(&incomplete)));
+        if incomplete.is_subset(&self.failures.1) {
+            (self.due_time, self.regions) = Default::default();
+        } else {
+            self.due_time.get_or_insert(environment.now + environment.timing.get_round_timeout());
+            self.regions = &(&self.regions | &incomplete) - &self.failures.1;
+        }
+    }
 }
 
 #[derive(Default)]
@@ -42,8 +75,7 @@ pub(super) struct Schedule {
     plan: Option<Plan>,
     /// The cycle in which a round of this proposer was decided, whether or not it could bind that cycle.
     attempted_cycle: Option<u64>,
-    /// When the roll call that has left devices missing is retried, and the latest cycle in which that was in vain.
-    retry: (Option<Instant>, Option<u64>),
+    retry: Retry,
     /// When the budget is whole again, for each horizon.
     budget_ends: [Instant; 2],
     /// The rounds in a row that have started beyond the budget.
@@ -64,14 +96,7 @@ impl Schedule {
     /// Ends the plan after a decision. `is_own` says that this proposer had a proposal for it.
     pub fn handle_decision(&mut self, runtime: &Runtime, is_own: bool) {
         let (environment, decided) = (&runtime.environment, runtime.get_latest_proposal());
-        let is_incomplete = decided.unreadable_regions.is_empty()
-            && decided.get_header().is_some_and(|header| !header.membership.missing.is_empty());
-        let cycle = Some(environment.get_cycle_position().cycle);
-        if is_incomplete && self.plan.is_some_and(|plan| plan.is_retry) {
-            self.retry.1 = cycle;
-        }
-        let retry_time = self.retry.0.unwrap_or(environment.now + environment.timing.get_round_timeout());
-        self.retry.0 = (is_incomplete && self.retry.1 != cycle).then_some(retry_time);
+        self.retry.handle_decision(runtime, self.plan.as_ref());
         let Some(plan) = self.plan.take() else { return };
         self.spread_end = environment.now + environment.timing.get_local_timeout();
         if environment.now > plan.start + environment.mesh.get_policy().deadline * 2 / 3 {
@@ -91,7 +116,7 @@ impl Schedule {
     /// Charges the budget with the airtime since the previous call, if a round was running then.
     pub fn charge_airtime(&mut self, environment: &Environment, has_open_round: bool) {
         let is_running = has_open_round
-            || self.plan.is_some_and(|plan| plan.start <= environment.now)
+            || self.plan.as_ref().is_some_and(|plan| plan.start <= environment.now)
             || environment.now < self.spread_end;
         if let Some(previous) =
             core::mem::replace(&mut self.airtime, is_running.then_some(environment.airtime))
@@ -199,7 +224,7 @@ impl Schedule {
         member_demand: Demand,
         earliest_starts: [Instant; 2],
     ) -> Option<Plan> {
-        let is_retry = self.retry.0.is_some_and(|time| runtime.environment.poll_deadline(time));
+        let is_retry = self.retry.due_time.is_some_and(|time| runtime.environment.poll_deadline(time));
         let demand =
             self.poll_demand(runtime, summaries).max(if is_retry { Demand::Recovery } else { member_demand });
         let (position, previous) =
@@ -224,6 +249,10 @@ impl Schedule {
         let is_admitted = self.plan.is_none()
             && !is_scheduled
             && self.poll_admission(environment, summaries, demand, earliest);
+        // Any round may outlast `absence_timeout`, and one leader alone must not have a device suspended.
+        let may_suspend = environment.mesh.get_manifest().get_absence_timeout().is_some();
+        let list_retried =
+            |is_due| if is_due || may_suspend { self.retry.regions.clone() } else { BTreeSet::new() };
         match &mut self.plan {
             Some(plan) if plan.cycle.is_some() || !is_scheduled => {
                 plan.demand = plan.demand.map(|planned| planned.max(demand));
@@ -237,7 +266,7 @@ impl Schedule {
                     cycle,
                     start: now + remaining,
                     demand: None,
-                    is_retry: false,
+                    retried_regions: list_retried(false),
                 })
             }
             _ if is_admitted => {
@@ -247,11 +276,11 @@ impl Schedule {
                     cycle,
                     start: now,
                     demand: Some(demand),
-                    is_retry,
+                    retried_regions: list_retried(is_retry),
                 });
             }
             _ => {}
         }
-        self.plan
+        self.plan.clone()
     }
 }

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use nexmoor_core::wire::{Item, RequestBody};
 use nexmoor_core::{NodeId, Reason};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
-use super::{MEAN, assert_total, create_ring, get_answer, start_settled_mesh};
-use crate::schedules::{SETTLE_S, acknowledge_input, isolate_nodes};
+use super::{
+    MEAN, PERIOD_S, WINDOW_S, assert_total, create_ring, get_answer, list_settled_answers, start_settled_mesh,
+};
+use crate::schedules::{SETTLE_S, acknowledge_input, drop_items, isolate_nodes};
 
 /// Cuts off device 9, which acknowledges an input, and asserts that the others wait for it from 30 s until 90 s.
 fn start_waiting_without_replicas(mut scenario: Scenario, isolation_s: f64) -> Simulation {
@@ -46,6 +49,60 @@ fn a_finite_absence_timeout_suspends_a_missing_device_until_it_returns() {
     assert_eq!(get_answer(&simulation, 0, MEAN).suspended, [NodeId(9)]);
     simulation.run_until(150.0);
     assert_total(&mut simulation, 0..10, 15.0);
+}
+
+/// Returns a mesh without replicas just before its second cycle, whose `absence_timeout` expires before a retry is due.
+/// Also returns a region's leader that is the second member of another region's site.
+fn start_with_short_timeout() -> (Simulation, NodeId) {
+    let mut scenario = create_ring(16).add_readings(1, |_| vec![2.0]);
+    scenario.deployment.layout.cell_size = 2;
+    let policy = &mut scenario.deployment.workflow.policy;
+    (policy.region_size, policy.input_replicas, policy.absence_timeout) =
+        (0, 0, Some(Duration::from_secs(3)));
+    let mut simulation = start_settled_mesh(&scenario);
+    let configuration = simulation.get_mesh().get_first_configuration().clone();
+    let list_leaders =
+        |rank: usize| configuration.regions.iter().map(move |sites| sites.list_members()[rank]);
+    let leader = list_leaders(0)
+        .find(|node| {
+            *node != configuration.list_proposers()[0] && list_leaders(1).any(|second| second == *node)
+        })
+        .unwrap();
+    simulation.run_until(PERIOD_S - 1.0);
+    (simulation, leader)
+}
+
+fn drop_batches(simulation: &mut Simulation, leader: NodeId) {
+    drop_items(simulation, move |item| {
+        matches!(item, Item::Request(signed)
+            if signed.content.author == leader && matches!(signed.content.body, RequestBody::SignBatch { .. }))
+    });
+}
+
+#[test]
+fn a_leader_that_closes_no_batch_has_no_device_suspended() {
+    let (mut simulation, leader) = start_with_short_timeout();
+    drop_batches(&mut simulation, leader);
+    simulation.run_until(PERIOD_S + WINDOW_S);
+    assert!(simulation.wait_until(SETTLE_S, |mesh| !get_answer(mesh, leader.0, MEAN).missing.is_empty()));
+    assert_total(&mut simulation, 0..16, 32.0);
+    simulation.run_for(SETTLE_S);
+    assert!(list_settled_answers(simulation.get_history()).all(|answer| answer.suspended.is_empty()));
+}
+
+#[test]
+fn a_region_that_is_first_missed_in_a_retry_gets_its_own_retry() {
+    let (mut simulation, leader) = start_with_short_timeout();
+    let mesh = simulation.get_mesh().clone();
+    let is_other = |node: &NodeId| {
+        mesh.get_node_region(*node) != mesh.get_node_region(leader)
+            && mesh.get_first_configuration().regions.iter().all(|sites| sites.list_members()[0] != *node)
+    };
+    let isolated = mesh.get_nodes().find(is_other).unwrap();
+    isolate_nodes(&mut simulation, &[isolated], Fault::NEVER_S);
+    assert!(simulation.wait_until(SETTLE_S, |mesh| get_answer(mesh, leader.0, MEAN).missing == [isolated]));
+    drop_batches(&mut simulation, leader);
+    assert_total(&mut simulation, (0..16).filter(|node| *node != isolated.0), 30.0);
 }
 
 #[test]
