@@ -86,3 +86,15 @@ On a 50 kbit/s radio a phase never ended. The root's queue delayed every region 
 The root now repeats nothing while most regions are late, and a fetch waits for half of a round's airtime.
 
 `field` still costs its busiest device up to 1.3 MB in the cycle in which a farm returns, against a target of 900 kB. That cycle has five or six rounds.
+
+## Timeouts where frames collide
+
+Worst first or second cycle of six `valley` seeds (three for 1,000 on `hopping`). A longer queueing term stops repetitions of messages that are only waiting. Longer hop times also slow each failover.
+
+| queueing term | hop time | `hopping`, 4,000 | `hopping`, 1,000 | `shared`, 1,000 |
+| --- | --- | --- | --- | --- |
+| 60 B a device | as it was | 160 s | 211 s | 152 s |
+| 90 B | 1.5 times | 141 s | 78 s | 120 s |
+| 120 B | twice | 110 s | 89 s | 126 s |
+| **120 B** | **as it was** | 92 s | 96 s | 127 s |
+| 240 B | as it was | 226 s | 90 s | 148 s |
