@@ -174,7 +174,7 @@ def render_on_time_shares(results: Results) -> str:
         "deadline",
         "seeds x cycles",
         "on time",
-        "acknowledged in 10 s",
+        "acknowledged on time",
         "median kB",
         "busiest kB",
     ]
