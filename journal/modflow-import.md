@@ -21,9 +21,9 @@ which would linearize about an unpumped aquifer.
 
 ## Results
 
-[docs/modflow.md](../docs/modflow.md#linearization-and-its-error) has the table. A confined model matches to 1e-7 m. With fixed thicknesses, the error is 10% of the
-change in head even for small changes, because the regional flow passes through the changed thickness too. With Newton's Jacobian it is 0.3% at 10% more pumping
-and 3% at twice the pumping. We do not turn Newton on for the user, since its upstream weighting changes the calibrated model.
+A confined model matches to 1e-7 m. With fixed thicknesses, the error was 10% of the
+change in head even for small changes, because the regional flow passes through the changed thickness too; on Freyberg, heads in range were 2.3 m off. Turning `NEWTON` on would change the calibrated model,
+by its upstream weighting. So the worker takes the derivative of MODFLOW's own conductances by finite differences, one formulation for each color of the grid. That gave 0.42 m with the same ranges. XT3D keeps fixed thicknesses.
 
 The planner factors each cell of the mesh densely, up to 1,800 rows, so a small district cannot hold a regional model. The importer then eliminates all cells without a well.
 That is exact but dense, so it is the default only where the result is smaller.
@@ -37,14 +37,30 @@ sqrt(b² − 2bs), which is 0 at s = b/2. At s = 0.2 b the linear head is 0.025 
 | --- | --- |
 | a warning beside a settled head | Clients act on the label alone. Not built. |
 | search each well's limit with MODFLOW | About 8 runs for each well, and the limit still depends on the other wells. Not built. |
-| a fraction of the saturated thickness, and a partial answer outside it | Chosen. It needs no run, and no change to the protocol. |
+| each device checks its own well against a fraction of the saturated thickness | The first design. While one well was dry, the others settled up to 3.2 m off, and no boundary was checked. |
+| a second stage that checks the heads | The unchecked stage would still settle, and a stage sees only the wells' rows. Not built. |
+| a range for every row, and no head while any is outside | Chosen. The Jacobi methods check it with their residual. In `direct` no zone knows its values until the phase has ended, so a second phase reads the first one's details. |
 
-On the unconfined test valley, with 60 log-normal allocations and 29 wells' cells:
+A boundary's range ends at the nearest level at which its slope changes, which the worker reads from the library. A rigorous margin beyond that level needs the inverse of the matrix without
+the boundaries, and is about 0 in a river valley. The margin is therefore local: `boundary_tolerance_m` times the share of the cell's diagonal that stays. One violation withholds every head, however distant;
+limiting that needs each row's influence on each well, which is dense.
 
-| model | heads in range | cells that MODFLOW dries, and those in range | largest error in range; of all wet cells |
-| --- | --- | --- | --- |
-| fixed thicknesses | 1,335 of 1,740 | 53, 0 | 0.60 m, or 3.2 m while another well's cell is dry; 13.7 m |
-| `NEWTON` (6 runs did not converge) | 1,312 of 1,566 | 5, 0 | 0.45 m; 7.7 m |
+The Freyberg model (Freyberg, 1988), as converted in the USGS's flopy (`examples/data/mf6-freyberg`), with bottoms rounded to 1 cm and conductivities to two or three digits; 200 log-normal rates at its six wells, of which 49 dry a cell or do not converge:
+
+| linearization | `max_thickness_change` | runs in range | of those, dry | largest error in range |
+| --- | --- | --- | --- | --- |
+| fixed thicknesses | 0.2 | 95 | 0 | 2.3 m |
+| fixed thicknesses | 0.1 | 37 | 0 | 0.52 m |
+| tangent | 0.2 | 71 | 0 | 0.42 m |
+| tangent | 0.15 (chosen) | 47 | 0 | 0.22 m |
+| tangent | 0.1 | 27 | 0 | 0.07 m |
+
+Condensing, which narrows the wells' ranges, cost at most one of those runs.
+
+## A new period
+
+A manifest applies from its switch, and its period only minutes later, so an aquifer for the new period read the old cycles' volumes as the wrong rate. Keeping both aquifers would double the manifest.
+The stage holds the period of its files instead, and divides by the length of the round's cycle.
 
 ## Faults of the first importer
 
@@ -55,13 +71,11 @@ It advanced by time, which does not identify a stress period of length 0; it now
 
 The largest error against MODFLOW 6.8.1, on the [test valley](../python/tests/modflow_valley.py) of 705 cells, at least 20 m of saturated thickness and 30 devices:
 
-| pumping, relative to the model's | largest change of an unconfined head | confined | unconfined | unconfined, with `NEWTON` |
-| --- | --- | --- | --- | --- |
-| 0 | 1.8 m | 2e-8 m | 0.20 m | 0.059 m |
-| 1 | 0 | 2e-8 m | 1e-7 m | 2e-6 m |
-| 1.1 | 0.18 m | 2e-8 m | 0.019 m | 0.0006 m |
-| 1.5 | 0.9 m | 2e-8 m | 0.090 m | 0.015 m |
-| 2 | 1.8 m | 2e-8 m | 0.17 m | 0.062 m |
-| 4 | 5.4 m | 2e-8 m | 1.2 m | 0.66 m |
-
-The valid ranges excluded all 58 dried cells of 114 runs on that valley. The heads within them were off by at most 0.6 m, or by 3.2 m while another well was dry, since MODFLOW then stops that well.
+| pumping, relative to the model's | largest change of an unconfined head | confined | unconfined, fixed thicknesses | unconfined | unconfined, with `NEWTON` |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 1.8 m | 2e-8 m | 0.20 m | 0.068 m | 0.059 m |
+| 1 | 0 | 2e-8 m | 1e-7 m | 1e-7 m | 2e-6 m |
+| 1.1 | 0.18 m | 2e-8 m | 0.019 m | 0.0008 m | 0.0006 m |
+| 1.5 | 0.9 m | 2e-8 m | 0.090 m | 0.020 m | 0.015 m |
+| 2 | 1.8 m | 2e-8 m | 0.17 m | 0.084 m | 0.062 m |
+| 4 | 5.4 m | 2e-8 m | 1.2 m | 1.0 m, out of range | 0.66 m |

@@ -74,11 +74,14 @@ def test_allocations_may_add_to_the_pumping_of_the_model_in_another_period(tmp_p
     assert actual == pytest.approx([expected[cell] for cell in aquifer.cells], abs=1e-5)
 
 
-@pytest.mark.parametrize(("has_newton", "expected_ratio"), [(False, 2), (True, 4)])
+@pytest.mark.parametrize(
+    ("options", "expected_ratio"),
+    [({}, 4), ({"has_vertex_grid": True}, 4), ({"has_newton": True}, 4), ({"has_xt3d": True}, 2)],
+)
 def test_the_linearization_error_of_an_unconfined_model_has_the_stated_order(
-    tmp_path, has_newton, expected_ratio
+    tmp_path, options, expected_ratio
 ):
-    valley = Valley(is_confined=False, has_newton=has_newton)
+    valley = Valley(is_confined=False, **options)
     aquifer = import_valley(valley, tmp_path)
     assert compute_error_m(valley, aquifer, tmp_path, REFERENCE_M3) < 1e-5
     near_m3, far_m3 = dict.fromkeys(GRAPH, 0.51), dict.fromkeys(GRAPH, 0.52)
@@ -216,8 +219,16 @@ def test_the_files_are_refused_under_another_period(tmp_path):
         nexmoor.simulate(deployment, INPUTS, {"quota_m3": 25}, duration_s=20, input_window_s=5)
 
 
+def simulate_allocations(aquifer, allocations_m3):
+    inputs = {
+        name: {"moisture": 0.3, "priority": 1, "min_m3": volume, "max_m3": volume}
+        for name, volume in allocations_m3.items()
+    }
+    return nexmoor.simulate(aquifer.to_deployment(GRAPH), inputs, {"quota_m3": 100}).answers
+
+
 @pytest.mark.parametrize("has_newton", [False, True])
-def test_a_head_in_a_cell_that_modflow_dries_does_not_settle(tmp_path, has_newton):
+def test_no_head_settles_while_modflow_dries_a_cell(tmp_path, has_newton):
     valley = Valley(is_confined=False, has_newton=has_newton)
     aquifer = import_valley(valley, tmp_path)
     device, volume_m3 = 5, 20
@@ -225,28 +236,117 @@ def test_a_head_in_a_cell_that_modflow_dries_does_not_settle(tmp_path, has_newto
     row = next(well.row for well in aquifer.wells if well.device == device)
     assert aquifer.compute_heads_m(allocations_m3)[row] > 3
     assert has_newton or aquifer.measure_error_m(allocations_m3) == numpy.inf
-    inputs = {
-        name: {"moisture": 0.3, "priority": 1, "min_m3": volume, "max_m3": volume}
-        for name, volume in allocations_m3.items()
+    answers = simulate_allocations(aquifer, allocations_m3)
+    assert {(answer.reason, answer.value) for answer in answers["groundwater"].values()} == {
+        ("out_of_range", None)
     }
-    answers = nexmoor.simulate(aquifer.to_deployment(GRAPH), inputs, {"quota_m3": 100}).answers
-    assert (answers["groundwater"][device].reason, answers["groundwater"][device].value) == (
-        "out_of_range",
-        None,
-    )
-    assert answers["groundwater"][29].is_settled and answers["allocation"][device].is_settled
+    assert answers["allocation"][device].is_settled
+
+
+def list_well_ranges(aquifer):
+    """Returns the head and the valid range of each well's row outside the river."""
+    rows = [well.row for well in aquifer.wells if aquifer.cells[well.row][2] != 14]
+    return aquifer.compute_heads_m(REFERENCE_M3)[rows], aquifer.valid_heads_m[rows]
 
 
 def test_the_valid_range_follows_the_type_of_the_cell(tmp_path):
-    assert (import_valley(Valley(), tmp_path / "confined").valid_heads_m == [0, numpy.inf]).all()
+    assert (list_well_ranges(import_valley(Valley(), tmp_path / "confined"))[1] == [0, numpy.inf]).all()
     aquifer = import_valley(Valley(is_confined=False, length_unit=("feet", 0.3048)), tmp_path / "unconfined")
     heads_m = aquifer.compute_heads_m(REFERENCE_M3)
-    assert aquifer.valid_heads_m == pytest.approx(numpy.outer(heads_m, [0.8, 1.2]), abs=1e-4)
+    assert aquifer.valid_heads_m == pytest.approx(numpy.outer(heads_m, [0.85, 1.15]), abs=1e-4)
     valley = Valley(is_transient=True)
     model = valley.write_model(tmp_path / "storage")
     model.sto.iconvert, model.sto.sy, model.dis.top = 1, 0.1, 23.0
     model.simulation.write_simulation(silent=True)
     aquifer = import_model(tmp_path / "storage", valley.list_wells(model), stress_period=1)
-    is_confined = aquifer.compute_heads_m(REFERENCE_M3)[:, None] > 23
+    heads_m, ranges_m = list_well_ranges(aquifer)
+    is_confined = heads_m[:, None] > 23
     assert 0 < is_confined.mean() < 1
-    assert (aquifer.valid_heads_m == numpy.where(is_confined, [23, numpy.inf], [0, 23])).all()
+    assert (ranges_m == numpy.where(is_confined, [23, numpy.inf], [0, 23])).all()
+
+
+#: No device pumps in these cells.
+BOUNDARY_CELLS = [(0, row, 18) for row in range(8, 24)]
+
+
+def add_drains(model, levels_m):
+    flopy.mf6.ModflowGwfdrn(
+        model, stress_period_data=[(cell, level, 0.01) for cell, level in levels_m.items()]
+    )
+
+
+def add_scaled_drains(model, levels_m):
+    entries = [(cell, level, 0.01, 0.05) for cell, level in levels_m.items()]
+    flopy.mf6.ModflowGwfdrn(model, auxiliary=["depth"], auxdepthname="depth", stress_period_data=entries)
+
+
+def add_canal(model, levels_m):
+    entries = [(cell, level + 0.05, 0.002, level) for cell, level in levels_m.items()]
+    flopy.mf6.ModflowGwfriv(model, pname="canal", filename="canal.riv", stress_period_data=entries)
+
+
+def add_evapotranspiration(model, levels_m):
+    entries = [(cell, level + 2, 1e-7, 2) for cell, level in levels_m.items()]
+    flopy.mf6.ModflowGwfevt(model, stress_period_data=entries)
+
+
+def add_evapotranspiration_arrays(model, levels_m):
+    surfaces = numpy.full(model.modelgrid.shape[1:], 100.0)
+    for cell, level in levels_m.items():
+        surfaces[cell[1:]] = level + 2
+    flopy.mf6.ModflowGwfevta(model, surface=surfaces, rate=1e-7, depth=2)
+
+
+@pytest.mark.parametrize("condense", [False, True])
+@pytest.mark.parametrize("offset_m", [-0.4, 0.4])
+@pytest.mark.parametrize(
+    "add_boundary",
+    [add_drains, add_scaled_drains, add_canal, add_evapotranspiration, add_evapotranspiration_arrays],
+)
+def test_heads_are_out_of_range_before_a_change_of_state_makes_them_wrong(
+    tmp_path, add_boundary, offset_m, condense
+):
+    heads_m = Valley().compute_heads_m(tmp_path / "reference", REFERENCE_M3)
+    model = Valley().write_model(tmp_path / "model")
+    add_boundary(model, {cell: heads_m[cell] + offset_m for cell in BOUNDARY_CELLS})
+    model.simulation.write_simulation(silent=True)
+    aquifer = import_model(tmp_path / "model", Valley().list_wells(model), condense=condense)
+    cases = [dict.fromkeys(GRAPH, volume_m3) for volume_m3 in (0, 0.3, 0.499, 0.501, 0.7, 1, 2)]
+    results = [(aquifer.is_in_range(case), aquifer.measure_error_m(case)) for case in cases]
+    assert results[2][0] or results[3][0]
+    assert max(error_m for is_in_range, error_m in results if is_in_range) < 0.05
+    worst_index = numpy.argmax([error_m for _, error_m in results])
+    assert results[worst_index][1] > 0.05
+    if add_boundary is add_drains:
+        answers = simulate_allocations(aquifer, cases[worst_index])["groundwater"].values()
+        assert {answer.reason for answer in answers} == {"out_of_range"}
+
+
+def test_the_ranges_end_at_the_levels_of_streams_lakes_seepage_and_reduced_wells(tmp_path):
+    valley = Valley(is_confined=False)
+    model = valley.write_model(tmp_path)
+    heads_m, (stream, lake, seep), town_well = run_model(model), BOUNDARY_CELLS[:3], (0, 33, 3)
+    tops_m = model.dis.top.array
+    tops_m[lake[1:]], tops_m[seep[1:]] = heads_m[lake] + 2, heads_m[seep] + 3.05
+    model.dis.top, model.wel.auto_flow_reduce = tops_m, (heads_m[town_well] - 1.5) / 40
+    reach = (0, stream, 250, 2, 0.001, heads_m[stream] + 2, 1, 1e-9, 0.03, 0, 1, 0)
+    flopy.mf6.ModflowGwfsfr(model, nreaches=1, packagedata=[reach], connectiondata=[[0]])
+    flopy.mf6.ModflowGwflak(
+        model,
+        nlakes=1,
+        packagedata=[(0, 41, 1)],
+        connectiondata=[(0, 0, lake, "vertical", 1e-13, 0, 0, 0, 0)],
+        perioddata=[(0, "status", "constant"), (0, "stage", 41)],
+    )
+    flopy.mf6.ModflowGwfuzf(
+        model,
+        nuzfcells=1,
+        simulate_gwseep=True,
+        packagedata=[(0, seep, 1, -1, 0.1, 1e-6, 0.05, 0.3, 0.05, 4)],
+        perioddata=[(0, 0, 0, 2, 0.06, 0, 0, 0)],
+    )
+    model.simulation.write_simulation(silent=True)
+    aquifer = import_model(tmp_path, valley.list_wells(model), boundary_tolerance_m=1e-6)
+    limits = [(stream, 1), (lake, 1), (seep, 1), (town_well, 0)]
+    actual = [aquifer.valid_heads_m[aquifer.cells.index(cell), side] - heads_m[cell] for cell, side in limits]
+    assert actual == pytest.approx([1, 2, 3, -1.5], abs=1e-4)

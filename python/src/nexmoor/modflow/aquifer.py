@@ -59,7 +59,7 @@ class Aquifer:
     """flopy's cell id of each row."""
     wells: list[WellRow] = field(repr=False)
     valid_heads_m: NDArray[numpy.float64] = field(repr=False)
-    """The minimum and the maximum head of each row. A device whose head is outside them gets a partial answer."""
+    """The minimum and the maximum head of each row. While any head is outside them, all heads are partial."""
     period_s: float
     _source: Source = field(repr=False)
 
@@ -82,6 +82,11 @@ class Aquifer:
         inflows = self.recharge - self._compute_withdrawals_m3(allocations_m3)
         return numpy.asarray(scipy.sparse.linalg.spsolve(self.matrix, inflows))
 
+    def is_in_range(self, allocations_m3: Mapping[Any, float]) -> bool:
+        """Returns whether the mesh would settle the heads for these allocations."""
+        heads_m, (minimums, maximums) = self.compute_heads_m(allocations_m3), self.valid_heads_m.T
+        return bool(((minimums <= heads_m) & (heads_m <= maximums)).all())
+
     def measure_error_m(self, allocations_m3: Mapping[Any, float]) -> float:
         """Runs MODFLOW with these allocations, and returns the largest difference from `compute_heads_m`."""
         expected = self._source.compute_heads_m(self._compute_withdrawals_m3(allocations_m3))
@@ -89,22 +94,18 @@ class Aquifer:
 
     def format_files(self) -> dict[str, bytes]:
         """Returns the content of aquifer.mtx, recharge.csv and wells.csv."""
-        recharges = (
-            {"row": row, "recharge": float(value), "period_s": self.period_s}
-            for row, value in enumerate(self.recharge, 1)
-        )
+        recharges = map(self._format_row, range(len(self.cells)))
+        wells = ({"node_id": well.device, "row": well.row + 1, "share": well.share} for well in self.wells)
         return {
             "aquifer.mtx": format_array(self.matrix, f" nexmoor format_version=1 period_s={self.period_s}"),
-            "recharge.csv": format_table(["row", "recharge", "period_s"], recharges),
-            "wells.csv": format_table(
-                ["node_id", "row", "share", *RANGE_COLUMNS], map(self._format_well, self.wells)
-            ),
+            "recharge.csv": format_table(["row", "recharge", "period_s", *RANGE_COLUMNS], recharges),
+            "wells.csv": format_table(["node_id", "row", "share"], wells),
         }
 
-    def _format_well(self, well: WellRow) -> dict[str, object]:
-        limits = zip(RANGE_COLUMNS, self.valid_heads_m[well.row], strict=True)
+    def _format_row(self, row: int) -> dict[str, object]:
+        limits = zip(RANGE_COLUMNS, self.valid_heads_m[row], strict=True)
         cells = {column: float(limit) for column, limit in limits if numpy.isfinite(limit)}
-        return {"node_id": well.device, "row": well.row + 1, "share": well.share, **cells}
+        return {"row": row + 1, "recharge": float(self.recharge[row]), "period_s": self.period_s, **cells}
 
     def write_directory(self, directory: str | Path) -> None:
         """Writes the files of `format_files`, which `nexmoor plan` reads beside nodes.csv and links.csv."""

@@ -27,6 +27,10 @@ class Equations:
     heads: NDArray[numpy.float64]
     pumping_rates: NDArray[numpy.float64]
     """The extraction by WEL packages, which `inflows` includes."""
+    boundary_conductances: NDArray[numpy.float64]
+    """The part of the diagonal that a boundary can lose when it changes state."""
+    boundary_ranges: NDArray[numpy.float64]
+    """The minimum and the maximum head at which the cell's boundaries keep their state."""
     nodes: NDArray[numpy.int_]
     """The node number of each row, from 0 and ascending."""
     tops: NDArray[numpy.float64]
@@ -67,11 +71,14 @@ def find_cause(directory: Path, process: subprocess.CompletedProcess[str]) -> st
 
 
 def compute_equations(
-    directory: Path, library: Path, model_name: str, stress_period: int, well_packages: Iterable[str]
+    directory: Path, library: Path, model_name: str, stress_period: int, packages: Iterable[str]
 ) -> Equations:
-    """Runs the simulation in `directory` until the first time step of `stress_period` is solved."""
+    """Runs the simulation in `directory` until the first time step of `stress_period` is solved.
+
+    `packages` holds the type and the name of each boundary package, as in `riv:river`.
+    """
     output_path = directory / "equations.npz"
-    arguments = [library, model_name.upper(), stress_period, output_path, *map(str.upper, well_packages)]
+    arguments = [library, model_name.upper(), stress_period, output_path, *map(str.upper, packages)]
     process = subprocess.run(
         [sys.executable, "-P", str(Path(__file__).with_name("worker.py")), *map(str, arguments)],
         cwd=directory,

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +14,13 @@ from .aquifer import Aquifer, Source, WellRow
 from .equations import Equations, find_library
 from .errors import ModflowError
 from .model import FlowModel, Well
-from .valid_range import compute_valid_ranges
+from .valid_range import (
+    Vector,
+    compute_boundary_ranges,
+    compute_cell_ranges,
+    compute_condensed_changes,
+    intersect_ranges,
+)
 
 MAX_ROWS_PER_DEVICE = 64
 """A larger model is condensed by default, since the planner factors the rows of up to 24 devices densely."""
@@ -48,17 +54,26 @@ def check_shares(wells: Iterable[WellRow]) -> None:
 
 
 def condense_system(
-    matrix: Any, inflows: NDArray[numpy.float64], kept_rows: NDArray[numpy.int_]
-) -> tuple[Any, NDArray[numpy.float64]]:
-    """Eliminates all rows but `kept_rows`, whose solution is unchanged (a Schur complement)."""
+    matrix: Any, inflows: Vector, ranges: Vector, kept_rows: NDArray[numpy.int_]
+) -> tuple[Any, Vector, Vector]:
+    """Eliminates all rows but `kept_rows`, whose solution is unchanged (a Schur complement).
+
+    `ranges` are relative to the heads of the linearization. Those of the kept rows shrink until they imply the others.
+    """
     other_rows = numpy.setdiff1d(numpy.arange(len(inflows)), kept_rows)
     factors = scipy.sparse.linalg.splu(matrix[other_rows][:, other_rows].tocsc())
     coupling, columns = matrix[kept_rows][:, other_rows], matrix[other_rows][:, kept_rows].tocsc()
+
+    def list_responses() -> Iterator[Vector]:
+        return (-factors.solve(columns[:, [index]].toarray().ravel()) for index in range(len(kept_rows)))
+
     complement = matrix[kept_rows][:, kept_rows].toarray()
-    for index in range(len(kept_rows)):
-        complement[:, [index]] -= coupling @ factors.solve(columns[:, [index]].toarray())
-    return scipy.sparse.csr_array(complement), inflows[kept_rows] - coupling @ factors.solve(
-        inflows[other_rows]
+    complement += numpy.column_stack([coupling @ responses for responses in list_responses()])
+    changes = compute_condensed_changes(abs(ranges[other_rows]), list_responses)
+    return (
+        scipy.sparse.csr_array(complement),
+        inflows[kept_rows] - coupling @ factors.solve(inflows[other_rows]),
+        intersect_ranges(ranges[kept_rows], changes * [-1, 1]),
     )
 
 
@@ -72,7 +87,8 @@ def import_model(
     time_unit: str | None = None,
     replace_wells: bool = True,
     condense: bool | None = None,
-    max_thickness_change: float = 0.2,
+    max_thickness_change: float = 0.15,
+    boundary_tolerance_m: float = 0.05,
     library: str | Path | None = None,
 ) -> Aquifer:
     """Imports the first time step of `stress_period`, from 0, linearized at MODFLOW's solution.
@@ -81,7 +97,8 @@ def import_model(
     are for a model that declares none. With `replace_wells`, the allocations replace the model's own extraction
     in the cells where devices pump, and otherwise add to it. `condense` keeps only the rows of the wells' cells;
     by default, a model is condensed if it is large and that makes it smaller. `library` is the path of libmf6.
-    A head is valid while the saturated thickness of its cell changes by at most the fraction `max_thickness_change`.
+    The heads are valid while no saturated thickness changes by more than the fraction `max_thickness_change`, and no
+    boundary's change of state would move the head of its cell by more than `boundary_tolerance_m`.
     """
     if not 0 < period_s < math.inf:
         raise ModflowError(f"period_s is {period_s}; expected a finite number above 0")
@@ -89,6 +106,10 @@ def import_model(
         raise ModflowError(
             f"max_thickness_change is {max_thickness_change}; expected a fraction above 0 and below 0.5, "
             "at which the cell is dry"
+        )
+    if not 0 < boundary_tolerance_m < math.inf:
+        raise ModflowError(
+            f"boundary_tolerance_m is {boundary_tolerance_m}; expected a finite number above 0"
         )
     model = FlowModel(Path(simulation_directory), find_library(library), stress_period)
     unit_length_m = model.get_unit_length_m(length_unit)
@@ -104,18 +125,24 @@ def import_model(
     recharge = unit_flow_m3 * equations.inflows + replaced_pumping_m3
 
     kept_rows = numpy.unique([well.row for well in well_rows])
+    has_well = numpy.isin(rows, kept_rows) | (equations.pumping_rates > 0)
+    ranges = intersect_ranges(
+        compute_cell_ranges(equations, has_well, model.get_cells_per_layer(), max_thickness_change),
+        compute_boundary_ranges(equations, boundary_tolerance_m / unit_length_m),
+    )
     if condense is None:
         device_count = len({well.device for well in well_rows})
         condense = len(rows) > MAX_ROWS_PER_DEVICE * device_count and len(kept_rows) ** 2 < matrix.nnz
     if condense and len(kept_rows) < len(rows):
-        matrix, recharge = condense_system(matrix, recharge, kept_rows)
-        rows = kept_rows
+        heads = equations.heads[:, None]
+        matrix, recharge, changes = condense_system(matrix, recharge, ranges - heads, kept_rows)
+        rows, ranges = kept_rows, heads[kept_rows] + changes
     return Aquifer(
         matrix,
         recharge,
         [model.get_cell(node) for node in equations.nodes[rows]],
         [well._replace(row=int(rows.searchsorted(well.row))) for well in well_rows],
-        unit_length_m * compute_valid_ranges(equations, max_thickness_change)[rows],
+        unit_length_m * ranges,
         float(period_s),
         Source(
             model,

@@ -10,11 +10,14 @@ import numpy
 
 from .equations import Equations, compute_equations
 from .errors import ModflowError
+from .worker import RESERVED_ITERATION_COUNT
 
 METERS_BY_UNIT = {"meters": 1.0, "feet": 0.3048, "centimeters": 0.01}
 SECONDS_BY_UNIT = {"seconds": 1.0, "minutes": 60.0, "hours": 3600.0, "days": 86400.0, "years": 31557600.0}
 MIN_OUTER_ITERATION_COUNT = 100
 ADDED_PACKAGE_NAME = "nexmoor_wells"
+BOUNDARY_TYPES = ("wel", "riv", "drn", "evt", "sfr", "lak", "uzf")
+"""The packages whose flow is not linear in the head. flopy appends `a` or `g` if their input is arrays."""
 
 
 @dataclass(frozen=True)
@@ -101,8 +104,7 @@ class FlowModel:
             if package.package_type == "ims":
                 if has_new_terms:
                     package.linear_acceleration = "bicgstab"
-                # The worker takes one more iteration after convergence.
-                package.outer_maximum = 1 + max(
+                package.outer_maximum = RESERVED_ITERATION_COUNT + max(
                     package.outer_maximum.get_data() or 0, MIN_OUTER_ITERATION_COUNT
                 )
 
@@ -117,6 +119,9 @@ class FlowModel:
     def get_cell(self, node: int) -> tuple[int, ...]:
         """Returns flopy's cell id of `node`."""
         return tuple(map(int, numpy.unravel_index(node, self._grid.shape)))
+
+    def get_cells_per_layer(self) -> int:
+        return int(self._grid.ncpl)
 
     def find_node(self, well: Well) -> int:
         """Returns the node number, from 0, of the cell that contains `well`."""
@@ -153,9 +158,14 @@ class FlowModel:
                         f"{package.filename} must be a relative path within the simulation's directory"
                     )
             self._simulation.write_simulation(silent=True)
-            well_packages = self._list_package_names("wel")
+            packages = [
+                f"{package_type}:{name}"
+                for package_type in BOUNDARY_TYPES
+                for suffix in ("", "a", "g")
+                for name in self._list_package_names(package_type + suffix)
+            ]
             return compute_equations(
-                directory, self._library, self._model.name, self._stress_period, well_packages
+                directory, self._library, self._model.name, self._stress_period, packages
             )
 
     def _list_model_packages(self) -> list[flopy.mf6.mfpackage.MFPackage]:

@@ -1,13 +1,22 @@
 """Runs a simulation in MODFLOW's shared library, and saves the equations of one time step.
 
 This is a process of its own because the library exits on an input error.
-Usage: worker.py LIBRARY MODEL STRESS_PERIOD OUTPUT_PATH [WELL_PACKAGE...], in the simulation's directory.
+Usage: worker.py LIBRARY MODEL STRESS_PERIOD OUTPUT_PATH [TYPE:NAME...], in the simulation's directory. The last
+arguments are the boundary packages.
 """
 
+import itertools
 import sys
+from collections.abc import Iterator
+from typing import Any
 
 import numpy
+import scipy
 from xmipy import XmiWrapper
+
+RESERVED_ITERATION_COUNT = 32
+"""The outer iterations that only formulate the equations, after the time step has converged."""
+HEAD_STEP = 1e-5
 
 
 def solve_time_step(modflow: XmiWrapper, solution_id: int, stress_period: int) -> None:
@@ -23,7 +32,7 @@ def solve_time_step(modflow: XmiWrapper, solution_id: int, stress_period: int) -
         modflow.finalize_time_step()
         modflow.prepare_time_step(0)
     modflow.prepare_solve(solution_id)
-    iteration_count = int(modflow.get_value(f"SLN_{solution_id}/MXITER")[0]) - 1
+    iteration_count = int(modflow.get_value(f"SLN_{solution_id}/MXITER")[0]) - RESERVED_ITERATION_COUNT
     if not any(modflow.solve(solution_id) for _ in range(iteration_count)):
         sys.exit(f"stress period {stress_period} did not converge in {iteration_count} outer iterations")
     # Pseudo-transient continuation would add a term to the diagonal.
@@ -31,37 +40,150 @@ def solve_time_step(modflow: XmiWrapper, solution_id: int, stress_period: int) -
     modflow.solve(solution_id)
 
 
-def save_equations(
-    library: str, model: str, stress_period: str, output_path: str, *well_packages: str
-) -> None:
+def color_nodes(matrix: Any) -> Any:
+    """Returns a number for each node that differs from those of its neighbors."""
+    colors = [-1] * matrix.shape[0]
+    for node, neighbors in enumerate(numpy.split(matrix.indices, matrix.indptr[1:-1])):
+        used_colors = {colors[neighbor] for neighbor in neighbors}
+        colors[node] = next(color for color in itertools.count() if color not in used_colors)
+    return numpy.array(colors)
+
+
+def compute_thickness_terms(modflow: XmiWrapper, model: str, solution: str, matrix: Any, heads: Any) -> Any:
+    """Returns what the derivative of the flows adds to `matrix` because the conductances follow the heads.
+
+    The differences are taken in MODFLOW's own formulation, so they cover its averaging and barriers.
+    """
+    # A symmetric solver would move the conductances to constant heads out of the matrix.
+    for name in ("ISYMMETRIC", "NUMTRACK"):
+        modflow.get_value_ptr(f"{solution}/{name}")[0] = 0
+    is_unknown = modflow.get_value(f"{model}/IBOUND") > 0
+
+    def formulate_matrix(is_raised: Any) -> Any:
+        modflow.get_value_ptr(f"{model}/X")[:] = heads + HEAD_STEP * (is_raised & is_unknown)
+        modflow.solve(int(modflow.get_value(f"{model}/IDSOLN")[0]))
+        return modflow.get_value(f"{solution}/AMAT")
+
+    rows, columns = numpy.repeat(numpy.arange(len(heads)), numpy.diff(matrix.indptr)), matrix.indices
+    conductances, colors = formulate_matrix(False), color_nodes(matrix)
+    slopes = numpy.zeros((2, len(rows)))
+    for color in range(colors.max() + 1):
+        differences = (formulate_matrix(colors == color) - conductances) / HEAD_STEP
+        slopes += differences * (colors[[rows, columns]] == color)
+    is_connection = (rows != columns) & (conductances > 0)
+    own_terms, neighbor_terms = slopes * numpy.where(is_connection, heads[columns] - heads[rows], 0)
+    # A higher head must not draw more water from a neighbor, or the Jacobi methods would refuse the matrix.
+    limits = conductances.clip(min=0)
+    terms = scipy.sparse.csr_array((numpy.maximum(neighbor_terms, -limits), (rows, columns)), matrix.shape)
+    return terms + scipy.sparse.diags_array(numpy.bincount(rows, numpy.minimum(own_terms, limits)))
+
+
+def read_system(modflow: XmiWrapper, model: str, solution: str, heads: Any) -> dict[str, Any]:
+    """Returns the equations' tangent at `heads`. It overwrites the library's state."""
+    values, columns, row_offsets, right_hand_side = (
+        modflow.get_value(f"{solution}/{name}") for name in ("AMAT", "JA", "IA", "RHS")
+    )
+    matrix = scipy.sparse.csr_array((values, columns - 1, row_offsets - 1))
+    has_newton, has_xt3d = (modflow.get_value(f"{model}/NPF/{name}")[0] for name in ("INEWTON", "IXT3D"))
+    if modflow.get_value(f"{model}/NPF/ICELLTYPE").any() and not has_newton and not has_xt3d:
+        terms = compute_thickness_terms(modflow, model, solution, matrix, heads)
+        matrix, right_hand_side = matrix + terms, right_hand_side + terms @ heads
+    return {
+        "values": matrix.data,
+        "columns": matrix.indices,
+        "row_offsets": matrix.indptr,
+        "right_hand_side": right_hand_side,
+    }
+
+
+class Boundary:
+    """The entries of one boundary package."""
+
+    def __init__(self, modflow: XmiWrapper, model: str, argument: str) -> None:
+        self.package_type, name = argument.split(":", 1)
+        self._modflow, self._model, self._path = modflow, model, f"{model}/{name}"
+        nodes = modflow.get_value(f"{self._path}/NODELIST")[: self._read_scalar("NBOUND")]
+        self._indexes = numpy.flatnonzero(nodes > 0)
+        self.rows = nodes[self._indexes] - 1
+
+    def _read_scalar(self, name: str) -> Any:
+        return self._modflow.get_value(f"{self._path}/{name}")[0]
+
+    def read_entries(self, name: str) -> Any:
+        return self._modflow.get_value(f"{self._path}/{name}")[self._indexes]
+
+    def list_transitions(self) -> Iterator[tuple[Any, Any, Any]]:
+        """Yields the heads over which the flow changes its slope: the start, the length, and the entries that it does."""
+        read = self.read_entries
+        match self.package_type:
+            case "RIV":
+                yield read("RBOT"), 0, read("COND") != 0
+            case "DRN":
+                column = self._read_scalar("IAUXDDRNCOL")
+                yield read("ELEV"), read("AUXVAR_IDM")[:, column - 1] if column else 0, read("COND") != 0
+            case "EVT":
+                for fraction in (0, 1, *(read("PXDP").T if self._read_scalar("NSEG") > 1 else ())):
+                    yield read("SURFACE") - fraction * read("DEPTH"), 0, read("RATE") != 0
+            case "WEL" if self._read_scalar("IFLOWRED"):
+                tops, bottoms, cell_types = (
+                    self._modflow.get_value(f"{self._model}/{name}")[self.rows]
+                    for name in ("DIS/TOP", "DIS/BOT", "NPF/ICELLTYPE")
+                )
+                lengths = 1 if self._read_scalar("IFLOWREDLEN") else tops - bottoms
+                yield bottoms, self._read_scalar("FLOWRED") * lengths, (cell_types != 0) & (read("Q") < 0)
+            case "SFR":
+                yield read("STRTOP") - read("BTHICK"), 0, True
+            case "LAK":
+                yield read("BELEV"), 0, True
+            case "UZF":
+                yield read("LANDTOP"), read("SURFDEP"), True
+                if self._read_scalar("IGWETFLAG"):
+                    yield read("LANDTOP") - read("EXTDP"), 0, read("PET") != 0
+
+
+def summarize_boundaries(boundaries: list[Boundary], heads: Any) -> dict[str, Any]:
+    """Returns the fields of `Equations` that follow from the boundary packages."""
+    pumping_rates, conductances = numpy.zeros(len(heads)), numpy.zeros(len(heads))
+    minimums, maximums = numpy.full(len(heads), -numpy.inf), numpy.full(len(heads), numpy.inf)
+    for boundary in (boundary for boundary in boundaries if len(boundary.rows)):
+        rows, own_heads = boundary.rows, heads[boundary.rows]
+        numpy.add.at(conductances, rows, abs(boundary.read_entries("HCOF")))
+        if boundary.package_type == "WEL":
+            numpy.add.at(pumping_rates, rows, boundary.read_entries("RHS").clip(min=0))
+        for starts, lengths, is_active in boundary.list_transitions():
+            lows, highs = numpy.sort([starts, starts + lengths], axis=0)
+            nearest = own_heads.clip(lows, highs)
+            numpy.maximum.at(minimums, rows, numpy.where(is_active & (own_heads > lows), nearest, -numpy.inf))
+            numpy.minimum.at(
+                maximums, rows, numpy.where(is_active & (own_heads <= highs), nearest, numpy.inf)
+            )
+    return {
+        "pumping_rates": pumping_rates,
+        "boundary_conductances": conductances,
+        "boundary_ranges": numpy.column_stack([minimums, maximums]),
+    }
+
+
+def save_equations(library: str, model: str, stress_period: str, output_path: str, *packages: str) -> None:
     modflow = XmiWrapper(library)
     modflow.initialize()
     solution_id = int(modflow.get_value(f"{model}/IDSOLN")[0])
     solve_time_step(modflow, solution_id, int(stress_period))
     heads = modflow.get_value(f"{model}/X")
-    pumping_rates = numpy.zeros(len(heads))
-    for package in well_packages:
-        well_count = modflow.get_value(f"{model}/{package}/NBOUND")[0]
-        rows = modflow.get_value(f"{model}/{package}/NODELIST")[:well_count] - 1
-        rates = modflow.get_value(f"{model}/{package}/RHS")[:well_count]
-        numpy.add.at(pumping_rates, rows, rates.clip(min=0))
     has_all_nodes = modflow.get_value(f"{model}/DIS/NODESUSER")[0] == len(heads)
     has_storage = modflow.get_value(f"{model}/INSTO")[0] and not modflow.get_value(f"{model}/ISS")[0]
     storage_types = modflow.get_value(f"{model}/STO/ICONVERT") if has_storage else numpy.zeros(len(heads))
     numpy.savez(
         output_path,
-        values=modflow.get_value(f"SLN_{solution_id}/AMAT"),
-        columns=modflow.get_value(f"SLN_{solution_id}/JA") - 1,
-        row_offsets=modflow.get_value(f"SLN_{solution_id}/IA") - 1,
-        right_hand_side=modflow.get_value(f"SLN_{solution_id}/RHS"),
         nodes=numpy.arange(len(heads)) if has_all_nodes else modflow.get_value(f"{model}/DIS/NODEUSER") - 1,
         is_unknown=modflow.get_value(f"{model}/IBOUND") > 0,
         heads=heads,
-        pumping_rates=pumping_rates,
         tops=modflow.get_value(f"{model}/DIS/TOP"),
         bottoms=modflow.get_value(f"{model}/DIS/BOT"),
         is_convertible=modflow.get_value(f"{model}/NPF/ICELLTYPE") != 0,
         has_convertible_storage=storage_types != 0,
+        **summarize_boundaries([Boundary(modflow, model, package) for package in packages], heads),
+        **read_system(modflow, model, f"SLN_{solution_id}", heads),
     )
 
 
