@@ -11,6 +11,7 @@ The [manual](../README.md#documentation) describes the present.
 | What keeps traffic from feeding on itself? | [overload](overload.md) |
 | How does a long message cross many hops? | [pipelined-items](pipelined-items.md) |
 | How does the mesh recover from an outage? | [recovery](recovery.md) |
+| Which input wins after a disk is replaced? | [stored-inputs](stored-inputs.md) |
 | How is a new disk told from a lost one? | [first-start](first-start.md) |
 | How does a new manifest take effect? | [fleet-changes](fleet-changes.md) |
 | How are cycles numbered across a change of period? | [cycle-numbers](cycle-numbers.md) |

@@ -46,3 +46,8 @@ Four more runs were stopped without a verdict, all with recoveries at or over 30
 | With a period of 30 s, Jacobi on a solution that changes sign ends as `not_converged` at the smallest values. | Open. By reading, the stage estimates that no time is left for another attempt. |
 
 Not audited: wrong clocks, a new epoch, `input_replicas = 0`, and more lost disks than the council can spare.
+
+## A late recovery that remains
+
+After three of twelve disks are emptied, recovery takes 9 to 21 s in most runs, and 27 to 30 s in four of fourteen. In the one that was traced, the devices returned while the binding round iterated.
+Their inputs need a new basis, which waits for that iteration, and the iteration lacks them as hosts until it stalls 20 s later. Ending the wait at once would cost such a cycle its heads.

@@ -82,3 +82,8 @@ The test systems have 200 to 500 rows and a right-hand side of both signs.
 
 The bounds are 4 to 80,000 times the measured errors; docs/solvers.md has the comparison with SciPy. The
 reference there is refined in long double, so that its own error is not measured.
+
+## Against SciPy
+
+On seven systems of 4,000 unknowns, from Poisson to Helmholtz and conductances over 10 decades, release 0.1.0 was within 2.9e-12 of SciPy and within every stated bound
+(`python3 experiments/solvers/compare_with_scipy.py target/release/nexmoor -- --simulate --devices 250 --loss 0.2 --corrupt 0.02`).

@@ -5,7 +5,7 @@
 The named scenarios put a few faults on a large mesh, where spare members and routes hide most defects. The search does the
 opposite: small meshes, small regions, and up to 12 groups of faults and calls whose times cluster inside rounds and on one device.
 A greedy minimizer reduces most failures to one to three faults. Any change to the protocol shifts the timing of every seed, so
-the findings are kept as scripts (`resilience/findings.rs`), not as seeds.
+the findings are kept as scripts (`resilience/findings.rs` and `recovery.rs`), not as seeds.
 
 | choice | gain |
 | --- | --- |
@@ -14,8 +14,7 @@ the findings are kept as scripts (`resilience/findings.rs`), not as seeds.
 | recovery is required on every *stored* input | the history has an input only once it has a reply, so a mesh without any link passed before |
 | a wiped member counts again once it is confirmed | the earlier rule never counted it again |
 
-After the last fix, 2,766 new seeds from 40,000 had no safety failure and 10 late or unsettled runs. Three of those were faults of the schedule, which
-resumed a device while all were off. In 7,140 earlier seeds there were 60: 22 of 5,770 with one or two regions, and 38 of 1,370 with more.
+The latest 10,000 new seeds, from 3,040,000, had no safety failure and 30 late or unsettled runs. The target is 10.
 A fifth of the seeds leave no quorum, and are checked for safety only.
 
 ## Safety findings
@@ -46,6 +45,23 @@ The first 700 seeds had 25 failures.
 | A repaired relay cut the mesh for a period. | Nothing tested it again after a violation. | A violation starts the tests. |
 | 14 devices on `wisun_fsk_50` never settled. | Members fetched records that were still in the leader's queue, and 13 proposers probed the first. | A long queue serves no records, and only the second proposer probes early. |
 
+Before the following fixes, 10,000 seeds had 66 late or unsettled runs. Half of them had three or more regions, which the search gets by setting `region_size` to 16 or less.
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| 16 devices on `wisun_fsk_50` took 180 s. | Every member fetched a batch that was still queued, and each got its own copy. | A backlogged device answers once in a timeout, in one multicast: 17 transmissions, not 131. |
+| Tiny regions saturated the radio. | Each region's leader sent every conclusion to the whole mesh, its only site. | Only to the signers: 97 transmissions, not 180. |
+| Block Jacobi failed check after check. | A restarted host cannot iterate until a round confirms it, which waits for the binding iteration. | Two silent hosts or four failed checks turn the round to `direct`. |
+| | A host in another site never heard of the phase, or heard after the others had timed out. | The request for its commit makes it fetch the phase, and hosts wait half a timeout longer. |
+| 32 s after a power failure. | Restarted signers ignored an iteration's requests, which took three timeouts to notice. | They refuse: 20 s. |
+| A quorum lacked a repaired flooder. | It stayed cut off until the cycle ended. | A device whose rounds are stalled readmits it once its budget has refilled. |
+| A run on an unlimited radio took minutes. | Floods had no limit there, and each reply caused more. | The limit applies, eight times larger. |
+| An outcome moved one hop in 6.5 s, or never. | Each device waited for a copy on its way. A collecting site that another had replaced knew of no decision. An announcement ended with the cycle. | A fetched outcome is announced as such. The site asks a proposer. An announcement lasts a period. |
+| A restart waited for the next cycle. | The limit on roll calls under a short period also dropped its demand. | A restart counts as an input. |
+| No round after clocks were corrected. | Neighbors kept their old reading until the next cycle. Proposers took over a proposal for a wrong cycle. | A jump has them read again, and such a proposal counts as none. |
+
+The search also expected the neighbors of a device to settle after its repair although it had been dead since before that. It now treats such a device as still corrupt.
+
 ## What failed
 
 | attempt | result |
@@ -54,9 +70,13 @@ The first 700 seeds had 25 failures.
 | Timeouts that grow with the regions that a device serves | 6 failures against 8 in 300 seeds with three or more regions, and more slow runs. |
 | No airtime budget at all | 34 failures against 36 in 124 slow or failing seeds, so the budget is no longer the cause. |
 | Readmitting a flooding neighbor one round timeout after its flood | The busiest device sent 594 kB a cycle under `item_flood`, above the test's limit. |
+| Pacing the replies to all fetches, or never fetching on a repeated request | No gain on 17 failing seeds with slow radios. |
+| Phase timeouts that allow 0.5 to 1.2 kB for each of up to 16 signers | 6 or 7 of those 17 failed, against 9. That is within the noise, and slows every failover. |
+| A least region size in the planner | Not built: it would hide the failures by removing the search's cheap meshes with several regions. |
 
 ## Still failing
 
-- Most failures have three or more regions of a few devices each. One round then saturates the root's radio for 10 s, and a recovery takes two or three.
-- A neighbor that has flooded stays cut off until the cycle ends, which stops a mesh that needs it for a quorum.
-- Jacobi may not converge beside `huge_version` or `oscillating_host`, and can exceed 150 s on a slow radio.
+- Most failures have three or more regions of a few devices each, often with `block_jacobi`. One round then takes 10 to 20 s, and a recovery takes two.
+- On `wisun_fsk_50`, a round of 13 to 16 devices can outlast the round timeout. Two proposers and several collecting leaders then compete.
+- 59 of the 20,000 seeds from 5,000,000 are late or unsettled.
+- Seed 5010259 reports a stale input at a suspended device with `input_replicas = 0`. By its trace the table held the newer input, and the history only the device's first seal. The checker is unchanged.

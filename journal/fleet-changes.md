@@ -74,6 +74,18 @@ A switch that resets the committees' state loses the inputs of devices that are 
 | How are the replicas of state format 2 authenticated? | By the devices' signatures; or by agreement. | Agreement. Without signatures, replicas mostly hold one identical table, which is fetched once. A corrupt replica that also leads can then make a silent device `missing`. |
 | How are added devices kept from starting anew? | A special first council; or a further committee that must report. | The endorsers. A later plan inherits them, since after two plans in a row the added devices look like old ones. |
 
+## What the review changed
+
+The first version had no model. `tests/model_checking/succession.rs` now runs the selection on every set of reports, and finds the two stalls below when their fixes are taken out.
+
+| fault | options | choice |
+| --- | --- | --- |
+| One device that was off during an epoch, and a later loss of the other disks, ran the epoch again on old tables. | Wait for every device in each epoch; require the operator's agent among the reporters; or let that agent invite the empty disks. | Invitations. The first has the operator name every dead device of 300, and the second needs a route from any device to each proposer. They also replaced the rule that one disk must be intact. |
+| Without the council, one corrupt reporter could set every entry. | Signed entries; a majority of the holders; the device's own disk wins; or a bound from T3. | The bound. Signatures cost 64 bytes beside a delta of 3. A majority loses an input that one disk holds while the others lag, and the device's disk may be an old copy. The bound helps only while 12 of 15 site members remain. |
+| A mesh that began with three devices kept three endorsers, one of which could forge a checkpoint. | Add endorsers as the mesh grows; or let the reporters' councils vouch too. | The second. The planner cannot know whether added devices have ever run. |
+| With every member up, locks on two proposals, or a lock whose voters had prepared another since, selected nothing. | Adopt the later lock; drop the superseded one; keep more prepare votes. | The last two. An adopted lock can itself be older than the latest, and stalls four members in four views. |
+| Two wiped disks of four need an epoch, which commit 7fad743 did not. | Let them vote once both intact members agree. | Kept. One of those two may be the corrupt member that four tolerate. |
+
 ## The time of a switch
 
 Seconds from the first switch until every device has settled:
@@ -97,7 +109,8 @@ On a ring of 20 with 20% loss, new handshakes took 7 to 13 s, and one seed of si
 - The agent keeps the signed manifest in memory to serve it: 716 kB at 4,000 devices.
 - If the reporters hold locks on two different proposals of one round, and too many members are down to leave either out, the succession waits for one of them.
 - An upgrade or a recovery waits for every table that a report lists. A corrupt device that withholds one must be turned off, or declared lost.
-- A replayed lock of an epoch's succession makes a wiped council member count as intact, like one on a rolled-back disk.
+- An invitation bears no operator's signature. A corrupt device can invite a wiped council member that has not heard of the log, which then counts like one on a rolled-back disk.
+- If every council disk is lost, only the planned site members report. A table that only their replacements hold is not found, which matters if its devices' disks are lost too.
 - A parameter that a revoked key signs between `rotate-key` and the manifest's arrival is acknowledged and then dropped. No device can tell it from a thief's.
 - A device that restarts into the new manifest cannot fetch the old manifest's binding answer for the rest of that cycle.
 

@@ -75,3 +75,8 @@ The iteration then takes about 10 s, and the commits, the conclusion and the sec
 Each datagram ran a whole pass of the protocol, and an update often used one value while newer ones waited in the socket. The agent now reads all queued datagrams, and runs one pass when the unit may update.
 Together with the new protocol, that took push-sum from 12.8 to 10.2 s; I did not measure the two apart. With the kernel at 40%, free user code would gain only a factor of 2.5. More needs fewer datagrams,
 and so another algorithm.
+
+## Bounds in force
+
+A value that jumps 1,000 times further than the bounds allow is rejected; only the check catches subtler ones. `block_jacobi` splits a region with over half of the devices or 500 rows,
+and its overlap keeps a host within 2,500 rows, 16 peers and, above 64 rows, 75% of the system.

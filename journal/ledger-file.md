@@ -29,6 +29,13 @@ These figures are of the replicated registers. Under the log, the last mesh bind
 a roll call closed 0.5 s after the window, and the next cycle postponed it. The margin is now at most an eighth of the rest of the cycle, and the scheduled round lets the previous
 binding round finish its phases. Then 55 of 90 cycles settle.
 
+Runs of 28 minutes with 2 s cycles on real agents, on a loaded machine. No device saw a binding round in a cycle that is `no_round`.
+
+| mesh | cycles | recorded | `no_round` |
+| --- | --- | --- | --- |
+| 9 or 40 agents, no loss | 845 | 845 | 0 |
+| 12 agents, 20% loss, 1,200 kbit/s, where a round takes 1.5 s | 844 | 825 | 19 |
+
 A decision's list of used cycles has three ranges and absorbs the smallest gap, so it cannot prove every skipped cycle. Each header therefore names the previous binding cycle.
 That costs no byte, since the field used to repeat a binding round's own cycle.
 

@@ -56,4 +56,23 @@ committees reduce it region by region, so it is also a second implementation of 
 Both rest on the processors' payloads, the link costs and the rule for regions, which the stored ledgers in `crates/nexmoor/tests/fixtures/7fad743` pin. The frozen placement gave the
 old committees on six topologies from 5 to 200 devices, and on three of them up to 2,500.
 
-The archive's and the manifest's downloaders stay apart. One routes unverified chunks from one holder at a paced rate; the other verifies each chunk by its hash, and picks a neighbor for each.
+The archive's and the manifest's downloaders share the state of their requests (`chunks.rs`), but not their policy. One routes unverified chunks from one holder at a paced rate; the other verifies each chunk by its hash, and picks a neighbor for each.
+
+## A saturated radio
+
+With rounds that follow each other without a pause, the recorder stored almost nothing. It asked every holder for each of the 32 newest cycles, most of which had no round, and each new cycle displaced the fetches under way.
+Cycles recorded, of those settled in 1,500 s of `calm` with `duty_cycle = 1`, through a device outside the sites where there is one:
+
+| change | 12 devices, 1.25 s | 40 devices, 2 s | 40 devices, 3 s |
+| --- | --- | --- | --- |
+| none | 0 of 286 | 3 of 303 | 32 of 204 |
+| the agent halves its requests and doubles their timeout; its own archive is asked first, once | 34 of 286 | 17 of 301 | 120 of 204 |
+| also: its own archive at every poll, and only one cycle at a time that no certificate names | 274 of 275 | 258 of 288 | 198 of 201 |
+| the same without the agent's backoff (chosen) | 274 of 275 | 260 of 283 | 189 of 202 |
+
+We expected a congestion collapse of the requests, but the airtime went to questions without an answer. Each certificate names the previous binding cycle, so one hit leads to all earlier rounds.
+On real agents, the last round before the airtime budget ran out was still lost behind 700 cycles without one, so the agent now names the latest binding cycle that it knows.
+
+## The duration after a restart
+
+A member that restarts within a cycle recomputes its result, and stated that later time. Storing the time would add a write to every round. Such a member now states none, the recorder prefers another copy, and `duration_s` is NULL if there is none.

@@ -119,3 +119,5 @@ On a 16 x 16 grid of processes that share 8 cores (AMD EPYC, loopback, no radio 
 | `push_sum` | `push_flow` | [`jacobi`](../docs/solvers.md#methods) | `jacobi` without echo cancellation |
 | --- | --- | --- | --- |
 | 10.2 s | 9.6 s | 4.7 s | 7.3 s |
+
+The planner's prediction: release 0.1.0 took 0.7 to 2.2 times the predicted time, and 0.4 to 5 times for `power_method`.

@@ -62,4 +62,3 @@ A device now verifies under the newest site that it knows. That gives up nothing
 ## Left
 
 Colliding and slow radios take one and a half to three times their targets, most of all in the first cycle. The root cannot move away from dead links.
-An input on an empty disk cannot be told from one on an old copy until a round has confirmed the boot; the table wins, since a 200 outranks a 202.

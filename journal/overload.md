@@ -80,6 +80,8 @@ Each restart needs a round, and a round costs its busiest device about 200 kB at
 | **120 s and 420 s, a wait of at most 120 s, and a doubling wait for rounds beyond the budget** | 100% | 26 to 49 s |
 
 Ending the wait once no new demand arrived voided the budget: under overload the leaders stop closing batches, which looks like quiet. Hence the doubling.
+The smaller burst is now 160 s, so that one round may follow the scheduled one at once. That replaced two special cases, for late inputs of the window and for the minute after a recovery.
+At 240 s a cycle of `field` had up to six rounds.
 A summary that waits for the budget used to fail over to the second proposer, whose budget was unspent. The root now answers that it is postponed.
 
 On a 50 kbit/s radio a phase never ended. The root's queue delayed every region at once, each timeout named another member, and each new member needed the data again.

@@ -34,3 +34,18 @@ Flooding sent each root over 2.4 links a device, and in a dense mesh over 16. No
 and sent five hop times later only if the neighbor has not confirmed too. A device that got the root from further out knows that the
 tree is broken, and sends on every link at once. On the same three seeds the median fell from 14.6 to 13.4 kB, and the time did not change
 (18.8 and 18.6 s; measured together with a larger region limit).
+
+## Copies on a busy radio
+
+Under the log, the root leader put 98 kB of messages into 220 kB of frames in a round at 4,000 devices. Most of the difference was copies. `valley`, worst cycle, mean of up to 12 seeds:
+
+| change | 4,000 devices | 1,000 devices | a 40-device mesh under a flood, busiest device |
+| --- | --- | --- | --- |
+| up to two copies | 20.4 s | 13.6 s | 484 kB |
+| a copy costs 2.5 times as much | 20.9 s | 14.6 s | |
+| **it costs 1 + 4 times the radio's load** | 21.3 s | 13.8 s | under 400 kB |
+| **at most one copy** | no change in `storm` and `blackout` | 14.8 s, with one outlier | 416 kB |
+
+Both were kept for their bytes. Larger savings came from sending less: one multicast asks all regions to advance, and a site no longer repeats its summary once it holds the proposal, which had drawn 17 copies of the decision
+onto the root's radio during the release. Together they took the busiest device of `valley` from 279 to 236 kB. With the other changes of [recovery](recovery.md), `wisun_fsk_50` went from about 200 s to 68 s.
+Computing sites 3 hops from the root, collecting sites nearer to it, and chains in place of stars for multicasts each changed the time by less than 1 s.

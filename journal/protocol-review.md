@@ -17,6 +17,7 @@ Each fix has a test in `tests/simulation/schedules/` or in the models.
 | as the only region's leader, lose every cycle by polling nobody | A retry under the second member, a round timeout later. Retrying at once would put two leaders into every real outage. |
 | displace the binding round at every device by binding a past cycle | The council refuses that once the current cycle is bound. Refusing every past cycle would stall a proposer whose clock is behind. |
 | carry a third of the mesh, call all its honest devices unresponsive, and so fill the council with its accomplices | Only members that two rounds have missed are replaced. |
+| with `input_replicas = 0`, poll a device early, and so keep an acknowledged input out of a fresh or a binding round | A device answers only after the previous decision, and states the time. An early answer defers the cycle by one round. Delaying the 200 while an answer is outstanding would need no clock, but an isolated device would then acknowledge nothing. |
 | evict the usable summary with others, or fill a member's memory with headers of one table | The best summaries stay, and two headers. |
 
 | without any corrupt device | fix |
@@ -31,21 +32,27 @@ Each fix has a test in `tests/simulation/schedules/` or in the models.
 | --- | --- |
 | A replaced table admits a replayed record that a corrupt member had hinted the reserved boot id to, or that an earlier replacement asked for. | It also needs the loss of all three sites, and a suspension. The id would have to depend on the decision. |
 | A corrupt proposer makes the latest answers partial once in a round timeout or two, can keep changing a summarizer's query, and can split the root's votes on an iteration. | Root members would have to ask the regions themselves, and sites keep a draft for each proposer. |
-| A corrupt site member's polls make devices sign without a budget. With `input_replicas = 0` it can poll early, and so omit an acknowledged input. | Only a clock could show that an answer is recent. |
+| A corrupt site member's polls make devices sign without a budget. | |
 | A device that is both the first proposer and the collecting leader, and garbles what it forwards, makes a cycle up to 30 s late in a simulation. | A rival proposer passes over it as a collector, but only after its turn. |
 | A corrupt leader misstates `inputs_fixed_unix_s`. | Checking it would make every round depend on the signers' clocks. |
 | Any device can fetch whole tables, limited only by its request budget. | |
+
+## The size of a root
+
+Two quorums of a root of 7 share 3 members, and a random 2% hold 3 seats in one of two roots with 5e-4. Six signers of 7 would stop an iteration after two crashes.
+With 8 members, two quorums of 6 share 4, which gives 2e-5 and still spares two.
 
 ## The models
 
 | model | states | counterexamples when weakened |
 | --- | --- | --- |
-| records: 3 boots, inputs and records, 2 disk faults | 636,751 | 6, of 5 to 12 steps |
-| records: 4 boots, 2 inputs, 2 disk faults | 1,527,513 | |
+| records: 3 boots, inputs and records, 2 disk faults | 911,347 | 7 |
+| records: 4 boots, 2 inputs, 2 disk faults | 4,954,416 | |
+| records: 4 boots, 2 disk faults and a stopped or reversed clock; 3 faults and a right one | 543,163, 544,013; 696,943 | 1, with 3 faults and a reversed clock |
 | records: 4 boots, lost writes; with a replaced table | 171,339; 772,496 | |
 | tables: 3 sites; 2 sites and a leader at its limit | 143,500; 3,353 | 3, of 6 to 9 steps |
 | decisions: 3 views and a corrupt member; 2 views and an old disk | 43,168; 92,348 | 2, of 8 and 9 steps |
 | founding: a corrupt member and an empty disk; every disk emptied; two members | 132,220; 7,926; 45,214 | 2, of 14 and 19 steps |
 
-All take 19 s on one core. Sorting the members and forgetting who signed a complete certificate removes 98% of the states of the decisions.
+The records take 44 s on one core. Sorting the members and forgetting who signed a complete certificate removes 98% of the states of the decisions.
 Two members that are both emptied can decide a later round again from a replayed decision. No outcome of the first can exist then, since both sign it after storing the decision.

@@ -54,7 +54,9 @@ def list_mutations(analysis: Analysis) -> Iterator[tuple[str, Check, Record]]:
     lost_input = add_lost_writes(analysis, "input", lambda index: {"serial": -index})
     yield "an input is lost", writes.check_acknowledged_writes, lost_input
     yield "an input is acknowledged before its round", writes.check_decided_inputs, lost_input
-    yield "an input misses its binding round", writes.check_window_inputs, lost_input
+    # Under load every device's counted input may be from after the window, which would hide a lost earlier one.
+    no_input = edit_answers(analysis, "serials", lambda answer: {"value": [0] * len(answer["value"])})
+    yield "an input misses its binding round", writes.check_window_inputs, no_input
     yield "an agent ignores its own input", writes.check_own_input, lost_input
     lost_quota = add_lost_writes(
         analysis, "quota", lambda index: {"body": {"version": 1 << 60, "value": -index}}

@@ -78,8 +78,8 @@ pub fn explain_reason(reason: Reason) -> Explanation {
             "Read the answer's detail, and correct the stage's settings or the processor.",
         ),
         Reason::OutOfRange => (
-            "The head at this well is outside the range in which the aquifer model is valid. The well may run dry.",
-            "Lower the quota or the cap of its group, or import the model again with the actual pumping.",
+            "A head is outside the range in which the aquifer model is valid, so no head is known. A well may run dry.",
+            "Pump less near the row that the detail names, or import the model again with the actual pumping.",
         ),
     };
     Explanation { cause, remedy }

@@ -229,7 +229,10 @@ impl Driver {
                 self.fleet.start_write(Arc::new(signed), Some(reply), check, Duration::ZERO);
             }
             Ok(true) => drop(reply.send(Err(StoreError::Busy))),
-            result => drop(reply.send(result.map(drop).map_err(Into::into))),
+            _ => {
+                let result = self.agent.accept_manifest(self.get_now(), Arc::new(signed));
+                drop(reply.send(result.map_err(Into::into)));
+            }
         }
         receiver
     }

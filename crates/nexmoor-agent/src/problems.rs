@@ -30,7 +30,8 @@ pub(crate) fn find_problems(
         add_problem(
             "switch_pending",
             format!("The manifest's first decision waits for some of these devices: {names}."),
-            "If this lasts, restore them, or plan a new epoch with `--lost` for them and for the earlier lost devices.",
+            "If this lasts, restore them, or plan a new epoch with `--lost` for them and for the earlier lost devices. \
+             A wiped device joins an epoch once `nexmoor update-manifest` has reached an agent that still runs.",
         );
     }
     if is_input_superseded {
@@ -104,7 +105,10 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
             "Make the data directory writable, or install a release that has the workflow's processors.",
         );
     }
-    if !status.is_in_contact {
+    // A wiped council member is out of contact for as long as the log stalls, whatever its radio does.
+    let is_only_stalled =
+        status.is_log_stalled && status.neighbors.iter().all(|neighbor| neighbor.is_responsive);
+    if !status.is_in_contact && !is_only_stalled {
         let has_mismatch = status
             .neighbors
             .iter()

@@ -55,7 +55,7 @@ pub enum Reason {
     NotConverged,
     /// The processor returned an error or a non-finite value.
     ProcessorError,
-    /// The value at this device is outside the range in which the stage's model is valid.
+    /// A value is outside the range in which the stage's model is valid.
     OutOfRange,
 }
 

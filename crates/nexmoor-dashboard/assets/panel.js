@@ -32,6 +32,7 @@ export const DEVICE_LISTS = [
 const OUTCOMES = {
   on_time: "on time",
   late: "late",
+  untimed: "finished at an unknown time",
   failed: "no full result",
   running: "running",
   no_round: "no scheduled round",

@@ -1,7 +1,7 @@
 // Drives the dashboard on real agents: as a test cluster's page, attached to one agent, and on a ledger.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import {
@@ -18,10 +18,11 @@ import {
 } from "./harness.js";
 
 /** Starts a 4 x 4 grid with a fast radio. Device 0 is a corner, and the neighbors of device 10 are 6, 9, 11 and 14. */
-async function startGrid(context, periodS) {
+async function startGrid(context, periodS, editFiles = () => {}) {
   const directory = createDirectory();
   const options = `--nodes 16 --topology grid --cycles 1 --cycle-s ${periodS} --input-window-s 3 --radio wisun_ofdm_1200`;
   runCommand("generate", "ideal", ...options.split(" "), "--out", directory);
+  editFiles(directory);
   return startCommand(context, "cluster", "up", directory, "--set", "groundwater.method=direct");
 }
 
@@ -223,6 +224,27 @@ test("an infeasible minimum names its device in every source, and its cycle is n
     await waitForText(page, "#report-cycles tr:last-child", /no full result0\sm³/);
     await page.keyboard.press("Escape");
     await saveScreenshot(page, "infeasible");
+  }
+});
+
+test("one head outside its range leaves no head on the page, in every source, and keeps the water", async (context) => {
+  const cluster = await startGrid(context, 6, (directory) => {
+    const path = join(directory, "recharge.csv");
+    const limits = { 0: "min_head_m", 10: "1000" };
+    const lines = readFileSync(path, "utf8").trim().split(/\r?\n/);
+    writeFileSync(path, lines.map((line, index) => `${line},${limits[index] ?? ""}\n`).join(""));
+  });
+  const [agent, ledger] = [cluster.devices[0].api_address, join(createDirectory(), "ledger.sqlite")];
+  await startCommand(context, "record", ledger, "--agent", agent);
+  for (const source of [null, ["--agent", agent], ["--ledger", ledger]]) {
+    const { dashboard_url } = source ? await startCommand(context, "dashboard", ...source) : cluster;
+    const page = await openPage(context, dashboard_url);
+    await waitForText(page, "#sentence", /without a full result.*at row 10, which is below min_head_m, 1000/);
+    await waitForText(page, "#stages", /Groundwater\s*0 of 16 final/i);
+    await waitForText(page, "#quota", "100.0%");
+    await findDevice(page, "2");
+    await waitForText(page, "#card .explanation", "no head is known");
+    await saveScreenshot(page, "out-of-range");
   }
 });
 

@@ -102,6 +102,8 @@ pub(crate) struct CycleResult {
 pub(crate) enum Outcome {
     OnTime,
     Late,
+    /// It has a full result, at an unknown time.
+    Untimed,
     Failed,
     Running,
     NoRound,
@@ -114,6 +116,7 @@ impl CycleResult {
             _ if self.failure.is_some() => Outcome::Failed,
             _ if self.pending_count > 0 && is_current => Outcome::Running,
             Some(duration_s) if duration_s <= policy.deadline.as_secs_f64() => Outcome::OnTime,
+            None if self.pending_count == 0 => Outcome::Untimed,
             _ => Outcome::Late,
         }
     }
@@ -126,10 +129,18 @@ pub(crate) fn is_running(reason: Reason) -> bool {
 
 /// Returns whether `reason` concerns a stage as a whole, and not one device.
 pub(crate) fn is_stage_failure(reason: &Reason) -> bool {
-    use Reason::{Infeasible, MissingParameter, NoContributors, NotConverged, ProcessorError, Unverified};
+    use Reason::{
+        Infeasible, MissingParameter, NoContributors, NotConverged, OutOfRange, ProcessorError, Unverified,
+    };
     matches!(
         reason,
-        NoContributors | MissingParameter | Infeasible | Unverified | NotConverged | ProcessorError
+        NoContributors
+            | MissingParameter
+            | Infeasible
+            | Unverified
+            | NotConverged
+            | ProcessorError
+            | OutOfRange
     )
 }
 

@@ -14,7 +14,8 @@ use crate::LedgerError;
 
 /// "NXML" in ASCII.
 const APPLICATION_ID: u32 = 0x4e58_4d4c;
-const FORMAT_VERSION: u32 = 1;
+/// In version 1, `duration_s` cannot be NULL.
+const FORMAT_VERSION: u32 = 2;
 /// The largest value is a manifest. SQLite applies the limit to a written row, which has a header too.
 const MAX_VALUE_BYTES: usize = MAX_MANIFEST_BYTES + 1024;
 /// SQLite loads all columns of a row at once. This limit is for all connections of the process together.
@@ -24,7 +25,7 @@ const SCHEMA: &str = "
     CREATE TABLE manifests (version INTEGER PRIMARY KEY, content BLOB NOT NULL);
     CREATE TABLE cycles (
         cycle INTEGER NOT NULL, start_unix_s REAL NOT NULL, round INTEGER NOT NULL, manifest_version INTEGER NOT NULL,
-        inputs_fixed_unix_s INTEGER NOT NULL, duration_s REAL NOT NULL, PRIMARY KEY (cycle)
+        inputs_fixed_unix_s INTEGER NOT NULL, duration_s REAL, PRIMARY KEY (cycle)
     );
     CREATE INDEX cycles_by_time ON cycles (start_unix_s);
     CREATE TABLE devices (
@@ -69,6 +70,20 @@ fn create_schema(connection: &mut Connection) -> rusqlite::Result<()> {
     transaction.commit()
 }
 
+/// Converts format version 1. SQLite removes a constraint by an edit of the schema's text, which rewrites no row.
+fn upgrade_schema(connection: &mut Connection) -> rusqlite::Result<()> {
+    let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+    let schema_version = read_number(&transaction, "PRAGMA schema_version")?;
+    transaction.execute_batch(
+        "PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = replace(sql, 'duration_s REAL NOT NULL', 'duration_s REAL') WHERE name = 'cycles';",
+    )?;
+    transaction.pragma_update(None, "schema_version", schema_version + 1)?;
+    transaction.pragma_update(None, "writable_schema", "reset")?;
+    transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+    transaction.commit()
+}
+
 /// Opens the ledger at `path`. A statement waits up to `lock_timeout` for another program's lock.
 pub(crate) fn open_connection(
     path: &Path,
@@ -93,15 +108,18 @@ pub(crate) fn open_connection(
         return Err(LedgerError::Invalid("it was not written by `nexmoor record`".into()));
     }
     let version = read_number(&connection, "PRAGMA user_version")?;
-    if version != i64::from(FORMAT_VERSION) {
+    if !(1..=i64::from(FORMAT_VERSION)).contains(&version) {
         return Err(LedgerError::Invalid(format!(
-            "its format version is {version}; this release reads {FORMAT_VERSION}"
+            "its format version is {version}; this release reads 1 to {FORMAT_VERSION}"
         )));
     }
     if is_writable {
         // This also merges and removes the write-ahead log of an earlier release.
         connection.pragma_update(None, "journal_mode", "delete")?;
         connection.pragma_update(None, "synchronous", "extra")?;
+        if version == 1 {
+            upgrade_schema(&mut connection)?;
+        }
     } else {
         connection.pragma_update(None, "query_only", "on")?;
     }

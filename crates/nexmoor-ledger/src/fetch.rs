@@ -13,16 +13,18 @@ pub(crate) struct PartFetch {
     pub key: PartKey,
     /// By name, since the agent may run another manifest than the round did.
     holders: Vec<String>,
+    /// The agent's own device, until it has given a copy. Asking it costs no airtime, so every poll does.
+    local_holder: Option<String>,
     pub failure_count: usize,
     retry_unix_s: f64,
     /// Why the latest copy was refused.
     last_error: Option<String>,
-    /// The longest valid copy that lacks a stage's result. It is used if no holder has a complete one.
+    /// The longest valid copy that lacks a stage's result or its time. It is used if no holder has a complete one.
     unfinished_copy: Option<Vec<u8>>,
 }
 
 impl PartFetch {
-    pub fn new(key: PartKey, mesh: &Mesh, holders: impl IntoIterator<Item = NodeId>) -> Self {
+    pub fn new(key: PartKey, mesh: &Mesh, holders: impl IntoIterator<Item = NodeId>, agent: &str) -> Self {
         let mut names = Vec::new();
         for name in
             holders.into_iter().map(|node| mesh.get_manifest().devices[node.to_index()].name.to_string())
@@ -33,6 +35,7 @@ impl PartFetch {
         }
         Self {
             key,
+            local_holder: Some(agent.to_string()).filter(|agent| names.contains(agent)),
             holders: names,
             failure_count: 0,
             retry_unix_s: 0.0,
@@ -59,15 +62,32 @@ impl PartFetch {
             .then(|| self.last_error.clone().unwrap_or_else(describe_absence))
     }
 
+    /// Returns the agent's own copy and the output of `verify_part`, if that passes `is_complete`.
+    fn poll_local_copy<T>(
+        &mut self,
+        source: &mut impl ArchiveSource,
+        verify_part: impl FnOnce(&[u8]) -> Result<T, LedgerError>,
+        is_complete: impl FnOnce(&T) -> bool,
+    ) -> Result<Option<(Vec<u8>, T)>, LedgerError> {
+        let Some(holder) = &self.local_holder else { return Ok(None) };
+        let PartStatus::Complete(bytes) = source.poll_part(holder, self.key)? else { return Ok(None) };
+        self.local_holder = None;
+        Ok(verify_part(&bytes).ok().filter(is_complete).map(|output| (bytes, output)))
+    }
+
     /// Returns the part and the output of `verify_part`, once a copy has arrived that passes. A copy whose output fails
     /// `is_complete` is returned only after every holder has been asked.
     pub fn poll_part<T>(
         &mut self,
         source: &mut impl ArchiveSource,
-        unix_s: f64,
-        verify_part: impl FnOnce(&[u8]) -> Result<T, LedgerError>,
-        is_complete: impl FnOnce(&T) -> bool,
+        (unix_s, may_use_radio): (f64, bool),
+        mut verify_part: impl FnMut(&[u8]) -> Result<T, LedgerError>,
+        is_complete: impl Fn(&T) -> bool,
     ) -> Result<Option<(Vec<u8>, T)>, LedgerError> {
+        let local_copy = self.poll_local_copy(source, &mut verify_part, &is_complete)?;
+        if local_copy.is_some() || !may_use_radio {
+            return Ok(local_copy);
+        }
         let holder_index = self.failure_count % self.holders.len();
         if let Some(bytes) = self.unfinished_copy.take_if(|_| holder_index == 0) {
             return verify_part(&bytes).map(|output| Some((bytes, output)));

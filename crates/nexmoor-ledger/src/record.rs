@@ -19,8 +19,9 @@ pub struct CycleRow {
     pub manifest_version: u32,
     /// The Unix time at which the round began to fix its inputs.
     pub inputs_fixed_unix_s: u64,
-    /// The time from the end of the input window until every region held the result, by the sites' clocks.
-    pub duration_s: f64,
+    /// The time from the end of the input window until every region held the result, by the sites' clocks. It is
+    /// unknown if the round did not finish, or all members that hold a region have restarted since it began.
+    pub duration_s: Option<f64>,
     /// The value of each workflow parameter.
     #[serde(skip)]
     pub parameters: Vec<Option<f64>>,
@@ -120,7 +121,9 @@ pub(crate) fn compute_rows(
         round: round.round.0,
         manifest_version: mesh.get_manifest().version,
         inputs_fixed_unix_s: round.inputs_fixed_s,
-        duration_s: replay.get_finish_time().saturating_sub(window_end).as_millis() as f64 / 1e3,
+        duration_s: replay
+            .get_finish_time()
+            .map(|time| time.saturating_sub(window_end).as_millis() as f64 / 1e3),
         parameters: replay.get_parameters().to_vec(),
     };
     let weaknesses = list_weaknesses(

@@ -2,6 +2,7 @@
 //!
 //! Invariant: nothing is stored that has not been verified and recomputed, so no agent or site member is trusted.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
@@ -67,9 +68,11 @@ pub struct Recorder {
     latest_round: Option<CertifiedRound>,
     /// The oldest cycle that the sites may hold.
     first_cycle: u64,
-    /// The cycle for which a holder is being asked while there is no `latest_round`.
+    /// The one cycle for which a holder is being asked although no certificate shows that it had a round.
     probed_cycle: Option<u64>,
-    /// The holders that have failed since there has been none. A newer cycle's fetch starts with the next holder.
+    /// Whether that holder has failed, so that the next poll selects the newest cycle again.
+    has_probe_failed: bool,
+    /// The holders that have failed while there has been no `latest_round`. A newer cycle's fetch starts with the next holder.
     probe_failure_count: usize,
     /// The cycles that provably had no binding round. A later decision may not show that, since its list is a superset.
     roundless_cycles: BTreeSet<u64>,
@@ -94,6 +97,7 @@ impl Recorder {
             latest_round: None,
             first_cycle: 0,
             probed_cycle: None,
+            has_probe_failed: false,
             probe_failure_count: 0,
             roundless_cycles: BTreeSet::new(),
             previous_cycles: BTreeMap::new(),
@@ -144,7 +148,8 @@ impl Recorder {
             (self.latest_round.iter().filter_map(|latest| latest.holders.get(&region)).flatten().copied())
                 .chain(planned.get_sites(mesh, region).list_members())
                 .chain(planned.regions.iter().map(|sites| sites.0[0].members[0]));
-        let mut certificates = PartFetch::new(PartKey { cycle, region: None }, mesh, holders);
+        let mut certificates =
+            PartFetch::new(PartKey { cycle, region: None }, mesh, holders, &report.device.0);
         certificates.rotate_holders(self.probe_failure_count);
         CycleFetch { parts: vec![certificates], verified: None, is_delay_reported: false }
     }
@@ -192,6 +197,7 @@ impl Recorder {
         (source, registry): (&mut impl ArchiveSource, &Registry),
         report: &ArchiveReport,
         fetch: &mut CycleFetch,
+        may_use_radio: bool,
     ) -> Result<(), LedgerError> {
         let cycle = fetch.parts[0].key.cycle;
         let verify_part = |bytes: &[u8]| {
@@ -204,8 +210,12 @@ impl Recorder {
             Ok((manifest.start_replay(registry, cycle, bytes)?, manifest))
         };
         let is_complete = |(replay, _): &(RoundReplay, _)| replay.find_unfinished_stage().is_none();
-        let Some((certificates, (replay, manifest))) =
-            fetch.parts[0].poll_part(source, report.mesh_unix_s, verify_part, is_complete)?
+        let Some((certificates, (replay, manifest))) = fetch.parts[0].poll_part(
+            source,
+            (report.mesh_unix_s, may_use_radio),
+            verify_part,
+            is_complete,
+        )?
         else {
             return Ok(());
         };
@@ -218,12 +228,25 @@ impl Recorder {
             self.latest_round = Some(round.clone());
         }
         let create_fetch = |(region, holders): (&ZoneId, &Vec<_>)| {
-            PartFetch::new(PartKey { cycle, region: Some(*region) }, &manifest.mesh, holders.iter().copied())
+            PartFetch::new(
+                PartKey { cycle, region: Some(*region) },
+                &manifest.mesh,
+                holders.iter().copied(),
+                &report.device.0,
+            )
         };
         fetch.parts = round.holders.iter().map(create_fetch).collect();
         let evidence = Evidence { certificates, regions: Vec::new() };
         fetch.verified = Some(Box::new(RegionFetches { manifest, replay, evidence }));
         Ok(())
+    }
+
+    /// Returns whether a certificate shows that `cycle` had a binding round.
+    fn has_known_round(&self, cycle: u64) -> bool {
+        self.previous_cycles
+            .range(cycle..)
+            .next()
+            .is_some_and(|(next, previous)| cycle == *next || cycle == *previous)
     }
 
     /// Polls up to `poll_budget` parts of a cycle, and subtracts their number from it.
@@ -238,12 +261,15 @@ impl Recorder {
             if *poll_budget == 0 || !fetch.parts[0].is_due(report.mesh_unix_s) {
                 return Ok(());
             }
-            // Until a decision shows which cycles have had a round, they are tried one by one.
-            *poll_budget = if self.latest_round.is_some() { *poll_budget - 1 } else { 0 };
+            *poll_budget -= 1;
             let (cycle, failure_count) = (fetch.parts[0].key.cycle, fetch.parts[0].failure_count);
-            self.poll_certificates((source, registry), report, fetch)?;
+            // If each new cycle displaced the probed one, a fetch that takes longer than the period would never end.
+            let is_known = self.has_known_round(cycle);
+            let is_probed = !is_known && *self.probed_cycle.get_or_insert(cycle) == cycle;
+            self.poll_certificates((source, registry), report, fetch, is_known || is_probed)?;
             let has_failed = fetch.parts[0].failure_count > failure_count;
-            self.probed_cycle = Some(cycle).filter(|_| !has_failed);
+            self.probed_cycle.take_if(|probed| *probed == cycle && (is_known || fetch.verified.is_some()));
+            self.has_probe_failed |= is_probed && has_failed;
             self.probe_failure_count = if self.latest_round.is_some() {
                 0
             } else {
@@ -260,7 +286,9 @@ impl Recorder {
             };
             *poll_budget -= 1;
             let verify_part = |bytes: &[u8]| Ok(replay.insert_region(region, bytes)?);
-            if let Some((bytes, ())) = part.poll_part(source, report.mesh_unix_s, verify_part, |_| true)? {
+            if let Some((bytes, _)) =
+                part.poll_part(source, (report.mesh_unix_s, true), verify_part, |is_complete| *is_complete)?
+            {
                 evidence.regions.push((region, bytes));
                 fetch.parts.remove(index);
             }
@@ -281,6 +309,22 @@ impl Recorder {
         Some(RecorderEvent::Delayed { cycle, cause })
     }
 
+    /// Returns a key that is highest for the cycle to poll first. Among the cycles after the latest known round, each gets
+    /// one holder's answer before any gets another, since they may all lack a round.
+    fn rank_cycle(&self, cycle: u64, report: &ArchiveReport) -> impl Ord + use<> {
+        let failure_count = self.fetches.get(&cycle).map_or(0, |fetch| fetch.parts[0].failure_count);
+        let is_urgent =
+            self.probed_cycle == Some(cycle) || (report.finished_cycle == cycle && failure_count == 0);
+        let is_after_latest =
+            self.latest_round.as_ref().is_some_and(|latest| latest.binding_cycle < Some(cycle));
+        (
+            report.latest_binding_cycle == Some(cycle),
+            is_urgent,
+            self.has_known_round(cycle),
+            is_after_latest.then_some(Reverse(failure_count)),
+        )
+    }
+
     /// Advances the fetches until one is complete.
     fn poll_cycles(
         &mut self,
@@ -290,10 +334,9 @@ impl Recorder {
     ) -> Result<(), LedgerError> {
         let mut cycles = self.poll_missing_cycles(report);
         self.fetches.retain(|cycle, _| cycles.binary_search(cycle).is_ok());
-        // If each new cycle displaced the probed one, a fetch that takes longer than the period would never end.
-        if self.latest_round.is_none() {
-            cycles.sort_by_key(|cycle| Some(*cycle) == self.probed_cycle);
-        }
+        let has_probe_failed = std::mem::take(&mut self.has_probe_failed);
+        self.probed_cycle.take_if(|cycle| has_probe_failed || !self.fetches.contains_key(cycle));
+        cycles.sort_by_cached_key(|cycle| self.rank_cycle(*cycle, report));
         // Half of the agent's downloads stay free for another observer.
         let mut poll_budget = MAX_DOWNLOAD_COUNT / 2;
         while let Some(cycle) = cycles.pop().filter(|_| poll_budget > 0 && self.writer.has_capacity()) {

@@ -121,6 +121,10 @@ impl Algorithm for MonitoredAlgorithm {
         self.inner.is_verifiable()
     }
 
+    fn reads_previous_details(&self, query: &Query) -> bool {
+        self.inner.reads_previous_details(query)
+    }
+
     fn prepare_device(&self, mesh: &Mesh, node: NodeId) {
         self.inner.prepare_device(mesh, node);
     }

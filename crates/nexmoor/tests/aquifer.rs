@@ -139,8 +139,13 @@ impl District {
                 values.iter().map(|value| value.as_f64().unwrap()).collect(),
             )
         };
+        // A waiting client may get an earlier round, on only some of the inputs.
         events
-            .filter(|event| event["stage"] == "groundwater" && event["label"] == "settled")
+            .filter(|event| {
+                event["stage"] == "groundwater"
+                    && event["label"] == "settled"
+                    && !event["binding_cycle"].is_null()
+            })
             .map(read_heads)
             .collect()
     }
@@ -271,24 +276,59 @@ fn a_retirement_that_deletes_part_of_the_aquifer_is_refused() {
 }
 
 #[test]
-fn a_head_outside_the_valid_range_of_its_well_is_partial() {
-    let district = District::build_identity(4);
-    let header = "node_id,row,share,min_head_m,max_head_m";
-    // The heads are -0.5 and -1.5 for V-00, and -0.25 for the others.
-    for (wells, expected_names) in [
-        (
-            "V-00,2,0.75,-1.6,\nV-00,1,0.25,-0.6,0\nV-01,3,1,,\nV-02,4,1,-0.3,-0.2",
-            &["V-00", "V-01", "V-02"][..],
-        ),
-        ("V-00,2,0.75,-1.4,\nV-00,1,0.25,-1.6,0\nV-01,3,1,,\nV-02,4,1,,-0.3", &["V-01"]),
+fn no_head_settles_while_any_row_is_outside_its_valid_range() {
+    let district = District::build_identity(5);
+    district.write_table("wells.csv", "node_id,row,share", "V-00,2,0.75\nV-00,1,0.25\nV-01,3,1\nV-02,4,1");
+    let write_ranges = |ranges: [&str; 5]| {
+        let lines = format_lines((1..).zip(ranges), |(row, range)| format!("{row},0,{range}"));
+        district.write_table("recharge.csv", "row,recharge,min_head_m,max_head_m", &lines);
+    };
+    // The heads are -0.5, -1.5, -0.25, -0.25 and 0. The last row has no well.
+    for (ranges, expected_count) in [
+        (["-0.6,0", "-1.6,", ",", "-0.3,-0.2", "-1,1"], 3),
+        (["-1.6,0", "-1.4,", ",", ",", ","], 0),
+        ([",", ",", ",", ",-0.3", ","], 0),
+        ([",", ",", ",", ",", "0.1,"], 0),
     ] {
-        district.write_table("wells.csv", header, wells);
-        for options in ["", "--set groundwater.row_devices=[2,1,0,0]"] {
-            assert!(district.simulate_heads(options).keys().eq(expected_names), "{wells} {options}");
+        write_ranges(ranges);
+        for options in ["", "--set groundwater.method=direct", "--set groundwater.row_devices=[2,1,0,0,1]"] {
+            assert_eq!(district.simulate_heads(options).len(), expected_count, "{ranges:?} {options}");
+            let history = fs::read_to_string(district.0.path().join("history.jsonl")).unwrap();
+            assert_eq!(history.contains(r#""reason":"out_of_range""#), expected_count == 0);
         }
     }
-    let history = fs::read_to_string(district.0.path().join("history.jsonl")).unwrap();
-    assert!(history.contains(r#""reason":"out_of_range""#));
-    district.write_table("wells.csv", header, "V-00,1,1,3,2");
+    write_ranges(["3,2"; 5]);
     district.assert_refused("", "line 2: min_head_m is 3; it must not exceed max_head_m");
+}
+
+#[test]
+fn every_method_checks_the_valid_ranges_of_all_regions() {
+    let district = District::build_pilot(3.0);
+    let expected = district.simulate_heads("");
+    for (method, margin_m) in
+        ["direct", "jacobi", "block_jacobi"].into_iter().flat_map(|method| [(method, 1e-3), (method, -1e-3)])
+    {
+        let lines = format_lines((0..).zip(&expected), |(device, (name, heads))| {
+            format!("{name},{},{}", 20 + device, heads[0] - if device == 29 { margin_m } else { 1e-3 })
+        });
+        district.write_table("recharge.csv", "node_id,recharge,min_head_m", &lines);
+        let actual = district.simulate_heads(&format!(
+            "--set groundwater.method={method} --set region_size=12 --set cell_size=4"
+        ));
+        assert_same_heads(&actual, &expected, if margin_m > 0.0 { DEVICE_COUNT } else { 0 });
+        let history = fs::read_to_string(district.0.path().join("history.jsonl")).unwrap();
+        assert_eq!(history.contains(r#""reason":"out_of_range""#), margin_m < 0.0, "{method}");
+    }
+}
+
+#[test]
+fn the_period_that_a_file_states_reaches_the_stage() {
+    let district = District::build_identity(3);
+    let read_period = || {
+        let deployment = Deployment::read_directory(district.0.path(), &[]).unwrap();
+        deployment.workflow.stages[2].settings.get("period_s").cloned()
+    };
+    assert_eq!(read_period(), None);
+    district.write_table("recharge.csv", "row,recharge,period_s", "1,0,300\n2,0,300\n3,0,300");
+    assert_eq!(read_period(), Some(nexmoor_core::manifest::Setting::Number(300.0)));
 }

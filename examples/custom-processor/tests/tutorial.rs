@@ -98,7 +98,6 @@ fn the_listings_are_the_source() {
         "Cargo.toml",
         "src/loudness.rs",
         "src/smoothing.rs",
-        "src/spectrum.rs",
         "src/lib.rs",
         "src/main.rs",
         "noise-map/workflow.toml",

@@ -27,6 +27,8 @@ pub struct ArchiveReport {
     pub mesh_unix_s: f64,
     /// The current cycle if its binding round is complete at this device, and otherwise the previous one.
     pub finished_cycle: u64,
+    /// The latest cycle that is known at this device to have had a binding round. Earlier releases do not send it.
+    pub latest_binding_cycle: Option<u64>,
 }
 
 impl ArchiveReport {
@@ -40,6 +42,7 @@ impl ArchiveReport {
             recovery_key: manifest.get_recovery_key(),
             mesh_unix_s: agent.get_mesh_time(now).as_secs_f64(),
             finished_cycle: agent.get_finished_cycle(now),
+            latest_binding_cycle: agent.get_latest_binding_cycle(),
         }
     }
 

@@ -20,6 +20,10 @@ impl Agent {
         if !self.get_mesh().has_node(holder) {
             return PartStatus::Unavailable;
         }
+        if holder == self.get_node() {
+            let part = self.protocol.archive.find_part(key);
+            return part.map_or(PartStatus::Unavailable, |bytes| PartStatus::Complete(bytes.into()));
+        }
         self.run_protocol(now, |agent| {
             agent.protocol.downloads.poll_part(&mut agent.protocol.runtime, holder, key)
         })
@@ -36,6 +40,11 @@ impl Agent {
         let (cycle, _) = self.get_mesh().get_policy().locate_cycle(self.get_mesh_time(now));
         let complete_cycle = self.protocol.participant.outcomes.find_complete_cycle(&self.protocol.runtime);
         cycle.saturating_sub((complete_cycle != Some(cycle)).into())
+    }
+
+    /// Returns the cycle of the latest binding round that this device's latest outcome names.
+    pub fn get_latest_binding_cycle(&self) -> Option<u64> {
+        self.protocol.participant.outcomes.get_latest()?.evaluator.header.get_latest_binding_cycle()
     }
 
     /// Returns the signed form of the running manifest.

@@ -40,7 +40,7 @@ impl Agent {
     }
 
     /// Spreads `manifest` and schedules its activation. It must be durable and signed by this mesh's operator.
-    /// Repeating the newest manifest has no effect.
+    /// Repeating the running manifest makes this the operator's agent, which invites the empty disks to an epoch.
     pub fn accept_manifest(
         &mut self,
         now: Instant,
@@ -49,7 +49,8 @@ impl Agent {
         self.run_protocol(now, |agent| {
             let version = manifest.get_header().version;
             let is_offered = agent.get_update_status().is_some_and(|status| status.version == version);
-            if agent.check_manifest(manifest.get_header())? && !is_offered {
+            agent.check_manifest(manifest.get_header())?;
+            if !is_offered {
                 agent.protocol.runtime.store.modify_state().device.submitted_version = version;
             }
             agent.distribution.accept_manifest(now, manifest)

@@ -24,6 +24,11 @@ impl<V: PartialEq> Voter<V> {
         self.view
     }
 
+    /// Returns the value that the member has committed, unless a later lock has shown that commit to be void.
+    pub fn get_locked_value(&self) -> Option<&V> {
+        self.lock.as_ref().map(|(_, value)| value)
+    }
+
     /// Returns whether the member has voted in either phase.
     pub fn has_voted(&self) -> bool {
         self.prepared.is_some() || self.lock.is_some()
@@ -46,6 +51,8 @@ impl<V: PartialEq> Voter<V> {
                 .as_ref()
                 .is_none_or(|(own_view, locked)| *locked == value || lock_view > Some(*own_view));
         if is_allowed {
+            // Members that kept superseded locks could leave a succession without an agreeing quorum.
+            self.lock.take_if(|(_, locked)| *locked != value);
             (self.view, self.prepared) = (view, Some((view, value)));
         }
         is_allowed

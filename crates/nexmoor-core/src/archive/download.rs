@@ -7,6 +7,7 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 
 use super::{CHUNK_BYTES, MAX_DOWNLOAD_COUNT, get_chunk_interval};
+use crate::chunks::Chunks;
 use crate::pipeline::Outcomes;
 use crate::runtime::Runtime;
 use crate::time::Duration;
@@ -34,17 +35,10 @@ pub enum PartStatus {
     Complete(Vec<u8>),
 }
 
-#[derive(Clone, Default)]
-struct ChunkState {
-    bytes: Option<Vec<u8>>,
-    request_count: u32,
-    /// When the outstanding request times out.
-    deadline: Option<Instant>,
-}
-
 struct Download {
-    /// An estimated number until a chunk states the count, and none once the download has failed.
-    chunks: Vec<ChunkState>,
+    chunks: Chunks<u16, ()>,
+    /// An estimate until a chunk states it, and 0 once the download has failed.
+    chunk_count: u16,
     last_poll: Instant,
     is_reported: bool,
 }
@@ -56,11 +50,11 @@ pub(crate) struct Downloads {
 }
 
 /// Returns how many chunks are requested before any has arrived, which saves a round trip.
-fn estimate_chunk_count(mesh: &Mesh, key: PartKey) -> usize {
+fn estimate_chunk_count(mesh: &Mesh, key: PartKey) -> u16 {
     let region = key.region.filter(|region| mesh.has_zone(*region));
     region
         .map_or(CERTIFICATE_BYTES, |region| mesh.get_zone_nodes(region).len() * RECORD_BYTES)
-        .div_ceil(CHUNK_BYTES)
+        .div_ceil(CHUNK_BYTES) as u16
 }
 
 /// Returns whether inputs or the binding round need the radio. The last third of a cycle is always free.
@@ -80,15 +74,19 @@ impl Downloads {
                 self.downloads.retain(|_, download| !download.is_reported);
             }
             if self.downloads.len() < MAX_DOWNLOAD_COUNT {
-                let chunks =
-                    alloc::vec![ChunkState::default(); estimate_chunk_count(&runtime.environment.mesh, key)];
-                self.downloads.insert((key, holder), Download { chunks, last_poll: now, is_reported: false });
+                let (chunks, chunk_count) =
+                    (Chunks::new(), estimate_chunk_count(&runtime.environment.mesh, key));
+                self.downloads.insert(
+                    (key, holder),
+                    Download { chunks, chunk_count, last_poll: now, is_reported: false },
+                );
                 runtime.environment.request_pass();
             }
             return PartStatus::Pending;
         };
         download.last_poll = now;
-        let chunks: Option<Vec<&[u8]>> = download.chunks.iter().map(|chunk| chunk.bytes.as_deref()).collect();
+        let chunks: Option<Vec<&[u8]>> =
+            (0..download.chunk_count).map(|index| download.chunks.get_chunk(index)).collect();
         download.is_reported = chunks.is_some();
         match chunks {
             None => PartStatus::Pending,
@@ -101,16 +99,13 @@ impl Downloads {
     }
 
     pub fn handle_chunk(&mut self, holder: NodeId, chunk: &Chunk) {
-        let Some(Download { chunks, .. }) = self.downloads.get_mut(&(chunk.key, holder)) else { return };
-        let Some(state) = chunks.get_mut(usize::from(chunk.index)).filter(|state| state.bytes.is_none())
-        else {
+        let Some(Download { chunks, chunk_count, .. }) = self.downloads.get_mut(&(chunk.key, holder)) else {
             return;
         };
-        (state.bytes, state.deadline) = (Some(chunk.bytes.clone()), None);
-        if !(1..=MAX_CHUNK_COUNT).contains(&chunk.chunk_count) || chunk.bytes.len() > CHUNK_BYTES {
-            chunks.clear();
-        } else {
-            chunks.resize(chunk.chunk_count.into(), ChunkState::default());
+        if chunk.index < *chunk_count && chunks.get_chunk(chunk.index).is_none() {
+            let is_valid = chunk.chunk_count <= MAX_CHUNK_COUNT && chunk.bytes.len() <= CHUNK_BYTES;
+            *chunk_count = if is_valid { chunk.chunk_count } else { 0 };
+            chunks.insert_chunk(chunk.index, chunk.bytes.clone());
         }
     }
 
@@ -118,23 +113,19 @@ impl Downloads {
     fn expire_requests(&mut self, runtime: &mut Runtime) -> usize {
         let Runtime { environment, transport, .. } = runtime;
         self.downloads.retain(|_, download| !environment.poll_deadline(download.last_poll + IDLE_TIMEOUT));
-        for ((_, holder), Download { chunks, .. }) in &mut self.downloads {
-            let (is_reachable, mut has_failed) = (transport.is_reachable(environment, *holder), false);
+        for ((_, holder), Download { chunks, chunk_count, .. }) in &mut self.downloads {
+            chunks.expire_requests(|index, _| index >= *chunk_count);
+            let expired = chunks.expire_requests(|_, request| environment.poll_deadline(request.deadline));
             // A holder that has sent nothing may be behind a silent relay, so another is the better retry.
-            let max_request_count =
-                if chunks.iter().any(|chunk| chunk.bytes.is_some()) { MAX_REQUEST_COUNT } else { 1 };
-            for chunk in chunks.iter_mut().filter(|chunk| chunk.bytes.is_none()) {
-                chunk.deadline.take_if(|deadline| environment.poll_deadline(*deadline));
-                has_failed |=
-                    !is_reachable || (chunk.deadline.is_none() && chunk.request_count >= max_request_count);
+            let max_request_count = if chunks.has_any_chunk() { MAX_REQUEST_COUNT } else { 1 };
+            let is_complete = (0..*chunk_count).all(|index| chunks.get_chunk(index).is_some());
+            if expired.iter().any(|(_, request_count)| *request_count >= max_request_count)
+                || !(is_complete || transport.is_reachable(environment, *holder))
+            {
+                (*chunks, *chunk_count) = (Chunks::new(), 0);
             }
-            chunks.retain(|_| !has_failed);
         }
-        self.downloads
-            .values()
-            .flat_map(|download| &download.chunks)
-            .filter_map(|chunk| chunk.deadline)
-            .count()
+        self.downloads.values().flat_map(|download| download.chunks.list_requests()).count()
     }
 
     /// Requests the next chunk, if one is due: of the newest cycle, from its parts in turn.
@@ -145,19 +136,18 @@ impl Downloads {
         {
             return;
         }
-        let unrequested = self.downloads.iter_mut().filter_map(|(key, download)| {
-            let mut chunks = (0..).zip(&mut download.chunks);
-            Some((*key, chunks.find(|(_, chunk)| chunk.bytes.is_none() && chunk.deadline.is_none())?))
-        });
-        if let Some(((key, holder), (index, chunk))) =
-            unrequested.min_by_key(|((key, _), (index, _))| (Reverse(key.cycle), *index))
+        let unrequested =
+            self.downloads.iter_mut().filter_map(|(key, Download { chunks, chunk_count, .. })| {
+                Some((*key, (0..*chunk_count).find(|index| chunks.needs_request(*index))?, chunks))
+            });
+        if let Some(((key, holder), index, chunks)) =
+            unrequested.min_by_key(|((key, _), index, _)| (Reverse(key.cycle), *index))
             && self.next_request_time.is_none_or(|time| runtime.environment.poll_deadline(time))
         {
             let Runtime { environment, transport, .. } = runtime;
             let timeout = transport.estimate_transit_time(environment, &[holder]) * 4
                 + environment.timing.get_local_timeout();
-            chunk.request_count += 1;
-            chunk.deadline = Some(environment.now + timeout);
+            chunks.record_request(index, environment.now + timeout, ());
             self.next_request_time = Some(environment.now + get_chunk_interval(&environment.mesh));
             environment.request_pass();
             runtime.send_reply(holder, &Item::FetchChunk(key, index));

@@ -46,6 +46,10 @@ impl Archive {
         }
     }
 
+    pub fn find_part(&self, key: PartKey) -> Option<&[u8]> {
+        Some(&self.parts.iter().find(|part| part.key == key)?.bytes)
+    }
+
     /// Sends `requester` one chunk. A request past the rate limit is dropped, and its sender repeats it.
     pub fn handle_fetch(&mut self, runtime: &mut Runtime, requester: NodeId, key: PartKey, index: u16) {
         let (now, interval) = (runtime.environment.now, get_chunk_interval(&runtime.environment.mesh));
@@ -54,8 +58,7 @@ impl Archive {
             return;
         }
         self.budget_time = Some(budget_time + interval);
-        let content = self.parts.iter().find(|part| part.key == key).map_or(&[][..], |part| &part.bytes);
-        let mut chunks = content.chunks(CHUNK_BYTES);
+        let mut chunks = self.find_part(key).unwrap_or_default().chunks(CHUNK_BYTES);
         let (chunk_count, bytes) = (chunks.len() as u16, chunks.nth(index.into()).unwrap_or_default().into());
         runtime.send_reply(requester, &Item::Chunk(Chunk { key, index, chunk_count, bytes }));
     }

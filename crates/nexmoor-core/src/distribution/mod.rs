@@ -332,9 +332,8 @@ impl Distribution {
                 let airtime =
                     self.mesh.get_manifest().radio.get_airtime((WINDOW_SIZE * MAX_CHUNK_BYTES) as u32);
                 let timeout = self.timing.get_timeout(10) + airtime * REQUEST_AIRTIME_FACTOR;
-                let base = (&*self.running, header.version);
                 request_timeout =
-                    download.send_requests(now, timeout, base, &prefix_lengths, &mut self.outbox);
+                    download.send_requests(now, timeout, header.version, &prefix_lengths, &mut self.outbox);
             } else if let Ok(manifest) = get_chunks(download) {
                 *phase = Phase::Complete { manifest: Arc::new(manifest), is_taken: false };
             }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a member signs a batch only once its table is durable.
 
-use alloc::collections::{BTreeMap, VecDeque};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -36,23 +36,19 @@ pub(super) fn verify_record(environment: &Environment, region: ZoneId, signed: &
         && environment.verify_value(signed)
 }
 
-/// Returns the table of `round` from the last record of each device in `chunks`.
-pub(super) fn apply_chunks<'a>(
-    mesh: &Mesh,
-    base: &Table,
-    round: Round,
-    chunks: impl Iterator<Item = &'a Arc<RecordChunk>>,
-) -> Table {
-    let records = chunks.flat_map(|chunk| chunk.iter()).map(|signed| (signed.content.node, &signed.content));
-    base.apply_records(mesh, round, BTreeMap::from_iter(records).into_values())
-}
-
 /// A certified batch whose table is stored.
 pub(super) struct HeldBatch {
     pub batch: Certified<Batch>,
     /// The index of the site that signed it.
     site_index: usize,
     record_count: u32,
+}
+
+impl HeldBatch {
+    /// Orders batches as [`Summary::get_rank`](crate::wire::Summary::get_rank) orders their summaries.
+    fn get_rank(&self) -> (u32, u8, u64) {
+        (self.record_count, self.batch.header.depth, self.batch.header.closed_ms)
+    }
 }
 
 /// The state for the next round.
@@ -112,24 +108,51 @@ impl Batches {
         Verdict::Done
     }
 
-    /// Votes for the batch of the chunks with `ids`, once its table is durable.
+    /// Returns the certified batch that has `digest`, or whose table has it.
+    fn find_batch(&self, mesh: &Mesh, digest: Digest) -> Option<&Certified<Batch>> {
+        let mut batches = self.certified.iter().map(|held| &held.batch);
+        batches.find(|batch| batch.table == digest || batch.get_digest(mesh) == digest)
+    }
+
+    /// Returns the next table from the `merged` batches and the last of `records` of each device, if those batches and
+    /// the decided table are held.
+    pub(super) fn build_table<'a>(
+        &self,
+        runtime: &Runtime,
+        merged: &[Digest],
+        records: impl Iterator<Item = &'a Record>,
+    ) -> Option<Table> {
+        let (mesh, base) = (&runtime.environment.mesh, runtime.find_decided_table(self.region)?);
+        let table = merged.iter().try_fold(Table::clone(base), |table, digest| {
+            let other = runtime.find_table(self.region, self.find_batch(mesh, *digest)?.table)?;
+            Some(table.merge_table(other, base))
+        })?;
+        let records = BTreeMap::from_iter(records.map(|record| (record.node, record)));
+        Some(table.apply_records(mesh, self.round, records.into_values()))
+    }
+
+    /// Votes for the batch of the `merged` batches and the chunks with `ids`, once its table is durable.
     pub fn handle_sign_batch(
         &mut self,
         runtime: &mut Runtime,
         request: &RequestHeader,
         header: BatchHeader,
-        ids: &[ChunkId],
+        (merged, ids): (&[Digest], &[ChunkId]),
     ) -> Verdict {
         let (mesh, Self { region, round, .. }) = (runtime.environment.mesh.clone(), &*self);
         let find_chunk =
             |id: &ChunkId| Some(&self.chunks.get(&request.author)?.iter().find(|(other, ..)| other == id)?.1);
-        let lacking = Vec::from_iter(
-            ids.iter().filter(|id| find_chunk(id).is_none()).map(|id| Dependency::Records(*id)),
-        );
-        let Some(base) = runtime.find_decided_table(*region).filter(|_| lacking.is_empty()) else {
+        let lacking_chunks =
+            ids.iter().filter(|id| find_chunk(id).is_none()).copied().map(Dependency::Records);
+        let lacking_batches =
+            merged.iter().copied().filter(|digest| self.find_batch(&mesh, *digest).is_none());
+        let lacking = Vec::from_iter(lacking_chunks.chain(lacking_batches.map(Dependency::Batch)));
+        let records =
+            ids.iter().filter_map(find_chunk).flat_map(|chunk| chunk.iter()).map(|signed| &signed.content);
+        let Some(table) = lacking.is_empty().then(|| self.build_table(runtime, merged, records)).flatten()
+        else {
             return Verdict::Lacking(lacking);
         };
-        let table = apply_chunks(&mesh, base, *round, ids.iter().filter_map(find_chunk));
         let statement =
             Batch { round: *round, region: *region, table: table.get_digest(), header }.get_digest(&mesh);
         if (statement, header.leader) == (request.statement, request.author)
@@ -203,19 +226,24 @@ impl Batches {
 
     /// Returns the eligible batch with the most records, and of those the latest.
     pub(super) fn find_best(&self, runtime: &Runtime) -> Option<&Certified<Batch>> {
-        Some(
-            &self
-                .list_eligible(runtime)
-                .max_by_key(|held| (held.record_count, held.batch.header.closed_ms))?
-                .batch,
-        )
+        Some(&self.list_eligible(runtime).max_by_key(|held| held.get_rank())?.batch)
+    }
+
+    /// Returns the best batch of each leader, the best of all first.
+    pub(super) fn list_rivals(&self) -> Vec<Batch> {
+        let mut batches = Vec::from_iter(&self.certified);
+        batches.sort_by_key(|held| core::cmp::Reverse(held.get_rank()));
+        let mut leaders = BTreeSet::new();
+        batches
+            .into_iter()
+            .map(|held| *held.batch)
+            .filter(|batch| leaders.insert(batch.header.leader))
+            .collect()
     }
 
     /// Returns the certified batch with `digest` and its delta.
     pub fn find_item(&self, runtime: &Runtime, digest: Digest) -> Option<Item> {
-        let HeldBatch { batch, .. } =
-            self.certified.iter().find(|held| held.batch.get_digest(&runtime.environment.mesh) == digest)?;
-        build_item(runtime, batch)
+        build_item(runtime, self.find_batch(&runtime.environment.mesh, digest)?)
     }
 }
 

@@ -47,6 +47,11 @@ impl RecordPool {
         is_new
     }
 
+    /// Treats every record as if its device had asked this member to lead.
+    pub fn keep_records(&mut self) {
+        self.records.values_mut().for_each(|pooled| pooled.is_for_recipient = true);
+    }
+
     /// Removes and returns the records for which `predicate` holds. The others of their chunks count as unsent.
     pub fn take_records(
         &mut self,

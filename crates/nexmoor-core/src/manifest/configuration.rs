@@ -110,6 +110,15 @@ impl Configuration {
         mesh.find_region_index(region).and_then(|index| self.regions.get(index)).unwrap_or(&NO_SITES)
     }
 
+    /// Returns the first region in one of whose sites `node` is a member.
+    pub fn find_first_region(&self, mesh: &Mesh, node: NodeId) -> Option<ZoneId> {
+        mesh.get_regions()
+            .iter()
+            .zip(&self.regions)
+            .find(|(_, sites)| sites.contains(node))
+            .map(|(region, _)| *region)
+    }
+
     /// Returns the devices that may propose, in order. Consecutive ones belong to different root committees.
     pub fn list_proposers(&self) -> Vec<NodeId> {
         interleave_members(self.roots.iter())

@@ -7,6 +7,7 @@ use alloc::vec::Vec;
 use crate::environment::Environment;
 use crate::ids::collect_unique_ids;
 use crate::stage::{Context, Estimate, Member, Payload, Settled, StageError, sanitize_result};
+use crate::time::Duration;
 use crate::wire::{Phase, RoundHeader, StageState};
 use crate::{Mesh, NodeId, Reason, ZoneId};
 
@@ -45,7 +46,9 @@ impl Evaluator {
 
     pub fn get_context<'a>(&'a self, mesh: &'a Mesh) -> Context<'a> {
         let contributor_count = self.header.membership.contributor_count;
-        Context { mesh, parameters: &self.parameters, contributor_count, inactive: &self.inactive }
+        let fixed_time = Duration::from_secs(self.header.inputs_fixed_s);
+        let cycle = self.header.binding_cycle.or_else(|| Some(mesh.get_policy().locate_cycle(fixed_time).0));
+        Context { mesh, parameters: &self.parameters, contributor_count, inactive: &self.inactive, cycle }
     }
 
     /// Returns each running phase with the index of its stage.
@@ -56,7 +59,7 @@ impl Evaluator {
     }
 
     /// Returns how long the running iterations may take.
-    pub fn get_iteration_time(&self, environment: &Environment) -> crate::time::Duration {
+    pub fn get_iteration_time(&self, environment: &Environment) -> Duration {
         let plans = self.list_phases().filter_map(|(_, phase)| phase.query.iteration.as_ref());
         let timing = &environment.timing;
         plans

@@ -4,9 +4,9 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use crate::ZoneId;
 use crate::crypto::Digest;
 use crate::stage::{Algorithm, Context, Payload, Query, Reduction, StageError, sanitize_result};
+use crate::{Mesh, ZoneId};
 
 /// The detail of each zone.
 pub(super) type Details = BTreeMap<ZoneId, Arc<Payload>>;
@@ -17,6 +17,18 @@ pub(super) fn hash_detail(detail: &Payload) -> Digest {
 
 pub(super) fn hash_details(details: &Details) -> Digest {
     Digest::compute("details", details)
+}
+
+/// Returns the details from the root down to `cell`, or `None` if `find_detail` lacks one.
+pub(super) fn list_path_details<'a>(
+    mesh: &Mesh,
+    cell: ZoneId,
+    find_detail: impl Fn(ZoneId) -> Option<&'a Arc<Payload>>,
+) -> Option<Vec<&'a Payload>> {
+    let path = mesh.get_path_to_root(cell).map(|zone| Some(&**find_detail(zone)?));
+    let mut path: Vec<&Payload> = path.collect::<Option<_>>()?;
+    path.reverse();
+    Some(path)
 }
 
 /// Returns the upward value of `zone`, and adds the details beneath it to `details`. `reduce_leaf` returns the

@@ -63,7 +63,7 @@ impl SiteMember {
         let Item::Record { record, needs_reply, is_for_recipient } = &arrival.item else { return };
         let is_for_recipient = *is_for_recipient
             && (arrival.source != record.content.node
-                || self.collector.may_stand_in(runtime, record.content.node));
+                || self.collector.may_stand_in(runtime, &record.content));
         if self.collector.handle_record(runtime, (record, arrival.source), *needs_reply, is_for_recipient) {
             self.stages.handle_fetch(runtime, computations, record.content.node, &[], false);
         }
@@ -98,8 +98,10 @@ impl SiteMember {
                 );
             }
             _ if !sites.contains(node) => return Verdict::Done,
-            RequestBody::SignBatch { header: batch_header, chunks, .. } if is_from_site => {
-                return self.batches.handle_sign_batch(runtime, header, *batch_header, chunks);
+            RequestBody::SignBatch { header: batch_header, merged, chunks, .. }
+                if is_from_site && merged.len() <= sites.list_members().len() =>
+            {
+                return self.batches.handle_sign_batch(runtime, header, *batch_header, (merged, chunks));
             }
             RequestBody::SignSummary { query, batch, read_s, .. } if is_from_site => {
                 return self.summarizer.handle_sign_summary(
@@ -142,11 +144,12 @@ impl SiteMember {
         }
         let configuration = runtime.get_configuration();
         let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
-        let is_proposed = computations.find_endorsement(runtime.get_next_round()).is_some();
-        self.collector.advance_batch(runtime, sites, is_proposed);
+        let is_proposed = computations.find_endorsement(runtime).is_some();
+        let is_computing = computations.poll_running_phases(runtime);
+        self.collector.advance_batch(runtime, &self.batches, sites, (is_proposed, is_computing));
         if let Some(site) = sites.find_site(runtime.environment.node) {
             self.tables.advance_fetches(runtime);
-            self.summarizer.advance_summary(runtime, &self.batches, site);
+            self.summarizer.advance_summary(runtime, &self.batches, site, is_proposed);
         }
     }
 }

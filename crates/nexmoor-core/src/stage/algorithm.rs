@@ -166,11 +166,17 @@ pub trait Algorithm: Send + Sync {
     /// Returns the first step, once all upstream stages are settled and at least one device contributes.
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError>;
 
+    /// Returns whether the phase of `query` reads the details of the preceding one. Neither may have an iteration.
+    fn reads_previous_details(&self, _query: &Query) -> bool {
+        false
+    }
+
     /// Reduces one cell. `members` lists all its devices in ascending order, contributors or not.
     ///
     /// `commits` is empty without an iteration. Otherwise it has one entry for the cell's unit, or one for each
     /// member, as the placement says. An entry is `None` if the unit does not exist or its host is late.
-    /// A corrupt host or site member can substitute any valid payload.
+    /// A corrupt host or site member can substitute any valid payload. With [`Self::reads_previous_details`], it
+    /// holds those details, from the root down to the cell.
     fn reduce_cell(
         &self,
         context: &Context<'_>,

@@ -17,12 +17,14 @@ pub struct Context<'a> {
     pub contributor_count: u32,
     /// The excluded and suspended devices, ascending.
     pub inactive: &'a [NodeId],
+    /// The cycle that the round binds, or else the one in which it fixed its inputs.
+    pub cycle: Option<u64>,
 }
 
 impl<'a> Context<'a> {
     /// Returns the context of a pre-aggregation, which precedes the round's facts.
     pub(crate) fn for_survey(mesh: &'a Mesh) -> Self {
-        Self { mesh, parameters: &[], contributor_count: 0, inactive: &[] }
+        Self { mesh, parameters: &[], contributor_count: 0, inactive: &[], cycle: None }
     }
 
     /// Returns the parameter at `index`, or a [`Reason::MissingParameter`] error.

@@ -36,7 +36,7 @@ pub struct StageCost {
     pub time_s: f64,
     /// The bytes that a device sends on average, besides those of every phase.
     pub sent_bytes: f64,
-    /// Whether the stage iterates, which adds this cost to that of an ordinary round.
+    /// Whether the stage iterates or takes a further phase, which adds this cost to that of an ordinary round.
     pub is_iterative: bool,
 }
 

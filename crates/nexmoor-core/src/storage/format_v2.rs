@@ -136,8 +136,11 @@ impl From<Device> for DeviceState {
         let (seen_id, round) = convert_version(input_version);
         let new_boot = Boot(Digest::compute("format 2 input", &(input_version, &reading)).to_prefix());
         let id = if is_reading_versioned { seen_id } else { RecordStamp { boot: new_boot, sequence: 1 } };
-        let ancestry =
-            Ancestry { confirmed_round: Round(round.0.saturating_sub(1)), boots: Vec::from([seen_id]) };
+        let ancestry = Ancestry {
+            replaced_ms: 0,
+            confirmed_round: Round(round.0.saturating_sub(1)),
+            boots: Vec::from([seen_id]),
+        };
         Self {
             owner,
             input_fields,
@@ -272,7 +275,7 @@ fn convert_member(member: Member, index: &Index, fields: &[String]) -> Option<Me
         held_checkpoints: checkpoints
             .map(|(proposal, configuration)| index.build_checkpoint(proposal, configuration))
             .collect(),
-        prepared_checkpoint: None,
+        prepared_checkpoints: Vec::new(),
         has_unlogged_state: !has_started,
         tables: index.convert_table(member.table, fields),
     };

@@ -8,8 +8,8 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::proposal::verify_report;
-use super::publish_request;
 use super::selection::{Inheritance, ReportSet};
+use super::{is_operator_agent, publish_request};
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::runtime::{Runtime, Verdict};
@@ -75,7 +75,8 @@ impl ReportCollector {
     }
 
     pub fn request_reports(&self, runtime: &mut Runtime) {
-        let id = Digest::compute("report request", &());
+        let request = SuccessionRequest::Report { is_invitation: is_operator_agent(runtime) };
+        let id = Digest::compute("report request", &request);
         for devices in &self.named_devices {
             let mut is_reply_expected = false;
             for node in self.list_unreported(devices) {
@@ -84,7 +85,7 @@ impl ReportCollector {
                     Topic::Report(node),
                     id,
                     Audience::Each,
-                    SuccessionRequest::Report,
+                    request.clone(),
                     Vec::from([node]),
                 );
                 is_reply_expected |= slot.get_timeout_count() == 0;

@@ -8,16 +8,24 @@ use alloc::vec::Vec;
 
 use crate::crypto::Digest;
 use crate::table::{Entry, EntryInput, Table};
-use crate::wire::{Boot, CarriedTable, Copies, DerivationPlan};
-use crate::{Mesh, NodeId, Round};
+use crate::wire::{Agreement, Boot, CarriedTable, Copies, DerivationPlan};
+use crate::{Mesh, NodeId, Round, ZoneId};
+
+/// Returns the most site members of `region` that have not signed its decided table, for which two sites suffice.
+fn count_non_signers(mesh: &Mesh, region: ZoneId) -> usize {
+    let (policy, sites) = (mesh.get_policy(), mesh.get_first_configuration().get_sites(mesh, region));
+    // The earlier manifest may have had room for more sites than this one.
+    let site_size = sites.0.iter().map(|site| site.members.len()).max().unwrap_or(0);
+    (policy.get_site_count() * site_size).saturating_sub(2 * usize::from(policy.witness_count))
+}
 
 /// Orders the inputs of one device in real time. Those of one round and of different boots were never both decided.
 fn rank_input(entry: &Entry) -> Option<(Round, Boot, u32)> {
     entry.input.as_ref().map(|input| (input.round, input.id.boot, input.id.sequence))
 }
 
-fn select_newest(entries: impl Iterator<Item = Entry>) -> Entry {
-    entries.max_by_key(|entry| (rank_input(entry), entry.record_round)).unwrap_or_default()
+fn select_newest(entries: impl IntoIterator<Item = Entry>) -> Entry {
+    entries.into_iter().max_by_key(|entry| (rank_input(entry), entry.record_round)).unwrap_or_default()
 }
 
 /// Returns the entry of `node` in `carried`, with its input converted as its device converts it.
@@ -36,19 +44,33 @@ fn convert_entry(mesh: &Mesh, carried: &CarriedTable, node: NodeId) -> Option<En
     })
 }
 
-/// Returns the newest of `entries`, one from each copy, on which enough copies agree.
-fn merge_copies(copies: &Copies, entries: &[Entry]) -> Entry {
-    let count_entries =
-        |predicate: &dyn Fn(&Entry) -> bool| entries.iter().filter(|entry| predicate(entry)).count();
+fn has_same_input(first: &Entry, second: &Entry) -> bool {
+    (&first.input, first.is_faulty) == (&second.input, second.is_faulty)
+}
+
+/// Returns the newest entry on which enough `copies` agree. Within a copy, the newest entry counts.
+fn select_agreed(copies: Vec<Vec<Entry>>, Agreement { holder_count, quorum }: Agreement) -> Entry {
+    let entries = Vec::from_iter(copies.into_iter().map(select_newest));
     let is_agreed = |entry: &&Entry| {
-        let count =
-            count_entries(&|other| (&other.input, other.is_faulty) == (&entry.input, entry.is_faulty));
-        count >= copies.agreement_count.into()
+        entries.iter().filter(|other| has_same_input(entry, other)).count() >= holder_count.into()
     };
     let mut entry = select_newest(entries.iter().filter(is_agreed).cloned());
-    let covered_count = count_entries(&|other| rank_input(other) <= rank_input(&entry));
-    entry.is_unknown |= copies.quorum.is_none_or(|quorum| covered_count < quorum.into());
+    let covered_count = entries.iter().filter(|other| rank_input(other) <= rank_input(&entry)).count();
+    entry.is_unknown |= covered_count < quorum.into();
     entry
+}
+
+/// Returns the newest entry of `copies` that is not refuted, as an unknown one. The last decided entry is absent only
+/// from the disks of members that did not sign it, and of corrupt ones. So an entry is refuted if it would take more
+/// corrupt members to deny it than to forge it.
+fn select_unrefuted(mut copies: Vec<Vec<Entry>>, non_signer_count: usize) -> Entry {
+    copies.retain(|copy| !copy.is_empty());
+    let is_unrefuted = |entry: &&Entry| {
+        let holder_count =
+            copies.iter().filter(|copy| copy.iter().any(|other| has_same_input(entry, other))).count();
+        copies.len() - holder_count <= non_signer_count + holder_count
+    };
+    Entry { is_unknown: true, ..select_newest(copies.iter().flatten().filter(is_unrefuted).cloned()) }
 }
 
 /// Returns the table of `plan`, or `None` if one of its tables is not in `tables`. The plan's region must be valid.
@@ -59,18 +81,21 @@ pub(super) fn derive_table(
 ) -> Option<Table> {
     let mut ids = plan.copies.iter().flat_map(|copies| copies.tables.iter().flatten());
     ids.all(|id| tables.contains_key(id)).then_some(())?;
+    let non_signer_count = count_non_signers(mesh, plan.region);
     let derive_entry = |node: &NodeId| {
         let read_copy = |ids: &Vec<Digest>| {
-            select_newest(ids.iter().filter_map(|id| convert_entry(mesh, &tables[id], *node)))
+            Vec::from_iter(ids.iter().filter_map(|id| convert_entry(mesh, &tables[id], *node)))
         };
-        let merge =
-            |copies: &Copies| merge_copies(copies, &Vec::from_iter(copies.tables.iter().map(read_copy)));
+        let merge = |copies: &Copies| {
+            let entries = copies.tables.iter().map(read_copy).collect();
+            match copies.agreement {
+                Some(agreement) => select_agreed(entries, agreement),
+                None => select_unrefuted(entries, non_signer_count),
+            }
+        };
         let entries =
             Vec::from_iter(plan.copies.iter().filter(|copies| copies.devices.contains(*node)).map(merge));
-        Entry {
-            is_unknown: entries.iter().any(|entry| entry.is_unknown),
-            ..select_newest(entries.into_iter())
-        }
+        Entry { is_unknown: entries.iter().any(|entry| entry.is_unknown), ..select_newest(entries) }
     };
     Some(Table::new(mesh.get_zone_nodes(plan.region).iter().map(derive_entry).collect()))
 }

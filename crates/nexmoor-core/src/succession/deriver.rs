@@ -98,10 +98,9 @@ impl Deriver {
         }
         let derivation = previous.and_then(|job| job.derivation);
         self.jobs.insert(key, Job { request: request.clone(), derivation, is_finished: false });
-        let unused = Vec::from_iter(
-            self.tables.keys().copied().filter(|id| !self.own_ids.contains(id) && !self.is_needed(*id)),
-        );
-        self.tables.retain(|id, _| !unused.contains(id));
+        let mut tables = core::mem::take(&mut self.tables);
+        tables.retain(|id, _| self.own_ids.contains(id) || self.is_needed(*id));
+        self.tables = tables;
     }
 
     pub fn advance_jobs(&mut self, runtime: &mut Runtime) {

@@ -21,6 +21,7 @@ use self::deriver::Deriver;
 use self::leader::SuccessionLeader;
 pub(crate) use self::proposal::verify_succession;
 use self::report::build_report;
+pub use self::selection::{Inheritance, ReportSet};
 use crate::NodeId;
 use crate::crypto::Digest;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
@@ -54,9 +55,14 @@ fn publish_request(
     )
 }
 
+/// Returns whether the operator has handed the running manifest to this disk.
+fn is_operator_agent(runtime: &Runtime) -> bool {
+    runtime.get_device_state().submitted_version == runtime.environment.mesh.get_manifest().version
+}
+
 /// A device's parts in the succession, for as long as it lacks the decision.
 pub(crate) struct SuccessionRoles {
-    /// The revision of the store that first had the running manifest.
+    /// The revision of the store that first had the running manifest, and the invitation if there is one.
     switch_revision: u64,
     collector: ReportCollector,
     leader: SuccessionLeader,
@@ -78,15 +84,26 @@ impl SuccessionRoles {
         self.collector.list_awaited_devices()
     }
 
-    /// Sends this device's report, once its disk shows that it has left the earlier manifests.
-    fn send_report(&self, runtime: &mut Runtime, recipient: NodeId) -> Verdict {
+    /// Sends this device's report, once its disk shows that it has left the earlier manifests. An empty disk takes part
+    /// in an epoch only by invitation, since it cannot tell whether that epoch has begun long ago.
+    fn send_report(&mut self, runtime: &mut Runtime, recipient: NodeId, is_invitation: bool) -> Verdict {
+        let (environment, member) = (&runtime.environment, runtime.get_member_state());
+        let (report, checkpoints) = build_report(&environment.mesh, environment.node, member);
+        if environment.mesh.get_manifest().starts_epoch()
+            && report.complete_from.is_none()
+            && !member.is_invited
+        {
+            if !is_invitation {
+                return Verdict::Deferred;
+            }
+            runtime.store.modify_state().member.is_invited = true;
+            self.switch_revision = runtime.store.request_durability();
+        }
         if runtime.store.get_durable_revision() < self.switch_revision {
             runtime.store.request_durability();
             return Verdict::Deferred;
         }
         let environment = &runtime.environment;
-        let (report, checkpoints) =
-            build_report(&environment.mesh, environment.node, runtime.store.get_state());
         let reply = SuccessionReply::Report(Arc::new(environment.sign_value(report)), checkpoints);
         runtime.send_reply(recipient, &Item::Succession(reply));
         Verdict::Done
@@ -108,7 +125,9 @@ impl SuccessionRoles {
             _ => return Verdict::Deferred,
         };
         match request {
-            SuccessionRequest::Report => return self.send_report(runtime, header.author),
+            SuccessionRequest::Report { is_invitation } => {
+                return self.send_report(runtime, header.author, *is_invitation);
+            }
             SuccessionRequest::FetchTable(id) => self.deriver.handle_fetch(runtime, header, *id),
             SuccessionRequest::Derive(plan) => self.deriver.handle_plan(runtime, header, plan, true),
             SuccessionRequest::SignDerivation(plan) => self.deriver.handle_plan(runtime, header, plan, false),
@@ -129,8 +148,8 @@ impl SuccessionRoles {
     pub fn advance_roles(&mut self, runtime: &mut Runtime) {
         self.deriver.advance_jobs(runtime);
         self.leader.advance_succession(runtime, &self.collector);
-        // The operator's agent collects the reports too, so that its status can name the missing ones.
-        if runtime.get_device_state().submitted_version == runtime.environment.mesh.get_manifest().version {
+        // The operator's agent collects the reports too, which invites the empty disks and names the missing devices.
+        if is_operator_agent(runtime) {
             self.collector.request_reports(runtime);
         }
     }

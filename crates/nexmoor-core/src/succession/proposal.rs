@@ -9,7 +9,10 @@ use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::manifest::Sites;
 use crate::runtime::Runtime;
-use crate::wire::{DerivationCertificate, OperatorValues, Proposal, Report, Signed, Succession, Threshold};
+use crate::time::Duration;
+use crate::wire::{
+    DerivationCertificate, OperatorValues, Proposal, Report, Signed, Succession, Threshold, UsedCycles,
+};
 
 /// The sites that must store a table, in a region that has so many.
 const REQUIRED_SITE_COUNT: usize = 2;
@@ -77,8 +80,10 @@ fn merge_operator_values(runtime: &Runtime, inherited: &OperatorValues) -> Opera
 /// Returns the proposal with `tables`. It also depends on this device's orders and, in a recovery, on its clock.
 pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, tables: Vec<Digest>) -> Proposal {
     let (mesh, checkpoint) = (&runtime.environment.mesh, inheritance.checkpoint.clone().unwrap_or_default());
-    let is_recovery = !inheritance.is_complete || mesh.get_manifest().starts_epoch();
-    let current_cycle = is_recovery.then(|| runtime.environment.get_cycle_position().cycle);
+    let policy = mesh.get_policy();
+    // In a recovery, any cycle so far may have had a binding round.
+    let elapsed = (!inheritance.is_complete || mesh.get_manifest().starts_epoch())
+        .then(|| Duration::ZERO..policy.get_cycle_start(runtime.environment.get_cycle_position().cycle + 1));
     Proposal {
         round: mesh.get_base_round(),
         tables,
@@ -88,7 +93,7 @@ pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, table
         used_cycles: mesh
             .get_manifest()
             .list_cycles_before_epoch()
-            .add_cycle(current_cycle)
+            .merge_cycles(&UsedCycles::from_intervals(policy, elapsed))
             .merge_cycles(&checkpoint.used_cycles),
         operator_values: merge_operator_values(runtime, &checkpoint.operator_values),
         ..Proposal::clone(mesh.get_initial_proposal())

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 
 use crate::ids::collect_unique_ids;
 use crate::manifest::{KeyPrefix, ParameterField};
-use crate::storage::{EarlierLog, StoredState};
+use crate::storage::{EarlierLog, MemberState};
 use crate::wire::{CarriedTable, Checkpoint, FormerCommittee, NodeSet, OperatorValues, Report, Source};
 use crate::{Mesh, NodeId, Round};
 
@@ -97,21 +97,22 @@ fn list_site_members(checkpoints: &[Arc<Checkpoint>], is_recovery: bool) -> Node
     committees.flat_map(NodeSet::iter).collect()
 }
 
-/// Returns the report of `node`, whose disk holds `state`, and the checkpoints that it names.
-pub(super) fn build_report(mesh: &Mesh, node: NodeId, state: &StoredState) -> (Report, Vec<Arc<Checkpoint>>) {
-    let StoredState { device, member, .. } = state;
+/// Returns the report of `node`, whose disk holds `member`, and the checkpoints that it names.
+pub(super) fn build_report(
+    mesh: &Mesh,
+    node: NodeId,
+    member: &MemberState,
+) -> (Report, Vec<Arc<Checkpoint>>) {
     let keys = mesh.get_manifest().devices.iter().map(|device| device.get_key_prefix());
     let nodes_by_key: BTreeMap<_, _> = keys.zip(mesh.get_nodes()).collect();
     let (mut councils, mut checkpoints, mut latest) = (BTreeSet::new(), Vec::new(), None);
     for log in &member.earlier_logs {
         let translation = Translation::new(mesh, log, &nodes_by_key);
         councils.extend(log.councils.iter().map(|council| translation.convert_committee(&council.into())));
-        let held =
-            Vec::from_iter(log.held_checkpoints.iter().map(|held| translation.convert_checkpoint(held)));
-        latest = held.last().map(|held| held.compute_id()).or(latest);
-        checkpoints.extend(held);
+        let convert_checkpoint = |checkpoint| translation.convert_checkpoint(checkpoint);
+        latest = log.held_checkpoints.last().map(|held| convert_checkpoint(held).compute_id()).or(latest);
         checkpoints
-            .extend(log.prepared_checkpoint.iter().map(|prepared| translation.convert_checkpoint(prepared)));
+            .extend(log.held_checkpoints.iter().chain(&log.prepared_checkpoints).map(convert_checkpoint));
     }
     checkpoints.dedup();
     let describe_table = |table: &Arc<CarriedTable>| {
@@ -128,7 +129,6 @@ pub(super) fn build_report(mesh: &Mesh, node: NodeId, state: &StoredState) -> (R
         } else {
             member.complete_from
         },
-        is_submitted_here: device.submitted_version == mesh.get_manifest().version,
         next_round: decided_round.map_or(Round(0), Round::get_next),
         councils: councils.into_iter().collect(),
         latest,

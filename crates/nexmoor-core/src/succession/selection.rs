@@ -10,15 +10,16 @@ use alloc::vec::Vec;
 
 use crate::crypto::Digest;
 use crate::ids::collect_unique_ids;
-use crate::manifest::{Committee, Sites};
+use crate::manifest::{Committee, Configuration};
 use crate::wire::{
-    Checkpoint, CheckpointId, Copies, DerivationPlan, FormerCommittee, NodeSet, Report, Signed, Source,
+    Agreement, Checkpoint, CheckpointId, Copies, DerivationPlan, FormerCommittee, NodeSet, Report, Signed,
+    Source,
 };
 use crate::{Mesh, NodeId, Round, ZoneId};
 
 /// What a succession takes over.
 #[derive(Debug, PartialEq)]
-pub(super) struct Inheritance {
+pub struct Inheritance {
     /// `None` if the earlier logs are empty, or `is_complete` is false.
     pub checkpoint: Option<Arc<Checkpoint>>,
     /// Whether `checkpoint` provably covers every earlier decision.
@@ -29,9 +30,15 @@ pub(super) struct Inheritance {
 
 /// The verified reports of distinct devices.
 #[derive(Clone)]
-pub(super) struct ReportSet<'a> {
+pub struct ReportSet<'a> {
+    /// The mesh of the running manifest.
     pub mesh: &'a Mesh,
+    /// The reports.
     pub reports: Vec<&'a Report>,
+}
+
+fn get_round(candidate: Option<CheckpointId>) -> Round {
+    candidate.map_or(Round(0), |(round, _)| round)
 }
 
 fn is_complete_from(report: &Report, round: Round) -> bool {
@@ -39,7 +46,7 @@ fn is_complete_from(report: &Report, round: Round) -> bool {
 }
 
 impl<'a> ReportSet<'a> {
-    pub fn new(mesh: &'a Mesh, reports: impl IntoIterator<Item = &'a Arc<Signed<Report>>>) -> Self {
+    pub(super) fn new(mesh: &'a Mesh, reports: impl IntoIterator<Item = &'a Arc<Signed<Report>>>) -> Self {
         Self { mesh, reports: reports.into_iter().map(|signed| &signed.content).collect() }
     }
 
@@ -61,15 +68,18 @@ impl<'a> ReportSet<'a> {
         })
     }
 
-    /// Returns whether the operator has given up a council.
+    /// Returns whether the operator has given up a council: by an epoch, or by retiring a quorum of the one that most
+    /// reports name.
     fn is_recovery(&self) -> bool {
-        let mut councils = self.reports.iter().flat_map(|report| &report.councils);
-        self.mesh.get_manifest().starts_epoch() || councils.any(FormerCommittee::is_dissolved)
+        let informed = self.reports.iter().filter(|report| !report.councils.is_empty());
+        let dissolved =
+            informed.clone().filter(|report| report.councils.iter().any(FormerCommittee::is_dissolved));
+        self.mesh.get_manifest().starts_epoch() || 2 * dissolved.count() > informed.count()
     }
 
-    /// Returns the endorsers and the devices that `mention_count` reports name. In a recovery no council member may
-    /// remain to name the earlier sites, so the planned ones, which are mostly the same, are added.
-    pub fn list_named_devices(&self, mention_count: usize) -> NodeSet {
+    /// Returns the endorsers and the devices that `mention_count` reports name, except lost ones. In a recovery no
+    /// council member may remain to name the earlier committees, so the planned ones, which are mostly the same, are added.
+    pub(super) fn list_named_devices(&self, mention_count: usize) -> NodeSet {
         let list_mentions = |report: &&Report| {
             let councils = report.councils.iter().map(|council| &council.members);
             collect_unique_ids(councils.chain([&report.site_members]).flat_map(NodeSet::iter))
@@ -80,11 +90,13 @@ impl<'a> ReportSet<'a> {
             .chunk_by(PartialEq::eq)
             .filter(|equal| equal.len() >= mention_count)
             .map(|equal| equal[0]);
-        let is_recovery = self.is_recovery();
-        let planned = self.mesh.get_first_configuration().regions.iter().filter(|_| is_recovery);
+        let Configuration { council, regions, .. } = &**self.mesh.get_first_configuration();
+        let planned = regions.iter().flat_map(|sites| &sites.0).chain([council]);
+        let planned = self.is_recovery().then_some(planned).into_iter().flatten();
         named
-            .chain(planned.flat_map(Sites::list_members))
+            .chain(planned.flat_map(|committee| committee.members.iter().copied()))
             .chain(self.get_endorsers().members.iter())
+            .filter(|node| !self.mesh.get_manifest().lineage.lost.contains(*node))
             .collect()
     }
 
@@ -104,36 +116,24 @@ impl<'a> ReportSet<'a> {
     }
 
     /// Returns the positive overlap of the reporters that remember every vote that `council` may have cast after the
-    /// proposal of `round`.
-    fn count_council_overlap(&self, council: &FormerCommittee, round: Round) -> Option<usize> {
+    /// proposal of `candidate`.
+    fn count_council_overlap(
+        &self,
+        council: &FormerCommittee,
+        candidate: Option<CheckpointId>,
+    ) -> Option<usize> {
+        let round = get_round(candidate);
         let overlap =
             self.count_overlap(council, |report| is_complete_from(report, round.max(report.next_round)));
         overlap.filter(|count| *count > 0)
     }
 
-    /// Returns whether the reports that know nothing later than `candidate` prove that nobody does, and that it is no
-    /// forgery. `None` stands for empty logs.
-    fn proves_checkpoint(mut self, candidate: Option<CheckpointId>) -> bool {
-        let round = candidate.map_or(Round(0), |(round, _)| round);
-        self.reports.retain(|report| {
-            report.latest.is_none_or(|latest| Some(latest) == candidate || latest.0 < round)
-        });
-        // A report counts only with a quorum of each council that it names, which may have decided more.
-        loop {
-            let councils = BTreeSet::from_iter(self.reports.iter().flat_map(|report| &report.councils));
-            let open = Vec::from_iter(
-                councils.into_iter().filter(|council| self.count_council_overlap(council, round).is_none()),
-            );
-            if open.is_empty() {
-                break;
-            }
-            self.reports.retain(|report| !report.councils.iter().any(|council| open.contains(&council)));
-        }
-        // The manifest vouches for the endorsers, and an overlap's worth of a committee, which holds an honest member,
-        // for a council or the checkpoint.
-        let (mut trusted, mut index) = (Vec::from([self.get_endorsers()]), 0);
-        while let Some(committee) = trusted.get(index).cloned()
-            && let Some(overlap) = self.count_council_overlap(&committee, round)
+    /// Returns whether `root` vouches for `candidate`, or for a council that does so in turn. That takes an overlap's
+    /// worth of its members, which includes an honest one.
+    fn is_vouched_by(&self, root: &FormerCommittee, candidate: Option<CheckpointId>) -> bool {
+        let (mut trusted, mut index) = (Vec::from([root]), 0);
+        while let Some(committee) = trusted.get(index)
+            && let Some(overlap) = self.count_council_overlap(committee, candidate)
         {
             let reports = Vec::from_iter(self.list_reports(&committee.members));
             let is_vouched = |is_named: &dyn Fn(&Report) -> bool| {
@@ -144,8 +144,8 @@ impl<'a> ReportSet<'a> {
                 return true;
             }
             for council in reports.iter().flat_map(|report| &report.councils) {
-                if !trusted.contains(council) && is_vouched(&|report| report.councils.contains(council)) {
-                    trusted.push(council.clone());
+                if !trusted.contains(&council) && is_vouched(&|report| report.councils.contains(council)) {
+                    trusted.push(council);
                 }
             }
             index += 1;
@@ -153,19 +153,37 @@ impl<'a> ReportSet<'a> {
         false
     }
 
-    /// Returns whether the operator has given up a council, and every device that may hold a table has reported. One
-    /// disk must have a history or have got the manifest from the operator, so that empty disks cannot repeat an epoch.
-    fn allows_recovery(&self) -> bool {
-        self.is_recovery()
-            && self.has_all_reports(&self.list_named_devices(1))
-            && self.reports.iter().any(|report| report.complete_from.is_some() || report.is_submitted_here)
+    /// Returns whether the reports that know nothing later than `candidate` prove that nobody does, and that it is no
+    /// forgery. `None` stands for empty logs.
+    fn proves_checkpoint(mut self, candidate: Option<CheckpointId>) -> bool {
+        self.reports.retain(|report| {
+            report.latest.is_none_or(|latest| Some(latest) == candidate || latest.0 < get_round(candidate))
+        });
+        // A report counts only with a quorum of each council that it names, which may have decided more. If it knows a
+        // decision, one of them must vouch too, since a mesh that has grown may have fewer endorsers than that.
+        loop {
+            let councils = BTreeSet::from_iter(self.reports.iter().flat_map(|report| &report.councils));
+            let closed = councils
+                .into_iter()
+                .filter(|council| self.count_council_overlap(council, candidate).is_some());
+            let is_vouching =
+                BTreeMap::from_iter(closed.map(|council| (council, self.is_vouched_by(council, candidate))));
+            let report_count = self.reports.len();
+            self.reports.retain(|report| {
+                report.councils.iter().all(|council| is_vouching.contains_key(council))
+                    && (report.next_round == Round(0)
+                        || report.councils.iter().any(|council| is_vouching[council]))
+            });
+            if self.reports.len() == report_count {
+                return self.is_vouched_by(&self.get_endorsers(), candidate);
+            }
+        }
     }
 
-    /// Returns the newest entries that any of `members` holds, of which none is known to be complete.
+    /// Returns the tables of `region` that each of `members` holds. Nothing proves them complete.
     fn recover_copies(&self, region: ZoneId, devices: NodeSet, members: &NodeSet) -> Copies {
-        let tables =
-            collect_unique_ids(self.list_reports(members).flat_map(|report| list_tables(report, region)));
-        Copies { devices, tables: Vec::from([tables]), agreement_count: 1, quorum: None }
+        let tables = self.list_reports(members).map(|report| list_tables(report, region));
+        Copies { devices, tables: tables.filter(|ids| !ids.is_empty()).collect(), agreement: None }
     }
 
     /// Returns `None` if further reports are needed.
@@ -178,25 +196,20 @@ impl<'a> ReportSet<'a> {
                 self.recover_copies(region, devices, site_members)
             }
             Source::Table { id, .. } => {
-                Copies { devices, tables: Vec::from([Vec::from([*id])]), agreement_count: 1, quorum: Some(1) }
+                let agreement = Some(Agreement { holder_count: 1, quorum: 1 });
+                Copies { devices, tables: Vec::from([Vec::from([*id])]), agreement }
             }
             Source::Replicas { first_round, committee } => {
                 let is_complete = |report: &Report| is_complete_from(report, *first_round);
                 let overlap = self.count_overlap(committee, is_complete);
-                let Some(overlap) =
-                    overlap.or(self.has_all_reports(&committee.members).then_some(0))?.checked_sub(1)
-                else {
+                let holder_count = overlap.or(self.has_all_reports(&committee.members).then_some(0))? as u8;
+                if holder_count == 0 {
                     return Some(self.recover_copies(region, devices, &committee.members));
-                };
-                let reports = self.list_reports(&committee.members).filter(|report| is_complete(report));
-                let tables = reports.map(|report| list_tables(report, region).collect()).collect();
-                let agreement_count = overlap as u8 + 1;
-                Copies {
-                    devices,
-                    tables,
-                    agreement_count,
-                    quorum: Some(agreement_count.saturating_add(committee.spare_count)),
                 }
+                let reports = self.list_reports(&committee.members).filter(|report| is_complete(report));
+                let quorum = holder_count.saturating_add(committee.spare_count);
+                let tables = reports.map(|report| list_tables(report, region)).collect();
+                Copies { devices, tables, agreement: Some(Agreement { holder_count, quorum }) }
             }
         })
     }
@@ -206,21 +219,22 @@ impl<'a> ReportSet<'a> {
         self.reports.iter().filter(holds_table).map(|report| report.node)
     }
 
-    /// Returns the plan of `region`, or `None` if further reports are needed.
+    /// Returns the plan of `region`, or `None` if further reports are needed. If there are `recovery_sources`, their
+    /// tables replace the checkpoint.
     fn plan_derivation(
         &self,
         region: ZoneId,
         checkpoint: Option<&Checkpoint>,
-        is_complete: bool,
+        recovery_sources: Option<&NodeSet>,
     ) -> Option<DerivationPlan> {
         let nodes = self.mesh.get_zone_nodes(region);
         let select_devices = |is_selected: &dyn Fn(NodeId) -> bool| {
             NodeSet::from_iter(nodes.iter().copied().filter(|node| is_selected(*node)))
         };
         let (mut copies, mut site_members) = (Vec::new(), BTreeMap::new());
-        if !is_complete {
+        if let Some(members) = recovery_sources {
             let devices = select_devices(&|node| !self.mesh.get_manifest().lineage.added.contains(node));
-            copies.push(self.recover_copies(region, devices, &self.mesh.get_nodes().collect()));
+            copies.push(self.recover_copies(region, devices, members));
         }
         for (devices, source) in checkpoint.iter().flat_map(|checkpoint| &checkpoint.sources) {
             let devices = select_devices(&|node| devices.contains(node));
@@ -253,19 +267,26 @@ impl<'a> ReportSet<'a> {
         let selected = collect_unique_ids(candidates.chain([None]))
             .into_iter()
             .find(|candidate| self.clone().proves_checkpoint(*candidate));
-        let (checkpoint, is_complete) = match selected {
-            Some(Some(id)) => (Some(find_checkpoint(id)?), true),
-            Some(None) => (None, !self.reports.iter().any(|report| report.has_unlogged_state)),
-            None => (self.allows_recovery().then_some(None)?, false),
+        let (checkpoint, recovery_sources) = match selected {
+            Some(Some(id)) => (Some(find_checkpoint(id)?), None),
+            // No table was ever decided, so any that a report lists may be a forgery.
+            Some(None) => {
+                (None, self.reports.iter().any(|report| report.has_unlogged_state).then(NodeSet::default))
+            }
+            None => {
+                let named = self.list_named_devices(1);
+                (self.is_recovery() && self.has_all_reports(&named)).then_some((None, Some(named)))?
+            }
         };
-        let plan_region =
-            |region: &ZoneId| self.plan_derivation(*region, checkpoint.as_deref(), is_complete).map(Arc::new);
+        let plan_region = |region: &ZoneId| {
+            self.plan_derivation(*region, checkpoint.as_deref(), recovery_sources.as_ref()).map(Arc::new)
+        };
         let plans = self.mesh.get_regions().iter().map(plan_region).collect::<Option<_>>()?;
-        Some(Inheritance { checkpoint, is_complete, plans })
+        Some(Inheritance { checkpoint, is_complete: recovery_sources.is_none(), plans })
     }
 }
 
 /// Returns the ids of the tables in `report` that hold a device of `region`.
-fn list_tables(report: &Report, region: ZoneId) -> impl Iterator<Item = Digest> {
-    report.tables.iter().filter(move |(_, regions)| regions.contains(&region)).map(|(id, _)| *id)
+fn list_tables(report: &Report, region: ZoneId) -> Vec<Digest> {
+    report.tables.iter().filter(|(_, regions)| regions.contains(&region)).map(|(id, _)| *id).collect()
 }

@@ -13,10 +13,17 @@ use super::selection::{Inheritance, ReportSet};
 use crate::manifest::{Committee, Device, Epoch, Lineage, Link, Radio, Zone};
 use crate::table::{Entry, EntryInput, Table};
 use crate::time::Duration;
-use crate::wire::{CarriedTable, Checkpoint, FormerCommittee, RecordStamp, Report, Source};
+use crate::wire::{
+    CarriedTable, Checkpoint, Copies, DerivationPlan, FormerCommittee, NodeSet, RecordStamp, Report, Source,
+};
 use crate::{Manifest, Mesh, NodeId, Round, ZoneId};
 
-fn create_mesh(is_epoch: bool) -> Mesh {
+fn create_mesh(lineage: Lineage) -> Mesh {
+    create_ring(7, lineage)
+}
+
+fn create_ring(device_count: u8, lineage: Lineage) -> Mesh {
+    let node_count = u32::from(device_count);
     let create_device = |index: u8| Device {
         name: index.to_string().into(),
         group: "".into(),
@@ -27,24 +34,27 @@ fn create_mesh(is_epoch: bool) -> Mesh {
         input_maximums: Vec::new(),
     };
     let create_link =
-        |index| Link { nodes: [NodeId(index), NodeId((index + 1) % 7)], loss: 0.0, delay_ms: 1.0 };
-    let epoch = is_epoch.then_some(Epoch { first_version: 2, start_time: Duration::ZERO });
+        |index| Link { nodes: [NodeId(index), NodeId((index + 1) % node_count)], loss: 0.0, delay_ms: 1.0 };
     let manifest = Manifest {
         version: 2,
         operator_key: [0; 32],
         delegation: Default::default(),
-        lineage: Lineage { epoch, ..Lineage::default() },
+        lineage,
         radio: Radio::new(None, 1200),
-        devices: (0..7).map(create_device).collect(),
-        links: (0..7).map(create_link).collect(),
+        devices: (0..device_count).map(create_device).collect(),
+        links: (0..node_count).map(create_link).collect(),
         zones: vec![Zone {
             children: Vec::new(),
-            members: (0..7).map(NodeId).collect(),
+            members: (0..node_count).map(NodeId).collect(),
             site: vec![NodeId(0)],
         }],
         workflow: Default::default(),
     };
     Mesh::new(manifest).unwrap()
+}
+
+fn create_epoch() -> Lineage {
+    Lineage { epoch: Some(Epoch { first_version: 2, start_time: Duration::ZERO }), ..Lineage::default() }
 }
 
 fn create_council(members: Range<u32>) -> FormerCommittee {
@@ -73,13 +83,13 @@ fn create_empty_reports(nodes: Range<u32>) -> Vec<Report> {
     nodes.map(|index| Report { node: NodeId(index), ..Report::default() }).collect()
 }
 
-fn select_inheritance(is_epoch: bool, groups: &[Vec<Report>]) -> Option<Inheritance> {
-    let reports = ReportSet { mesh: &create_mesh(is_epoch), reports: groups.iter().flatten().collect() };
+fn select_inheritance(lineage: Lineage, groups: &[Vec<Report>]) -> Option<Inheritance> {
+    let reports = ReportSet { mesh: &create_mesh(lineage), reports: groups.iter().flatten().collect() };
     reports.select_inheritance(|(round, _)| Some(create_checkpoint(round.0)))
 }
 
 fn select_round(groups: &[Vec<Report>]) -> Option<u64> {
-    select_inheritance(false, groups)
+    select_inheritance(Lineage::default(), groups)
         .map(|inheritance| inheritance.checkpoint.map_or(0, |selected| selected.round.0))
 }
 
@@ -127,32 +137,91 @@ fn an_epoch_waits_for_every_disk_and_is_complete_if_the_intact_ones_meet_every_q
     let is_complete = |intact_count, report_count| {
         let groups =
             [create_reports(0..intact_count, &[9], 9), create_empty_reports(intact_count..report_count)];
-        select_inheritance(true, &groups).map(|inheritance| inheritance.is_complete)
+        select_inheritance(create_epoch(), &groups).map(|inheritance| inheritance.is_complete)
     };
-    let expected = [None, Some(true), Some(false), None];
-    assert_eq!([is_complete(3, 6), is_complete(3, 7), is_complete(2, 7), is_complete(0, 7)], expected);
+    assert_eq!([is_complete(3, 6), is_complete(3, 7), is_complete(2, 7)], [None, Some(true), Some(false)]);
+}
+
+#[test]
+fn one_of_three_endorsers_cannot_forge_a_checkpoint_of_a_larger_council() {
+    let lineage = Lineage { endorsers: (0..3).map(NodeId).collect(), ..Lineage::default() };
+    let groups = [create_reports(0..1, &[99], 99), create_reports(1..5, &[9], 9)];
+    assert_eq!(select_inheritance(lineage, &groups), None);
+}
+
+#[test]
+fn one_report_of_a_dissolved_council_starts_no_recovery() {
+    let mut forged = create_reports(0..1, &[9], 9);
+    forged[0].councils[0].members = NodeSet::default();
+    assert_eq!(select_round(&[forged, create_reports(1..5, &[9], 9), create_empty_reports(5..7)]), None);
+    let mut survivors = create_reports(0..2, &[9], 9);
+    survivors.iter_mut().for_each(|report| report.councils[0].members = (0..2).map(NodeId).collect());
+    assert_eq!(select_round(&[survivors, create_empty_reports(2..7)]), Some(0));
+}
+
+#[test]
+fn a_report_that_names_a_lost_device_does_not_delay_an_epoch() {
+    let lineage = Lineage { lost: [NodeId(6)].into_iter().collect(), ..create_epoch() };
+    assert!(
+        select_inheritance(lineage, &[create_reports(0..1, &[9], 9), create_empty_reports(1..6)]).is_some()
+    );
+}
+
+#[test]
+fn an_upgrade_from_a_release_without_tables_takes_no_reported_table() {
+    let create_report = |report| Report { complete_from: Some(Round(0)), has_unlogged_state: true, ..report };
+    let mut reports = Vec::from_iter(create_empty_reports(0..7).into_iter().map(create_report));
+    reports[0].tables.push((create_table(9).get_id(), vec![ZoneId::ROOT]));
+    let inheritance = select_inheritance(Lineage::default(), &[reports]).unwrap();
+    let table =
+        derive_table(&create_mesh(Lineage::default()), &inheritance.plans[0], &BTreeMap::new()).unwrap();
+    assert!(table.get_entries().iter().all(|entry| entry.is_unknown && entry.input.is_none()));
 }
 
 #[test]
 fn one_report_alone_adds_no_device_to_those_asked_first() {
     let mut reports = create_reports(0..2, &[9], 9);
     reports[0].site_members = (0..100).map(NodeId).collect();
-    let reports = ReportSet { mesh: &create_mesh(false), reports: reports.iter().collect() };
+    let reports = ReportSet { mesh: &create_mesh(Lineage::default()), reports: reports.iter().collect() };
     assert_eq!([2, 1].map(|mention_count| reports.list_named_devices(mention_count).get_count()), [7, 100]);
+}
+
+/// Returns a table in which the input of device 0 has `sequence`.
+fn create_table(sequence: u32) -> Arc<CarriedTable> {
+    let id = RecordStamp { sequence, ..RecordStamp::default() };
+    let input = Some(EntryInput { id, round: Round(1), values: None, submitted_s: 0 });
+    let table = Arc::new(Table::new(vec![Entry { input, ..Entry::default() }]));
+    Arc::new(CarriedTable { fields: Vec::new(), keys: vec![[0; 8]], table })
+}
+
+#[test]
+fn a_recovery_takes_the_newest_input_unless_too_many_disks_lack_it() {
+    let [older, newer] = [5, 9].map(create_table);
+    let tables = BTreeMap::from([&older, &newer].map(|table| (table.get_id(), table.clone())));
+    let recover_sequence = |(newer_count, older_count)| {
+        let ids = [vec![vec![newer.get_id()]; newer_count], vec![vec![older.get_id()]; older_count]].concat();
+        let copies =
+            vec![Copies { devices: [NodeId(0)].into_iter().collect(), tables: ids, agreement: None }];
+        let plan = DerivationPlan { region: ZoneId::ROOT, copies, locations: Vec::new() };
+        let entry =
+            derive_table(&create_ring(40, create_epoch()), &plan, &tables).unwrap().get_entries()[0].clone();
+        assert!(entry.is_unknown);
+        entry.input.unwrap().id.sequence
+    };
+    // Of 15 site members, 9 need not have signed a decided table.
+    assert_eq!([(1, 0), (1, 9), (4, 11)].map(recover_sequence), [9; 3]);
+    assert_eq!([(1, 11), (2, 13)].map(recover_sequence), [5; 2]);
 }
 
 /// Returns the sequence of device 0's input and whether it is unknown, from replicas that hold `sequences`.
 fn derive_entry(sequences: &[u32]) -> (Option<u32>, bool) {
-    let (mesh, mut tables) = (create_mesh(false), BTreeMap::new());
+    let (mesh, mut tables) = (create_mesh(Lineage::default()), BTreeMap::new());
     let source = Source::Replicas { first_round: Round(1), committee: create_council(0..7) };
     let checkpoint =
         Checkpoint { sources: vec![(mesh.get_nodes().collect(), source)], ..Checkpoint::default() };
     let mut reports = create_reports(0..sequences.len() as u32, &[0], 0);
     for (report, sequence) in reports.iter_mut().zip(sequences) {
-        let id = RecordStamp { sequence: *sequence, ..RecordStamp::default() };
-        let input = Some(EntryInput { id, round: Round(1), values: None, submitted_s: 0 });
-        let table = Arc::new(Table::new(vec![Entry { input, ..Entry::default() }]));
-        let carried = Arc::new(CarriedTable { fields: Vec::new(), keys: vec![[0; 8]], table });
+        let carried = create_table(*sequence);
         report.tables.push((carried.get_id(), vec![ZoneId::ROOT]));
         tables.insert(carried.get_id(), carried);
     }

@@ -3,7 +3,10 @@
 //! Invariant: a record lists only earlier boots, and its ancestry covers only inputs that the disk's input is at least
 //! as new as (T1 and T2 in `docs/protocol.md`).
 
+use alloc::vec::Vec;
+
 use crate::Round;
+use crate::table::Entry;
 use crate::wire::{Ancestry, Boot, Input, Record, RecordStamp};
 
 /// What one start of an agent holds in memory. The input and the [`Ancestry`] are on the disk.
@@ -40,6 +43,11 @@ impl BootState {
         id.boot == self.input_id.boot
     }
 
+    /// Returns whether `id` is of this boot, and later than its latest submission.
+    pub fn is_future_input(&self, id: RecordStamp) -> bool {
+        self.is_own_input(id) && id.sequence > self.input_id.sequence
+    }
+
     /// Returns the id of a new submission.
     pub fn allocate_input_id(&mut self) -> RecordStamp {
         self.input_id.sequence = self.input_id.sequence.saturating_add(1).min(Input::MAX_SEQUENCE);
@@ -61,6 +69,13 @@ impl BootState {
         self.stamp = RecordStamp { boot, sequence: 0 };
     }
 
+    /// Notes in the disk's `ancestry` that the boot `hint` is an earlier one, since its id is known. A reserved id proves nothing.
+    pub fn record_hint(&self, ancestry: &mut Ancestry, hint: Boot) {
+        if self.confirmed_round.is_none() && ![Boot::default(), Entry::LOST_BOOT].contains(&hint) {
+            ancestry.record_predecessor(hint, self.stamp.boot);
+        }
+    }
+
     /// Returns the record of the disk's `input` and `ancestry`. `hints` are boots that the entry may hold.
     pub fn build_record(
         &self,
@@ -68,8 +83,12 @@ impl BootState {
         ancestry: &Ancestry,
         hints: impl IntoIterator<Item = Boot>,
     ) -> Record {
-        let mut ancestry =
-            if self.confirmed_round.is_none() { ancestry.clone() } else { Ancestry::default() };
+        let hints = Vec::from_iter(hints);
+        let mut ancestry = match self.confirmed_round {
+            None => ancestry.select_boots(&hints),
+            Some(_) if hints.is_empty() => Ancestry::default(),
+            Some(_) => Ancestry { replaced_ms: ancestry.replaced_ms, ..Ancestry::default() },
+        };
         for boot in hints {
             ancestry.boots.extend((!ancestry.has_boot(boot)).then_some(RecordStamp { boot, sequence: 0 }));
         }

@@ -12,7 +12,7 @@ use crate::wire::{Boot, RecordStamp, decode_integers, encode_integers};
 /// Sensors report few decimals, so most values are multiples of the reciprocal of this.
 const DECIMAL_SCALE: f64 = 1e6;
 /// The columns that precede those of the values, of which there are two for each.
-const FIXED_COLUMN_COUNT: usize = 9;
+const FIXED_COLUMN_COUNT: usize = 11;
 /// Bounds what a stored or received table can make its reader allocate.
 const MAX_CELL_COUNT: usize = 1 << 19;
 
@@ -37,11 +37,24 @@ fn encode_real(real: f64) -> [u64; 2] {
 fn encode_row(entry: &Entry, field_count: usize) -> Vec<u64> {
     let (input, boot) = (entry.input.as_ref(), encode_boot(entry.stamp.boot));
     let values = input.and_then(|input| input.values.as_ref());
-    let flags =
-        [entry.is_faulty, entry.is_input_refused, entry.is_unknown, input.is_some(), values.is_some()];
+    let flags = [
+        entry.is_faulty,
+        entry.is_input_refused,
+        entry.is_unknown,
+        input.is_some(),
+        values.is_some(),
+        entry.has_earlier_disk_input,
+    ];
     let flags = flags.iter().rfold(0, |bits, flag| bits << 1 | u64::from(*flag));
-    let mut row =
-        Vec::from([flags, boot, entry.stamp.sequence.into(), entry.record_round.0, entry.accused.into()]);
+    let mut row = Vec::from([
+        flags,
+        boot,
+        entry.stamp.sequence.into(),
+        entry.record_round.0,
+        entry.accused.into(),
+        entry.replaced_ms,
+        entry.polled_s,
+    ]);
     row.extend(input.into_iter().flat_map(|input| {
         [encode_boot(input.id.boot) ^ boot, input.id.sequence.into(), input.round.0, input.submitted_s]
     }));
@@ -52,13 +65,27 @@ fn encode_row(entry: &Entry, field_count: usize) -> Vec<u64> {
 
 fn decode_row(row: &[u64]) -> Option<Entry> {
     let (
-        &[flags, boot, sequence, record_round, accused, input_boot, input_sequence, round, submitted_s],
+        &[
+            flags,
+            boot,
+            sequence,
+            record_round,
+            accused,
+            replaced_ms,
+            polled_s,
+            input_boot,
+            input_sequence,
+            round,
+            submitted_s,
+        ],
         values,
     ) = row.split_first_chunk()?;
     let has_flag = |index: u32| flags >> index & 1 == 1;
     Some(Entry {
         stamp: RecordStamp { boot: decode_boot(boot), sequence: sequence as u32 },
         record_round: Round(record_round),
+        polled_s,
+        replaced_ms,
         input: has_flag(3).then(|| EntryInput {
             id: RecordStamp { boot: decode_boot(input_boot ^ boot), sequence: input_sequence as u32 },
             round: Round(round),
@@ -69,6 +96,7 @@ fn decode_row(row: &[u64]) -> Option<Entry> {
         is_faulty: has_flag(0),
         is_input_refused: has_flag(1),
         is_unknown: has_flag(2),
+        has_earlier_disk_input: has_flag(5),
     })
 }
 
@@ -200,6 +228,8 @@ mod tests {
         entries[1].input.as_mut().unwrap().values = None;
         entries[2].input.as_mut().unwrap().id = RecordStamp { boot: Boot([255; 6]), sequence: u32::MAX };
         (entries[3].is_faulty, entries[4].is_input_refused, entries[5].accused) = (true, true, u16::MAX);
+        (entries[6].replaced_ms, entries[6].has_earlier_disk_input) = (u64::MAX, true);
+        entries[7].polled_s = 1_800_000_000;
         let (table, base) = (Table::new(entries), create_table(9, |index| index as f64));
         assert_eq!(decode_value(&encode_value(&table)), Some(table.clone()));
         assert_eq!(base.apply_delta(&table.encode_delta(&base)), Some(table));

@@ -76,8 +76,88 @@ impl Table {
         Self::new(entries)
     }
 
+    /// Returns the table that has the later entry of each device, of this table and `other`. Both follow from `base` by
+    /// the records of one round, so the result does too. Of two new boots it takes this table's.
+    pub fn merge_table(&self, other: &Self, base: &Self) -> Self {
+        let select_entry = |((own, other), base): ((&Entry, &Entry), &Entry)| {
+            let is_other_later = match own.stamp.boot == other.stamp.boot {
+                true => other.stamp.sequence > own.stamp.sequence,
+                false => own.stamp.boot == base.stamp.boot,
+            };
+            if is_other_later { other.clone() } else { own.clone() }
+        };
+        Self::new(self.entries.iter().zip(&other.entries).zip(&base.entries).map(select_entry).collect())
+    }
+
+    /// Returns the entries of the neighbors of `node` in the table's region that accuse it.
+    pub(crate) fn list_accusers<'a>(
+        &'a self,
+        mesh: &'a Mesh,
+        node: NodeId,
+    ) -> impl Iterator<Item = &'a Entry> {
+        let neighbors = mesh.get_neighbors(node).iter().map(|neighbor| neighbor.node);
+        neighbors.filter(move |other| mesh.is_in_zone(*other, mesh.get_node_region(node))).filter_map(
+            move |other| {
+                let (entry, index) = (self.get_entry(mesh, other), mesh.find_neighbor_index(other, node)?);
+                (entry.accused >> index & 1 == 1).then_some(entry)
+            },
+        )
+    }
+
     /// Returns the number of entries that took a record in `round`.
     pub fn count_records(&self, round: Round) -> u32 {
         self.entries.iter().filter(|entry| entry.record_round == round).count() as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::{Boot, RecordStamp};
+
+    /// Returns a table with one entry for each boot and sequence. Every other field follows from that stamp.
+    fn create_table(stamps: &[(u8, u32)]) -> Table {
+        let create_entry = |&(boot, sequence): &(u8, u32)| {
+            let (stamp, serial) = (RecordStamp { boot: Boot([boot; 6]), sequence }, u64::from(sequence));
+            Entry {
+                stamp,
+                record_round: Round(serial),
+                polled_s: serial,
+                replaced_ms: boot.into(),
+                input: Some(EntryInput {
+                    id: stamp,
+                    round: Round(serial),
+                    values: None,
+                    submitted_s: serial,
+                }),
+                ..Entry::default()
+            }
+        };
+        Table::new(stamps.iter().map(create_entry).collect())
+    }
+
+    #[test]
+    fn a_merge_takes_the_whole_later_entry_of_each_device_in_either_order() {
+        let base = create_table(&[(1, 5); 5]);
+        let first = create_table(&[(1, 5), (1, 6), (1, 7), (1, 9), (2, 1)]);
+        let second = create_table(&[(1, 5), (1, 5), (1, 8), (2, 1), (2, 2)]);
+        let expected = create_table(&[(1, 5), (1, 6), (1, 8), (2, 1), (2, 2)]);
+        assert_eq!(first.merge_table(&second, &base), expected);
+        assert_eq!(second.merge_table(&first, &base), expected);
+    }
+
+    #[test]
+    fn a_merge_with_the_base_or_with_itself_changes_no_table() {
+        let (base, table) = (create_table(&[(1, 5); 3]), create_table(&[(1, 5), (1, 6), (2, 1)]));
+        for (own, other) in [(&base, &table), (&table, &base), (&table, &table)] {
+            assert_eq!(own.merge_table(other, &base), table);
+        }
+    }
+
+    #[test]
+    fn a_merge_keeps_the_first_of_two_new_boots_whatever_their_sequences() {
+        let [base, first, second] = [(1, 5), (2, 1), (3, 9)].map(|stamp| create_table(&[stamp]));
+        assert_eq!(first.merge_table(&second, &base), first);
+        assert_eq!(second.merge_table(&first, &base), second);
     }
 }

@@ -46,15 +46,9 @@ pub(crate) fn merge_surveys(
 
 fn classify_devices(mesh: &Mesh, region: ZoneId, table: &Table, query: &SummaryQuery) -> Membership {
     let is_present = |entry: &Entry| entry.record_round >= query.roll_call_round;
-    let accuses = |accuser: NodeId, node: NodeId| {
-        let (entry, index) = (table.get_entry(mesh, accuser), mesh.find_neighbor_index(accuser, node));
-        is_present(entry) && index.is_some_and(|index| entry.accused >> index & 1 == 1)
-    };
     let [mut excluded, mut missing, mut absent] = [const { Vec::new() }; 3];
     for (&node, entry) in mesh.get_zone_nodes(region).iter().zip(table.get_entries()) {
-        let neighbors = mesh.get_neighbors(node).iter().map(|neighbor| neighbor.node);
-        let accuser_count =
-            neighbors.filter(|other| mesh.is_in_zone(*other, region) && accuses(*other, node)).count();
+        let accuser_count = table.list_accusers(mesh, node).filter(|entry| is_present(entry)).count();
         if query.suspended.contains(node) {
             continue;
         } else if accuser_count >= 2 || entry.is_faulty {
@@ -85,6 +79,11 @@ pub(crate) fn compute_summary(
         let values = get_counted_values(mesh, &membership, read_s, *node, entry)?;
         Some(Member { node: *node, input: Some(values), upstream: Vec::new() })
     };
+    let polled = entries.clone().filter(|(node, _)| {
+        mesh.get_policy().input_replicas == 0
+            && ![&membership.excluded, &membership.suspended].iter().any(|set| set.contains(**node))
+    });
+    let polled_s = polled.map(|(_, entry)| entry.polled_s).min();
     let members: Vec<Member<'_>> = entries.filter_map(build_member).collect();
     let compute_survey = |stage_index: usize| {
         let survey = environment.stages[stage_index].get_survey()?;
@@ -105,6 +104,7 @@ pub(crate) fn compute_summary(
         table: table.get_digest(),
         record_count: table.count_records(query.round),
         read_s,
+        polled_s,
         inputs: Digest::compute("inputs", &(region, inputs, counted, &query.suspended)),
         surveys: (0..environment.stages.len()).map(compute_survey).collect(),
         membership,

@@ -102,8 +102,6 @@ pub struct Report {
     pub node: NodeId,
     /// The first round from which the disk has all that the device signed, or `None` if it is empty.
     pub complete_from: Option<Round>,
-    /// Whether the operator has handed the running manifest to this disk.
-    pub is_submitted_here: bool,
     /// The round after the latest decision on the disk.
     pub next_round: Round,
     /// The councils that may decide that round or a later one.
@@ -133,12 +131,19 @@ impl Signable for Report {
 pub struct Copies {
     /// The devices.
     pub devices: NodeSet,
-    /// The ids of the tables of each copy. Within a copy, a device's newest entry counts.
+    /// The ids of the tables of each copy.
     pub tables: Vec<Vec<Digest>>,
-    /// An entry is taken only if this many copies agree on its input.
-    pub agreement_count: u8,
-    /// It is known to hold every acknowledged input if this many copies have no newer one, and never if this is `None`.
-    pub quorum: Option<u8>,
+    /// `None` in a recovery, whose entries are all unknown.
+    pub agreement: Option<Agreement>,
+}
+
+/// What the intact members of a committee must agree on.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Agreement {
+    /// An entry is taken only if this many copies have its input.
+    pub holder_count: u8,
+    /// It is known to hold every acknowledged input if this many copies have no newer one.
+    pub quorum: u8,
 }
 
 /// The earlier tables from which the first table of a region follows.
@@ -208,7 +213,10 @@ pub struct Succession {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SuccessionRequest {
     /// Asks any device for its [`Report`].
-    Report,
+    Report {
+        /// Whether the operator has handed the running manifest to the author.
+        is_invitation: bool,
+    },
     /// Asks any device for the [`CarriedTable`] with this id.
     FetchTable(Digest),
     /// Asks a site member to have its site certify a [`Derivation`].

@@ -185,7 +185,7 @@ impl LedgerReader {
             self.cached_failures.insert((cycle, round), reason);
             let result = observation.cycles.entry(cycle).or_default();
             (result.duration_s, result.failure) =
-                (Some(duration_s), result.failure.take().or(reason.map(Failure::new)));
+                (duration_s, result.failure.take().or(reason.map(Failure::new)));
         }
         Ok(Observation { time_s, ..observation })
     }
@@ -249,7 +249,7 @@ impl LedgerReader {
             if let Some(row) = row {
                 let layout = self.read_layout(row.manifest_version, None)?;
                 let Observation { failure, delivery, .. } = self.read_figures(&layout, row.cycle)?;
-                let result = CycleResult { duration_s: Some(row.duration_s), pending_count: 0, failure };
+                let result = CycleResult { duration_s: row.duration_s, pending_count: 0, failure };
                 report.add_cycle(&layout, (row.cycle, false), &result, delivery.as_ref());
             }
         }

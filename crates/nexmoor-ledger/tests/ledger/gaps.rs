@@ -166,3 +166,51 @@ fn a_late_decision_for_the_previous_cycle_leaves_the_current_one_its_binding_rou
     }
     assert!(late_count > 0);
 }
+
+/// Records a mesh whose rounds follow each other without a pause, through a device outside its sites if it has one.
+/// Returns the recorded share of the cycles that settled in the first three quarters of the run.
+fn record_saturated_mesh(node_count: usize, cycle_duration_s: f64, end_s: f64) -> f64 {
+    let options = GenerateOptions {
+        cycle_count: 1,
+        cycle_duration_s,
+        input_window_s: 1.0,
+        ..GenerateOptions::new(Kind::Calm, node_count, 1)
+    };
+    let mut scenario = generate_scenario(&options).unwrap();
+    scenario.deployment.radio.duty_cycle_ppm = Some(1_000_000);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    let sites = simulation.get_mesh().get_first_configuration().regions[0].clone();
+    let node = simulation.get_mesh().get_nodes().filter(|node| !sites.contains(*node)).last();
+    SimulatedAgent::new(&mut simulation, node.unwrap_or_default())
+        .record_until(&mut file.create_recorder(), end_s);
+    let settled_rounds =
+        BTreeSet::from_iter(simulation.get_history().iter().filter_map(|event| match event {
+            HistoryEvent::Answer(answer) if answer.is_settled() && answer.time_s < 0.75 * end_s => {
+                answer.binding_cycle.map(|_| answer.round.0)
+            }
+            _ => None,
+        }));
+    let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
+    assert!(settled_rounds.len() >= 10, "{settled_rounds:?}");
+    rows.iter().filter(|row| settled_rounds.contains(&row.round)).count() as f64 / settled_rounds.len() as f64
+}
+
+#[test]
+fn a_holder_records_every_round_of_a_saturated_mesh() {
+    assert_eq!(record_saturated_mesh(12, 1.25, 160.0), 1.0);
+}
+
+#[test]
+fn the_last_round_before_a_long_outage_is_recorded_at_once() {
+    let scenario = build_short_scenario(4, 1, 5.0).add_fault(FaultKind::Pause, 1..4, 20.0, 3000.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(2000.0);
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 2005.0);
+    assert_eq!(file.verify_against(&simulation).unwrap().valid_cycle_count, 4);
+}
+
+#[test]
+fn another_device_records_most_rounds_of_a_saturated_mesh() {
+    let share = record_saturated_mesh(40, 3.0, 400.0);
+    assert!(share >= 0.8, "{share}");
+}

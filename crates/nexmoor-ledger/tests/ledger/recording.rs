@@ -174,7 +174,7 @@ fn records_a_round_whose_basis_a_later_decision_keeps_during_an_iteration() {
     assert_ledger_matches(&file, &simulation, 1);
     // The recorder waits for its device's outcome, which must follow the sites' result without a failover.
     let [(recorded_s, RecorderEvent::Recorded(row))] = &events[..] else { panic!("{events:?}") };
-    assert!(*recorded_s < scenario.get_input_window_s() + row.duration_s + 15.0, "{events:?}");
+    assert!(*recorded_s < scenario.get_input_window_s() + row.duration_s.unwrap() + 15.0, "{events:?}");
 }
 
 #[test]
@@ -264,6 +264,46 @@ fn records_a_cycle_during_which_all_devices_have_restarted() {
         "{events:?}"
     );
     assert_eq!(file.verify_against(&simulation).unwrap().gaps.len(), 0);
+    let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| row.duration_s.is_some())), [false, true]);
+}
+
+#[test]
+fn a_restart_of_some_holders_does_not_lengthen_the_recorded_duration() {
+    let scenario = build_scenario(36, 1, &[]);
+    let planned = Simulation::new(&scenario, 1).unwrap().get_mesh().get_first_configuration().clone();
+    let collecting = &planned.regions[0].0[0].members;
+    let record_duration_s = |restarted: &[NodeId]| {
+        let scenario = restarted.iter().fold(scenario.clone(), |scenario, node| {
+            scenario.add_fault(FaultKind::Crash, [node.0], 100.0, 110.0)
+        });
+        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+        simulation.run_until(200.0);
+        SimulatedAgent::new(&mut simulation, collecting[0]).record_until(&mut file.create_recorder(), 290.0);
+        assert_eq!(file.verify_against(&simulation).unwrap().valid_cycle_count, 1);
+        file.open_ledger().list_cycles(0.0..f64::MAX).unwrap()[0].duration_s.unwrap()
+    };
+    let expected_s = record_duration_s(&[]);
+    for restarted in [&collecting[..1], collecting] {
+        let actual_s = record_duration_s(restarted);
+        assert!((actual_s - expected_s).abs() < 1.0, "{actual_s} s; expected {expected_s} s");
+    }
+}
+
+#[test]
+fn a_ledger_of_format_version_1_takes_a_cycle_without_a_duration() {
+    let scenario = build_scenario(4, 2, &[]).add_fault(FaultKind::Crash, 0..4, 400.0, 410.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 100.0);
+    let file = file.copy_and_alter(
+        "PRAGMA writable_schema = ON; PRAGMA user_version = 1;
+        UPDATE sqlite_schema SET sql = replace(sql, 'duration_s REAL', 'duration_s REAL NOT NULL');",
+    );
+    simulation.run_until(500.0);
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 590.0);
+    let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| row.duration_s.is_some())), [true, false]);
+    assert_eq!(file.verify_against(&simulation).unwrap().valid_cycle_count, 2);
 }
 
 #[test]

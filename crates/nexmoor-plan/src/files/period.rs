@@ -16,6 +16,11 @@ impl FilePeriods {
         self.0.extend(entry.filter(|entry| self.0.last() != Some(entry)));
     }
 
+    /// Returns the period that the file at `path` states.
+    pub(crate) fn find_period_s(&self, path: &Path) -> Option<f64> {
+        Some(self.0.iter().find(|(other, _)| other == path)?.1)
+    }
+
     /// Refuses a file that states another period than the workflow's.
     pub(crate) fn check_period(&self, period: Duration) -> Result<(), PlanError> {
         let expected_s = period.as_secs_f64();

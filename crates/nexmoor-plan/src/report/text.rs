@@ -23,7 +23,7 @@ impl<Name: Display> Display for Prediction<Name> {
         let describe = |bytes: u64, duty_cycle: f64| {
             format!("{:.1} kB per round, duty cycle {:.2}%", bytes as f64 / 1e3, 100.0 * duty_cycle)
         };
-        writeln!(formatter, "Prediction, with iterations between neighbors and no failures:")?;
+        writeln!(formatter, "Prediction, for all stages and no failures:")?;
         writeln!(
             formatter,
             "  time: {round_s:.1} s per round, {sweep_s:.1} s per sweep, mesh radius {radius_s:.1} s"

@@ -34,7 +34,7 @@ fn assert_layout_invariants(plan: &Plan, settings: LayoutSettings) {
         assert!(expected_counts.contains(&sites.0.len()), "{node_count} devices have {sites:?}");
     }
     let sites = configuration.regions.iter().flat_map(|sites| &sites.0).map(|site| (site, 5));
-    let roots = configuration.roots.iter().map(|root| (root, 7));
+    let roots = configuration.roots.iter().map(|root| (root, 8));
     for (committee, size) in sites.chain(roots).chain([(&configuration.council, 16)]) {
         let member_count = plan.mesh.get_nodes().filter(|node| committee.contains(*node)).count();
         assert_eq!(member_count, get_expected_size(size), "{committee:?}");

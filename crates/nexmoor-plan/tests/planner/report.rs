@@ -62,15 +62,15 @@ fn committees_are_listed_with_what_they_tolerate() {
     let report = build_report(17, build_clique(17));
     assert_eq!(
         list_tolerances(&report),
-        [("site", [3, 5, 2, 2]), ("root", [2, 7, 2, 2]), ("council", [1, 16, 5, 5])]
+        [("site", [3, 5, 2, 2]), ("root", [2, 8, 3, 2]), ("council", [1, 16, 5, 5])]
     );
     // Among three of five devices on a chain, no two may have a common neighbor.
     let report = build_report(200, build_chain(200));
     assert_eq!(
         list_tolerances(&report),
-        [("site", [3, 5, 2, 1]), ("root", [2, 7, 2, 2]), ("council", [1, 16, 5, 5])]
+        [("site", [3, 5, 2, 1]), ("root", [2, 8, 3, 2]), ("council", [1, 16, 5, 5])]
     );
-    assert!(report.root_witnesses.len() == 7 && report.region_witnesses.len() >= 2);
+    assert!(report.root_witnesses.len() == 8 && report.region_witnesses.len() >= 2);
     assert!(report.region_witnesses.iter().all(|members| members.len() == 15));
     assert!(
         report.to_string().contains("site (3 for each region): of 5 members, 2 may be corrupt"),
@@ -83,8 +83,30 @@ fn committees_are_listed_with_what_they_tolerate() {
         list_tolerances(&report),
         [("site", [1, 16, 2, 5]), ("root", [1, 16, 3, 5]), ("council", [1, 16, 5, 5])]
     );
+    // An empty disk of two votes on the other's memory, so that one must not be an old copy.
+    assert_eq!(list_tolerances(&build_report(2, build_clique(2)))[2], ("council", [1, 2, 0, 0]));
     assert_eq!(list_tolerances(&build_report(3, build_clique(3)))[0], ("site", [1, 3, 0, 1]));
     assert_eq!(list_tolerances(&build_report(3, build_chain(3)))[0], ("site", [1, 3, 0, 0]));
+}
+
+#[test]
+fn a_random_2_percent_exceed_the_tolerance_of_a_mesh_wide_committee_with_less_than_1e_4() {
+    for node_count in [17, 200] {
+        let mut probability = 0.0;
+        let deployment = Deployment::from_edges(node_count, build_chain(node_count), Workflow::default());
+        for committee in Report::build(&plan_deployment(&deployment), String::from).committees {
+            // The probability of each number of corrupt members.
+            let mut distribution = vec![1.0];
+            for _ in 0..committee.member_count {
+                let padded = [&[0.0], &distribution[..], &[0.0]].concat();
+                distribution = padded.windows(2).map(|pair| pair[0] * 0.02 + pair[1] * 0.98).collect();
+            }
+            let tail: f64 = distribution[committee.max_corrupt_count + 1..].iter().sum();
+            probability +=
+                if committee.kind == "site" { 0.0 } else { tail * committee.committee_count as f64 };
+        }
+        assert!(probability < 1e-4, "{node_count} devices: {probability}");
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@
 mod accuracy;
 mod answers;
 mod block_jacobi;
+mod checked_solver;
 mod dense;
 mod direct;
 mod encoding;
@@ -31,9 +32,10 @@ use nexmoor_core::crypto::{decode_value, encode_value};
 use nexmoor_core::manifest::{Setting, StageSpec};
 use nexmoor_core::stage::{Algorithm, Factory, Preparation, Registry, SettingError, Settings};
 
+use self::checked_solver::CheckedSolve;
 use self::encoding::MAX_VALUE_BYTES;
 use self::plan::{MAX_OVERLAP, Plan, build_plan};
-use self::real::DoubleDouble;
+use self::real::{DoubleDouble, Real};
 use self::solver::LinearSolve;
 use self::system::{System, get_level_count};
 use self::valid_range::ValidRanges;
@@ -94,7 +96,7 @@ fn read_settings(mesh: &Mesh, spec: &StageSpec) -> Result<(Arc<System>, Options)
         cancels_echo: settings.get_flag("echo_cancellation")?.unwrap_or(true),
         is_cell_answer: settings.get_choice("answer", &[("device", false), ("cell", true)])?.unwrap_or(false),
         is_matrix_exact: settings.get_flag("assume_exact_matrix")?.unwrap_or(false),
-        valid_ranges: ValidRanges::read(&mut settings)?,
+        valid_ranges: ValidRanges::read(&mut settings, system.get_original_row_count())?,
     };
     if spec.settings.contains_key(PLAN_KEY) {
         settings.get_setting(PLAN_KEY);
@@ -113,6 +115,21 @@ fn decode_plan(mut bytes: Vec<u8>) -> Option<Plan> {
         _ => return None,
     }
     decode_value(&bytes[1..])
+}
+
+fn build_solver<T: Real>(
+    mesh: &Mesh,
+    spec: &StageSpec,
+    system: Arc<System>,
+    mut options: Options,
+    plan: Plan,
+) -> Result<Arc<dyn Algorithm>, SettingError> {
+    let ranges = options.valid_ranges.take();
+    let solver = LinearSolve::<T>::new(mesh, spec, system.clone(), options, plan)?;
+    Ok(match ranges {
+        Some(ranges) => Arc::new(CheckedSolve { solver, system, ranges }),
+        None => Arc::new(solver),
+    })
 }
 
 impl Factory for LinearSolveFactory {
@@ -143,9 +160,9 @@ impl Factory for LinearSolveFactory {
                     )
                 })?,
         };
-        Ok(match plan.is_extended_precision {
-            true => Arc::new(LinearSolve::<DoubleDouble>::new(mesh, spec, system, options, plan)?),
-            false => Arc::new(LinearSolve::<f64>::new(mesh, spec, system, options, plan)?),
-        })
+        match plan.is_extended_precision {
+            true => build_solver::<DoubleDouble>(mesh, spec, system, options, plan),
+            false => build_solver::<f64>(mesh, spec, system, options, plan),
+        }
     }
 }

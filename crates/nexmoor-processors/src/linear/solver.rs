@@ -75,7 +75,7 @@ fn build_result(method: Method, accuracy: Accuracy) -> Step {
 }
 
 /// Returns the method that produced a result of [`build_result`], and its accuracy.
-fn decode_result(result: &Payload) -> Result<(Method, Accuracy), StageError> {
+pub(super) fn decode_result(result: &Payload) -> Result<(Method, Accuracy), StageError> {
     let (&[absolute_error, largest_value], &[method_code]) = (&result.reals[..], &result.bytes[..]) else {
         return Err("the result is malformed".into());
     };
@@ -100,7 +100,10 @@ impl<T: Real> LinearSolve<T> {
     ) -> Result<Self, SettingError> {
         let settings = [("target_error".into(), Setting::Number(mesh.get_policy().tolerance))].into();
         let jacobi_spec = StageSpec { settings, ..spec.clone() };
-        let jacobi = plan.jacobi.map(|plan| Jacobi::new(system.clone(), plan, options.cancels_echo));
+        let mut jacobi = plan.jacobi.map(|plan| Jacobi::new(system.clone(), plan, options.cancels_echo));
+        if let Some((jacobi, count)) = jacobi.as_mut().zip(plan.max_failure_count) {
+            jacobi.max_attempt_count = count;
+        }
         Ok(Self {
             jacobi: jacobi
                 .map(|jacobi| jacobi.into_algorithm(Settings::new(mesh, &jacobi_spec)))
@@ -126,6 +129,33 @@ impl<T: Real> LinearSolve<T> {
             .as_ref()
             .filter(|plan| plan.placement == Placement::EveryDevice)
             .and(self.jacobi.as_deref())
+    }
+
+    /// Returns the values at the rows of `cell`, in the order of [`System::get_zone_rows`].
+    pub fn solve_cell(
+        &self,
+        mesh: &Mesh,
+        method: Method,
+        cell: ZoneId,
+        details: &[&Payload],
+    ) -> Result<Vec<f64>, StageError> {
+        match method {
+            Method::Jacobi => Ok(details.last().ok_or("the cell has no detail")?.reals.clone()),
+            Method::BlockJacobi => self.get_block_jacobi()?.solve_cell(mesh, cell, details),
+            _ => self.direct.solve_cell(mesh, cell, details),
+        }
+    }
+
+    /// Returns what the devices of `cell` get of the `values` of [`Self::solve_cell`].
+    pub fn encode_cell(&self, mesh: &Mesh, accuracy: Accuracy, cell: ZoneId, values: &[f64]) -> Payload {
+        let answers = self
+            .system
+            .get_zone_rows(mesh, cell)
+            .zip(values)
+            .filter(|(row, _)| self.system.is_answer_row(*row));
+        let values: Vec<f64> = answers.map(|(_, value)| *value).collect();
+        let slack = accuracy.compute_slack(&values, mesh.get_policy().tolerance);
+        encode_answers(values, if self.shortens_answers { ENCODING_SHARE * slack } else { 0.0 })
     }
 }
 
@@ -157,11 +187,9 @@ impl<T: Real> Algorithm for LinearSolve<T> {
             return jacobi.reduce_cell(context, query, cell, members, commits);
         }
         match SweepKind::from_query(query)? {
-            SweepKind::Direct { value_bytes } => {
-                self.direct.reduce_cell(context.mesh, value_bytes, cell, members)
-            }
+            SweepKind::Direct { value_bytes } => self.direct.reduce_cell(context, value_bytes, cell, members),
             SweepKind::BlockJacobi(attempt) => self.get_block_jacobi()?.reduce_cell(
-                context.mesh,
+                context,
                 &attempt,
                 cell,
                 members,
@@ -203,7 +231,7 @@ impl<T: Real> Algorithm for LinearSolve<T> {
                     }
                     Ok(build_result(Method::Jacobi, Accuracy { absolute_error, largest_value }))
                 }
-                _ if self.max_failure_count.is_some() => Ok(build_direct_step(self.value_bytes)),
+                Err(_) if self.max_failure_count.is_some() => Ok(build_direct_step(self.value_bytes)),
                 step => step,
             };
         }
@@ -221,14 +249,15 @@ impl<T: Real> Algorithm for LinearSolve<T> {
             SweepKind::BlockJacobi(attempt) => {
                 match self.get_block_jacobi()?.finish_attempt(context.mesh, query, &attempt, &total)? {
                     Verdict::Passed(accuracy) => build_result(Method::BlockJacobi, accuracy),
-                    Verdict::Retry(_)
-                        if self
-                            .max_failure_count
-                            .is_some_and(|count| attempt.index >= count.saturating_sub(1)) =>
+                    // Each silent host costs a whole timeout, and after an outage its successor is often silent too.
+                    Verdict::Retry(_, silent_count)
+                        if self.max_failure_count.is_some_and(|count| {
+                            attempt.index >= count.saturating_sub(1) || silent_count > 1
+                        }) =>
                     {
                         build_direct_step(self.value_bytes)
                     }
-                    Verdict::Retry(query) => Step::Sweep(query),
+                    Verdict::Retry(query, _) => Step::Sweep(query),
                 }
             }
         })
@@ -242,19 +271,7 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         details: &[&Payload],
     ) -> Result<Payload, StageError> {
         let (mesh, (method, accuracy)) = (context.mesh, decode_result(result)?);
-        let values = match method {
-            Method::Jacobi => details.last().ok_or("the cell has no detail")?.reals.clone(),
-            Method::BlockJacobi => self.get_block_jacobi()?.solve_cell(mesh, cell, details)?,
-            _ => self.direct.solve_cell(mesh, cell, details)?,
-        };
-        let answers = self
-            .system
-            .get_zone_rows(mesh, cell)
-            .zip(values)
-            .filter(|(row, _)| self.system.is_answer_row(*row));
-        let values: Vec<f64> = answers.map(|(_, value)| value).collect();
-        let slack = accuracy.compute_slack(&values, mesh.get_policy().tolerance);
-        Ok(encode_answers(values, if self.shortens_answers { ENCODING_SHARE * slack } else { 0.0 }))
+        Ok(self.encode_cell(mesh, accuracy, cell, &self.solve_cell(mesh, method, cell, details)?))
     }
 
     fn evaluate(
@@ -275,9 +292,6 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         let own_rows = self.system.get_device_rows(member.node);
         let own = list_answer_rows().zip(&cell_values).filter(|(row, _)| own_rows.binary_search(row).is_ok());
         let own_values: Vec<f64> = own.map(|(_, value)| *value).collect();
-        if let Some(ranges) = &self.options.valid_ranges {
-            ranges.check_values(member.node, &own_values)?;
-        }
         let values = if self.options.is_cell_answer { cell_values } else { own_values };
         let relative_error =
             values.iter().map(|value| accuracy.get_relative_error(*value)).fold(0.0, f64::max);
@@ -291,7 +305,7 @@ impl<T: Real> Algorithm for LinearSolve<T> {
     ) -> Result<Box<dyn Iteration>, StageError> {
         match self.find_jacobi(start.query) {
             Some(jacobi) => jacobi.start_iteration(context, start),
-            None => self.get_block_jacobi()?.start_iteration(context.mesh, start),
+            None => self.get_block_jacobi()?.start_iteration(context, start),
         }
     }
 }

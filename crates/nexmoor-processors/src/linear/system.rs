@@ -9,7 +9,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 
 use nexmoor_core::manifest::SparseMatrix;
-use nexmoor_core::stage::{Bounded, Member, Operand, SettingError, Settings, StageError};
+use nexmoor_core::stage::{Bounded, Context, Member, Operand, SettingError, Settings, StageError};
 use nexmoor_core::{Mesh, NodeId, Reason, ZoneId};
 
 use super::sparse::{get_row_scale, validate_matrix};
@@ -43,6 +43,8 @@ pub(super) struct System {
     constant: Option<Arc<[f64]>>,
     varying: Option<Operand>,
     varying_scale: f64,
+    /// Present if the system's flows are volumes in this many seconds, and the varying part is a volume in one cycle.
+    period_s: Option<f64>,
     original_row_count: u32,
     /// Present if the stage has wells.
     row_roles: Option<Vec<RowRole>>,
@@ -99,6 +101,7 @@ impl System {
             constant,
             varying: read_varying(settings)?,
             varying_scale: settings.get_number("upstream_scale")?.unwrap_or(1.0),
+            period_s: settings.get_positive_number("period_s")?,
             row_cells: row_devices.iter().map(|device| mesh.get_cell(*device)).collect(),
             device_rows: IndexLists::from_pairs(mesh.get_node_count(), ownerships),
             coupled_rows: IndexLists::from_pairs(row_devices.len(), couplings),
@@ -206,20 +209,31 @@ impl System {
         mesh.get_zone_nodes(zone).iter().flat_map(|node| self.get_device_rows(*node)).copied()
     }
 
+    /// Returns the factor of the varying part. Until a new `period` starts, a cycle has another length than `period_s`.
+    fn compute_varying_scale(&self, context: &Context<'_>) -> f64 {
+        let Some((period_s, cycle)) = self.period_s.zip(context.cycle) else { return self.varying_scale };
+        let (_, cycle_length) = context.mesh.get_policy().get_cycle_lengths(cycle);
+        self.varying_scale * (period_s / cycle_length.as_secs_f64())
+    }
+
     /// Returns the right-hand side of the rows of `member`.
-    pub fn read_device_terms(&self, mesh: &Mesh, member: &Member<'_>) -> Result<Vec<Bounded>, StageError> {
-        let rows = self.get_device_rows(member.node);
+    pub fn read_device_terms(
+        &self,
+        context: &Context<'_>,
+        member: &Member<'_>,
+    ) -> Result<Vec<Bounded>, StageError> {
+        let (rows, varying_scale) = (self.get_device_rows(member.node), self.compute_varying_scale(context));
         let varying = match (&self.varying, member.input) {
             (Some(operand), Some(_)) => {
                 let varying = operand.read_vector(member)?;
-                check_value_count(mesh, self, member.node, varying.len())
+                check_value_count(context.mesh, self, member.node, varying.len())
                     .map_err(|message| StageError::new(Reason::ProcessorError, message))?;
                 varying
             }
             _ => vec![Bounded::default()],
         };
         let elements = rows.iter().zip(varying.iter().cycle()).map(|(row, varying)| {
-            let scale = self.varying_scale * self.get_row_role(*row).share;
+            let scale = varying_scale * self.get_row_role(*row).share;
             let term = scale * varying.value;
             let value = self.get_constant(*row) + term;
             let rounding_error = if term == 0.0 { 0.0 } else { f64::EPSILON * (term.abs() + value.abs()) };
@@ -232,15 +246,15 @@ impl System {
     /// is not a contributor in `members` has a varying part of 0.
     pub fn read_right_hand_side(
         &self,
-        mesh: &Mesh,
+        context: &Context<'_>,
         cell: ZoneId,
         members: &[Member<'_>],
     ) -> Result<Vec<Bounded>, StageError> {
         let mut right_hand_side = Vec::new();
-        for node in mesh.get_zone_nodes(cell) {
+        for node in context.mesh.get_zone_nodes(cell) {
             let without_input = Member { node: *node, input: None, upstream: Vec::new() };
             let member = members.iter().find(|member| member.node == *node).unwrap_or(&without_input);
-            right_hand_side.extend(self.read_device_terms(mesh, member)?);
+            right_hand_side.extend(self.read_device_terms(context, member)?);
         }
         Ok(right_hand_side)
     }

@@ -1,44 +1,105 @@
-//! The range of values in which the linear system describes the aquifer, for each well.
+//! The range of each row in which the linear system describes the aquifer.
 //!
-//! The error bound covers the linear system only, so a value outside its range must not settle.
+//! A dry cell or a boundary that changes state changes every head, and the error bound covers the linear system only.
+//! So a stage has no result unless all rows are in range. Each zone appends its worst violation to its upward payload.
 
 use alloc::format;
 use alloc::sync::Arc;
 
 use nexmoor_core::manifest::SparseMatrix;
-use nexmoor_core::stage::{SettingError, Settings, StageError};
-use nexmoor_core::{NodeId, Reason};
+use nexmoor_core::stage::{Payload, SettingError, Settings, StageError};
+use nexmoor_core::{Mesh, Reason};
 
 const KEY: &str = "valid_ranges";
 
+/// A value outside the range of its row.
+#[derive(Clone, Copy)]
+pub(super) struct Violation {
+    row: u32,
+    value: f64,
+}
+
+/// Appends `violation` to `payload`. The last byte says whether there is one.
+pub(super) fn append_violation(payload: &mut Payload, violation: Option<Violation>) {
+    if let Some(Violation { row, value }) = violation {
+        payload.reals.push(value);
+        payload.bytes.extend(row.to_le_bytes());
+    }
+    payload.bytes.push(violation.is_some().into());
+}
+
+/// Removes what [`append_violation`] appended.
+pub(super) fn remove_violation(payload: &mut Payload) -> Result<Option<Violation>, StageError> {
+    let mut remove_fields = || {
+        if payload.bytes.pop()? == 0 {
+            return Some(None);
+        }
+        let row = u32::from_le_bytes(*payload.bytes.last_chunk()?);
+        payload.bytes.truncate(payload.bytes.len() - size_of::<u32>());
+        Some(Some(Violation { row, value: payload.reals.pop()? }))
+    };
+    remove_fields().ok_or_else(|| "a zone's payload lacks its range check".into())
+}
+
 pub(super) struct ValidRanges {
-    wells: Arc<SparseMatrix>,
-    /// The minimum and the maximum of each entry of `wells`.
+    wells: Option<Arc<SparseMatrix>>,
+    /// The minimum and the maximum of each row of the setting `matrix`.
     limits: Arc<[f64]>,
 }
 
 impl ValidRanges {
     /// Reads the setting `valid_ranges`. The setting `wells` must have been validated.
-    pub fn read(settings: &mut Settings<'_>) -> Result<Option<Self>, SettingError> {
+    pub fn read(settings: &mut Settings<'_>, row_count: u32) -> Result<Option<Self>, SettingError> {
         let Some(limits) = settings.get_vector(KEY)? else { return Ok(None) };
-        match settings.get_matrix("wells")? {
-            Some(wells) if limits.len() == 2 * wells.values.len() => Ok(Some(Self { wells, limits })),
-            _ => Err(settings.build_error(KEY, "expected a minimum and a maximum for each entry of wells")),
+        if limits.len() != 2 * row_count as usize {
+            return Err(settings.build_error(KEY, "expected a minimum and a maximum for each row of matrix"));
         }
+        Ok(Some(Self { wells: settings.get_matrix("wells")?, limits }))
     }
 
-    /// Checks `values`, which are those at the wells of `node`.
-    pub fn check_values(&self, node: NodeId, values: &[f64]) -> Result<(), StageError> {
-        for (index, value) in self.wells.get_row_range(node.0).zip(values) {
-            let violation = match self.limits.as_chunks().0[index] {
-                [minimum, _] if *value < minimum => format!("below min_head_m, {minimum:.3}"),
-                [_, maximum] if *value > maximum => format!("above max_head_m, {maximum:.3}"),
-                _ => continue,
-            };
-            let row = self.wells.columns[index] + 1;
-            let message = format!("the linear model gives {value:.3} at row {row}, which is {violation}");
-            return Err(StageError::new(Reason::OutOfRange, message));
-        }
-        Ok(())
+    /// Returns the limit that `violation` has passed, if any. The rows that wells append have none.
+    fn find_limit(&self, Violation { row, value }: Violation) -> Option<f64> {
+        let [minimum, maximum] = *self.limits.as_chunks().0.get(row as usize)?;
+        (value < minimum).then_some(minimum).or((value > maximum).then_some(maximum))
+    }
+
+    /// Returns the candidate that is farthest outside its range.
+    pub fn select_worst(&self, candidates: impl IntoIterator<Item = Violation>) -> Option<Violation> {
+        let measure_excess =
+            |candidate: Violation| Some((candidate, candidate.value - self.find_limit(candidate)?));
+        let violations = candidates.into_iter().filter_map(measure_excess);
+        Some(violations.max_by(|(_, left), (_, right)| left.abs().total_cmp(&right.abs()))?.0)
+    }
+
+    /// Returns the worst of `values`, which are pairs of a row and its value.
+    pub fn find_violation(&self, values: impl Iterator<Item = (u32, f64)>) -> Option<Violation> {
+        self.select_worst(values.map(|(row, value)| Violation { row, value }))
+    }
+
+    /// Returns the stage's error if `violation` is larger than `absolute_error`, which bounds the error of its value.
+    pub fn check_violation(
+        &self,
+        mesh: &Mesh,
+        violation: Violation,
+        absolute_error: f64,
+    ) -> Result<(), StageError> {
+        let Violation { row, value } = violation;
+        let Some(limit) = self.find_limit(violation).filter(|limit| (value - limit).abs() > absolute_error)
+        else {
+            return Ok(());
+        };
+        let has_well = |index| {
+            self.wells
+                .as_ref()
+                .is_some_and(|wells| wells.get_row_entries(index).any(|(other, _)| other == row))
+        };
+        let device = (0..).zip(&mesh.get_manifest().devices).find(|(index, _)| has_well(*index));
+        let well = device.map(|(_, device)| format!(", the well of {}", device.name)).unwrap_or_default();
+        let relation = if value < limit { "below min_head_m" } else { "above max_head_m" };
+        let message = format!(
+            "the linear model gives {value:.3} at row {}{well}, which is {relation}, {limit:.3}",
+            row + 1
+        );
+        Err(StageError::new(Reason::OutOfRange, message))
     }
 }

@@ -126,3 +126,13 @@ fn a_stiff_system_does_not_settle_early() {
     driver.max_sweep_count = 2;
     assert_eq!(driver.run_round(&keep_payload), None);
 }
+
+#[test]
+fn two_silent_hosts_turn_the_round_to_the_direct_method() {
+    let mut driver = Driver::new(Problem::build_aquifer(24, "block_jacobi")).unwrap();
+    let silent_units = [0, 575].map(|node| driver.get_unit(NodeId(node)));
+    driver.assert_round_settles("direct", &|unit, _, payload| {
+        (!silent_units.contains(&unit)).then_some(payload)
+    });
+    assert_eq!(driver.queries.iter().filter(|query| query.iteration.is_some()).count(), 1);
+}

@@ -23,6 +23,8 @@ pub struct Driver {
     /// The probability that a pending publication is delivered in one step of the iteration.
     pub delivery_probability: f64,
     pub max_sweep_count: usize,
+    /// Whether the hosts that units have moved to are tampered with too.
+    pub corrupts_moved_units: bool,
     commits: BTreeMap<ZoneId, Payload>,
     pub saved_states: BTreeMap<ZoneId, Payload>,
     pub publication_count: usize,
@@ -45,6 +47,7 @@ impl Driver {
             algorithm: factory.build(&mesh, &spec)?,
             delivery_probability: 0.3,
             max_sweep_count: 8,
+            corrupts_moved_units: false,
             commits: BTreeMap::new(),
             saved_states: BTreeMap::new(),
             publication_count: 0,
@@ -58,7 +61,7 @@ impl Driver {
     }
 
     fn get_context(&self) -> Context<'_> {
-        Context { mesh: &self.mesh, parameters: &[], contributor_count: 1, inactive: &[] }
+        Context { mesh: &self.mesh, parameters: &[], contributor_count: 1, inactive: &[], cycle: None }
     }
 
     fn get_member(&self, node: NodeId) -> Member<'_> {
@@ -112,7 +115,11 @@ impl Driver {
         for step in 0..=step_count {
             for (unit, (move_count, iteration)) in &mut self.hosts {
                 let alter = |is_commit, value| {
-                    if *move_count == 0 { tamper(*unit, is_commit, value) } else { Some(value) }
+                    if *move_count == 0 || self.corrupts_moved_units {
+                        tamper(*unit, is_commit, value)
+                    } else {
+                        Some(value)
+                    }
                 };
                 let is_delivered =
                     |_: &u32, _: &mut Payload| self.random.draw_fraction() < self.delivery_probability;

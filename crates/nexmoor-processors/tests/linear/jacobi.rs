@@ -135,3 +135,16 @@ fn a_cell_whose_values_exceed_a_message_is_refused() {
         Problem { side: 1, wells, row_devices: vec![0; 1369], ..Problem::build_aquifer(37, "jacobi") };
     assert_refused(problem, "method", "1369 values");
 }
+
+#[test]
+fn a_method_that_is_set_turns_to_the_direct_one_after_four_failed_checks() {
+    for method in ["jacobi", "block_jacobi"] {
+        let mut driver = Driver::new(Problem::build_aquifer(12, method)).unwrap();
+        // No move helps, since every host commits wrong values.
+        driver.corrupts_moved_units = true;
+        driver.assert_round_settles("direct", &|_, is_commit, payload| {
+            scale_payload(payload, if is_commit { 1.001 } else { 1.0 })
+        });
+        assert_eq!(driver.queries.iter().filter(|query| query.iteration.is_some()).count(), 4, "{method}");
+    }
+}

@@ -79,7 +79,7 @@ impl Driver {
     /// Runs all stages, and returns the run of the last one.
     pub fn run_round(&self, inputs: &Inputs, parameters: &[Option<f64>]) -> Result<StageRun, StageError> {
         let contributor_count = inputs.iter().flatten().count() as u32;
-        let context = Context { mesh: &self.mesh, parameters, contributor_count, inactive: &[] };
+        let context = Context { mesh: &self.mesh, parameters, contributor_count, inactive: &[], cycle: None };
         let mut runs: Vec<StageRun> = Vec::new();
         for (spec, stage) in self.mesh.get_manifest().workflow.stages.iter().zip(self.stages.iter()) {
             let members = self.mesh.get_nodes().map(|node| {

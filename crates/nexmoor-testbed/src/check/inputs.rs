@@ -105,6 +105,18 @@ impl<'a> InputChecker<'a> {
             && self.model.has_fault(node, FaultKind::is_disk_loss, 0.0, time_s)
     }
 
+    /// Returns whether `node` has signed a false input and has lost the disk with the true one, so that it cannot
+    /// tell after its repair that the table's input is false. An input that is acknowledged after either fault ends that.
+    pub fn may_have_adopted_false_input(&self, node: NodeId, time_s: f64) -> bool {
+        let start_s = self.history.inputs[node.to_index()]
+            .iter()
+            .filter(|input| input.ack_s.is_some_and(|ack_s| ack_s <= time_s))
+            .fold(f64::NEG_INFINITY, |start_s, input| start_s.max(input.submit_s));
+        [is_false_input, FaultKind::is_disk_loss]
+            .iter()
+            .all(|is_matching| self.model.has_fault(node, is_matching, start_s, time_s))
+    }
+
     fn was_corrupt(&self, node: NodeId, answer: &AnswerEvent, round: &RoundIndex) -> bool {
         self.model.has_fault(node, FaultKind::is_corrupt_firmware, 0.0, round.end_s.max(answer.time_s))
     }

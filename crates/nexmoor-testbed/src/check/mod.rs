@@ -83,6 +83,13 @@ impl Default for CheckOptions {
     }
 }
 
+impl CheckOptions {
+    /// Returns the options for a run that need not settle, acknowledge inputs or be complete.
+    pub fn for_safety_only() -> Self {
+        Self { is_safety_only: true, requires_inputs: false, requires_traffic: false, ..Self::default() }
+    }
+}
+
 /// Why a scenario's histories cannot be judged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]

@@ -185,6 +185,7 @@ impl<'a> Checker<'a> {
             && !is_dropped
             && list_matching_times(submissions, input, answer.time_s, answer.time_s).is_empty()
             && !self.input_checker.may_have_lost_inputs(answer.node, answer.time_s)
+            && !self.input_checker.may_have_adopted_false_input(answer.node, answer.time_s)
         {
             self.report_violation(
                 Rule::StaleInput,

@@ -138,12 +138,7 @@ impl Case {
         if let Some(violation) = simulation.get_violations().first() {
             return Err(Failure::new(FailureKind::Monitor, violation));
         }
-        let options = CheckOptions {
-            is_safety_only: true,
-            requires_inputs: false,
-            requires_traffic: false,
-            ..CheckOptions::default()
-        };
+        let options = CheckOptions::for_safety_only();
         let check_events = |events: &[HistoryEvent], ignored_rules: &[Rule]| {
             let report = check_history(&self.scenario, events, &options)
                 .map_err(|error| Failure::new(FailureKind::Error, error))?;

@@ -83,11 +83,18 @@ impl<'a> Recovery<'a> {
         self.start_s > self.case.quiet_s
     }
 
+    /// Returns whether evidence against `node` may still count. A device that has been down since before the end of its
+    /// corruption has never run the repaired firmware.
     fn is_suspect(&self, node: NodeId) -> bool {
-        self.case.scenario.faults.iter().any(|fault| {
+        let faults = self.case.scenario.faults.iter().filter(|fault| fault.nodes.contains(&node));
+        let is_down_from = |time_s: f64| {
+            faults
+                .clone()
+                .any(|fault| fault.kind.is_kill() && fault.is_active(time_s) && fault.is_active(self.start_s))
+        };
+        faults.clone().any(|fault| {
             fault.kind.is_corrupt_firmware()
-                && fault.until_s > self.evidence_start_s
-                && fault.nodes.contains(&node)
+                && (fault.until_s > self.evidence_start_s || is_down_from(fault.until_s))
         })
     }
 

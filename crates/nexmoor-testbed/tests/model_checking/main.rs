@@ -6,18 +6,30 @@
 
 mod decisions;
 mod records;
+mod succession;
 mod tables;
 
 use std::fmt::Debug;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
+use nexmoor_core::Mesh;
 use nexmoor_core::crypto::encode_value;
+use nexmoor_plan::{Deployment, KeySource, build_plan, parse_workflow};
 use serde::Serialize;
 use stateright::{Checker, HasDiscoveries, Model};
 
 fn compute_hash(value: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+}
+
+/// Returns a mesh in which every two devices are neighbors.
+fn create_mesh(device_count: u32) -> Mesh {
+    let workflow = parse_workflow("[[input]]\nname = 'level'\nminimum = 0\nmaximum = 100").unwrap();
+    let edges = (0..device_count).flat_map(|second| (0..second).map(move |first| (first, second)));
+    let deployment = Deployment::from_edges(device_count, edges, workflow);
+    let plan = build_plan(&deployment, &nexmoor_processors::build_registry(), KeySource::Seeded(1)).unwrap();
+    Mesh::new(plan.mesh.get_manifest().clone()).unwrap()
 }
 
 /// A value that is compared by the hash of its encoding, since reals do not implement `Hash`.

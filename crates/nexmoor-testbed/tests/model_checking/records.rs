@@ -1,7 +1,7 @@
 //! T1, T2 and D5 for one device, on the product's [`Entry`], [`BootState`] and [`Ancestry`].
 //!
 //! The council is taken to be right. Every signed record stays deliverable, a hint may name any earlier boot, and the
-//! device may get the outcome of any round. Boots and inputs are numbered in real time, which the rules cannot see.
+//! device may get the outcome of any round. Boots and inputs are numbered in real time, which the rules see only through a [`Clock`].
 
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use crate::{Hashed, assert_counterexample, assert_invariants};
 
 const STAMPS_ADVANCE: &str = "an entry's stamps only move forward";
 const INPUTS_ADVANCE: &str = "an entry's input is never replaced by an older one";
-const STORED_INPUTS_COUNT: &str = "without a disk fault, no stored input is refused or discarded";
+const STORED_INPUTS_COUNT: &str = "without a rollback, no stored input is refused or discarded";
 const ROUNDS_ADVANCE: &str = "a boot is confirmed by a later round than any that an earlier boot knew";
 const WORKFLOW: &str = r#"
 input = [{ name = "serial", minimum = 0, maximum = 9 }]
@@ -37,6 +37,18 @@ enum Weakening {
     NoAncestry,
     /// The entry that replaces a lost one is empty.
     EmptyReplacement,
+    /// An empty disk does not note when it was started.
+    NoReplacementTime,
+}
+
+/// What the device's clock shows at a submission and at the start of an empty disk.
+#[derive(Clone, Copy, PartialEq)]
+enum Clock {
+    Right,
+    /// The times of submissions show no order.
+    Stopped,
+    /// As `Stopped`, and an earlier empty disk looks like a later one.
+    Reversed,
 }
 
 struct Device {
@@ -46,6 +58,7 @@ struct Device {
     max_disk_fault_count: u8,
     /// Whether the table may be replaced by a blank one.
     has_reset: bool,
+    clock: Clock,
     weakening: Option<Weakening>,
 }
 
@@ -66,6 +79,7 @@ struct State {
     /// The boots, inputs and records so far.
     counts: [u8; 3],
     disk_fault_count: u8,
+    has_rollback: bool,
     is_reset: bool,
     /// The latest input that a table has held.
     counted_serial: Option<u64>,
@@ -79,6 +93,7 @@ struct State {
 enum Action {
     SubmitInput,
     SignRecord { has_hints: bool },
+    StoreHint(u8),
     DecideRecord(usize),
     ResetTable,
     ReceiveOutcome { index: usize, is_stated: bool },
@@ -89,7 +104,7 @@ enum Action {
 }
 
 fn get_serial(entry: &Entry) -> Option<u64> {
-    entry.input.as_ref().map(|input| input.submitted_s)
+    entry.input.as_ref().and_then(|input| Some(input.values.as_ref()?[0] as u64))
 }
 
 impl Device {
@@ -98,11 +113,25 @@ impl Device {
         let mesh = build_plan(&deployment, &nexmoor_processors::build_registry(), KeySource::Seeded(1))
             .unwrap()
             .mesh;
-        Self { mesh, limits, max_disk_fault_count, has_reset: false, weakening: None }
+        Self { mesh, limits, max_disk_fault_count, has_reset: false, clock: Clock::Right, weakening: None }
     }
 
     fn is_weakened(&self, weakening: Weakening) -> bool {
         self.weakening == Some(weakening)
+    }
+
+    /// Returns whether every stored input must count.
+    fn keeps_stored_inputs(&self, state: &State) -> bool {
+        state.disk_fault_count == 0 || (!state.has_rollback && self.clock == Clock::Right)
+    }
+
+    fn create_empty_disk(&self, state: &State) -> Disk {
+        let replaced_ms = match self.clock {
+            _ if self.is_weakened(Weakening::NoReplacementTime) => 0,
+            Clock::Right | Clock::Stopped => state.counts[0],
+            Clock::Reversed => u8::MAX - state.counts[0],
+        };
+        Hashed::new((None, Ancestry { replaced_ms: replaced_ms.into(), ..Ancestry::default() }))
     }
 
     fn start_boot(&self, state: &mut State, disk: Disk) {
@@ -139,7 +168,10 @@ impl Device {
         let violations = [
             (STAMPS_ADVANCE, is_earlier && !previous.is_unknown),
             (INPUTS_ADVANCE, get_serial(&entry) < state.counted_serial),
-            (STORED_INPUTS_COUNT, entry.is_input_refused && state.disk_fault_count == 0),
+            (
+                STORED_INPUTS_COUNT,
+                entry.is_input_refused && record.input.is_some() && self.keeps_stored_inputs(state),
+            ),
         ];
         state.violation = violations.into_iter().find(|(_, is_violated)| *is_violated).map(|(name, _)| name);
         (state.counted_serial, state.entry) = (get_serial(&entry), Hashed::new(entry));
@@ -158,7 +190,7 @@ impl Device {
         state.disk = Hashed::new((input, ancestry));
         if round <= state.boot_round {
             state.violation = Some(ROUNDS_ADVANCE);
-        } else if state.has_discarded_input && state.disk_fault_count == 0 {
+        } else if state.has_discarded_input && self.keeps_stored_inputs(state) {
             state.violation = Some(STORED_INPUTS_COUNT);
         }
     }
@@ -181,6 +213,7 @@ impl Model for Device {
             snapshot: None,
             counts: [0; 3],
             disk_fault_count: 0,
+            has_rollback: false,
             is_reset: false,
             counted_serial: None,
             boot_round: Round(0),
@@ -208,6 +241,10 @@ impl Model for Device {
         ];
         actions
             .extend(candidates.into_iter().filter(|(_, is_enabled)| *is_enabled).map(|(action, _)| action));
+        // A stored hint matters only to a later boot.
+        actions.extend(
+            (1..state.counts[0]).filter(|_| can_restart && state.disk_fault_count > 0).map(Action::StoreHint),
+        );
         actions.extend((0..state.records.len()).map(Action::DecideRecord));
         for (index, (_, entry)) in state.outcomes.iter().enumerate() {
             // An outcome states an entry whose input was refused, and any other if the device asks.
@@ -225,7 +262,10 @@ impl Model for Device {
                 let (id, serial, mut ancestry) =
                     (state.boot.allocate_input_id(), state.counts[1], ancestry.clone());
                 ancestry.record_stamp(id);
-                let reading = Reading::new(Some(vec![serial.into()]), serial.into());
+                let reading = Reading::new(
+                    Some(vec![serial.into()]),
+                    if self.clock == Clock::Right { serial.into() } else { 0 },
+                );
                 state.disk = Hashed::new((Some(Input { id, reading }), ancestry));
                 state.durable_disk = state.disk.clone();
                 state.boot.handle_stored_input();
@@ -238,6 +278,11 @@ impl Model for Device {
                 let mut record = state.boot.build_record(input.as_ref(), ancestry, hints);
                 record.is_input_current |= self.is_weakened(Weakening::TrustedDisk);
                 state.records.push(Hashed::new(record));
+            }
+            Action::StoreHint(number) => {
+                let mut ancestry = ancestry.clone();
+                state.boot.record_hint(&mut ancestry, Boot([number; 6]));
+                state.disk = Hashed::new((input.clone(), ancestry));
             }
             Action::DecideRecord(index) => self.decide_record(&mut state, index)?,
             Action::ResetTable => {
@@ -254,7 +299,8 @@ impl Model for Device {
             Action::RestartOnEmptyDisk | Action::RestartOnSnapshot => {
                 let snapshot = previous.snapshot.clone().filter(|_| action == Action::RestartOnSnapshot);
                 state.disk_fault_count += 1;
-                self.start_boot(&mut state, snapshot.unwrap_or_else(|| Hashed::new(Default::default())));
+                state.has_rollback |= snapshot.is_some();
+                self.start_boot(&mut state, snapshot.unwrap_or_else(|| self.create_empty_disk(previous)));
             }
         }
         // What no later action reads would only multiply the states.
@@ -293,6 +339,20 @@ fn entries_advance_across_old_and_empty_disks() {
 }
 
 #[test]
+fn entries_advance_across_two_disk_faults_with_any_clock() {
+    for clock in [Clock::Stopped, Clock::Reversed] {
+        assert_invariants(Device { clock, ..Device::new([4, 2, 2], 2) });
+    }
+}
+
+/// An empty disk stores an input in isolation, is replaced by another, and returns.
+#[test]
+fn only_the_clock_orders_a_disk_that_returns_after_its_replacement() {
+    assert_invariants(Device::new([4, 2, 2], 3));
+    assert_counterexample(Device { clock: Clock::Reversed, ..Device::new([4, 2, 2], 3) }, INPUTS_ADVANCE);
+}
+
+#[test]
 fn stored_inputs_count_across_restarts_and_lost_writes() {
     assert_invariants(Device::new([4, 2, 3], 0));
 }
@@ -310,6 +370,7 @@ fn the_checker_finds_a_violation_without_each_rule() {
         (Weakening::NoTakeover, INPUTS_ADVANCE),
         (Weakening::AnyOutcome, ROUNDS_ADVANCE),
         (Weakening::NoAncestry, STORED_INPUTS_COUNT),
+        (Weakening::NoReplacementTime, STORED_INPUTS_COUNT),
     ] {
         assert_counterexample(Device { weakening: Some(weakening), ..Device::new([3, 2, 3], 1) }, invariant);
     }

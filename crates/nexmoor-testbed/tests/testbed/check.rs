@@ -218,6 +218,24 @@ fn an_unacknowledged_input_may_count_or_not() {
 }
 
 #[test]
+fn a_repaired_device_may_settle_on_its_false_input_only_if_it_has_lost_its_disk() {
+    let false_input = FaultKind::CorruptFirmware(FirmwareMode::FalseInput { relative_bias: 0.5 });
+    let is_stale = |faults: &[&FaultKind], start_s: f64| {
+        let mut run = Run::new(&[], &[]);
+        run.inputs[21].input[0] /= 1.5;
+        run.answers.iter_mut().for_each(|answer| answer.binding_cycle = None);
+        run.scenario
+            .faults
+            .extend(faults.iter().map(|kind| Fault::new((*kind).clone(), [5], start_s, start_s + 3.0)));
+        run.list_violated_rules().contains(&Rule::StaleInput)
+    };
+    assert!(is_stale(&[&false_input], 302.0) && is_stale(&[&FaultKind::WipeDisk], 302.0));
+    assert!(!is_stale(&[&false_input, &FaultKind::WipeDisk], 302.0));
+    // The device acknowledges its second input at 301.1 s.
+    assert!(is_stale(&[&false_input, &FaultKind::WipeDisk], 290.0));
+}
+
+#[test]
 fn only_a_corrupt_device_may_be_excluded() {
     let firmware = FaultKind::CorruptFirmware(FirmwareMode::Nan);
     assert_eq!(Run::new(&[5], &[]).list_violated_rules(), [Rule::HonestExcluded]);

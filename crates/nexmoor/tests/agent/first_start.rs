@@ -18,6 +18,8 @@ async fn assert_log_stalls(agents: &[TestAgent]) {
         let members: Vec<_> = status.council.unwrap().members.iter().map(ToString::to_string).collect();
         assert!(problem.explanation.contains(&members.join(", ")) && problem.explanation.contains("wiped"));
         assert!(problem.remedy.contains("--new-epoch"));
+        let has_failed_link = status.neighbors.iter().any(|neighbor| !neighbor.is_responsive);
+        assert!(has_failed_link || status.problems.iter().all(|problem| !problem.remedy.contains("radio")));
     }
 }
 
@@ -30,6 +32,16 @@ async fn assert_never_settled(agents: &[TestAgent]) {
 
 #[tokio::test]
 async fn nine_wiped_disks_of_ten_stall_the_log_until_a_new_epoch() {
+    check_nine_wiped_disks(false).await;
+}
+
+/// No neighbor tells the nine of the log, so only their lack of tokens keeps them from founding another.
+#[tokio::test]
+async fn nine_wiped_disks_of_ten_stall_the_log_while_the_tenth_device_is_off() {
+    check_nine_wiped_disks(true).await;
+}
+
+async fn check_nine_wiped_disks(is_survivor_off: bool) {
     let mesh = TestMesh::new(10);
     let workflow = fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
     fs::write(mesh.get_path("workflow.toml"), workflow.replace("\"1h\"", "\"10s\"")).unwrap();
@@ -38,12 +50,16 @@ async fn nine_wiped_disks_of_ten_stall_the_log_until_a_new_epoch() {
         agent.submit_moisture(0.25).await;
     }
     assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 10);
-    agents[1..].iter_mut().for_each(TestAgent::kill_process);
+    agents[usize::from(!is_survivor_off)..].iter_mut().for_each(TestAgent::kill_process);
     for (index, agent) in agents.iter_mut().enumerate().skip(1) {
         fs::remove_dir_all(mesh.get_path(&format!("device{index}/data"))).unwrap();
         *agent = mesh.start_device(&format!("device{index}"));
     }
     agents[1].store_moisture(1.0);
+    if is_survivor_off {
+        assert_log_stalls(&agents[1..]).await;
+        agents[0] = mesh.start_device("device0");
+    }
     assert_log_stalls(&agents).await;
     assert_never_settled(&agents[1..]).await;
 
@@ -59,13 +75,29 @@ async fn devices_that_are_reinstalled_with_copied_tokens_learn_of_the_log_from_t
     let mut agents = mesh.install_devices();
     agents[5].submit_moisture(0.25).await;
     agents[0].wait_for_fresh_answer().await;
-    // A device announces a round to its neighbors only after this delay.
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     agents.truncate(1);
     let reinstall_device = |name: u32| mesh.install_device(&name.to_string(), &format!("new{name}"));
     let reinstalled: Vec<_> = (1..10).map(reinstall_device).collect();
     assert_log_stalls(&reinstalled).await;
     assert_never_settled(&reinstalled).await;
+}
+
+#[tokio::test]
+async fn devices_that_are_all_reinstalled_from_the_plan_of_an_operated_mesh_do_not_start_anew() {
+    let mesh = TestMesh::new(4);
+    let agents = mesh.install_devices();
+    let set_quota = format!("set-parameter quota_m3=2 --key plan/daily.key --agent {}", agents[0].address);
+    mesh.run_checked(&set_quota, 0, "saved");
+    // The token of a device that no running manifest has yet stays.
+    mesh.copy_directory("plan", "earlier_plan");
+    mesh.run_checked("plan . --out plan --replace 2", 0, "Replaced: 2");
+    mesh.run_checked(&set_quota, 0, "saved");
+    assert!(mesh.get_path("plan/devices/2/first-start").exists());
+    drop(agents);
+    let agents = [0, 1, 2, 3].map(|name| mesh.start_device(&format!("earlier_plan/devices/{name}")));
+    agents[0].store_moisture(0.25);
+    assert_log_stalls(&agents).await;
+    assert_never_settled(&agents).await;
 }
 
 #[tokio::test]

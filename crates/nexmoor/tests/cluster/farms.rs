@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::harness::{build_scenario, get_json};
 
 #[test]
-fn a_head_out_of_range_is_shown_at_its_farm_in_any_spelling() {
+fn a_head_out_of_range_fails_the_cycle_at_each_farm_in_any_spelling() {
     let mut scenario = build_scenario(300.0);
     for (index, device) in scenario.deployment.devices.iter_mut().enumerate() {
         device.group = ["Peña", "PEÑA", "Ford"][index % 3].into();
@@ -23,10 +23,11 @@ fn a_head_out_of_range_is_shown_at_its_farm_in_any_spelling() {
     let source = Source::from_history(&scenario, simulation.take_history()).unwrap();
     let dashboard = Dashboard::start(source, "127.0.0.1:0".parse().unwrap()).unwrap();
     let snapshot = get_json(&dashboard.get_url(), "/api/snapshot");
-    assert_eq!(snapshot["cycle"]["sentence"], "This cycle is finished, with 1 of 9 devices to check.");
+    let sentence = snapshot["cycle"]["sentence"].as_str().unwrap();
+    assert!(sentence.starts_with("This cycle ended without a full result. A head is outside"), "{sentence}");
     let farms =
         snapshot["farms"].as_array().unwrap().iter().map(|farm| json!([farm["name"], farm["fault_count"]]));
-    assert_eq!(json!(Vec::from_iter(farms)), json!([["Ford", 0], ["Peña", 1]]));
+    assert_eq!(json!(Vec::from_iter(farms)), json!([["Ford", 3], ["Peña", 6]]));
     assert_eq!(get_json(&dashboard.get_url(), "/api/mesh")["devices"][4]["group"], "Peña");
     let detail = get_json(&dashboard.get_url(), "/api/devices/4").to_string();
     assert!(detail.contains("outside the range in which the aquifer model is valid"), "{detail}");

@@ -20,12 +20,7 @@ use crate::harness::{Background, assert_error, build_options, build_scenario, ru
 /// Liveness within a cycle of a few seconds would be a test of the machine's speed. Tests that complete a cycle
 /// count its traffic events themselves.
 fn assert_safety(scenario: &Scenario, events: &[HistoryEvent]) {
-    let options = CheckOptions {
-        is_safety_only: true,
-        requires_inputs: false,
-        requires_traffic: false,
-        ..CheckOptions::default()
-    };
+    let options = CheckOptions::for_safety_only();
     let report = check_history(scenario, events, &options).unwrap();
     assert!(report.is_passed(), "{report}");
 }

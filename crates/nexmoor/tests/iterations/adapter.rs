@@ -126,7 +126,13 @@ fn reduce_zone(
 fn run_check(get_commit: impl Fn(&Mesh, NodeId) -> Payload) -> bool {
     let deployment = build_scenario(TWO_STAGES, 1).deployment;
     let plan = build_plan(&deployment, &build_registry(Defect::None), KeySource::Seeded(1)).unwrap();
-    let context = Context { mesh: &plan.mesh, parameters: &[], contributor_count: NODE_COUNT, inactive: &[] };
+    let context = Context {
+        mesh: &plan.mesh,
+        parameters: &[],
+        contributor_count: NODE_COUNT,
+        inactive: &[],
+        cycle: None,
+    };
     let mut step = plan.stages[0].begin(&context, None);
     for _ in 0..2 {
         let Ok(Step::Sweep(query)) = step else { return false };

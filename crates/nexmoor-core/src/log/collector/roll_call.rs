@@ -2,6 +2,7 @@
 
 use super::{Collector, RollCall};
 use crate::crypto::Digest;
+
 use crate::manifest::Sites;
 use crate::runtime::Runtime;
 use crate::table::{Entry, TableStore};
@@ -9,6 +10,7 @@ use crate::time::Duration;
 use crate::transport::{Audience, ProbeTarget, Publication, Topic};
 use crate::wire::RequestBody;
 use crate::{Mesh, NodeId};
+use alloc::collections::BTreeSet;
 
 /// A roll call that started late ends after this many unanswered polls.
 const POLL_TIMEOUT_COUNT: u32 = 2;
@@ -35,7 +37,24 @@ fn compute_grace_time(
     }
 }
 
+/// Returns whether a poll goes on after a provisional record, since the next one may be lost. In a period shorter than the
+/// deadline, the replies would delay the round into the next cycle.
+pub(super) fn polls_provisional(mesh: &Mesh) -> bool {
+    mesh.get_policy().period >= mesh.get_policy().deadline
+}
+
 impl Collector {
+    /// Returns the devices that another leader's current roll call has heard.
+    fn list_heard_elsewhere(&self, runtime: &Runtime) -> BTreeSet<NodeId> {
+        let nodes = runtime.environment.mesh.get_zone_nodes(self.region);
+        let entries = self
+            .attempt
+            .drafts
+            .list_other_roll_calls(runtime)
+            .flat_map(|table| nodes.iter().zip(table.get_entries()));
+        entries.filter(|(_, entry)| entry.record_round == self.attempt.round).map(|(node, _)| *node).collect()
+    }
+
     pub(super) fn get_transit_time(&mut self, runtime: &mut Runtime) -> Duration {
         let Runtime { environment, transport, .. } = runtime;
         *self.attempt.transit_time.get_or_insert_with(|| {
@@ -46,6 +65,7 @@ impl Collector {
     /// Starts a roll call, which ends once the inputs from the last moment of the window of `cycle` have arrived.
     pub fn handle_collect(&mut self, runtime: &mut Runtime, cycle: Option<u64>) {
         let (transit_time, environment) = (self.get_transit_time(runtime), &runtime.environment);
+        let is_first = self.find_other_leader(runtime).is_none();
         let policy = environment.mesh.get_policy();
         let remaining = cycle.map_or(Duration::ZERO, |cycle| {
             // The margin leaves most of a short cycle to its round. The next cycle would postpone an open roll call.
@@ -59,12 +79,16 @@ impl Collector {
             .unwrap_or_default();
         // An earlier poll would reach many devices before their input, and so double their records.
         let lead = (transit_time * 5 / 2).min(environment.get_cycle_position().window / 4);
-        let (poll_time, end) =
-            (environment.now + remaining.saturating_sub(lead), environment.now + remaining);
+        // The root may have passed over an earlier member only because of an outage, so a later one first waits for its batch.
+        let delay = if is_first { Duration::ZERO } else { transit_time };
+        let (poll_time, end) = (
+            environment.now + remaining.saturating_sub(lead).max(delay),
+            environment.now + remaining.max(delay),
+        );
         self.called_cycle = self.called_cycle.max(cycle);
         // A roll call that closed before this window ended has missed some of its inputs.
         self.attempt.roll_call.take_if(|current| !remaining.is_zero() && end > current.end + transit_time);
-        self.attempt.roll_call.get_or_insert(RollCall { poll_time, end, is_closed: false });
+        self.attempt.roll_call.get_or_insert(RollCall { poll_time, end, is_closed: false, was_first: false });
     }
 
     /// Polls the devices that the latest roll call lacks. The poll outlives its round, so that a device whose record an
@@ -88,17 +112,21 @@ impl Collector {
                         || (self.has_replicas && membership.absent.contains(node))
                 })
             };
-            // The record that follows a provisional one may have been lost. In a period shorter than the deadline, the
-            // replies would delay the round into the next cycle.
-            let polls_provisional = is_open && mesh.get_policy().period >= mesh.get_policy().deadline;
             let is_provisional = |node| {
-                polls_provisional && self.pool.find_record(node).is_some_and(|record| record.is_provisional)
+                is_open
+                    && polls_provisional(&mesh)
+                    && self.pool.find_record(node).is_some_and(|record| record.is_provisional)
             };
+            let heard = self.list_heard_elsewhere(runtime);
             let list_awaited = || {
                 mesh.get_zone_nodes(self.region)
                     .iter()
                     .copied()
-                    .filter(|node| (!self.is_heard(*node) || is_provisional(*node)) && is_lacking(*node))
+                    .filter(|node| {
+                        (!self.is_heard(*node) || is_provisional(*node))
+                            && is_lacking(*node)
+                            && !heard.contains(node)
+                    })
                     .collect()
             };
             let quiet_end = self.attempt.last_arrival + self.attempt.transit_time.unwrap_or_default() / 2;
@@ -131,14 +159,16 @@ impl Collector {
         }
         let (transit_time, previous) =
             (self.get_transit_time(runtime), runtime.get_latest_proposal().clone());
-        let (nodes, base) = (
-            runtime.environment.mesh.get_zone_nodes(self.region).to_vec(),
-            runtime.find_decided_table(self.region)?.clone(),
-        );
+        let (nodes, base) =
+            (runtime.environment.mesh.get_zone_nodes(self.region), runtime.find_decided_table(self.region)?);
+        let heard = self.list_heard_elsewhere(runtime);
         let is_awaited = |(node, entry): (&NodeId, &Entry)| {
             let was_present = entry.record_round >= previous.roll_call_round && !entry.is_faulty;
             !self.is_heard(*node)
-                && (was_present || !self.has_replicas)
+                && !heard.contains(node)
+                && (was_present
+                    || !self.has_replicas
+                    || previous.get_header().is_some_and(|header| header.membership.missing.contains(*node)))
                 && !previous.operator_values.suspension.1.contains(*node)
                 && runtime.transport.is_reachable(&runtime.environment, *node)
         };
@@ -181,7 +211,7 @@ impl Collector {
         let (position, node) = (runtime.environment.get_cycle_position(), runtime.environment.node);
         // Each roll call of an undecided round uses up one of its batches, so only the root asks for the last ones.
         if runtime.get_latest_proposal().used_cycles.contains(position.cycle)
-            || self.attempt.draft_count >= TableStore::MAX_TABLES_PER_LEADER / 2
+            || self.attempt.drafts.get_count() >= TableStore::MAX_TABLES_PER_LEADER / 2
             || position.elapsed > position.window + runtime.environment.timing.get_round_time()
             || !runtime.environment.poll_scheduled_lead()
         {

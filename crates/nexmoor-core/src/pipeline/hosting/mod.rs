@@ -78,6 +78,11 @@ impl Hosting {
         }
     }
 
+    /// Returns whether this device runs its units of the phase with `id`.
+    pub fn has_phase(&self, id: Digest) -> bool {
+        self.hosted.assignments.keys().any(|(phase, _)| *phase == id)
+    }
+
     /// Sends the values for `neighbor` again, because its link has changed.
     pub fn resend_values(&mut self, neighbor: NodeId) {
         self.hosted.units.values_mut().for_each(|unit| unit.resend_values(neighbor));

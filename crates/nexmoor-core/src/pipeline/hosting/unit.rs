@@ -328,7 +328,8 @@ impl Unit {
         let deadline = if running.plan.placement.is_per_device() {
             self.deadline.min(stall_time)
         } else {
-            self.deadline
+            // Hosts learn of the phase at different times, and the collecting leader waits for a whole timeout longer.
+            self.deadline + runtime.environment.timing.get_phase_timeout() / 2
         };
         if self.commit.is_none() && (is_converged || runtime.environment.poll_deadline(deadline)) {
             self.commit = self.sign_commit(runtime, host, running);

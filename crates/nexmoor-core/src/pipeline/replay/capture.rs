@@ -15,8 +15,9 @@ use crate::pipeline::Computations;
 use crate::pipeline::computation::Computation;
 use crate::runtime::Runtime;
 use crate::table::Table;
+use crate::time::Duration;
 use crate::wire::PartKey;
-use crate::{Mesh, ZoneId};
+use crate::{Instant, Mesh, ZoneId};
 
 /// One binding round whose parts are not all encoded yet, or were while its computation is still kept.
 struct CapturedRound {
@@ -36,7 +37,11 @@ struct CapturedRegion {
 
 /// The binding rounds among a member's computations, by the digest of their basis.
 #[derive(Default)]
-pub(crate) struct RoundCapture(BTreeMap<Digest, CapturedRound>);
+pub(crate) struct RoundCapture {
+    rounds: BTreeMap<Digest, CapturedRound>,
+    /// The first poll of this boot.
+    start: Option<Instant>,
+}
 
 /// Returns a part with the details of the concluded iterations.
 fn collect_details(mesh: &Mesh, computation: &Computation, region: ZoneId) -> Option<RegionPart> {
@@ -101,7 +106,7 @@ impl CapturedRound {
     }
 
     /// Encodes the parts that are ready and have not been encoded yet.
-    fn encode_parts(&mut self, environment: &Environment) -> Vec<(PartKey, Vec<u8>)> {
+    fn encode_parts(&mut self, finish_time: Option<Duration>) -> Vec<(PartKey, Vec<u8>)> {
         let (cycle, mut parts) = (self.cycle, Vec::new());
         if let Some(part) = self.certificates.take() {
             parts.push((PartKey { cycle, region: None }, encode_value(&(PART_FORMAT_VERSION, part))));
@@ -111,7 +116,7 @@ impl CapturedRound {
                 held.take_if(|held| held.part.is_some())
             {
                 (part.finished_unix_ms, part.table) =
-                    (environment.get_mesh_time().as_millis() as u64, table.encode_entries());
+                    (finish_time.unwrap_or_default().as_millis() as u64, table.encode_entries());
                 let key = PartKey { cycle, region: Some(*region) };
                 parts.push((key, encode_value(&(PART_FORMAT_VERSION, part))));
             }
@@ -124,23 +129,29 @@ impl RoundCapture {
     /// Returns the parts of the rounds that have become complete or have been replaced. It returns each part once.
     pub fn poll_parts(&mut self, runtime: &Runtime, computations: &Computations) -> Vec<(PartKey, Vec<u8>)> {
         let (environment, mut parts) = (&runtime.environment, Vec::new());
-        self.0.retain(|digest, round| {
+        let (time, start) = (environment.get_mesh_time(), *self.start.get_or_insert(environment.now));
+        let start_s = time.saturating_sub(environment.now - start).as_secs();
+        self.rounds.retain(|digest, round| {
             let is_kept = computations.0.iter().any(|computation| computation.digest == *digest);
             if !is_kept {
-                parts.extend(round.encode_parts(environment));
+                parts.extend(round.encode_parts(None));
             }
             is_kept
         });
         for computation in computations.0.iter().filter(|computation| !computation.regions.is_empty()) {
-            if computation.basis.header.binding_cycle.is_some() && !self.0.contains_key(&computation.digest) {
-                self.0.extend(
+            if computation.basis.header.binding_cycle.is_some()
+                && !self.rounds.contains_key(&computation.digest)
+            {
+                self.rounds.extend(
                     CapturedRound::new(runtime, computation).map(|round| (computation.digest, round)),
                 );
             }
-            let Some(round) = self.0.get_mut(&computation.digest) else { continue };
+            let Some(round) = self.rounds.get_mut(&computation.digest) else { continue };
             round.follow_computation(&environment.mesh, computation);
             if computation.evaluator.is_complete() {
-                parts.extend(round.encode_parts(environment));
+                // After a restart the member may be recomputing a result that the devices have long had.
+                let has_followed_round = start_s <= computation.basis.header.inputs_fixed_s;
+                parts.extend(round.encode_parts(has_followed_round.then_some(time)));
             }
         }
         parts

@@ -10,7 +10,7 @@ use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::stage::Step;
-use crate::wire::{Conclusion, Dependency, Statement};
+use crate::wire::{Conclusion, ConfirmationStatus, Dependency, Statement};
 use crate::{Round, ZoneId};
 
 /// Concludes the running phase `id` from the aggregates with these digest prefixes, if all are held.
@@ -37,17 +37,14 @@ pub(crate) fn compute_conclusion(
         |zone| Some(aggregates.get(&zone)?.upward.clone().map(|upward| Reduction { upward, detail: None }));
     let total = reduce_tree((algorithm, &context, &phase.query), ZoneId::ROOT, &get_reduction, &mut details);
     let step = sanitize_step(total.and_then(|total| algorithm.finish(&context, &phase.query, total)));
+    let has_reader = step.as_ref().is_ok_and(|step| match step {
+        Step::Done(_) => true,
+        Step::Sweep(query) => algorithm.reads_previous_details(query),
+    });
     let digests = details.iter().map(|(zone, detail)| (*zone, hash_detail(detail)));
     let digests = digests
         .chain(aggregates.iter().filter_map(|(region, aggregate)| Some((*region, aggregate.details?))));
-    Some((
-        Conclusion {
-            phase: id,
-            details: digests.filter(|_| matches!(step, Ok(Step::Done(_)))).collect(),
-            step,
-        },
-        details,
-    ))
+    Some((Conclusion { phase: id, details: digests.filter(|_| has_reader).collect(), step }, details))
 }
 
 pub(crate) struct RootMember {
@@ -63,7 +60,7 @@ impl RootMember {
         Self { boot_iteration_round, signed_conclusions: BTreeMap::new() }
     }
 
-    /// Records that this member signs `statement` for an iteration phase, unless it may have signed another.
+    /// Records that this member signs `statement` for an iteration phase, unless this boot has signed another.
     fn reserve_conclusion(
         &mut self,
         runtime: &mut Runtime,
@@ -78,7 +75,7 @@ impl RootMember {
             .roots
             .get(usize::from(computation.basis.root_index))
             .is_some_and(|root| runtime.can_vote(root, round));
-        if !can_vote || round <= self.boot_iteration_round || round < stored_round {
+        if !can_vote || round < stored_round {
             return false;
         }
         if round > stored_round {
@@ -110,6 +107,8 @@ impl RootMember {
         let statement = conclusion.get_digest(&runtime.environment.mesh);
         if computation.find_phase(id).is_some_and(|(_, phase)| phase.query.iteration.is_none()) {
             runtime.send_vote(header.author, statement);
+        } else if computation.basis.header.round <= self.boot_iteration_round {
+            runtime.send_confirmation(header.author, header.statement, ConfirmationStatus::Unable);
         } else if computation.configuration.list_proposers().contains(&header.author)
             && self.reserve_conclusion(runtime, computation, id, statement)
         {

@@ -3,9 +3,9 @@
 //! The scheduled round depends only on the clock. Every other one has a demand, fits an airtime budget, and leaves the
 //! radio to the scheduled one.
 
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeMap, BTreeSet};
 
-use super::summaries::Summaries;
+use super::summaries::{HeldSummary, Summaries};
 
 use crate::crypto::Digest;
 use crate::environment::Environment;
@@ -19,8 +19,8 @@ use crate::{Instant, ZoneId};
 /// so rounds become rarer when losses and repetitions make them dearer. See `journal/overload.md`.
 const BUDGET_DIVISOR: u32 = 12;
 /// How much of that time the budget saves up: for a round that few devices need, and for one that many need. So single
-/// restarts share rounds, while a recovery gets several in a row.
-const BUDGET_HORIZONS: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(420)];
+/// restarts share the one round that may follow the scheduled one at once, while a recovery gets several in a row.
+const BUDGET_HORIZONS: [Duration; 2] = [Duration::from_secs(160), Duration::from_secs(420)];
 /// The reciprocal of the share of the devices that counts as many.
 const MANY_DEVICES_DIVISOR: usize = 100;
 
@@ -54,7 +54,10 @@ impl Retry {
     fn handle_decision(&mut self, runtime: &Runtime, plan: Option<&Plan>) {
         let (environment, decided) = (&runtime.environment, runtime.get_latest_proposal());
         let header = decided.get_header().filter(|_| decided.unreadable_regions.is_empty());
-        let missing = header.iter().flat_map(|header| header.membership.missing.iter());
+        // A device that `absence_timeout` has suspended may be unheard only because of its leader.
+        let list_timed_out = || decided.missing_since.iter().flat_map(|(_, nodes)| nodes.iter());
+        let missing =
+            header.iter().flat_map(|header| header.membership.missing.iter().chain(list_timed_out()));
         let incomplete = BTreeSet::from_iter(missing.map(|node| environment.mesh.get_node_region(node)));
         let cycle = environment.get_cycle_position().cycle;
         if self.failures.0 != cycle {
@@ -80,8 +83,6 @@ pub(super) struct Schedule {
     budget_ends: [Instant; 2],
     /// The rounds in a row that have started beyond the budget.
     overdraft_count: u32,
-    /// Until when a round counts as part of a recovery that many devices have needed, or that has delayed a round.
-    recovery_end: Instant,
     /// Until when the latest decision is being sent to the members, which is most of the airtime of a short round.
     spread_end: Instant,
     /// The device's airtime when a round was last seen to be running.
@@ -93,21 +94,19 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
-    /// Ends the plan after a decision. `is_own` says that this proposer had a proposal for it.
-    pub fn handle_decision(&mut self, runtime: &Runtime, is_own: bool) {
+    /// Ends the plan after a decision. `own_cycle` is the cycle that this proposer's proposal for it was to bind, if it had one.
+    pub fn handle_decision(&mut self, runtime: &Runtime, own_cycle: Option<Option<u64>>) {
         let (environment, decided) = (&runtime.environment, runtime.get_latest_proposal());
         self.retry.handle_decision(runtime, self.plan.as_ref());
         let Some(plan) = self.plan.take() else { return };
         self.spread_end = environment.now + environment.timing.get_local_timeout();
-        if environment.now > plan.start + environment.mesh.get_policy().deadline * 2 / 3 {
-            self.recovery_end = environment.now + environment.timing.get_round_timeout();
-        }
         // Another proposer may have left out readable regions, but cannot have hidden all inputs. A round that was
         // proposed for an earlier cycle is no attempt at this one.
         if plan.cycle.is_some()
             && decided.get_binding_cycle().is_none_or(|cycle| Some(cycle) == plan.cycle)
             && decided.roll_call_round == decided.round
-            && (is_own || decided.unreadable_regions.is_empty())
+            && decided.deferred_cycle.is_none()
+            && own_cycle.map_or(decided.unreadable_regions.is_empty(), |cycle| cycle == plan.cycle)
         {
             self.attempted_cycle = plan.cycle.filter(|_| environment.now >= plan.start);
         }
@@ -145,7 +144,11 @@ impl Schedule {
         let demanding = summaries
             .list_summaries()
             .filter(|held| held.summary.get_demand() > Demand::None && tables.insert(held.summary.table));
-        self.last_demand = demanding.map(|held| held.arrival).fold(self.last_order.1, Instant::max);
+        let find_time = |held: &HeldSummary| {
+            let notices = summaries.list_notices().filter(|other| other.notice.region == held.summary.region);
+            notices.map(|notice| notice.start).max().unwrap_or(held.arrival)
+        };
+        self.last_demand = demanding.map(find_time).fold(self.last_order.1, Instant::max);
         let has_order = previous.basis.is_some()
             && values != previous.operator_values
             && environment.poll_deadline(self.last_order.1 + mesh.get_policy().min_round_interval);
@@ -178,40 +181,37 @@ impl Schedule {
         &mut self,
         environment: &mut Environment,
         summaries: &Summaries,
-        demand: Demand,
+        (demand, has_missing): (Demand, bool),
         earliest: Instant,
     ) -> bool {
         let (position, timing) = (environment.get_cycle_position(), environment.timing);
-        let next_window_end =
-            position.window + if position.is_in_window { Duration::ZERO } else { position.period };
-        let record_count: usize =
-            summaries.list_summaries().map(|held| held.summary.record_count as usize).sum();
-        let is_straggler = demand == Demand::Input
-            && position.elapsed < position.window + environment.mesh.get_policy().deadline * 3 / 2;
+        let mut record_counts = BTreeMap::new();
+        for held in summaries.list_summaries() {
+            let count = record_counts.entry(held.summary.region).or_insert(0);
+            *count = held.summary.record_count.max(*count);
+        }
+        let record_count = record_counts.values().sum::<u32>() as usize;
         let is_recovery =
             record_count > 1 && record_count * MANY_DEVICES_DIVISOR >= environment.mesh.get_node_count();
-        let index = usize::from(
-            is_recovery || is_straggler || demand >= Demand::Client || environment.now < self.recovery_end,
-        );
+        // Every device needs the round that finds the missing ones.
+        let index = usize::from(is_recovery || has_missing || demand >= Demand::Client);
         let budget_time = environment.now
             + (self.budget_ends[index] - environment.now).saturating_sub(BUDGET_HORIZONS[index]);
         // The budget rations demands that never stop. A round soon follows the last of them.
         let interval = if index == 0 { timing.get_round_airtime() * BUDGET_DIVISOR } else { Duration::ZERO };
         let deadline = environment.mesh.get_policy().deadline;
-        let quiet_time = (deadline / 5).max(timing.get_round_time() * 2).max(interval);
+        let base_time = (deadline / 5).max(timing.get_round_time() / 2);
         // The wait doubles, but leaves time for the round wherever the deadline can be met.
-        let limit = if quiet_time < deadline / 2 { deadline / 2 } else { Duration::MAX };
-        let quiet_time = (quiet_time * (1 << self.overdraft_count.min(8))).min(limit);
+        let limit = if timing.get_round_time() * 3 < deadline { deadline / 2 } else { Duration::MAX };
+        let quiet_time = (base_time * (1 << self.overdraft_count.min(8))).max(interval).min(limit);
         let start = budget_time.min(self.last_demand.max(earliest) + quiet_time).max(earliest);
-        let is_admitted = demand > if position.is_in_window { Demand::Input } else { Demand::None }
-            && position.elapsed + timing.get_round_time() * if demand >= Demand::Client { 1 } else { 2 }
-                < next_window_end
-            && environment.poll_deadline(start);
+        let has_time = match position.is_in_window {
+            true => demand > Demand::Straggler && environment.poll_spare_time(),
+            false => position.elapsed + timing.get_round_time() * 2 < position.period + position.window,
+        };
+        let is_admitted = demand > Demand::None && has_time && environment.poll_deadline(start);
         if is_admitted {
             self.overdraft_count = if budget_time > environment.now { self.overdraft_count + 1 } else { 0 };
-            if is_recovery {
-                self.recovery_end = environment.now + timing.get_round_timeout() * 2;
-            }
         }
         is_admitted
     }
@@ -245,10 +245,11 @@ impl Schedule {
 
         let is_scheduled =
             cycle.is_some() && cycle != self.attempted_cycle && environment.poll_scheduled_lead();
-        let earliest = earliest_starts[usize::from(demand > Demand::Input)];
+        let earliest = earliest_starts[usize::from(demand >= Demand::Recovery)];
+        let has_missing = previous.get_header().is_some_and(|header| !header.membership.missing.is_empty());
         let is_admitted = self.plan.is_none()
             && !is_scheduled
-            && self.poll_admission(environment, summaries, demand, earliest);
+            && self.poll_admission(environment, summaries, (demand, has_missing), earliest);
         // Any round may outlast `absence_timeout`, and one leader alone must not have a device suspended.
         let may_suspend = environment.mesh.get_manifest().get_absence_timeout().is_some();
         let list_retried =
@@ -261,6 +262,7 @@ impl Schedule {
                 }
             }
             _ if is_scheduled => {
+                self.overdraft_count = 0;
                 self.plan = Some(Plan {
                     is_roll_call: true,
                     cycle,

@@ -1,6 +1,7 @@
 //! A root member's certified summaries for the next round, and its endorsement of a proposal on them.
 
 use super::limiter::RoundLimiter;
+use super::notices::{HeldNotice, Notices};
 use super::proposal::build_proposal;
 use crate::log::is_recent;
 use alloc::sync::Arc;
@@ -10,7 +11,8 @@ use crate::environment::Environment;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::time::Duration;
 use crate::wire::{
-    Certificate, Certified, Dependency, Endorsement, Item, ProposalChoice, Statement, Summary, SummaryQuery,
+    Certificate, Certified, Dependency, Endorsement, Item, Notice, ProposalChoice, Statement, Summary,
+    SummaryQuery,
 };
 use crate::{Instant, NodeId, ZoneId};
 
@@ -31,14 +33,46 @@ impl HeldSummary {
     }
 }
 
-/// The summaries, oldest first, and what each proposer has had endorsed.
 #[derive(Default)]
-pub(crate) struct Summaries(Vec<HeldSummary>, RoundLimiter);
+pub(crate) struct Summaries {
+    /// Oldest first.
+    held: Vec<HeldSummary>,
+    notices: Notices,
+    limiter: RoundLimiter,
+}
+
+/// Returns when the batch of `held` is no longer expected.
+pub(super) fn get_notice_expiry(environment: &Environment, held: &HeldNotice) -> Instant {
+    held.start + environment.timing.get_round_timeout() / 2
+}
 
 impl Summaries {
-    /// Drops the summaries of decided rounds.
+    /// Drops the summaries of decided rounds. One that the decision has missed stands for a notice, since its leader will
+    /// close another batch.
     pub fn follow_log(&mut self, runtime: &Runtime) {
-        self.0.retain(|held| held.summary.round == runtime.get_next_round());
+        let (environment, tables) = (&runtime.environment, &runtime.get_latest_proposal().tables);
+        let past =
+            Vec::from_iter(self.held.extract_if(.., |held| held.summary.round != runtime.get_next_round()));
+        let (decided, missed): (Vec<&Summary>, Vec<_>) =
+            past.iter().map(|held| &*held.summary).partition(|summary| tables.contains(&summary.table));
+        for (region, header) in missed.iter().filter_map(|summary| Some((summary.region, summary.batch?))) {
+            let notice = Notice { region, time_ms: header.closed_ms, demand: header.demand };
+            self.notices.insert_notice(environment.now, (header.leader, notice), [].into_iter());
+        }
+        let is_current =
+            |held: &HeldNotice| held.is_fulfilled || environment.now < get_notice_expiry(environment, held);
+        self.notices.handle_decision(environment.now, &decided, is_current);
+    }
+
+    pub fn handle_notice(&mut self, runtime: &Runtime, leader: NodeId, notice: Notice) {
+        if runtime.get_configuration().get_sites(&runtime.environment.mesh, notice.region).contains(leader) {
+            let summaries = self.held.iter().map(|held| &*held.summary);
+            self.notices.insert_notice(runtime.environment.now, (leader, notice), summaries);
+        }
+    }
+
+    pub(super) fn list_notices(&self) -> impl Iterator<Item = &HeldNotice> {
+        self.notices.list_notices()
     }
 
     /// Stores a summary for the next round.
@@ -64,20 +98,21 @@ impl Summaries {
         });
         let is_spare =
             |held: &HeldSummary| held.summary.region == region && !best.contains(&Some(held.prefix));
-        let indexes = Vec::from_iter((0..self.0.len()).filter(|index| is_spare(&self.0[*index])));
+        let indexes = Vec::from_iter((0..self.held.len()).filter(|index| is_spare(&self.held[*index])));
         if indexes.len() >= MAX_SUMMARIES_PER_REGION {
-            self.0.remove(indexes[0]);
+            self.held.remove(indexes[0]);
         }
-        self.0.push(HeldSummary { prefix, summary, leader, arrival: environment.now });
+        self.notices.handle_summary(&summary);
+        self.held.push(HeldSummary { prefix, summary, leader, arrival: environment.now });
         Verdict::Done
     }
 
     pub(super) fn list_summaries(&self) -> impl Iterator<Item = &HeldSummary> {
-        self.0.iter()
+        self.held.iter()
     }
 
     fn find_summary(&self, prefix: [u8; 4]) -> Option<&HeldSummary> {
-        self.0.iter().find(|held| held.prefix == prefix)
+        self.held.iter().find(|held| held.prefix == prefix)
     }
 
     pub fn find_item(&self, prefix: [u8; 4]) -> Option<Item> {
@@ -96,7 +131,7 @@ impl Summaries {
                 && summary.answers_query(query)
                 && is_recent(environment, summary.read_s, 3)
         };
-        self.0.iter().filter(|held| is_usable(&held.summary)).max_by_key(|held| held.summary.get_rank())
+        self.held.iter().filter(|held| is_usable(&held.summary)).max_by_key(|held| held.summary.get_rank())
     }
 
     pub fn handle_endorse(
@@ -110,7 +145,7 @@ impl Summaries {
         let find_summary = |(prefix, region): (&Option<[u8; 4]>, &ZoneId)| {
             Some(
                 &*self
-                    .0
+                    .held
                     .iter()
                     .find(|held| (Some(held.prefix), held.summary.region) == (*prefix, *region))?
                     .summary,
@@ -144,7 +179,7 @@ impl Summaries {
         let endorsement = proposal.map(|proposal| Endorsement { proposal: Arc::new(proposal) });
         let statement = endorsement.filter(|endorsement| {
             endorsement.get_digest(&mesh) == header.statement
-                && self.1.poll_admission(runtime, header.author, &endorsement.proposal, has_records)
+                && self.limiter.poll_admission(runtime, header.author, &endorsement.proposal, has_records)
         });
         runtime.vote_if_expected(header, statement.map(|_| header.statement))
     }

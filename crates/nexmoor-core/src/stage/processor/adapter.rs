@@ -337,11 +337,10 @@ impl<P: Processor> Algorithm for Adapter<P> {
         }
         let total = (conclusion.is_ok() || P::SCOPE == Scope::Coupled).then_some(verdict.residual);
         // An excess that moved a unit says nothing about the threshold.
-        match attempt.get_next(
-            context.mesh,
-            if query.iteration.as_ref() == Some(&plan) { excess } else { 1.0 },
-            total,
-        ) {
+        match attempt
+            .get_next(context.mesh, if query.iteration.as_ref() == Some(&plan) { excess } else { 1.0 }, total)
+            .filter(|next| next.schedule.index < self.processor.get_max_attempt_count())
+        {
             Some(attempt) => Ok(attempt.into_step(P::SCOPE, plan.moves)),
             None => conclusion.map(|(result, _)| Step::Done(result)),
         }

@@ -205,8 +205,13 @@ pub(super) fn compute_forecast<P: Processor>(
     let (workflow, mut generator) = (&mesh.get_manifest().workflow, Generator(1));
     let inputs: Vec<_> = mesh.get_nodes().map(|_| generator.sample_input(&workflow.inputs)).collect();
     let parameters: Vec<_> = workflow.parameters.iter().map(|parameter| parameter.default).collect();
-    let context =
-        Context { mesh, parameters: &parameters, contributor_count: inputs.len() as u32, inactive: &[] };
+    let context = Context {
+        mesh,
+        parameters: &parameters,
+        contributor_count: inputs.len() as u32,
+        inactive: &[],
+        cycle: None,
+    };
     let attempt = Attempt::new(mesh, &*adapter.processor, adapter.target_error);
     let mut model = Model { adapter, context, devices: Vec::new(), generator, attempt };
     mesh.get_nodes().zip(&inputs).try_for_each(|(node, input)| model.start_device(node, input))?;

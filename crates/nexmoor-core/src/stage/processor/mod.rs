@@ -181,6 +181,11 @@ pub trait Processor: Send + Sync + Sized + 'static {
         64
     }
 
+    /// Returns the number of failed checks after which the stage gives up, even if the cycle has time for more.
+    fn get_max_attempt_count(&self) -> u8 {
+        u8::MAX
+    }
+
     /// Returns whether the error bound holds for any candidate, even one chosen by corrupt devices. Return false
     /// if it rests on an invariant of the iteration, such as conserved mass.
     fn is_verifiable(&self) -> bool {

@@ -4,9 +4,30 @@ use std::path::Path;
 
 use super::wells::{Wells, read_row_index};
 use crate::PlanError;
-use crate::files::{Column, DeviceIndex, FilePeriods, TableReader, quote_text, read_device_column};
+use crate::files::{Column, DeviceIndex, FilePeriods, Row, TableReader, quote_text};
 
-/// Returns the value of `column` at each of `row_count` rows. A `node_id` stands for the row of that device's well.
+/// The range of a row without `min_head_m` and `max_head_m`.
+const UNLIMITED_RANGE: [f64; 2] = [f64::MIN, f64::MAX];
+
+/// What the file states for the rows of the matrix.
+pub(super) struct Constant {
+    pub values: Vec<f64>,
+    /// The minimum and the maximum head of each row, if any row has either.
+    pub valid_ranges: Option<Vec<f64>>,
+}
+
+fn read_valid_range(record: &Row) -> Result<[f64; 2], PlanError> {
+    let minimum = record.get_optional_number("min_head_m")?.unwrap_or(UNLIMITED_RANGE[0]);
+    let maximum = record.get_optional_number("max_head_m")?.unwrap_or(UNLIMITED_RANGE[1]);
+    if minimum > maximum {
+        return Err(
+            record.build_error(format!("min_head_m is {minimum}; it must not exceed max_head_m, {maximum}"))
+        );
+    }
+    Ok([minimum, maximum])
+}
+
+/// Reads `column` at each of `row_count` rows. A `node_id` stands for the row of that device's well.
 pub(super) fn read_constant(
     reader: &TableReader,
     path: &Path,
@@ -15,10 +36,12 @@ pub(super) fn read_constant(
     wells: Option<&Wells>,
     row_count: usize,
     periods: &mut FilePeriods,
-) -> Result<Vec<f64>, PlanError> {
+) -> Result<Constant, PlanError> {
     let keys = [Column::new_name("node_id"), Column::new_number("row")];
-    let read_table =
-        |keys: &[Column]| reader.read_table(path, [keys, &[Column::new_number(column)]].concat(), devices);
+    let [minimum, maximum] =
+        ["min_head_m", "max_head_m"].map(|name| Column::new_number(name).make_optional());
+    let value_columns = [Column::new_number(column), minimum, maximum];
+    let read_table = |keys: &[Column]| reader.read_table(path, [keys, &value_columns].concat(), devices);
     let header = read_table(
         &[keys[0].clone(), keys[1].clone(), Column::new_number("period_s")].map(Column::make_optional),
     )?;
@@ -35,14 +58,12 @@ pub(super) fn read_constant(
         );
     }
     drop(header);
-    if is_by_position {
-        return read_device_column(reader, path, Column::new_number(column), devices);
-    }
     let table = read_table(if is_by_row { &keys[1..] } else { &keys[..1] })?;
-    let mut entries = vec![None; row_count];
+    let mut entries = vec![None; if is_by_position { devices.get_names().len() } else { row_count }];
     for record in table.get_rows() {
-        let row = match wells.filter(|_| !is_by_row) {
-            None => read_row_index(&record, row_count)?,
+        let row = match wells {
+            _ if is_by_row => read_row_index(&record, row_count)?,
+            None => record.get_device("node_id", devices)?.0,
             Some(wells) => {
                 let name = record.get_name("node_id")?;
                 wells.get_only_row(name).ok_or_else(|| {
@@ -53,14 +74,20 @@ pub(super) fn read_constant(
                 })?
             }
         };
-        if let Some((_, line)) =
-            entries[row as usize].replace((record.get_number(column)?, record.get_line()))
-        {
-            return Err(record
-                .build_error(format!("row {} of the matrix already has a value on line {line}", row + 1)));
+        let entry = (record.get_number(column)?, read_valid_range(&record)?);
+        if let Some((_, line)) = entries[row as usize].replace((entry, record.get_line())) {
+            return Err(record.build_error(match is_by_position {
+                true => {
+                    format!("device {} is already listed on line {line}", devices.get_names()[row as usize])
+                }
+                false => format!("row {} of the matrix already has a value on line {line}", row + 1),
+            }));
         }
     }
     let describe_missing_row = |row: u32| {
+        if is_by_position {
+            return table.build_error(format!("device {} has no row", devices.get_names()[row as usize]));
+        }
         let name = wells.and_then(|wells| wells.find_name(row));
         let well = name.map(|name| format!(" (the well of {})", quote_text(name))).unwrap_or_default();
         table.build_error(format!(
@@ -68,5 +95,9 @@ pub(super) fn read_constant(
             row + 1
         ))
     };
-    (0..).zip(entries).map(|(row, entry)| Ok(entry.ok_or_else(|| describe_missing_row(row))?.0)).collect()
+    let entries =
+        (0..).zip(entries).map(|(row, entry)| Ok(entry.ok_or_else(|| describe_missing_row(row))?.0));
+    let (values, ranges): (_, Vec<_>) = entries.collect::<Result<_, PlanError>>()?;
+    let has_limit = ranges.iter().any(|range| *range != UNLIMITED_RANGE);
+    Ok(Constant { values, valid_ranges: has_limit.then(|| ranges.into_flattened()) })
 }

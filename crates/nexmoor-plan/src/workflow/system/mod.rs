@@ -12,7 +12,7 @@ use std::sync::Arc;
 use nexmoor_core::manifest::{Manifest, Setting, StageSpec};
 use serde::Deserialize;
 
-use self::constant::read_constant;
+use self::constant::{Constant, read_constant};
 use self::succession::derive_wells;
 use self::wells::Wells;
 use super::WorkflowLines;
@@ -69,7 +69,7 @@ pub(crate) struct SystemReader<'a> {
 }
 
 impl SystemReader<'_> {
-    /// Adds the settings `wells`, `row_devices` and `constant` to the stages of `document`.
+    /// Adds the settings `wells`, `row_devices`, `constant`, `valid_ranges` and `period_s` to the stages of `document`.
     pub(crate) fn read_systems(
         &self,
         document: &mut Document,
@@ -122,9 +122,6 @@ impl SystemReader<'_> {
                 Setting::Vector(assign_rows(&matrix, &shares).into_iter().map(f64::from).collect())
             });
             spec.settings.insert("wells".into(), Setting::Matrix(Arc::new(shares)));
-            let ranges = wells.list_valid_ranges(self.devices.get_names());
-            spec.settings
-                .extend(ranges.map(|limits| ("valid_ranges".into(), Setting::Vector(limits.into()))));
         } else if is_implicit && row_count != device_count && !spec.settings.contains_key("row_devices") {
             let message = format!(
                 "the matrix has {row_count} rows and nodes.csv has {device_count} devices; list each node_id and its \
@@ -134,11 +131,17 @@ impl SystemReader<'_> {
         }
         if let Some((name, column)) = &files.constant {
             let path = find_input_file(self.directory, name)?;
-            let values =
+            let Constant { values, valid_ranges } =
                 read_constant(self.reader, &path, column, self.devices, wells.as_ref(), row_count, periods)?;
             spec.settings.insert("constant".into(), Setting::Vector(values.into()));
+            spec.settings
+                .extend(valid_ranges.map(|limits| ("valid_ranges".into(), Setting::Vector(limits.into()))));
             lines.data_files.insert(format!("stage.{}.constant", spec.name), path);
         }
+        let find_period_s =
+            |key| periods.find_period_s(lines.data_files.get(&format!("stage.{}.{key}", spec.name))?);
+        let period_s = ["matrix", "constant"].into_iter().find_map(find_period_s);
+        spec.settings.extend(period_s.map(|period_s| ("period_s".into(), Setting::Number(period_s))));
         let Some(wells) = wells.filter(|_| is_implicit) else { return Ok(None) };
         let bytes = wells.format_file().map_err(|error| refuse(error.to_string()))?;
         Ok(Some(DerivedFile { path, bytes }))

@@ -6,7 +6,7 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
-use nexmoor_core::stage::{Member, Payload, Reduction, StageError};
+use nexmoor_core::stage::{Context, Member, Payload, Reduction, StageError};
 use nexmoor_core::{Mesh, ZoneId};
 use serde::{Deserialize, Serialize};
 
@@ -85,14 +85,14 @@ impl BlockJacobi {
 
     pub fn reduce_cell(
         &self,
-        mesh: &Mesh,
+        context: &Context<'_>,
         attempt: &Attempt,
         cell: ZoneId,
         members: &[Member<'_>],
         commit: Option<&Payload>,
     ) -> Result<Reduction, StageError> {
-        let system = &*self.system;
-        let right_hand_side = system.read_right_hand_side(mesh, cell, members)?;
+        let (mesh, system) = (context.mesh, &*self.system);
+        let right_hand_side = system.read_right_hand_side(context, cell, members)?;
         let unit = self.plan.decomposition.get_unit(mesh, cell);
         let (mut committed, is_converged) =
             commit.and_then(|commit| self.read_cell_values(mesh, unit, cell, commit)).unwrap_or_default();

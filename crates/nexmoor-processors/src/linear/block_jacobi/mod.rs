@@ -15,7 +15,7 @@ use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
 
-use nexmoor_core::stage::{Iteration, IterationPlan, IterationStart, Payload, Query, StageError};
+use nexmoor_core::stage::{Context, Iteration, IterationPlan, IterationStart, Payload, Query, StageError};
 use nexmoor_core::{Mesh, ZoneId};
 use once_cell::race::OnceBox;
 use serde::{Deserialize, Serialize};
@@ -83,7 +83,8 @@ impl Attempt {
 /// The outcome of a check.
 pub(super) enum Verdict {
     Passed(Accuracy),
-    Retry(Query),
+    /// With the number of hosts that the units without a usable commit have had.
+    Retry(Query, usize),
 }
 
 pub(super) struct BlockJacobi {
@@ -134,12 +135,13 @@ impl BlockJacobi {
 
     pub fn start_iteration(
         &self,
-        mesh: &Mesh,
+        context: &Context<'_>,
         start: &IterationStart<'_>,
     ) -> Result<Box<dyn Iteration>, StageError> {
+        let mesh = context.mesh;
         let unit = Some(ZoneId(start.unit)).filter(|zone| self.plan.decomposition.is_unit(mesh, *zone));
         let unit = unit.ok_or("the zone is not a unit of the iteration")?;
-        let right_hand_side = self.system.read_right_hand_side(mesh, unit, start.members)?;
+        let right_hand_side = self.system.read_right_hand_side(context, unit, start.members)?;
         let previous_values =
             start.saved_state.and_then(|commit| Some(decode_commit(commit, right_hand_side.len())?.0));
         let right_hand_side = right_hand_side.iter().map(|element| element.value);
@@ -159,6 +161,9 @@ impl BlockJacobi {
             return Ok(Verdict::Passed(accuracy));
         }
         let mut plan = query.iteration.clone().ok_or("the query has no iteration")?;
+        let silent_units =
+            summary.failed_units.iter().filter(|(residual, _)| *residual == Magnitude::INFINITY);
+        let silent_count = silent_units.map(|(_, unit)| 1 + usize::from(plan.get_move_count(unit.0))).sum();
         let mut suspects = BTreeSet::new();
         // Hosts that timed out are probably slow, not corrupt, and moving them discards their state. A corrupt host can
         // claim a timeout too, so this holds for every second attempt only.
@@ -182,7 +187,7 @@ impl BlockJacobi {
             expected_floor: if summary.failed_units.is_empty() { 0.0 } else { attempt.expected_floor },
             plausible_limit: limit.min(MAX_MAGNITUDE),
         };
-        Ok(Verdict::Retry(self.build_query(next_attempt, plan.moves)))
+        Ok(Verdict::Retry(self.build_query(next_attempt, plan.moves), silent_count))
     }
 
     /// Returns the checked values at the rows of `cell`, in the order of [`System::get_zone_rows`].

@@ -13,7 +13,7 @@ use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
 
-use nexmoor_core::stage::{Member, Payload, Reduction, StageError};
+use nexmoor_core::stage::{Context, Member, Payload, Reduction, StageError};
 use nexmoor_core::{Mesh, NodeId, Reason, ZoneId};
 use serde::{Deserialize, Serialize};
 
@@ -106,14 +106,15 @@ impl<T: Real> Direct<T> {
 
     pub fn reduce_cell(
         &self,
-        mesh: &Mesh,
+        context: &Context<'_>,
         value_bytes: u8,
         cell: ZoneId,
         members: &[Member<'_>],
     ) -> Result<Reduction, StageError> {
+        let mesh = context.mesh;
         let front = self.factors.get_front(mesh, cell)?;
         let positions = index_labels(&front.factors.rows);
-        let right_hand_side = self.system.read_right_hand_side(mesh, cell, members)?;
+        let right_hand_side = self.system.read_right_hand_side(context, cell, members)?;
         let (mut values, mut lower_bound) = (vec![0.0; positions.len()], 0.0_f64);
         for (row, element) in self.system.get_zone_rows(mesh, cell).zip(&right_hand_side) {
             values[positions[&row]] = element.value * self.system.get_row_scale(row);
@@ -188,7 +189,8 @@ impl<T: Real> Direct<T> {
         zone: ZoneId,
     ) -> Result<Reduction, StageError> {
         if mesh.get_zone(zone).children.is_empty() {
-            self.reduce_cell(mesh, value_bytes, zone, &[])
+            let context = Context { mesh, parameters: &[], contributor_count: 0, inactive: &[], cycle: None };
+            self.reduce_cell(&context, value_bytes, zone, &[])
         } else {
             self.reduce_zone(mesh, value_bytes, zone, &[])
         }

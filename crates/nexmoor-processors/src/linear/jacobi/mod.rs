@@ -64,6 +64,8 @@ pub(super) struct Jacobi {
     system: Arc<System>,
     plan: JacobiPlan,
     gains: EchoGains,
+    /// [`Processor::get_max_attempt_count`].
+    pub max_attempt_count: u8,
 }
 
 /// The elements of [`Residual::maximums`]. A residual or an input is divided by its row's diagonal entry.
@@ -89,6 +91,7 @@ impl Jacobi {
             gains: if cancels_echo { EchoGains::new(&system) } else { EchoGains::default() },
             system,
             plan,
+            max_attempt_count: u8::MAX,
         }
     }
 
@@ -147,6 +150,10 @@ impl Processor for Jacobi {
         self.plan.timeout_hops
     }
 
+    fn get_max_attempt_count(&self) -> u8 {
+        self.max_attempt_count
+    }
+
     /// A message alternates values and bounds. A bound takes 4 bytes.
     fn encode_message(&self, message: Vec<f64>) -> Result<Payload, StageError> {
         let pairs = message.as_chunks().0.iter();
@@ -161,8 +168,7 @@ impl Processor for Jacobi {
     }
 
     fn start(&self, context: &Context<'_>, device: &Device<'_>) -> Result<DeviceState, StageError> {
-        let (node, elements) =
-            (device.member.node, self.system.read_device_terms(context.mesh, device.member)?);
+        let (node, elements) = (device.member.node, self.system.read_device_terms(context, device.member)?);
         let right_hand_side = elements.iter().map(|element| element.value).collect();
         let rows = DeviceRows::new(&self.system, &self.gains, node, right_hand_side);
         Ok(DeviceState::new(&self.system, &self.plan, node, rows, device.saved_state))
@@ -201,7 +207,7 @@ impl Processor for Jacobi {
         candidate: &Candidate<'_>,
     ) -> Result<Vec<(NodeId, Vec<f64>)>, StageError> {
         let (system, mut terms) = (&*self.system, BTreeMap::new());
-        let elements = system.read_device_terms(context.mesh, candidate.member)?;
+        let elements = system.read_device_terms(context, candidate.member)?;
         let columns = system.get_device_rows(candidate.member.node).iter().zip(candidate.value).zip(elements);
         for ((column, value), element) in columns {
             let rows = system.get_coupled_rows(*column).iter().chain([column]);
@@ -217,7 +223,7 @@ impl Processor for Jacobi {
     }
 
     fn check(&self, context: &Context<'_>, candidate: &Candidate<'_>) -> Result<Residual, StageError> {
-        let elements = self.system.read_device_terms(context.mesh, candidate.member)?;
+        let elements = self.system.read_device_terms(context, candidate.member)?;
         let rows = self.system.get_device_rows(candidate.member.node).iter();
         let inputs = elements.iter().zip(rows.map(|row| self.system.get_entry(*row, *row)));
         let answer = self.get_answer(candidate.member, candidate.value)?;

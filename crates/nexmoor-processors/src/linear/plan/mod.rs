@@ -39,6 +39,10 @@ const RECOVERY_FACTOR: f64 = 3.0;
 /// From this size on, some device fails during the iteration in too many rounds, so `auto` uses the direct method.
 const MAX_AUTO_DEVICE_COUNT: usize = 1_000;
 
+/// The failed checks after which a Jacobi method that the workflow has set turns to the direct one. Moving the rows of one
+/// faulty host takes up to three.
+const MAX_FAILURE_COUNT: u8 = 4;
+
 /// Fewer bytes per value miss the tolerance at a value near 0, even in a well-conditioned system.
 const MIN_VALUE_BYTES: u8 = 5;
 /// The typical error bound per unit of relative quantization error and of the condition number. A wrong guess
@@ -128,6 +132,9 @@ pub(super) fn build_plan(
         value_bytes => value_bytes.max(MIN_VALUE_BYTES),
     });
     let direct_cost = model.predict_direct(&fronts, value_bytes);
+    // The check of the valid ranges is a further phase, with shorter messages.
+    let checked_cost =
+        options.valid_ranges.as_ref().map(|_| Cost { seconds: 2.0 * direct_cost.seconds, ..direct_cost });
     let mut report = vec![format!(
         "direct: {} rows, {} in the top separator; condition number about {:.0e}; {} precision, \
          {value_bytes} bytes per value; {}",
@@ -157,7 +164,7 @@ pub(super) fn build_plan(
             "the matrix is not an H-matrix (diagonally dominant after scaling), so Jacobi may diverge";
         report.extend([format!("jacobi: {cause}"), "method: direct, as jacobi cannot run".into()]);
         return match options.method {
-            Method::Auto | Method::Direct => Ok((plan, build_preparation(report, direct_cost, None))),
+            Method::Auto | Method::Direct => Ok((plan, build_preparation(report, direct_cost, checked_cost))),
             _ => Err(refuse_method(cause)),
         };
     };
@@ -172,7 +179,9 @@ pub(super) fn build_plan(
     ));
     let preceding_seconds = model.predict_preceding_phases(count_preceding_sweeps(mesh, spec));
     let worst_seconds = ROUND_MARGIN
-        * (RECOVERY_FACTOR * preceding_seconds + prediction.failure_seconds + direct_cost.seconds);
+        * (RECOVERY_FACTOR * preceding_seconds
+            + prediction.failure_seconds
+            + checked_cost.unwrap_or(direct_cost).seconds);
     if options.overlap.is_some() && options.method != Method::BlockJacobi {
         report.push("warning: overlap has no effect unless method is block_jacobi".into());
     }
@@ -184,12 +193,12 @@ pub(super) fn build_plan(
                 .map_err(|cause| refuse_method(&cause))?;
             report.push(format!("block_jacobi: {line}; {}", format_added_cost(cost, direct_cost)));
             block_jacobi_cost = Some(cost);
-            plan.block_jacobi = Some(block_jacobi);
+            (plan.block_jacobi, plan.max_failure_count) = (Some(block_jacobi), Some(MAX_FAILURE_COUNT));
             "block_jacobi, as set"
         }
         Method::Jacobi => {
             check_message_sizes(mesh, system).map_err(|cause| refuse_method(&cause))?;
-            plan.jacobi = Some(jacobi);
+            (plan.jacobi, plan.max_failure_count) = (Some(jacobi), Some(MAX_FAILURE_COUNT));
             "jacobi, as set"
         }
         Method::Auto if mesh.get_node_count() >= MAX_AUTO_DEVICE_COUNT => {
@@ -208,6 +217,6 @@ pub(super) fn build_plan(
         "method: {choice}; the deadline is {:?}, and earlier phases take about {preceding_seconds:.1} s",
         policy.deadline
     ));
-    let iteration_cost = plan.jacobi.map(|_| prediction.cost).or(block_jacobi_cost);
+    let iteration_cost = plan.jacobi.map(|_| prediction.cost).or(block_jacobi_cost).or(checked_cost);
     Ok((plan, build_preparation(report, direct_cost, iteration_cost)))
 }

@@ -2,9 +2,11 @@
 
 use nexmoor_core::Reason;
 use nexmoor_core::input::SignedSuspension;
+use nexmoor_core::wire::{Item, RequestBody, UsedCycles};
 use nexmoor_plan::NewEpoch;
 
 use super::*;
+use crate::schedules::{acknowledge_input, edit_items};
 
 /// Hands device 0 an epoch whose committees avoid the devices `lost`.
 fn start_epoch(simulation: &mut Simulation, deployment: &Deployment, lost: Range<u32>) {
@@ -150,4 +152,81 @@ fn empty_disks_start_an_epoch_only_when_the_operator_hands_it_to_one() {
     simulation.run_for(200.0);
     assert_eq!(simulation.get_manifest_version(NodeId(0)), 2);
     assert!(list_answers(&simulation).all(|answer| answer.time_s < wiped_s));
+}
+
+#[test]
+fn a_device_that_missed_an_epoch_does_not_repeat_it_with_empty_disks() {
+    let scenario = create_small_scenario(4);
+    let mut simulation = start_simulation(&scenario, 8);
+    add_fault(&mut simulation, FaultKind::Crash, 3, 200.0);
+    start_epoch(&mut simulation, &scenario.deployment, 0..0);
+    wait_for_value(&mut simulation, 2, 1.5, 90.0);
+    acknowledge_input(&mut simulation, NodeId(0), 8.0);
+    simulation.run_until(215.0);
+    (0..3).for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 1.0));
+    simulation.run_for(0.5);
+    (0..3).for_each(|device| simulation.install_state(NodeId(device), None));
+    simulation.run_until(500.0);
+    assert_eq!(simulation.get_manifest_version(NodeId(3)), 2);
+    assert!(list_answers(&simulation).all(|answer| answer.time_s < 216.0));
+}
+
+#[test]
+fn two_wiped_disks_of_four_need_an_epoch_which_any_agent_can_be_handed_again() {
+    let scenario = create_small_scenario(4);
+    let mut simulation = start_simulation(&scenario, 9);
+    wipe_disks(&mut simulation, 2..4);
+    simulation.run_until(100.0);
+    assert!((0..4).all(|device| simulation.get_status(NodeId(device)).unwrap().is_log_stalled));
+    // The agent that got the epoch loses its disk before it has switched.
+    start_epoch(&mut simulation, &scenario.deployment, 0..0);
+    simulation.run_for(5.0);
+    assert_eq!(simulation.get_manifest_version(NodeId(0)), 1);
+    wipe_disks(&mut simulation, 0..1);
+    simulation.run_until(200.0);
+    assert!(check_settled_values(&simulation, 2, 1.5).is_empty());
+    assert_eq!(simulation.submit_manifest(NodeId(1), 2), Some(Ok(())));
+    wait_for_value(&mut simulation, 2, 1.5, 30.0);
+}
+
+#[test]
+fn an_epoch_starts_at_an_ordinary_device_after_the_loss_of_every_members_disk() {
+    let scenario = create_ring(60).add_readings(0, |_| vec![1.0]);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 10), scenario.deployment);
+    wait_for_value(&mut simulation, 1, 1.0, 60.0);
+    let configuration = simulation.get_mesh().get_first_configuration().clone();
+    let (members, others): (Vec<u32>, Vec<u32>) =
+        (0..60).partition(|index| configuration.has_member(NodeId(*index)));
+    members.into_iter().for_each(|member| add_fault(&mut simulation, FaultKind::WipeDisk, member, 1.0));
+    simulation.run_for(1.1);
+    deployment.new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost: Vec::new() });
+    submit_update(&mut simulation, &deployment, others[0]);
+    wait_for_value(&mut simulation, 2, 1.0, 150.0);
+}
+
+#[test]
+fn a_recovery_counts_every_cycle_since_its_plan_as_used() {
+    let scenario = create_small_scenario(4);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 11), scenario.deployment);
+    deployment.new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost: Vec::new() });
+    simulation.plan_update(&deployment, &[]).unwrap();
+    simulation.run_until(140.0);
+    wipe_disks(&mut simulation, 1..4);
+    restart_under_manifest(&mut simulation, 2, 0..4);
+    let (sender, proposed_cycles) = std::sync::mpsc::channel::<UsedCycles>();
+    edit_items(&mut simulation, move |item| {
+        if let Item::Request(signed) = item
+            && let RequestBody::Prepare { justification, .. } = &signed.content.body
+        {
+            sender.send(justification.get_proposal().used_cycles.clone()).unwrap();
+        }
+        true
+    });
+    wait_for_value(&mut simulation, 2, 1.5, 30.0);
+    assert_eq!(list_binding_rounds(&simulation), [(0, 1), (1, 1), (2, 1)]);
+    let used_cycles = proposed_cycles.try_recv().unwrap();
+    assert!(
+        (0..3).all(|index| used_cycles.contains(simulation.get_first_cycle() + index)),
+        "{used_cycles:?}"
+    );
 }

@@ -7,6 +7,7 @@ mod faults;
 mod schedule;
 mod succession;
 mod upgrade;
+mod votes;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

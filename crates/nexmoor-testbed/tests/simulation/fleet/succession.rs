@@ -244,14 +244,14 @@ fn a_switch_at_any_moment_of_a_decision_keeps_the_input_that_it_acknowledges() {
     };
     let mut reference = start_round();
     assert!(reference.wait_until(30.0, |simulation| is_acknowledged(simulation, 6)));
-    for step in 0..60 {
+    for step in 0..90 {
         let mut simulation = start_round();
         simulation.run_until(reference.get_time_s() - f64::from(step) * 0.01);
         let get_round = |simulation: &Simulation, device| {
             simulation.get_status(NodeId(device)).map(|status| status.round)
         };
         let is_decided = (0..7).any(|device| get_round(&simulation, device) == get_round(&reference, 6));
-        assert!(is_decided == (step == 0) || (1..59).contains(&step), "the steps miss the decision");
+        assert!(is_decided == (step == 0) || (1..89).contains(&step), "the steps miss the decision");
         add_fault(&mut simulation, FaultKind::Crash, 6, 1e6);
         restart_under_manifest(&mut simulation, 2, 0..5);
         let has_settled =

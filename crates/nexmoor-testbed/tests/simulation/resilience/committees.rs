@@ -46,12 +46,7 @@ fn measure_recovery_of(
         (Simulation::new(&scenario, 1).unwrap(), 2.0 * PERIOD_S + window_s + SETTLE_S);
     simulation.run_until(end_s);
     simulation.abandon_submissions();
-    let options = CheckOptions {
-        is_safety_only: true,
-        requires_inputs: false,
-        requires_traffic: false,
-        ..CheckOptions::default()
-    };
+    let options = CheckOptions::for_safety_only();
     let report = check_history(&scenario, simulation.get_history(), &options).unwrap();
     assert!(report.is_passed(), "{report}");
     let settled: BTreeSet<_> = list_settled_answers(simulation.get_history())

@@ -29,12 +29,7 @@ fn create_irrigation(topology: Topology, node_count: usize, settings: &[(&str, &
 #[track_caller]
 fn assert_safety(scenario: &Scenario, simulation: &mut Simulation) {
     simulation.abandon_submissions();
-    let options = CheckOptions {
-        is_safety_only: true,
-        requires_inputs: false,
-        requires_traffic: false,
-        ..CheckOptions::default()
-    };
+    let options = CheckOptions::for_safety_only();
     assert_eq!(check_history(scenario, simulation.get_history(), &options).unwrap().violations, []);
 }
 

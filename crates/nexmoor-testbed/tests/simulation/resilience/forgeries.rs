@@ -58,7 +58,9 @@ fn neighbors_cannot_advance_a_restarted_device_without_a_certificate() {
     edit_messages(&mut simulation, [1, 2, 8, 9].map(NodeId), |message| {
         match message {
             Message::Hello(hello) => hello.configuration_round = Round(1 << 40),
-            Message::Announcement(progress) => progress.round = Round(1 << 40),
+            Message::Announcement(progress) | Message::LateAnnouncement(progress) => {
+                progress.round = Round(1 << 40)
+            }
             _ => {}
         }
         true

@@ -106,6 +106,32 @@ fn a_region_that_is_first_missed_in_a_retry_gets_its_own_retry() {
 }
 
 #[test]
+fn a_leader_that_ignores_a_returning_device_does_not_keep_it_suspended() {
+    let mut scenario = create_ring(10);
+    scenario.deployment.workflow.policy.absence_timeout = Some(Duration::from_secs(60));
+    let mut simulation = start_waiting_without_replicas(scenario, 120.0);
+    assert_total(&mut simulation, 0..9, 10.0);
+    let leader = simulation.get_mesh().get_first_configuration().regions[0].list_members()[0];
+    assert_ne!(leader, NodeId(9));
+    // The leader never gets the device's answer to its polls, but takes its other records.
+    let poller = std::sync::Mutex::new(None);
+    drop_items(&mut simulation, move |item| match item {
+        Item::Request(signed) if matches!(signed.content.body, RequestBody::Poll { .. }) => {
+            *poller.lock().unwrap() = Some(signed.content.author);
+            false
+        }
+        Item::Record { record, .. } => {
+            record.content.node == NodeId(9)
+                && record.content.polled_round.is_some()
+                && *poller.lock().unwrap() == Some(leader)
+        }
+        _ => false,
+    });
+    let is_counted = |mesh: &Simulation| crate::schedules::get_total(mesh, NodeId(0)) == Some(15.0);
+    assert!(simulation.wait_until(PERIOD_S + WINDOW_S + SETTLE_S - simulation.get_time_s(), is_counted));
+}
+
+#[test]
 fn a_suspended_device_counts_again_once_it_is_resumed() {
     let mut simulation = start_settled_mesh(&create_ring(10).add_fault(FaultKind::Suspend, [9], 60.0, 120.0));
     acknowledge_input(&mut simulation, NodeId(9), 5.0);

@@ -11,6 +11,7 @@ mod labels;
 mod leaders;
 mod missing_devices;
 mod overload;
+mod recovery;
 mod restarts;
 mod rounds;
 mod routes;

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use nexmoor_core::crypto::{Digest, sign_digest};
+use nexmoor_core::crypto::Digest;
 use nexmoor_core::wire::{
     Ballot, Basis, Batch, BatchHeader, Boot, Certificate, Dependency, Endorsement, Item, Justification,
     Membership, NodeSet, Proposal, ProposalChoice, RecordStamp, Request, RequestBody, RoundHeader, Statement,
@@ -12,7 +12,7 @@ use nexmoor_core::{NodeId, Round};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::Simulation;
 
-use super::injector::Injector;
+use super::injector::{Injector, certify_statement};
 use super::{
     SETTLE_S, acknowledge_input, create_scenario, drop_items, edit_messages, get_next_round, get_total,
     inject_fault, start_settled_mesh,
@@ -72,20 +72,8 @@ impl Fixture {
         self.find_latest(select).unwrap()
     }
 
-    /// Returns `content` with the signatures of `signers`, as if they had been asked for it.
     fn certify_statement<T: Statement>(&self, content: T, signers: &[NodeId]) -> Arc<Certificate<T>> {
-        let (plan, mut signers) = (self.simulation.get_plan(), signers.to_vec());
-        signers.sort();
-        let sign = |node: NodeId| {
-            (
-                node,
-                sign_digest(
-                    &plan.device_keys[node.to_index()].to_signing_key(),
-                    content.get_digest(&plan.mesh),
-                ),
-            )
-        };
-        Arc::new(Certificate { signatures: signers.into_iter().map(sign).collect(), content })
+        certify_statement(&self.simulation, content, signers)
     }
 
     fn list_site_members(&self) -> Vec<NodeId> {
@@ -114,6 +102,7 @@ impl Fixture {
     fn build_summary(&self, absent: &[NodeId]) -> Summary {
         let previous = self.get_decided_proposal();
         Summary {
+            polled_s: None,
             round: previous.round.get_next(),
             roll_call_round: previous.roll_call_round,
             region: self.simulation.get_mesh().get_regions()[0],

@@ -1,7 +1,9 @@
 //! Lost messages, crashes and empty disks, on devices that follow the protocol.
 
+use nexmoor_core::NodeId;
 use nexmoor_core::wire::Item;
 use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
+use nexmoor_testbed::simulator::Simulation;
 
 use super::{
     SETTLE_S, acknowledge_input, create_scenario, drop_items, get_total, inject_fault, is_acknowledgment,
@@ -30,6 +32,111 @@ fn a_counted_input_survives_the_loss_of_its_devices_disk() {
             assert_eq!(run_fresh_round(&mut simulation, device), 11.0, "{disk:?}");
         }
     }
+}
+
+/// Stores `value` at `device`, and restarts it at once.
+fn store_and_restart(simulation: &mut Simulation, device: NodeId, value: f64) {
+    simulation.submit_input(device, &[value]).unwrap();
+    simulation.run_for(0.05);
+    inject_fault(simulation, FaultKind::Crash, &[device], 0.05);
+    simulation.run_for(0.1);
+}
+
+/// Asserts that `device` settles on the `expected` total, which a further round keeps.
+#[track_caller]
+fn assert_final_total(simulation: &mut Simulation, device: NodeId, expected: f64) {
+    assert!(simulation.wait_until(SETTLE_S + 20.0, |mesh| mesh.is_settled(device)));
+    assert_eq!(get_total(simulation, device), Some(expected));
+    assert_eq!(run_fresh_round(simulation, device), expected);
+}
+
+#[test]
+fn an_input_that_is_stored_on_an_empty_disk_in_isolation_survives_a_restart() {
+    for disk in [FaultKind::WipeDisk, FaultKind::DamagedDisk] {
+        let (mut simulation, members) = start_settled_mesh(&create_scenario());
+        for value in [3.0, 5.0] {
+            isolate_nodes(&mut simulation, &members[6..], 5.0);
+            inject_fault(&mut simulation, disk.clone(), &members[6..], 1.0);
+            simulation.run_for(2.0);
+            store_and_restart(&mut simulation, members[6], value);
+            assert_final_total(&mut simulation, members[6], 6.0 + value);
+        }
+    }
+}
+
+/// The copy has the input 3, which no round had counted, and whose clock was ahead of that of the acknowledged 5.
+#[test]
+fn an_input_on_a_copy_of_an_empty_disk_does_not_replace_a_later_one() {
+    let device = start_settled_mesh(&create_scenario()).1[6];
+    let scenario = create_scenario()
+        .add_fault(FaultKind::WipeDisk, [device.0], 21.0, 22.0)
+        .add_fault(FaultKind::ClockJump { offset_s: 3600.0 }, [device.0], 21.0, 25.0)
+        .add_fault(FaultKind::StaleDisk { snapshot_at_s: 24.0 }, [device.0], 57.0, 58.0);
+    let (mut simulation, _) = start_settled_mesh(&scenario);
+    isolate_nodes(&mut simulation, &[device], 6.0);
+    simulation.run_until(23.0);
+    store_and_restart(&mut simulation, device, 3.0);
+    simulation.run_until(26.0);
+    acknowledge_input(&mut simulation, device, 5.0);
+    simulation.run_until(58.5);
+    assert_final_total(&mut simulation, device, 11.0);
+}
+
+/// The disk with the input 3 is swapped for the first one, which acknowledges 5, and is then put back.
+#[test]
+fn an_input_on_a_disk_that_was_swapped_out_does_not_replace_a_later_one() {
+    let device = start_settled_mesh(&create_scenario()).1[6];
+    let scenario = create_scenario()
+        .add_fault(FaultKind::WipeDisk, [device.0], 21.0, 22.0)
+        .add_fault(FaultKind::StaleDisk { snapshot_at_s: 20.5 }, [device.0], 24.5, 25.0)
+        .add_fault(FaultKind::StaleDisk { snapshot_at_s: 24.0 }, [device.0], 57.0, 58.0);
+    let (mut simulation, _) = start_settled_mesh(&scenario);
+    isolate_nodes(&mut simulation, &[device], 6.0);
+    simulation.run_until(23.0);
+    simulation.submit_input(device, &[3.0]).unwrap();
+    simulation.run_until(26.0);
+    acknowledge_input(&mut simulation, device, 5.0);
+    simulation.run_until(58.5);
+    assert_final_total(&mut simulation, device, 11.0);
+}
+
+/// No round is decided between the rollback and the restart. The entry's input is from a boot before the entry's.
+#[test]
+fn an_input_that_is_stored_on_an_old_disk_survives_a_restart_once_the_site_has_replied() {
+    let device = start_settled_mesh(&create_scenario()).1[6];
+    let scenario = create_scenario()
+        .add_fault(FaultKind::Crash, [device.0], 21.0, 21.5)
+        .add_fault(FaultKind::Crash, [device.0], 30.0, 30.5)
+        .add_fault(FaultKind::StaleDisk { snapshot_at_s: 20.5 }, [device.0], 40.0, 41.0);
+    let (mut simulation, _) = start_settled_mesh(&scenario);
+    simulation.run_until(22.0);
+    acknowledge_input(&mut simulation, device, 3.0);
+    simulation.run_until(41.001);
+    drop_items(
+        &mut simulation,
+        |item| matches!(item, Item::Record { record, .. } if record.content.stamp.sequence > 1),
+    );
+    simulation.run_until(46.0);
+    assert!(!simulation.is_settled(device));
+    store_and_restart(&mut simulation, device, 5.0);
+    drop_items(&mut simulation, |_| false);
+    assert_final_total(&mut simulation, device, 11.0);
+}
+
+/// A round has counted the input of the first of the boots, which got no outcome.
+#[test]
+fn a_stored_input_survives_a_hundred_unconfirmed_boots() {
+    let (mut simulation, members) = start_settled_mesh(&create_scenario());
+    let device = members[6];
+    inject_fault(&mut simulation, FaultKind::Crash, &[device], 0.5);
+    simulation.run_for(0.501);
+    drop_items(&mut simulation, |item| matches!(item, Item::OutcomePart(_)));
+    simulation.submit_input(device, &[3.0]).unwrap();
+    assert!(simulation.wait_until(SETTLE_S, |mesh| get_total(mesh, members[0]) == Some(9.0)));
+    isolate_nodes(&mut simulation, &[device], 17.0);
+    drop_items(&mut simulation, |_| false);
+    (0..100).for_each(|_| store_and_restart(&mut simulation, device, 5.0));
+    assert_final_total(&mut simulation, device, 11.0);
 }
 
 #[test]

@@ -2,13 +2,32 @@
 
 use std::sync::{Arc, Mutex};
 
-use nexmoor_core::crypto::Digest;
-use nexmoor_core::wire::{Envelope, Item, Message, RecordStamp, Request, RequestBody, Signable, Signed};
+use nexmoor_core::crypto::{Digest, sign_digest};
+use nexmoor_core::wire::{
+    Certificate, Envelope, Item, Message, RecordStamp, Request, RequestBody, Signable, Signed, Statement,
+};
 use nexmoor_core::{Instant, NodeId, OutboundFilter};
 use nexmoor_testbed::simulator::Simulation;
 
 /// The encoding of a route whose only target is the receiving neighbor.
 const DIRECT_ROUTE: u8 = 0x10;
+
+/// Returns `content` with the signatures of `signers`, as if they had been asked for it.
+pub fn certify_statement<T: Statement>(
+    simulation: &Simulation,
+    content: T,
+    signers: &[NodeId],
+) -> Arc<Certificate<T>> {
+    let (plan, mut signers) = (simulation.get_plan(), signers.to_vec());
+    signers.sort();
+    let sign = |node: NodeId| {
+        (
+            node,
+            sign_digest(&plan.device_keys[node.to_index()].to_signing_key(), content.get_digest(&plan.mesh)),
+        )
+    };
+    Arc::new(Certificate { signatures: signers.into_iter().map(sign).collect(), content })
+}
 
 #[derive(Clone)]
 pub struct Injector {

@@ -2,10 +2,12 @@
 //!
 //! Every device is a neighbor of every other and a member of every committee. Every input starts at 1.
 
+mod batches;
 mod corrupt_leaders;
 mod corrupt_members;
 mod disks;
-mod injector;
+mod early_polls;
+pub mod injector;
 mod malformed;
 mod stalls;
 

@@ -11,6 +11,7 @@ mod interruption;
 mod ledger;
 mod plan;
 mod plan_directory;
+mod plan_tokens;
 mod rotate_key;
 mod search;
 mod set_parameter;

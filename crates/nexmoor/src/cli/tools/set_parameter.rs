@@ -8,6 +8,7 @@ use nexmoor_agent::{compute_next_version, read_operator_key};
 use nexmoor_core::input::SignedParameter;
 
 use super::connection::{AcknowledgmentArguments, ConnectionArguments, parse_assignment};
+use super::plan_tokens::remove_plan_tokens;
 use super::{Context, Outcome};
 
 #[derive(clap::Args)]
@@ -47,10 +48,12 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     }
     let report = arguments.connection.call_agent(async |client| {
         let client = arguments.acknowledgment.configure_client(client)?;
-        anyhow::Ok(match version {
+        let report = match version {
             Some(version) => client.submit_parameter(sign_parameter(version)).await?,
             None => client.set_parameter(&key, name, *value).await?,
-        })
+        };
+        remove_plan_tokens(&client, &arguments.key, &report).await;
+        anyhow::Ok(report)
     })?;
     arguments.acknowledgment.print_submission(&report, context)
 }

@@ -89,6 +89,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         thread_count: arguments.threads.map_or(default_thread_count, usize::from),
         panics_on_violation: false,
         counts_messages: arguments.messages,
+        has_waiting_clients: true,
         ..SimulationOptions::new(arguments.seed)
     };
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len} simulated seconds, {elapsed}")?;

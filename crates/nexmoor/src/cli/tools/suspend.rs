@@ -12,6 +12,7 @@ use nexmoor_plan::build_group_key;
 use serde::Serialize;
 
 use super::connection::{AcknowledgmentArguments, ConnectionArguments};
+use super::plan_tokens::remove_plan_tokens;
 use super::{Context, Outcome};
 use crate::cli::answer::format_devices;
 
@@ -99,7 +100,9 @@ pub(super) fn run_command(
         };
         let suspended: Vec<_> = devices.into_iter().map(|device| device.name).filter(|name| names.contains(name)).collect();
         let suspension = SignedSuspension::sign(&key, version, suspended.iter().map(ToString::to_string).collect());
-        let report = arguments.acknowledgment.configure_client(client)?.submit_suspension(suspension).await?;
+        let client = arguments.acknowledgment.configure_client(client)?;
+        let report = client.submit_suspension(suspension).await?;
+        remove_plan_tokens(&client, &arguments.key, &report).await;
         Ok(Summary { report, suspended })
     })?;
     context.print_result(&summary, || {

@@ -1,0 +1,111 @@
+//! Decides how urgently a record needs a round, within its device's `rounds_per_device`.
+
+use alloc::collections::BTreeMap;
+
+use crate::environment::Environment;
+use crate::runtime::Runtime;
+use crate::table::Entry;
+use crate::time::Duration;
+use crate::wire::{Demand, Record};
+use crate::{NodeId, Round};
+
+/// The shortest period in which a device that asks for roll calls gets all of its `rounds_per_device`.
+const FULL_BUDGET_PERIOD: Duration = Duration::from_secs(300);
+
+/// The rounds that one device has asked for in a cycle.
+#[derive(Default)]
+struct DeviceBudget {
+    round_count: u16,
+    last_round: Round,
+    has_roll_call: bool,
+}
+
+/// The cycle, and each device's budget in it.
+#[derive(Default)]
+pub(super) struct DeviceBudgets(u64, BTreeMap<NodeId, DeviceBudget>);
+
+pub(super) fn has_new_input(entry: &Entry, record: &Record) -> bool {
+    record.input.as_ref().is_some_and(|input| entry.input.as_ref().is_none_or(|held| held.id != input.id))
+}
+
+/// Returns whether the input of `record` was submitted in the window of this cycle, which has ended.
+fn is_straggler(environment: &Environment, record: &Record) -> bool {
+    let policy = environment.mesh.get_policy();
+    environment.get_due_cycle().zip(record.input.as_ref()).is_some_and(|(cycle, input)| {
+        (policy.get_cycle_start(cycle).as_secs()..policy.get_window_end(cycle).as_secs())
+            .contains(&input.reading.submitted_s)
+    })
+}
+
+impl DeviceBudget {
+    /// Returns whether the device may ask for `round`, which then counts against `rounds_per_device`.
+    fn charge_round(&mut self, environment: &Environment, round: Round) -> bool {
+        let is_new_round = core::mem::replace(&mut self.last_round, round) != round;
+        self.round_count = self.round_count.saturating_add(is_new_round.into());
+        self.round_count <= environment.mesh.get_policy().rounds_per_device
+    }
+
+    /// Returns whether the device has asked for a roll call in this cycle, and either has used its share of a period
+    /// below [`FULL_BUDGET_PERIOD`] or only repeats a demand that `is_pending`. A roll call is the most expensive round.
+    fn is_limited(&self, environment: &Environment, round: Round, is_pending: bool) -> bool {
+        let policy = environment.mesh.get_policy();
+        // The rounds, with the scheduled one, keep the rate that they have in the full period.
+        let round_count = (u128::from(policy.rounds_per_device) + 1) * policy.period.as_micros()
+            / FULL_BUDGET_PERIOD.as_micros();
+        let is_spent = u128::from(self.round_count) + 1 >= round_count.max(2);
+        self.has_roll_call
+            && policy.period < FULL_BUDGET_PERIOD
+            && if self.last_round == round { is_pending } else { is_spent }
+    }
+}
+
+impl DeviceBudgets {
+    /// Returns the demand of `record`, which `entry` admits. `pending` is the demand of the other records, and
+    /// `was_unreachable` says that the roll call has not waited for this one.
+    pub fn charge_record(
+        &mut self,
+        runtime: &Runtime,
+        (entry, record): (&Entry, &Record),
+        pending: Demand,
+        was_unreachable: bool,
+    ) -> Demand {
+        let (environment, round) = (&runtime.environment, runtime.get_next_round());
+        if self.0 != environment.get_cycle_position().cycle {
+            *self = Self(environment.get_cycle_position().cycle, BTreeMap::new());
+        }
+        let (mesh, header) = (&environment.mesh, runtime.get_latest_proposal().get_header());
+        let is_recovery = entry.stamp.boot != record.stamp.boot
+            || header.is_some_and(|header| header.membership.missing.contains(record.node));
+        // An accused device's records pass only now and then, and each would cost a round.
+        let is_accused = || {
+            let table = runtime.find_decided_table(mesh.get_node_region(record.node));
+            table.is_some_and(|table| table.list_accusers(mesh, record.node).next().is_some())
+        };
+        let has_input = has_new_input(entry, record) && !is_accused();
+        let has_change = is_recovery || has_input || entry.is_faulty || entry.accused & !record.accused != 0;
+        // The client of a device that has restarted or returned waits for the other such devices too.
+        let demand = match () {
+            _ if record.proves_fault(mesh) => return Demand::None,
+            _ if record.demand == Demand::RollCall => Demand::RollCall,
+            _ if is_recovery => Demand::Recovery,
+            _ if has_input && is_straggler(environment, record) && was_unreachable => Demand::Recovery,
+            _ if has_input && is_straggler(environment, record) => Demand::Straggler,
+            _ => record.demand.max(if has_change { Demand::Input } else { Demand::None }),
+        };
+        let budget = self.1.entry(record.node).or_default();
+        let is_limited = budget.is_limited(environment, round, pending >= demand.max(Demand::Recovery));
+        budget.has_roll_call |= demand == Demand::RollCall;
+        match () {
+            _ if is_limited => {
+                if has_input || (is_recovery && !record.is_input_current) {
+                    Demand::Input
+                } else {
+                    Demand::None
+                }
+            }
+            _ if demand < Demand::Recovery || budget.charge_round(environment, round) => demand,
+            _ if has_change => Demand::Input,
+            _ => Demand::None,
+        }
+    }
+}

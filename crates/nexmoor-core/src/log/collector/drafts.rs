@@ -1,0 +1,332 @@
+//! One leader's batches of one round: announces each to the root, closes it, has it certified, and offers it to a
+//! computing site.
+//!
+//! The root takes one batch of a region. So each batch unites the pool with the other leaders' batches, or every further
+//! leader would cost a further round.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use crate::crypto::Digest;
+use crate::environment::Environment;
+use crate::log::batches::{Batches, build_item};
+use crate::log::pool::RecordPool;
+use crate::manifest::Sites;
+use crate::runtime::Runtime;
+use crate::table::{Entry, Table, TableStore};
+use crate::time::Duration;
+use crate::transport::{Audience, Publication, Topic};
+use crate::wire::{
+    Batch, BatchHeader, ChunkId, Demand, Dependency, Item, Notice, RecordChunk, RequestBody, Statement,
+    Threshold,
+};
+use crate::{Instant, Mesh, NodeId, Round, ZoneId};
+
+/// A closed batch.
+struct Draft {
+    batch: Batch,
+    merged: Vec<Digest>,
+    chunks: Vec<(ChunkId, Arc<RecordChunk>)>,
+    certified: Option<(Digest, Item)>,
+}
+
+/// The records with a demand that the latest batch lacks.
+#[derive(Clone, Copy)]
+struct Pending {
+    /// Their most urgent demand.
+    demand: Demand,
+    /// When the first and the latest arrived. Beside more urgent records, those with only a new input do not count.
+    times: [Instant; 2],
+}
+
+#[derive(Default)]
+pub(super) struct Drafts {
+    region: ZoneId,
+    round: Round,
+    /// The most urgent demand of the round's records.
+    demand: Demand,
+    pending: Option<Pending>,
+    /// The demand that the root has been told of since the latest batch.
+    announced_demand: Demand,
+    /// Whether the root may wait for a batch of this leader.
+    is_awaited: bool,
+    /// The best certified batch of each leader, the best of all first.
+    rivals: Vec<Batch>,
+    latest: Option<Draft>,
+    count: usize,
+    /// The member that has the latest offer.
+    summarizer: Option<NodeId>,
+}
+
+/// Returns whether `batch` is a roll call, and no window has ended since it closed.
+fn is_current_roll_call(environment: &Environment, batch: &Batch) -> bool {
+    let position = environment.get_cycle_position();
+    let cycle = position.cycle.saturating_sub(position.is_in_window.into());
+    let window_end = environment.mesh.get_policy().get_window_end(cycle);
+    batch.header.is_roll_call && u128::from(batch.header.closed_ms) >= window_end.as_millis()
+}
+
+/// Returns whether two tables have the same boots and inputs, and without replicas the same present devices. Each poll
+/// gets a new record, so their stamps often differ.
+fn has_same_content(mesh: &Mesh, first: &Table, second: &Table) -> bool {
+    let get_content = |entry: &Entry| {
+        let presence = Some(entry.record_round).filter(|_| mesh.get_policy().input_replicas == 0);
+        (entry.stamp.boot, entry.input.as_ref().map(|input| input.id), presence)
+    };
+    first.get_entries().iter().map(get_content).eq(second.get_entries().iter().map(get_content))
+}
+
+impl Drafts {
+    /// Returns the state for the next round of `region`.
+    pub fn start_round(&self, runtime: &Runtime, region: ZoneId) -> Self {
+        let is_awaited =
+            self.is_awaited && (self.announced_demand > Demand::None || !self.is_decided(runtime));
+        Self { region, round: runtime.get_next_round(), is_awaited, ..Self::default() }
+    }
+
+    /// Returns whether the latest decision holds the latest batch.
+    pub fn is_decided(&self, runtime: &Runtime) -> bool {
+        self.latest
+            .as_ref()
+            .is_some_and(|draft| runtime.get_latest_proposal().tables.contains(&draft.batch.table))
+    }
+
+    pub fn is_certified(&self) -> bool {
+        self.latest.as_ref().is_some_and(|draft| draft.certified.is_some())
+    }
+
+    /// Returns the demand of the records that call for another batch.
+    pub fn get_pending_demand(&self) -> Option<Demand> {
+        self.pending.map(|pending| pending.demand)
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.count
+    }
+
+    pub fn get_demand(&self) -> Demand {
+        self.demand
+    }
+
+    /// Returns the tables of the other leaders' roll calls since the latest window.
+    pub fn list_other_roll_calls<'a>(&'a self, runtime: &'a Runtime) -> impl Iterator<Item = &'a Arc<Table>> {
+        let environment = &runtime.environment;
+        let others = self.rivals.iter().filter(|batch| batch.header.leader != environment.node);
+        others
+            .filter(|batch| is_current_roll_call(environment, batch))
+            .filter_map(|batch| runtime.find_table(self.region, batch.table))
+    }
+
+    /// Notes a record with `demand` that has arrived at `time`.
+    pub fn add_demand(&mut self, time: Instant, demand: Demand) {
+        if demand > Demand::None {
+            self.demand = self.demand.max(demand);
+            self.pending.take_if(|pending| pending.demand == Demand::Input && demand > Demand::Input);
+            let pending = self.pending.get_or_insert(Pending { demand, times: [time; 2] });
+            pending.demand = pending.demand.max(demand);
+            if demand > Demand::Input || pending.demand == Demand::Input {
+                pending.times[1] = pending.times[1].max(time);
+            }
+        }
+    }
+
+    /// Forgets the records, which another member has taken over.
+    pub fn clear_demand(&mut self) {
+        (self.demand, self.pending) = (Demand::None, None);
+    }
+
+    pub fn abandon_draft(&mut self) {
+        self.latest = None;
+    }
+
+    pub fn find_item(&self, mesh: &Mesh, dependency: Dependency) -> Option<Item> {
+        let draft = self.latest.as_ref()?;
+        match dependency {
+            Dependency::Records(id) => Some(Item::Records(
+                self.round,
+                draft.chunks.iter().find(|(other, _)| *other == id)?.1.clone(),
+            )),
+            Dependency::Batch(digest) if draft.batch.get_digest(mesh) == digest => {
+                Some(draft.certified.as_ref()?.1.clone())
+            }
+            _ => None,
+        }
+    }
+
+    fn list_merged(&self) -> Vec<Digest> {
+        self.rivals.iter().map(|batch| batch.table).collect()
+    }
+
+    fn send_notice(&mut self, runtime: &mut Runtime, demand: Demand) {
+        (self.announced_demand, self.is_awaited) = (demand, demand > Demand::None);
+        let time_ms = runtime.environment.get_mesh_time().as_millis() as u64;
+        let body = RequestBody::Notice(Notice { region: self.region, time_ms, demand });
+        let request = runtime.sign_request(Digest::default(), body);
+        runtime.send_item(Audience::Any, &runtime.get_configuration().list_proposers(), &request);
+    }
+
+    /// Withdraws the notice of a batch that will not come.
+    pub fn withdraw_notice(&mut self, runtime: &mut Runtime) {
+        if self.is_awaited && self.pending.is_none() && self.latest.is_none() {
+            self.send_notice(runtime, Demand::None);
+        }
+    }
+
+    /// Calls for another batch whenever a certified one arrives and the best lacks something of the others or of `pool`.
+    pub fn follow_rivals(
+        &mut self,
+        runtime: &mut Runtime,
+        batches: &Batches,
+        pool: &RecordPool,
+    ) -> Option<()> {
+        runtime.find_decided_table(self.region)?;
+        let is_changed = core::mem::replace(&mut self.rivals, batches.list_rivals()) != self.rivals;
+        let best = *self.rivals.first().filter(|_| is_changed && pool.list_records().next().is_some())?;
+        let united = batches.build_table(runtime, &self.list_merged(), pool.list_records())?;
+        self.demand = self.rivals.iter().map(|batch| batch.header.demand).fold(self.demand, Demand::max);
+        let own = self.latest.as_ref().map(|draft| draft.batch);
+        let is_best = own.is_some_and(|own| own.table == best.table);
+        if self.rivals.len() == 1 && is_best {
+            return None;
+        }
+        if !has_same_content(&runtime.environment.mesh, &united, runtime.find_table(self.region, best.table)?)
+            || own.is_some_and(|own| own.header.is_roll_call && !best.header.is_roll_call)
+        {
+            // These records have already waited for others, and the scheduled round waits for those of a roll call.
+            let has_roll_call = own.is_some_and(|own| own.header.is_roll_call);
+            self.add_demand(
+                Instant(0),
+                if has_roll_call { Demand::Straggler } else { self.demand.max(Demand::Input) },
+            );
+        } else if !is_best && self.pending.is_none() && self.is_awaited {
+            // Pending records still get a batch, since the other leader may never offer its own.
+            self.send_notice(runtime, Demand::None);
+        }
+        Some(())
+    }
+
+    /// Returns when the records since the latest batch call for another. Inputs wait until they stop arriving, since the
+    /// round would otherwise be outdated at once.
+    fn find_close_time(
+        &self,
+        environment: &mut Environment,
+        transit_time: Duration,
+        has_roll_call: bool,
+    ) -> Option<Instant> {
+        let Pending { demand, times: [first, latest] } =
+            self.pending.filter(|_| environment.poll_spare_time())?;
+        // The roll call keeps some of the batches that the signers allow.
+        let limit = TableStore::MAX_TABLES_PER_LEADER - if has_roll_call { 1 } else { 3 };
+        let quiet_time = transit_time.max(environment.mesh.get_policy().min_round_interval);
+        Some(match demand {
+            // The round may be far off, so the last batch is kept for the final records.
+            _ if limit.checked_sub(self.count + 1)? == 0 => latest + quiet_time * 2,
+            Demand::None | Demand::Input => environment.get_due_cycle().and(Some(latest + quiet_time))?,
+            Demand::Straggler | Demand::Recovery => (latest + transit_time / 2).min(first + transit_time * 4),
+            Demand::Client | Demand::RollCall => {
+                first + environment.timing.get_batch_interval() / 4 * (1 << self.count.saturating_sub(1))
+            }
+        })
+    }
+
+    /// Tells the root of the next batch, and returns whether that is due. `transit_time` is that of the farthest record.
+    pub fn poll_demand(
+        &mut self,
+        runtime: &mut Runtime,
+        transit_time: Duration,
+        has_roll_call: bool,
+    ) -> bool {
+        let Some(time) = self.find_close_time(&mut runtime.environment, transit_time, has_roll_call) else {
+            return false;
+        };
+        let demand = self.pending.map_or(Demand::None, |pending| pending.demand);
+        if self.announced_demand < demand && demand < Demand::Client {
+            self.send_notice(runtime, demand);
+        }
+        (self.latest.is_none() || self.is_certified()) && runtime.environment.poll_deadline(time)
+    }
+
+    /// Closes a batch of `pool`, all of whose records are in chunks.
+    pub fn close_batch(
+        &mut self,
+        runtime: &mut Runtime,
+        batches: &Batches,
+        pool: &RecordPool,
+        is_roll_call: bool,
+    ) -> Option<()> {
+        let (environment, merged) = (&runtime.environment, self.list_merged());
+        let table = batches.build_table(runtime, &merged, pool.list_records())?;
+        let header = BatchHeader {
+            leader: environment.node,
+            closed_ms: environment.get_mesh_time().as_millis() as u64,
+            depth: self.rivals.iter().map(|batch| batch.header.depth.saturating_add(1)).max().unwrap_or(0),
+            is_roll_call: is_roll_call || self.list_other_roll_calls(runtime).next().is_some(),
+            demand: self.demand,
+        };
+        let batch = Batch { round: self.round, region: self.region, table: table.get_digest(), header };
+        self.latest = Some(Draft { batch, merged, chunks: pool.get_chunks().to_vec(), certified: None });
+        (self.pending, self.count) = (None, self.count + 1);
+        (self.announced_demand, self.is_awaited) = (Demand::None, self.demand > Demand::None);
+        let tables = &mut runtime.store.modify_state().member.tables;
+        tables.insert_table(Arc::new(table), self.region, self.round, Some(header.leader));
+        Some(())
+    }
+
+    /// Has the closed batch certified, sends it to every site, and asks one to summarize it.
+    pub fn advance_draft(
+        &mut self,
+        runtime: &mut Runtime,
+        sites: &Sites,
+        threshold: Threshold,
+    ) -> Option<()> {
+        let (Draft { batch, merged, chunks, certified }, node) =
+            (self.latest.as_mut()?, runtime.environment.node);
+        let (Batch { round, region, header, .. }, timing) = (*batch, runtime.environment.timing);
+        let is_other_site =
+            |member: &NodeId| sites.0.len() == 1 || sites.find_index(*member) != sites.find_index(node);
+        if certified.is_none() {
+            let build_body = || RequestBody::SignBatch {
+                round,
+                region,
+                header,
+                merged: merged.clone(),
+                chunks: chunks.iter().map(|(id, _)| *id).collect(),
+            };
+            let signed = runtime.poll_certificate(Topic::SignBatch(region), threshold, batch, build_body)?;
+            *certified = Some((batch.get_digest(&runtime.environment.mesh), build_item(runtime, &signed)?));
+        }
+        let ((digest, item), previous) = (certified.clone()?, self.summarizer);
+        // The members of an only site have computed the table, and only the summary's signers need its certificate.
+        let members = match &sites.0[..] {
+            [site] => runtime.transport.select_signers(
+                &runtime.environment,
+                &Threshold::for_region_value(&runtime.environment.mesh, site),
+            ),
+            _ => sites.list_members(),
+        };
+        // A member that is cut off gets it when it returns, which is far cheaper than the decided table.
+        runtime
+            .transport
+            .publish_topic(Topic::Batch(region), digest, || Publication::new(Audience::Each, members, item))
+            .cancel_repetitions();
+        let slot = runtime.publish_request(
+            Topic::Offer(region),
+            digest,
+            || RequestBody::Offer { round, region },
+            |item| {
+                let mut members =
+                    Vec::from_iter(sites.list_computing_members().into_iter().filter(is_other_site));
+                members.sort_by_key(|member| *member != previous.unwrap_or(node));
+                let (work_time, failover_time) = (timing.get_phase_timeout(), timing.get_round_timeout());
+                Publication {
+                    work_time,
+                    failover_time,
+                    avoids_detours: true,
+                    ..Publication::new(Audience::Any, members, item)
+                }
+            },
+        );
+        self.summarizer = slot.get_target().or(previous);
+        Some(())
+    }
+}

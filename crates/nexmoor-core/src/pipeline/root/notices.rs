@@ -1,0 +1,155 @@
+//! The batches that collecting leaders have announced.
+//!
+//! A notice takes one trip, and the summary of its batch two trips and two certificates. So the root learns seconds
+//! earlier that a region still changes, and one round can count a whole recovery. No safety property rests on a notice.
+
+use alloc::collections::BTreeMap;
+
+use crate::wire::{Demand, Notice, Summary};
+use crate::{Instant, NodeId, ZoneId};
+
+pub(super) struct HeldNotice {
+    pub notice: Notice,
+    pub leader: NodeId,
+    /// When it arrived, or the latest decision if that is later, since the leader builds on that.
+    pub start: Instant,
+    /// Whether a summary of the announced batch, or of a later one, has arrived.
+    pub is_fulfilled: bool,
+}
+
+/// The latest notice of each region and leader.
+#[derive(Default)]
+pub(super) struct Notices(BTreeMap<(ZoneId, NodeId), HeldNotice>);
+
+fn fulfills_notice(summary: &Summary, notice: &Notice) -> bool {
+    summary.region == notice.region && summary.batch.is_some_and(|header| header.closed_ms >= notice.time_ms)
+}
+
+impl Notices {
+    /// Stores the notice of `leader`, given the `summaries` that may have overtaken it.
+    pub fn insert_notice<'a>(
+        &mut self,
+        now: Instant,
+        (leader, notice): (NodeId, Notice),
+        mut summaries: impl Iterator<Item = &'a Summary>,
+    ) {
+        let key = (notice.region, leader);
+        if self.0.get(&key).is_none_or(|held| held.notice.time_ms <= notice.time_ms) {
+            let is_fulfilled =
+                notice.demand == Demand::None || summaries.any(|summary| fulfills_notice(summary, &notice));
+            self.0.insert(key, HeldNotice { notice, leader, start: now, is_fulfilled });
+        }
+    }
+
+    pub fn handle_summary(&mut self, summary: &Summary) {
+        self.0.values_mut().for_each(|held| held.is_fulfilled |= fulfills_notice(summary, &held.notice));
+    }
+
+    /// Keeps the notices for which `is_current` holds and that the `decided` summaries leave open, for the next round.
+    pub fn handle_decision(
+        &mut self,
+        now: Instant,
+        decided: &[&Summary],
+        is_current: impl Fn(&HeldNotice) -> bool,
+    ) {
+        self.0.retain(|_, held| {
+            let summary = decided.iter().find(|summary| summary.region == held.notice.region);
+            held.notice.demand > Demand::None
+                && is_current(held)
+                && summary.is_some_and(|summary| !fulfills_notice(summary, &held.notice))
+        });
+        self.0.values_mut().for_each(|held| (held.start, held.is_fulfilled) = (now, false));
+    }
+
+    pub fn list_notices(&self) -> impl Iterator<Item = &HeldNotice> {
+        self.0.values()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloc::vec::Vec;
+
+    use super::*;
+    use crate::Round;
+    use crate::crypto::Digest;
+    use crate::wire::{BatchHeader, Membership};
+
+    /// Returns a summary of `region`, which is carried unless its batch has a `closed_ms`.
+    fn create_summary(region: u32, closed_ms: Option<u64>) -> Summary {
+        let create_header = |closed_ms| BatchHeader {
+            leader: NodeId(0),
+            closed_ms,
+            depth: 0,
+            is_roll_call: false,
+            demand: Demand::Input,
+        };
+        Summary {
+            round: Round(1),
+            roll_call_round: Round(1),
+            region: ZoneId(region),
+            batch: closed_ms.map(create_header),
+            table: Digest::default(),
+            record_count: 0,
+            read_s: 0,
+            polled_s: None,
+            inputs: Digest::default(),
+            membership: Membership::default(),
+            surveys: Vec::new(),
+        }
+    }
+
+    /// Inserts a notice of region 1.
+    fn add_notice(notices: &mut Notices, leader: u32, time_ms: u64, demand: Demand, held: &[Summary]) {
+        let notice = Notice { region: ZoneId(1), time_ms, demand };
+        notices.insert_notice(Instant(0), (NodeId(leader), notice), held.iter());
+    }
+
+    fn list_awaited_leaders(notices: &Notices) -> Vec<u32> {
+        notices.list_notices().filter(|held| !held.is_fulfilled).map(|held| held.leader.0).collect()
+    }
+
+    #[test]
+    fn only_a_batch_of_its_region_that_closed_no_earlier_fulfills_a_notice_in_either_order() {
+        for (region, closed_ms, expected) in
+            [(2, Some(10), false), (1, None, false), (1, Some(9), false), (1, Some(10), true)]
+        {
+            let (summary, [mut earlier, mut later]) =
+                (create_summary(region, closed_ms), <[Notices; 2]>::default());
+            add_notice(&mut earlier, 3, 10, Demand::Recovery, &[]);
+            earlier.handle_summary(&summary);
+            add_notice(&mut later, 3, 10, Demand::Recovery, &[summary]);
+            assert_eq!(
+                [earlier, later].map(|notices| list_awaited_leaders(&notices).is_empty()),
+                [expected; 2]
+            );
+        }
+    }
+
+    #[test]
+    fn a_leader_withdraws_only_its_own_notice_and_a_delayed_one_does_not_return() {
+        let mut notices = Notices::default();
+        for (leader, time_ms, demand) in
+            [(3, 10, Demand::Input), (4, 10, Demand::Input), (3, 11, Demand::None), (3, 10, Demand::Input)]
+        {
+            add_notice(&mut notices, leader, time_ms, demand, &[]);
+        }
+        assert_eq!((list_awaited_leaders(&notices), notices.list_notices().count()), ([4].into(), 2));
+    }
+
+    #[test]
+    fn a_decision_keeps_only_the_current_notices_that_it_leaves_open() {
+        let mut notices = Notices::default();
+        for (leader, time_ms, demand) in
+            [(3, 10, Demand::Input), (4, 20, Demand::Input), (5, 20, Demand::None), (6, 20, Demand::Input)]
+        {
+            add_notice(&mut notices, leader, time_ms, demand, &[create_summary(1, Some(20))]);
+        }
+        notices.handle_decision(Instant(7), &[&create_summary(1, Some(10))], |held| held.leader != NodeId(6));
+        let kept = notices.list_notices().map(|held| (held.leader, held.start, held.is_fulfilled));
+        assert_eq!(Vec::from_iter(kept), [(NodeId(4), Instant(7), false)]);
+        // An unreadable region has no summary.
+        notices.handle_decision(Instant(8), &[], |_| true);
+        assert_eq!(notices.list_notices().count(), 0);
+    }
+}

@@ -1,0 +1,76 @@
+//! A switch in the middle of a round that has had two views. Two of the seven members then fail, so all others must agree.
+
+use nexmoor_core::wire::{Ballot, Endorsement, Item, Justification, Proposal, RequestBody};
+
+use super::*;
+use crate::schedules::injector::{Injector, certify_statement};
+use crate::schedules::{acknowledge_input, edit_items};
+
+/// Has one member lock a proposal in the first view. The second view has another proposal, which every other member
+/// prepares. If `is_second_locked`, that member prepares it too, and another one locks it.
+fn check_switch(is_second_locked: bool) {
+    let scenario = create_small_scenario(7);
+    let mut simulation = start_simulation(&scenario, 1);
+    let members = simulation.get_mesh().get_first_configuration().list_proposers();
+    let injector = Injector::install_filter(&mut simulation, members[0]);
+    let (sender, decided) = std::sync::mpsc::channel();
+    edit_items(&mut simulation, move |item| {
+        if let Item::Decision(decision) = item {
+            _ = sender.send(decision.content.proposal.clone());
+        }
+        true
+    });
+    acknowledge_input(&mut simulation, members[0], members[0].0.into());
+    simulation.run_for(1.5);
+    injector.restore_filter(&mut simulation);
+
+    let previous = decided.try_iter().last().unwrap();
+    let [first, second] = [0, 1].map(|index| {
+        let mut proposal = Proposal { round: previous.round.get_next(), ..Proposal::clone(&previous) };
+        proposal.operator_values.parameters = vec![Some((index, 2.0))];
+        Arc::new(proposal)
+    });
+    let create_lock = |view, proposal: &Arc<Proposal>| {
+        certify_statement(
+            &simulation,
+            Ballot { is_commit: false, view, proposal: proposal.clone() },
+            &members[2..],
+        )
+    };
+    let endorse_proposal = |proposal: &Arc<Proposal>| {
+        Justification::Endorsed(certify_statement(
+            &simulation,
+            Endorsement { proposal: proposal.clone() },
+            &members,
+        ))
+    };
+    let justification = if is_second_locked {
+        Justification::Locked(create_lock(7, &second))
+    } else {
+        endorse_proposal(&second)
+    };
+    let requests = [
+        (&members[1..], RequestBody::Prepare { view: 0, justification: endorse_proposal(&first) }),
+        (&members[2..3], RequestBody::Commit(create_lock(0, &first))),
+        (&members[1..], RequestBody::Prepare { view: 7, justification }),
+        (&members[3..3 + usize::from(is_second_locked)], RequestBody::Commit(create_lock(7, &second))),
+    ];
+    for (targets, body) in requests {
+        injector.send_request(&mut simulation, targets, body); // The links repair a loss before the next step.
+        simulation.run_for(1.0);
+    }
+    members[..2].iter().for_each(|member| add_fault(&mut simulation, FaultKind::Crash, member.0, 1e6));
+    simulation.plan_update(&scenario.deployment, &[]).unwrap();
+    restart_under_manifest(&mut simulation, 2, members[2..].iter().map(|member| member.0));
+    wait_for_value(&mut simulation, 2, 3.0, 45.0);
+}
+
+#[test]
+fn members_vouch_for_a_locked_proposal_after_they_have_prepared_another() {
+    check_switch(false);
+}
+
+#[test]
+fn a_member_reports_no_lock_that_a_later_one_has_superseded() {
+    check_switch(true);
+}
