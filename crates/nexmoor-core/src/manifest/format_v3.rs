@@ -28,7 +28,7 @@ impl FieldsV3 {
 }
 
 impl Manifest {
-    pub(super) fn compute_digest(&self) -> Digest {
+    pub(super) fn compute_digest_v3(&self) -> Digest {
         match FieldsV3::from_manifest(self) {
             fields if fields == FieldsV3::default() => Digest::compute("mesh", self),
             fields => Digest::compute("mesh of format 3", &(self, fields)),

@@ -5,6 +5,7 @@ mod delegation;
 mod extent;
 mod format_v1;
 mod format_v3;
+mod format_v4;
 mod lineage;
 mod mesh;
 mod paths;
@@ -38,7 +39,7 @@ use crate::crypto::PublicKey;
 use crate::{NodeId, ZoneId};
 
 /// The format in which manifests are written. Every earlier format is still read.
-pub const MANIFEST_FORMAT_VERSION: u8 = 3;
+pub const MANIFEST_FORMAT_VERSION: u8 = 4;
 /// The largest number of radio neighbors of one device.
 pub const MAX_NEIGHBOR_COUNT: usize = 16;
 /// The largest length of [`Zone::site`], and the largest [`Policy::witness_count`].

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::format_v1::ManifestV1;
 use super::format_v3::FieldsV3;
+use super::format_v4::FieldsV4;
 use super::{Link, MANIFEST_FORMAT_VERSION, Manifest, ManifestError, OperatorCertificate};
 use crate::NodeId;
 use crate::crypto::{
@@ -153,7 +154,8 @@ impl SignedManifest {
         let (ends, qualities) =
             manifest.links.iter().map(|link| (link.nodes, [link.loss, link.delay_ms])).unzip();
         let content: Content = (Manifest { links: Vec::new(), ..manifest.clone() }, ends, qualities);
-        let content = encode_value(&(content, FieldsV3::from_manifest(manifest)));
+        let content =
+            encode_value(&(content, FieldsV3::from_manifest(manifest), FieldsV4::from_manifest(manifest)));
         let (mut rest, mut level) = (&content[..], Vec::new());
         while !rest.is_empty() {
             let length = find_boundary(rest).clamp(1, MAX_CHUNK_BYTES.min(rest.len()));
@@ -228,8 +230,13 @@ impl SignedManifest {
             1 => decode_value::<Content<ManifestV1>>(&parts.concat())
                 .map(|(manifest, ends, qualities)| (manifest.into(), ends, qualities)),
             2 => decode_value::<Content>(&parts.concat()),
-            MANIFEST_FORMAT_VERSION => decode_value::<(Content, FieldsV3)>(&parts.concat()).map(
+            3 => decode_value::<(Content, FieldsV3)>(&parts.concat()).map(
                 |((manifest, ends, qualities), fields)| (fields.apply_fields(manifest), ends, qualities),
+            ),
+            MANIFEST_FORMAT_VERSION => decode_value::<(Content, FieldsV3, FieldsV4)>(&parts.concat()).map(
+                |((manifest, ends, qualities), fields_v3, fields_v4)| {
+                    (fields_v4.apply_fields(fields_v3.apply_fields(manifest)), ends, qualities)
+                },
             ),
             format_version => return Err(ManifestError::UnsupportedFormat(format_version)),
         };
