@@ -4,12 +4,10 @@ use std::time::SystemTime;
 
 use nexmoor_core::crypto::SigningKey;
 use nexmoor_core::input::{SignedParameter, SignedSuspension};
+pub use nexmoor_core::manifest::MAX_PLAUSIBLE_VERSION;
 
 use crate::types::SubmissionReport;
 use crate::{Client, ClientError};
-
-/// No sequence of increments reaches a higher version, so one comes from a stolen key or a corrupt agent.
-pub const MAX_PLAUSIBLE_VERSION: u64 = 1 << 62;
 
 /// Returns the version that follows `known_version`.
 pub fn compute_next_version(known_version: u64) -> u64 {
@@ -55,7 +53,9 @@ impl Client {
         let mut is_retry = false;
         loop {
             let status = self.get_status().await?;
-            let version = compute_next_version(status.find_highest_version(parameter_name));
+            let version = compute_next_version(
+                status.find_highest_version(parameter_name).max(status.order_version_floor),
+            );
             match submit_order(version).await {
                 Err(ClientError::Refused { status: 409, .. }) if !is_retry => is_retry = true,
                 result => return result,

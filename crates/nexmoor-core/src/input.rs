@@ -28,6 +28,23 @@ pub enum InputError {
     SuspensionTooLarge,
     #[error("{name} has version {version}; it must exceed the stored version {stored_version}")]
     StaleParameter { name: String, version: u64, stored_version: u64 },
+    #[error("{name} has version {version}; it must exceed the status's order_version_floor, {floor}")]
+    BelowFloor { name: String, version: u64, floor: u64 },
+}
+
+/// The name of the suspension list in errors.
+pub const SUSPENSION_NAME: &str = "the suspension list";
+
+fn check_revocation(mesh: &Mesh, name: Option<&str>, version: u64) -> Result<(), InputError> {
+    let rules = &mesh.get_manifest().lineage.order_rules;
+    if rules.find_revoked_version(name) < Some(version) {
+        return Ok(());
+    }
+    Err(InputError::BelowFloor {
+        name: name.unwrap_or(SUSPENSION_NAME).into(),
+        version,
+        floor: rules.version_floor,
+    })
 }
 
 fn check_range(field: &str, value: f64, minimum: f64, maximum: f64) -> Result<(), InputError> {
@@ -99,7 +116,7 @@ impl SignedParameter {
         if !manifest.verify_daily_signature(digest, &self.signature, verifier) {
             return Err(InputError::BadSignature(self.name.clone()));
         }
-        Ok(index)
+        check_revocation(mesh, Some(&self.name), self.version).map(|()| index)
     }
 }
 
@@ -130,7 +147,7 @@ impl SignedSuspension {
     }
 }
 
-/// A signed instruction of the operator. Every device stores the newest of each kind.
+/// A signed instruction of the operator. Every device stores the latest ones of each kind.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Order {
@@ -140,11 +157,12 @@ pub enum Order {
 
 impl Order {
     /// Returns the name of a parameter, or `None` for the suspension list.
-    pub(crate) fn get_key(&self) -> Option<&str> {
+    pub fn get_key(&self) -> Option<&str> {
         if let Self::Parameter(parameter) = self { Some(&parameter.name) } else { None }
     }
 
-    pub(crate) fn get_version(&self) -> u64 {
+    /// Returns the version.
+    pub fn get_version(&self) -> u64 {
         self.get_rank().0
     }
 
@@ -167,7 +185,8 @@ impl Order {
         }
         let digest = SignedSuspension::compute_digest(*version, devices);
         let is_signed = mesh.get_manifest().verify_daily_signature(digest, signature, verifier);
-        is_signed.then_some(()).ok_or_else(|| InputError::BadSignature("the suspension list".into()))
+        is_signed.then_some(()).ok_or_else(|| InputError::BadSignature(SUSPENSION_NAME.into()))?;
+        check_revocation(mesh, None, *version)
     }
 
     /// Returns the values of validated `orders`.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use nexmoor_core::manifest::{Epoch, Lineage};
+use nexmoor_core::manifest::{Epoch, Lineage, OrderRules};
 use nexmoor_core::wire::{NodeSet, Threshold};
 use nexmoor_core::{Manifest, Mesh, NodeId};
 
@@ -50,7 +50,8 @@ pub(crate) fn build_lineage(
     }
     let continuing: NodeSet = previous_mesh.get_nodes().filter_map(convert_node).collect();
     let added = nodes.values().copied().filter(|node| !continuing.contains(*node)).collect();
-    Ok(Lineage { endorsers, added, lost, epoch, ..Lineage::default() })
+    let order_rules = OrderRules::from_predecessor(previous, manifest, new_epoch.is_some());
+    Ok(Lineage { endorsers, added, lost, epoch, order_rules, ..Lineage::default() })
 }
 
 /// Refuses a mesh in which so many devices are lost that a committee could certify no value.

@@ -56,21 +56,15 @@ class Agent:
     def set_parameter(
         self, name: str, value: float, operator_key_path: str | Path, *, timeout_s: float | None = None
     ) -> Receipt:
-        """Signs a parameter with the operator's key, which is not sent, and submits it for the whole mesh."""
+        """Signs a parameter with the operator's key, which is not sent, and submits it for the whole mesh.
 
-        def submit_next_version() -> Receipt:
-            version = self.get_status().parameter_versions.get(name, 0)
-            options = ["--sign-only", f"--key={operator_key_path}", f"--after-version={version}"]
-            body = run_command("set-parameter", *options, "--", f"{name}={float(value)}")
-            return self._submit_value("POST", "/v1/parameters", body, timeout_s)
-
-        try:
-            return submit_next_version()
-        except RefusedError as error:
-            if error.code != "stale_version":
-                raise
-        # An agent that has restarted or missed a round has only now learned the version in force.
-        return submit_next_version()
+        If another value supersedes it, that one stays in force, and RefusedError is raised.
+        """
+        status = self.get_status()
+        version = max(status.parameter_versions.get(name, 0), status.order_version_floor)
+        options = ["--sign-only", f"--key={operator_key_path}", f"--after-version={version}"]
+        body = run_command("set-parameter", *options, "--", f"{name}={float(value)}")
+        return self._submit_value("POST", "/v1/parameters", body, timeout_s)
 
     def update_manifest(self, path: str | Path) -> float | None:
         """Hands a newer manifest.bin to the agent, which stores it and spreads it to the mesh.

@@ -108,6 +108,8 @@ class Status:
     parameters: dict[str, float]
     parameter_versions: dict[str, int]
     """The highest stored or decided version of each parameter."""
+    order_version_floor: int
+    """The version of a new parameter must exceed this one too."""
     suspended: list[DeviceName]
     replicas: list[DeviceName]
     neighbors: list[Neighbor]
@@ -121,6 +123,7 @@ class Status:
             versions[parameter["name"]] = max(parameter["version"], versions.get(parameter["name"], 0))
         converted = {
             "parameter_versions": versions,
+            "order_version_floor": document.get("order_version_floor", 0),
             "stored_version": stored and Version(**stored),
             "acknowledged_version": acknowledged and Version(**acknowledged),
             "suspended": document["suspension"]["devices"] if document["suspension"] else [],

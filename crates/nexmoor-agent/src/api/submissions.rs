@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use nexmoor_core::Mesh;
 use nexmoor_core::agent::{Receipt, Ticket};
 use nexmoor_core::crypto::SoftwareVerifier;
-use nexmoor_core::input::{InputError, Order, SignedParameter, SignedSuspension};
+use nexmoor_core::input::{InputError, Order, SUSPENSION_NAME, SignedParameter, SignedSuspension};
 use nexmoor_core::manifest::InputField;
 use serde_json::{Map, Value};
 use tokio::time::Instant;
@@ -110,12 +110,30 @@ async fn submit_order(handle: AgentHandle, options: Options, order: Order) -> Re
     let name = if let Order::Parameter(parameter) = &order { Some(parameter.name.clone()) } else { None };
     wait_for_receipt(handle, options, name, move |driver| {
         refuse_during_rotation(driver, &order)?;
+        check_version_floor(driver, &order)?;
         Ok(match order {
             Order::Parameter(parameter) => driver.agent.submit_parameter(driver.get_now(), parameter)?,
             Order::Suspension(list) => driver.agent.submit_suspension(driver.get_now(), list)?,
         })
     })
     .await
+}
+
+/// Refuses a valid order that an earlier one on another device could outrank. The stored one may be repeated.
+fn check_version_floor(driver: &Driver, order: &Order) -> Result<(), InputError> {
+    let (mesh, version) = (driver.get_mesh(), order.get_version());
+    let floor = mesh.get_manifest().lineage.order_rules.version_floor;
+    if floor == 0 || version > floor {
+        return Ok(());
+    }
+    order.validate(mesh, &SoftwareVerifier)?;
+    let status = driver.agent.get_status(driver.get_now());
+    let mut stored =
+        status.parameters.into_iter().map(Order::Parameter).chain(status.suspension.map(Order::Suspension));
+    if stored.any(|stored| stored == *order) {
+        return Ok(());
+    }
+    Err(InputError::BelowFloor { name: order.get_key().unwrap_or(SUSPENSION_NAME).into(), version, floor })
 }
 
 /// Refuses a signature that is valid under only one of the running and the pending manifest. The switch would
@@ -188,7 +206,7 @@ async fn wait_for_receipt(
         Receipt::Superseded => {
             let status = handle.call_driver(|driver| report_status(driver)).await?;
             let version = status.find_highest_version(parameter_name.as_deref());
-            let name = parameter_name.as_deref().unwrap_or("the suspension list");
+            let name = parameter_name.as_deref().unwrap_or(SUSPENSION_NAME);
             let message = format!("{name} was superseded by another value; version {version} is in force");
             return Err(ApiError::new(StatusCode::CONFLICT, "stale_version", message).with_field(name));
         }
@@ -251,7 +269,7 @@ impl From<InputError> for ApiError {
             InputError::BadSignature(name) => {
                 Self::new(StatusCode::FORBIDDEN, "bad_signature", message).with_field(name)
             }
-            InputError::StaleParameter { name, .. } => {
+            InputError::StaleParameter { name, .. } | InputError::BelowFloor { name, .. } => {
                 Self::new(StatusCode::CONFLICT, "stale_version", message).with_field(name)
             }
         }

@@ -48,6 +48,9 @@ pub struct StatusReport {
     /// The version of the list of suspended devices in the latest decided round, or 0.
     #[serde(default)]
     pub decided_suspension_version: u64,
+    /// The version of a new parameter or list of suspended devices must exceed this one.
+    #[serde(default)]
+    pub order_version_floor: u64,
     /// The site that collects this device's input, or null with `input_replicas = 0`.
     pub replicas: Option<CommitteeReport>,
     /// The committee that decides the rounds.

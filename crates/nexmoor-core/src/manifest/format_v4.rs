@@ -5,19 +5,22 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Manifest;
 use super::format_v3::FieldsV3;
+use super::{Manifest, OrderRules};
 use crate::crypto::Digest;
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct FieldsV4 {}
+pub(super) struct FieldsV4 {
+    order_rules: OrderRules,
+}
 
 impl FieldsV4 {
-    pub(super) fn from_manifest(_manifest: &Manifest) -> Self {
-        Self {}
+    pub(super) fn from_manifest(manifest: &Manifest) -> Self {
+        Self { order_rules: manifest.lineage.order_rules.clone() }
     }
 
-    pub(super) fn apply_fields(self, manifest: Manifest) -> Manifest {
+    pub(super) fn apply_fields(self, mut manifest: Manifest) -> Manifest {
+        manifest.lineage.order_rules = self.order_rules;
         manifest
     }
 }

@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Manifest, Policy};
+use super::{Manifest, OrderRules, Policy};
 use crate::crypto::Digest;
 use crate::time::Duration;
 use crate::wire::{NodeSet, UsedCycles};
@@ -41,6 +41,9 @@ pub struct Lineage {
     /// under it, so this release skips a further quarter of the range, and begins with a succession.
     #[serde(skip)]
     pub predates_tables: bool,
+    /// How the parameters and the suspension list continue.
+    #[serde(skip)]
+    pub order_rules: OrderRules,
 }
 
 impl Manifest {

@@ -8,6 +8,7 @@ mod format_v3;
 mod format_v4;
 mod lineage;
 mod mesh;
+mod order_rules;
 mod paths;
 mod placement;
 mod radio;
@@ -27,6 +28,7 @@ pub(crate) use self::extent::Extent;
 
 pub use self::lineage::{Epoch, Lineage};
 pub use self::mesh::{Mesh, Neighbor};
+pub use self::order_rules::{MAX_PLAUSIBLE_VERSION, OrderRules};
 pub use self::paths::PathSearch;
 pub use self::radio::{Medium, Radio};
 pub use self::schedule::ScheduleSegment;

@@ -40,24 +40,22 @@ impl<'a> Translation<'a> {
         FormerCommittee { members: self.convert_members(&committee.members), ..*committee }
     }
 
-    /// Returns those of `values` whose orders are still valid. After a key rotation only the orders can show that.
+    /// Returns those of the decided `values` that stay in force.
     fn convert_values(&self, values: &OperatorValues) -> OperatorValues {
         let (manifest, index) = (self.mesh.get_manifest(), &self.log.index);
-        if index.operator_keys != manifest.hash_operator_keys() {
-            return OperatorValues::default();
-        }
+        let has_same_keys = index.operator_keys == manifest.hash_operator_keys();
+        let is_retained =
+            |version| has_same_keys || manifest.lineage.order_rules.is_value_retained(index.version, version);
         let find_value = |field: &ParameterField| {
             let position = index.parameter_names.iter().position(|name| *name == field.name)?;
-            values
-                .parameters
-                .get(position)?
-                .filter(|(_, value)| (field.minimum..=field.maximum).contains(value))
+            values.parameters.get(position)?.filter(|(version, value)| {
+                is_retained(*version) && (field.minimum..=field.maximum).contains(value)
+            })
         };
         let parameters = manifest.workflow.parameters.iter().map(find_value).collect();
-        OperatorValues {
-            parameters,
-            suspension: (values.suspension.0, self.convert_nodes(&values.suspension.1)),
-        }
+        let (rank, suspended) = &values.suspension;
+        let suspension = is_retained(rank.0).then(|| (*rank, self.convert_nodes(suspended)));
+        OperatorValues { parameters, suspension: suspension.unwrap_or_default() }
     }
 
     fn convert_checkpoint(&self, checkpoint: &Checkpoint) -> Arc<Checkpoint> {

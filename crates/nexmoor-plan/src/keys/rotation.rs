@@ -17,22 +17,22 @@ pub struct Rotation {
     pub issued_keys: Vec<(KeyRole, SigningKey)>,
 }
 
-/// Replaces the daily key. Of the signatures by former keys, only `retained_signatures` stay valid.
+/// Replaces the daily key. Of the signatures by former keys, only `retained_signatures` stay valid. The decided values
+/// stay in force, unless that is `None`.
 pub fn rotate_daily_key(
     previous: &Manifest,
     operator_key: &SigningKey,
-    retained_signatures: Vec<Digest>,
+    retained_signatures: Option<Vec<Digest>>,
 ) -> Result<Rotation, PlanError> {
     let manifest = Manifest { version: compute_next_version(operator_key, previous)?, ..previous.clone() };
     issue_daily_key(previous, manifest, operator_key, retained_signatures)
 }
 
-/// Replaces the operator key and the daily key. Of the signatures by former keys, only `retained_signatures` stay
-/// valid.
+/// Replaces the operator key and the daily key. `retained_signatures` is as for [`rotate_daily_key`].
 pub fn rotate_operator_key(
     previous: &Manifest,
     recovery_key: &SigningKey,
-    retained_signatures: Vec<Digest>,
+    retained_signatures: Option<Vec<Digest>>,
 ) -> Result<Rotation, PlanError> {
     if get_public_key(recovery_key) != previous.get_recovery_key() {
         return Err(PlanError::new(
@@ -62,12 +62,16 @@ fn issue_daily_key(
     previous: &Manifest,
     mut manifest: Manifest,
     operator_key: &SigningKey,
-    retained_signatures: Vec<Digest>,
+    retained_signatures: Option<Vec<Digest>>,
 ) -> Result<Rotation, PlanError> {
     let daily_key = generate_key()?;
     manifest.delegation.daily_key = Some(get_public_key(&daily_key));
-    manifest.delegation.retained_signatures = retained_signatures;
     manifest.lineage = build_lineage(previous, &manifest, None)?;
+    match retained_signatures {
+        Some(_) => manifest.lineage.order_rules.retain_values(),
+        None => manifest.lineage.order_rules.drop_values(manifest.version),
+    }
+    manifest.delegation.retained_signatures = retained_signatures.unwrap_or_default();
     let signed_manifest = sign_manifest(&manifest, operator_key)?;
     Ok(Rotation { signed_manifest, issued_keys: vec![(KeyRole::Daily, daily_key)] })
 }

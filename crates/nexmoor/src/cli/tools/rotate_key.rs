@@ -33,7 +33,7 @@ pub(super) struct Arguments {
     /// The recovery key's file, if it is not in the plan directory. It is only read
     #[arg(long, value_name = "FILE")]
     recovery_key: Option<PathBuf>,
-    /// Contact no agent, and retain no parameter value or suspension that a former key signed
+    /// Contact no agent, and retain no parameter value or suspension
     #[arg(long)]
     drop_parameters: bool,
     #[command(flatten)]
@@ -45,7 +45,7 @@ struct Summary {
     manifest_version: u32,
     key_files: Vec<String>,
     retained_parameters: Vec<ParameterReport>,
-    /// The agent's parameters that [`compute_retention_digest`] refused.
+    /// The agent's parameters whose versions exceed [`MAX_PLAUSIBLE_VERSION`].
     dropped_parameters: Vec<ParameterReport>,
     /// The devices that stay suspended.
     retained_suspensions: Vec<DeviceName>,
@@ -100,23 +100,27 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             .context("cannot read the parameters to retain; pass another --agent, or --drop-parameters")?;
         if let Some(SignedSuspension { version, devices, signature }) = status.suspension.map(Into::into) {
             let digest = SignedSuspension::compute_digest(version, &devices);
-            if let Some(digest) = compute_retention_digest(&previous, digest, &signature.to_bytes(), version)
-            {
-                retained_signatures.push(digest);
+            retained_signatures.extend(compute_retention_digest(
+                &previous,
+                digest,
+                &signature.to_bytes(),
+                version,
+            ));
+            if version <= MAX_PLAUSIBLE_VERSION {
                 summary.retained_suspensions = devices.into_iter().map(DeviceName).collect();
             }
         }
         for parameter in status.parameters {
             let ParameterReport { name, version, value, signature } = &parameter;
             let digest = SignedParameter::compute_digest(name, *version, *value);
-            let digest = compute_retention_digest(&previous, digest, signature, *version);
-            retained_signatures.extend(digest);
-            match digest {
-                Some(_) => summary.retained_parameters.push(parameter),
-                None => summary.dropped_parameters.push(parameter),
+            retained_signatures.extend(compute_retention_digest(&previous, digest, signature, *version));
+            match *version <= MAX_PLAUSIBLE_VERSION {
+                true => summary.retained_parameters.push(parameter),
+                false => summary.dropped_parameters.push(parameter),
             }
         }
     }
+    let retained_signatures = (!drop_parameters).then_some(retained_signatures);
     let rotation = match key {
         RotatedKey::Daily => rotate_daily_key(&previous, &signing_key, retained_signatures),
         RotatedKey::Operator => rotate_operator_key(&previous, &signing_key, retained_signatures),
@@ -132,7 +136,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         .collect();
     context.print_result(&summary, || {
         let dropped = if drop_parameters {
-            "all that a former key signed".into()
+            "all".into()
         } else {
             format_parameters(&summary.dropped_parameters)
         };
@@ -145,7 +149,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
              Retained parameters: {}\n\
              Dropped parameters, to be set again after the switch: {dropped}\n\
              Devices that stay suspended: {suspended}\n\
-             Run `nexmoor update-manifest {} --wait` now, and set no parameter until it returns.{}",
+             Run `nexmoor update-manifest {} --wait` now. Former keys are valid until it returns, so check the values afterwards.{}",
             summary.manifest_version,
             summary.key_files.join(", "),
             format_parameters(&summary.retained_parameters),

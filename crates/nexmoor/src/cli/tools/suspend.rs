@@ -92,7 +92,7 @@ pub(super) fn run_command(
             status.device
         );
         // A refusal is not retried, since the agent may not hold the list that has superseded this one yet.
-        let version = compute_next_version(status.find_highest_version(None));
+        let version = compute_next_version(status.find_highest_version(None).max(status.order_version_floor));
         let previous: BTreeSet<_> = status.suspension.into_iter().flat_map(|suspension| suspension.devices).collect();
         let names = match change {
             Change::Suspend => &previous | &selected,

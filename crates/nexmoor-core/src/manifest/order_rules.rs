@@ -1,0 +1,78 @@
+//! How parameters and suspension lists continue across manifests.
+//!
+//! Invariant: an order that is submitted under a manifest outranks every order that the mesh has forgotten before it.
+
+use alloc::collections::BTreeMap;
+use alloc::string::String;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Manifest, ParameterField};
+
+/// No sequence of increments reaches a higher version, so one comes from a stolen key or a corrupt agent.
+pub const MAX_PLAUSIBLE_VERSION: u64 = 1 << 62;
+/// It exceeds any number of increments, and the Unix times in milliseconds that serve as versions too.
+const FLOOR_STEP: u64 = 1 << 43;
+
+/// What a manifest says about the orders of the earlier ones. A mesh's first manifest has the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderRules {
+    /// A client's order needs a higher version. It rises with each manifest under which the running devices may lack a
+    /// version that another device still holds.
+    pub version_floor: u64,
+    /// The orders up to this version are invalid.
+    revoked_version: Option<u64>,
+    /// The same for each parameter that a manifest has removed.
+    removed_parameters: BTreeMap<String, u64>,
+    /// The first manifest version whose decided values stay in force under this manifest's keys. It is `None` if no
+    /// rotation has said so, and only the retained signatures count.
+    first_retained_manifest: Option<u32>,
+}
+
+impl OrderRules {
+    /// Returns the rules of `manifest`, which follows `previous`.
+    pub fn from_predecessor(previous: &Manifest, manifest: &Manifest, starts_epoch: bool) -> Self {
+        let mut rules = previous.lineage.order_rules.clone();
+        let raised_floor = rules.version_floor.saturating_add(FLOOR_STEP);
+        let mut may_forget_versions = starts_epoch;
+        for ParameterField { name, minimum, maximum, .. } in &previous.workflow.parameters {
+            let field = manifest.workflow.parameters.iter().find(|field| field.name == *name);
+            may_forget_versions |=
+                field.is_none_or(|field| field.minimum > *minimum || field.maximum < *maximum);
+            if field.is_none() {
+                rules.removed_parameters.insert(name.clone(), raised_floor);
+            }
+        }
+        if may_forget_versions {
+            rules.version_floor = raised_floor;
+        }
+        rules
+    }
+
+    /// Keeps the decided values in force across a rotation, whichever key signed them.
+    pub fn retain_values(&mut self) {
+        self.first_retained_manifest.get_or_insert(0);
+    }
+
+    /// Drops every order and decided value from before the manifest with `manifest_version`.
+    pub fn drop_values(&mut self, manifest_version: u32) {
+        let version_floor = self.version_floor.saturating_add(FLOOR_STEP);
+        *self = Self {
+            version_floor,
+            revoked_version: Some(version_floor),
+            removed_parameters: BTreeMap::new(),
+            first_retained_manifest: Some(manifest_version),
+        };
+    }
+
+    /// Returns the highest invalid version of the parameter `name`, or with `None`, of the suspension list.
+    pub(crate) fn find_revoked_version(&self, name: Option<&str>) -> Option<u64> {
+        self.revoked_version.max(name.and_then(|name| self.removed_parameters.get(name).copied()))
+    }
+
+    /// Returns whether a value with `version`, decided under `manifest_version` and other keys, stays in force.
+    pub(crate) fn is_value_retained(&self, manifest_version: u32, version: u64) -> bool {
+        version <= MAX_PLAUSIBLE_VERSION
+            && self.first_retained_manifest.is_some_and(|first| first <= manifest_version)
+    }
+}
