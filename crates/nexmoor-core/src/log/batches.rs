@@ -11,8 +11,8 @@ use crate::environment::Environment;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::table::Table;
 use crate::wire::{
-    Batch, BatchHeader, Certificate, Certified, ChunkId, Dependency, Item, Record, RecordChunk, Signed,
-    Statement, Threshold,
+    Batch, BatchHeader, Certificate, Certified, ChunkId, ConfirmationStatus, Dependency, Item, Record,
+    RecordChunk, Signed, Statement, Threshold,
 };
 use crate::{Mesh, NodeId, Round, ZoneId};
 
@@ -22,6 +22,11 @@ pub(super) const CHUNK_SIZE: usize = 10;
 const MAX_RECORD_BYTES: usize = crate::link::MAX_MESSAGE_BYTES / (CHUNK_SIZE + 1);
 /// The records that are kept from one leader, for each device of the region.
 const MAX_RECORDS_PER_DEVICE: usize = 4;
+
+/// Returns how many of the latest records from one leader a member of a site of `region` keeps.
+pub(super) fn compute_record_capacity(mesh: &Mesh, region: ZoneId) -> usize {
+    MAX_RECORDS_PER_DEVICE * mesh.get_zone_nodes(region).len().max(CHUNK_SIZE)
+}
 
 pub(super) fn compute_chunk_id(chunk: &RecordChunk) -> ChunkId {
     Digest::compute("record chunk", chunk).to_prefix()
@@ -92,16 +97,16 @@ impl Batches {
             return Verdict::Done;
         }
         let held = self.chunks.entry(leader).or_default();
-        if held.iter().all(|(other, ..)| *other != id) {
-            if leader != environment.node
-                && !chunk.iter().all(|signed| verify_record(environment, self.region, signed))
-            {
-                return Verdict::Garbled;
-            }
-            held.push_back((id, chunk.clone(), self.round));
+        // A chunk that is sent again becomes the newest.
+        let copy = held.iter().position(|(other, ..)| *other == id).and_then(|index| held.remove(index));
+        if copy.is_none()
+            && leader != environment.node
+            && !chunk.iter().all(|signed| verify_record(environment, self.region, signed))
+        {
+            return Verdict::Garbled;
         }
-        let capacity =
-            (MAX_RECORDS_PER_DEVICE * environment.mesh.get_zone_nodes(self.region).len()).max(4 * CHUNK_SIZE);
+        held.push_back((id, copy.map_or_else(|| chunk.clone(), |(_, chunk, _)| chunk), self.round));
+        let capacity = compute_record_capacity(&environment.mesh, self.region);
         while held.iter().map(|(_, chunk, _)| chunk.len().max(1)).sum::<usize>() > capacity {
             held.pop_front();
         }
@@ -131,7 +136,8 @@ impl Batches {
         Some(table.apply_records(mesh, self.round, records.into_values()))
     }
 
-    /// Votes for the batch of the `merged` batches and the chunks with `ids`, once its table is durable.
+    /// Votes for the batch of the `merged` batches and the chunks with `ids`, once its table is durable. Refuses it
+    /// at the leader's limit of tables.
     pub fn handle_sign_batch(
         &mut self,
         runtime: &mut Runtime,
@@ -155,15 +161,13 @@ impl Batches {
         };
         let statement =
             Batch { round: *round, region: *region, table: table.get_digest(), header }.get_digest(&mesh);
-        if (statement, header.leader) == (request.statement, request.author)
-            && runtime.store.modify_state().member.tables.insert_table(
-                Arc::new(table),
-                *region,
-                *round,
-                Some(header.leader),
-            )
-        {
-            runtime.send_durable_vote(request.author, statement);
+        if (statement, header.leader) != (request.statement, request.author) {
+            return Verdict::Done;
+        }
+        let tables = &mut runtime.store.modify_state().member.tables;
+        match tables.insert_table(Arc::new(table), *region, *round, Some(header.leader)) {
+            true => runtime.send_durable_vote(request.author, statement),
+            false => runtime.send_confirmation(request.author, statement, ConfirmationStatus::Unable),
         }
         Verdict::Done
     }

@@ -1,14 +1,15 @@
 //! The records that a leader holds for the next batch, and the chunks in which it has sent them to its site.
 //!
 //! Invariant: the pool has one record of each device, which is the device's last one in the listed chunks once sent.
+//! A chunk is listed only while the signers keep it.
 
 use super::batches::{CHUNK_SIZE, compute_chunk_id};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use crate::NodeId;
 use crate::wire::{ChunkId, Record, RecordChunk, Signed};
+use crate::{NodeId, Round};
 
 pub(super) struct PooledRecord {
     pub signed: Arc<Signed<Record>>,
@@ -22,6 +23,12 @@ pub(super) struct RecordPool {
     records: BTreeMap<NodeId, PooledRecord>,
     /// In the order in which they were sent.
     chunks: Vec<(ChunkId, Arc<RecordChunk>)>,
+    /// For each listed chunk: the round in which it was sent, and `sent_count` before that.
+    origins: BTreeMap<ChunkId, (Round, usize)>,
+    /// The number of records in all chunks so far.
+    sent_count: usize,
+    /// The round of the latest [`Self::expire_chunks`].
+    round: Round,
 }
 
 impl RecordPool {
@@ -65,11 +72,32 @@ impl RecordPool {
                 self.records.get(&signed.content.node).is_some_and(|pooled| pooled.signed == *signed)
             };
             self.chunks.retain(|(_, chunk)| chunk.iter().all(is_current));
-            for pooled in self.records.values_mut() {
-                pooled.chunk.take_if(|id| self.chunks.iter().all(|(other, _)| other != id));
-            }
+            self.reset_unlisted_records();
         }
         taken
+    }
+
+    /// Marks the records whose chunks are no longer listed as unsent.
+    fn reset_unlisted_records(&mut self) {
+        let listed = BTreeSet::from_iter(self.chunks.iter().map(|(id, _)| *id));
+        for pooled in self.records.values_mut() {
+            pooled.chunk.take_if(|id| !listed.contains(id));
+        }
+    }
+
+    /// Drops the chunks from before the round that precedes `round`, and those that are not within the latest
+    /// `record_limit` sent records. Their current records count as unsent.
+    pub fn expire_chunks(&mut self, round: Round, record_limit: usize) {
+        let is_expired = |(id, _): &&(ChunkId, _)| {
+            let (sent_round, start_count) = self.origins[id];
+            sent_round.get_next() < round || self.sent_count - start_count > record_limit
+        };
+        let expired_count = self.chunks.iter().take_while(is_expired).count();
+        self.round = round;
+        if expired_count > 0 {
+            self.chunks.drain(..expired_count);
+            self.reset_unlisted_records();
+        }
     }
 
     /// Returns the next chunk to send. It has fewer records than fit only if `is_closing`.
@@ -84,6 +112,9 @@ impl RecordPool {
         self.chunks.push((id, chunk.clone()));
         let live = BTreeSet::from_iter(self.records.values().filter_map(|pooled| pooled.chunk));
         self.chunks.retain(|(id, _)| live.contains(id));
+        self.origins.insert(id, (self.round, self.sent_count));
+        self.origins.retain(|id, _| live.contains(id));
+        self.sent_count += chunk.len();
         Some(chunk)
     }
 
@@ -126,5 +157,16 @@ mod tests {
         let sent = Vec::from_iter(pool.get_chunks().iter().flat_map(|(_, chunk)| chunk.iter()));
         assert!(sent.len() == 20 && sent.iter().all(|signed| signed.content.stamp.sequence == 50));
         assert!(pool.take_chunk(true).is_none());
+    }
+
+    #[test]
+    fn a_record_is_sent_again_once_the_signers_have_dropped_its_round() {
+        let mut pool = RecordPool::default();
+        pool.insert_record(&create_record(7, 1, 1, 0), false);
+        let is_sent = [4, 4, 5, 6].map(|round| {
+            pool.expire_chunks(Round(round), 30);
+            pool.take_chunk(true).is_some()
+        });
+        assert_eq!((is_sent, pool.get_chunks().len()), ([true, false, false, true], 1));
     }
 }

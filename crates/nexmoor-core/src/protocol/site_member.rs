@@ -118,7 +118,10 @@ impl SiteMember {
                 return Verdict::Done;
             }
             RequestBody::Collect { cycle, .. } if is_from_root => {
-                self.collector.handle_collect(runtime, *cycle)
+                if !self.collector.handle_collect(runtime, *cycle) {
+                    runtime.send_confirmation(header.author, header.statement, ConfirmationStatus::Unable);
+                    return Verdict::Done;
+                }
             }
             RequestBody::Offer { .. } if is_from_site => {
                 if self.summarizer.handle_offer(runtime, &self.batches, header.statement).is_none() {

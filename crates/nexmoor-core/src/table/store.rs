@@ -40,6 +40,14 @@ impl TableStore {
         self.0.iter().map(|held| (held.region, &held.table))
     }
 
+    /// Returns how many tables count against the limit of `leader` in `region` and `round`.
+    pub fn count_tables(&self, region: ZoneId, round: Round, leader: NodeId) -> usize {
+        self.0
+            .iter()
+            .filter(|held| (held.round, held.region, held.leader) == (round, region, Some(leader)))
+            .count()
+    }
+
     /// Keeps `table` until `round` is decided, unless that would exceed the limit of `leader` in `region`.
     /// Returns whether it is kept.
     pub fn insert_table(
@@ -53,12 +61,8 @@ impl TableStore {
             held.round = held.round.max(round);
             return true;
         }
-        let count = self
-            .0
-            .iter()
-            .filter(|held| (held.round, held.region, held.leader) == (round, region, leader))
-            .count();
-        let is_allowed = leader.is_none() || count < Self::MAX_TABLES_PER_LEADER;
+        let is_allowed = leader
+            .is_none_or(|leader| self.count_tables(region, round, leader) < Self::MAX_TABLES_PER_LEADER);
         self.0.extend(is_allowed.then_some(HeldTable { table, round, region, leader }));
         is_allowed
     }

@@ -28,6 +28,8 @@ struct Draft {
     merged: Vec<Digest>,
     chunks: Vec<(ChunkId, Arc<RecordChunk>)>,
     certified: Option<(Digest, Item)>,
+    /// Whether it repeats a table that the signers hold, and so does not count against their limit.
+    is_repeated: bool,
 }
 
 /// The records with a demand that the latest batch lacks.
@@ -53,6 +55,7 @@ pub(super) struct Drafts {
     /// The best certified batch of each leader, the best of all first.
     rivals: Vec<Batch>,
     latest: Option<Draft>,
+    /// The batches of this round, also of earlier boots.
     count: usize,
     /// The member that has the latest offer.
     summarizer: Option<NodeId>,
@@ -76,12 +79,19 @@ fn has_same_content(mesh: &Mesh, first: &Table, second: &Table) -> bool {
     first.get_entries().iter().map(get_content).eq(second.get_entries().iter().map(get_content))
 }
 
+/// Returns how many batches of a round may answer a demand. The roll call keeps the rest of those that the signers allow.
+fn get_batch_limit(has_roll_call: bool) -> usize {
+    TableStore::MAX_TABLES_PER_LEADER - if has_roll_call { 1 } else { 3 }
+}
+
 impl Drafts {
     /// Returns the state for the next round of `region`.
     pub fn start_round(&self, runtime: &Runtime, region: ZoneId) -> Self {
         let is_awaited =
             self.is_awaited && (self.announced_demand > Demand::None || !self.is_decided(runtime));
-        Self { region, round: runtime.get_next_round(), is_awaited, ..Self::default() }
+        let round = runtime.get_next_round();
+        let count = runtime.get_member_state().tables.count_tables(region, round, runtime.environment.node);
+        Self { region, round, is_awaited, count, ..Self::default() }
     }
 
     /// Returns whether the latest decision holds the latest batch.
@@ -102,6 +112,11 @@ impl Drafts {
 
     pub fn get_count(&self) -> usize {
         self.count
+    }
+
+    /// Returns whether the signers store no further table of this leader in this round.
+    pub fn is_exhausted(&self) -> bool {
+        self.count >= TableStore::MAX_TABLES_PER_LEADER
     }
 
     pub fn get_demand(&self) -> Demand {
@@ -215,14 +230,15 @@ impl Drafts {
     ) -> Option<Instant> {
         let Pending { demand, times: [first, latest] } =
             self.pending.filter(|_| environment.poll_spare_time())?;
-        // The roll call keeps some of the batches that the signers allow.
-        let limit = TableStore::MAX_TABLES_PER_LEADER - if has_roll_call { 1 } else { 3 };
+        let remaining_count = get_batch_limit(has_roll_call).saturating_sub(self.count);
         let quiet_time = transit_time.max(environment.mesh.get_policy().min_round_interval);
         Some(match demand {
+            _ if remaining_count == 0 && self.latest.is_some() => return None,
             // The round may be far off, so the last batch is kept for the final records.
-            _ if limit.checked_sub(self.count + 1)? == 0 => latest + quiet_time * 2,
+            _ if remaining_count == 1 => latest + quiet_time * 2,
             Demand::None | Demand::Input => environment.get_due_cycle().and(Some(latest + quiet_time))?,
             Demand::Straggler | Demand::Recovery => (latest + transit_time / 2).min(first + transit_time * 4),
+            Demand::Client | Demand::RollCall if remaining_count == 0 => first,
             Demand::Client | Demand::RollCall => {
                 first + environment.timing.get_batch_interval() / 4 * (1 << self.count.saturating_sub(1))
             }
@@ -246,30 +262,61 @@ impl Drafts {
         (self.latest.is_none() || self.is_certified()) && runtime.environment.poll_deadline(time)
     }
 
-    /// Closes a batch of `pool`, all of whose records are in chunks.
+    /// Closes a batch of `pool`, all of whose records are in chunks. At the limit, the batch only repeats the best stored
+    /// table, so that its demand starts a round, whose decision resets the limit.
     pub fn close_batch(
         &mut self,
         runtime: &mut Runtime,
         batches: &Batches,
         pool: &RecordPool,
-        is_roll_call: bool,
+        (has_roll_call, is_roll_call_open): (bool, bool),
     ) -> Option<()> {
-        let (environment, merged) = (&runtime.environment, self.list_merged());
-        let table = batches.build_table(runtime, &merged, pool.list_records())?;
+        let (environment, mut merged) = (&runtime.environment, self.list_merged());
+        let is_repeated = !is_roll_call_open && self.count >= get_batch_limit(has_roll_call);
+        if is_repeated {
+            merged.truncate(1);
+        }
+        let table = batches.build_table(runtime, &merged, pool.list_records().filter(|_| !is_repeated))?;
+        let is_roll_call = match is_repeated {
+            true => self.rivals.first().is_some_and(|best| is_current_roll_call(environment, best)),
+            false => has_roll_call || self.list_other_roll_calls(runtime).next().is_some(),
+        };
         let header = BatchHeader {
             leader: environment.node,
             closed_ms: environment.get_mesh_time().as_millis() as u64,
             depth: self.rivals.iter().map(|batch| batch.header.depth.saturating_add(1)).max().unwrap_or(0),
-            is_roll_call: is_roll_call || self.list_other_roll_calls(runtime).next().is_some(),
+            is_roll_call,
             demand: self.demand,
         };
         let batch = Batch { round: self.round, region: self.region, table: table.get_digest(), header };
-        self.latest = Some(Draft { batch, merged, chunks: pool.get_chunks().to_vec(), certified: None });
-        (self.pending, self.count) = (None, self.count + 1);
+        let chunks = if is_repeated { Vec::new() } else { pool.get_chunks().to_vec() };
+        self.latest = Some(Draft { batch, merged, chunks, certified: None, is_repeated });
+        (self.pending, self.count) = (None, self.count + usize::from(!is_repeated));
         (self.announced_demand, self.is_awaited) = (Demand::None, self.demand > Demand::None);
         let tables = &mut runtime.store.modify_state().member.tables;
         tables.insert_table(Arc::new(table), self.region, self.round, Some(header.leader));
         Some(())
+    }
+
+    /// Drops the latest batch if the signers have refused it, and returns whether they have. They have then counted
+    /// tables of an earlier boot that this leader's disk lacks.
+    pub fn poll_refusal(&mut self, runtime: &Runtime) -> bool {
+        let is_refused = |draft: &mut Draft| {
+            !draft.is_repeated
+                && draft.certified.is_none()
+                && runtime.transport.is_refused(&runtime.environment, Topic::SignBatch(self.region))
+        };
+        let has_refusal = self.latest.take_if(is_refused).is_some();
+        if has_refusal {
+            self.count = self.count.max(TableStore::MAX_TABLES_PER_LEADER);
+            self.add_demand(Instant(0), self.demand);
+        }
+        has_refusal
+    }
+
+    /// Returns whether the latest batch waits for its signers.
+    pub fn is_signing(&self) -> bool {
+        self.latest.is_some() && !self.is_certified()
     }
 
     /// Has the closed batch certified, sends it to every site, and asks one to summarize it.
@@ -279,7 +326,7 @@ impl Drafts {
         sites: &Sites,
         threshold: Threshold,
     ) -> Option<()> {
-        let (Draft { batch, merged, chunks, certified }, node) =
+        let (Draft { batch, merged, chunks, certified, .. }, node) =
             (self.latest.as_mut()?, runtime.environment.node);
         let (Batch { round, region, header, .. }, timing) = (*batch, runtime.environment.timing);
         let is_other_site =

@@ -63,7 +63,8 @@ impl Collector {
     }
 
     /// Starts a roll call, which ends once the inputs from the last moment of the window of `cycle` have arrived.
-    pub fn handle_collect(&mut self, runtime: &mut Runtime, cycle: Option<u64>) {
+    /// Returns whether there is one, which takes a batch that the signers allow.
+    pub fn handle_collect(&mut self, runtime: &mut Runtime, cycle: Option<u64>) -> bool {
         let (transit_time, environment) = (self.get_transit_time(runtime), &runtime.environment);
         let is_first = self.find_other_leader(runtime).is_none();
         let policy = environment.mesh.get_policy();
@@ -88,7 +89,15 @@ impl Collector {
         self.called_cycle = self.called_cycle.max(cycle);
         // A roll call that closed before this window ended has missed some of its inputs.
         self.attempt.roll_call.take_if(|current| !remaining.is_zero() && end > current.end + transit_time);
-        self.attempt.roll_call.get_or_insert(RollCall { poll_time, end, is_closed: false, was_first: false });
+        if !self.attempt.drafts.is_exhausted() {
+            self.attempt.roll_call.get_or_insert(RollCall {
+                poll_time,
+                end,
+                is_closed: false,
+                was_first: false,
+            });
+        }
+        self.attempt.roll_call.is_some()
     }
 
     /// Polls the devices that the latest roll call lacks. The poll outlives its round, so that a device whose record an

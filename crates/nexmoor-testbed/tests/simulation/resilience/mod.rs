@@ -2,6 +2,7 @@
 
 mod cell_results;
 mod certificates;
+mod collecting;
 mod committees;
 mod findings;
 mod forgeries;
