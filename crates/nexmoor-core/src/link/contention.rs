@@ -26,15 +26,13 @@ pub(super) struct Contention {
     /// The share of time in which the radio transmitted or received, as of `load_time`.
     load: f32,
     load_time: Instant,
-    /// Until when the acknowledgments of a stall's frames may still arrive.
-    stall_end: Instant,
 }
 
 impl Contention {
     /// `expected_medium` only initializes the estimate.
     pub fn new(expected_medium: Medium) -> Self {
         let evidence = if expected_medium == Medium::Ideal { -MAX_EVIDENCE } else { MAX_EVIDENCE };
-        Self { evidence, load: 0.0, load_time: Instant::default(), stall_end: Instant::default() }
+        Self { evidence, load: 0.0, load_time: Instant::default() }
     }
 
     pub fn is_detected(&self) -> bool {
@@ -58,12 +56,7 @@ impl Contention {
 
     pub fn record_round_trip(&mut self, now: Instant, sample: Duration, median: Duration) {
         let factor = sample.div_duration_f32(median);
-        // The frames that a stall has held arrive together, so their round trips fall through the range of a deferral.
-        let was_stalled = now < self.stall_end;
-        if factor >= DEFERRAL_FACTORS.end {
-            self.stall_end = now + median;
-        }
-        let evidence = if DEFERRAL_FACTORS.contains(&factor) && (self.is_detected() || !was_stalled) {
+        let evidence = if DEFERRAL_FACTORS.contains(&factor) {
             DEFERRED_EVIDENCE
         } else if factor < DEFERRAL_FACTORS.start {
             PUNCTUAL_EVIDENCE + PUNCTUAL_EVIDENCE_PER_LOAD * self.get_load(now)

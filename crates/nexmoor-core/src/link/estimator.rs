@@ -20,6 +20,7 @@ const MAX_LOSS_WEIGHT: f32 = 96.0;
 const FALSE_ALARM_PROBABILITY: f32 = 1e-6;
 /// A redundant copy is sent if it saves at least this much expected latency per unit of its airtime.
 const MIN_COPY_GAIN: f32 = 0.25;
+const MAX_COPY_COUNT: u8 = 2;
 
 pub(super) struct Estimator {
     samples: [Duration; SAMPLE_COUNT],
@@ -105,11 +106,16 @@ impl Estimator {
         timeout + deferral_margin + pacer.compute_retry_time(frame_bytes)
     }
 
-    /// Returns how many redundant copies to send of each of `fragment_count` frames of `airtime`. A second would gain little.
+    /// Returns how many redundant copies to send of each of `fragment_count` frames of `airtime`.
     pub fn compute_copy_count(&self, fragment_count: usize, airtime: Duration) -> u8 {
         let cost = MIN_COPY_GAIN * fragment_count as f32 * airtime.as_secs_f32().max(1e-3);
-        let expected_losses = fragment_count as f32 * self.loss;
-        u8::from(expected_losses.min(1.0) * self.get_base_timeout().as_secs_f32() > cost)
+        let timeout = self.get_base_timeout().as_secs_f32();
+        let mut expected_losses = fragment_count as f32;
+        let is_worthwhile = |_: &u8| {
+            expected_losses *= self.loss;
+            expected_losses.min(1.0) * timeout > cost
+        };
+        (0..MAX_COPY_COUNT).take_while(is_worthwhile).count() as u8
     }
 
     /// Returns how many unanswered probes in a row loss does not explain.
