@@ -78,7 +78,7 @@ pub fn explain_reason(reason: Reason) -> Explanation {
             "Read the answer's detail, and correct the stage's settings or the processor.",
         ),
         Reason::OutOfRange => (
-            "A head is outside the range in which the aquifer model is valid, so no head is known. A well may run dry.",
+            "A head is outside the range in which the aquifer model is valid. A well may run dry.",
             "Pump less near the row that the detail names, or import the model again with the actual pumping.",
         ),
     };

@@ -84,6 +84,10 @@ impl Layout {
         format!("{} {:02x?}", self.title, self.mesh.get_digest().0)
     }
 
+    pub fn has_row_ranges(&self) -> bool {
+        self.get_workflow().stages.iter().any(|stage| stage.settings.contains_key("row_ranges"))
+    }
+
     pub fn get_workflow(&self) -> &Workflow {
         &self.mesh.get_manifest().workflow
     }

@@ -127,21 +127,13 @@ pub(crate) fn is_running(reason: Reason) -> bool {
     matches!(reason, Reason::CatchingUp | Reason::NoRound | Reason::InProgress)
 }
 
-/// Returns whether `reason` concerns a stage as a whole, and not one device.
-pub(crate) fn is_stage_failure(reason: &Reason) -> bool {
-    use Reason::{
-        Infeasible, MissingParameter, NoContributors, NotConverged, OutOfRange, ProcessorError, Unverified,
-    };
+/// Returns whether `reason` concerns a stage as a whole, and not one device. Unlike the range of a well, that of a row does.
+pub(crate) fn is_stage_failure(reason: &Reason, has_row_ranges: bool) -> bool {
+    use Reason::{Infeasible, MissingParameter, NoContributors, NotConverged, ProcessorError, Unverified};
     matches!(
         reason,
-        NoContributors
-            | MissingParameter
-            | Infeasible
-            | Unverified
-            | NotConverged
-            | ProcessorError
-            | OutOfRange
-    )
+        NoContributors | MissingParameter | Infeasible | Unverified | NotConverged | ProcessorError
+    ) || (*reason == Reason::OutOfRange && has_row_ranges)
 }
 
 /// Why the current cycle may have no result.

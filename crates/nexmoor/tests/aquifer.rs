@@ -332,3 +332,26 @@ fn the_period_that_a_file_states_reaches_the_stage() {
     district.write_table("recharge.csv", "row,recharge,period_s", "1,0,300\n2,0,300\n3,0,300");
     assert_eq!(read_period(), Some(nexmoor_core::manifest::Setting::Number(300.0)));
 }
+
+#[test]
+fn a_head_outside_the_valid_range_of_its_well_is_partial() {
+    let district = District::build_identity(4);
+    let header = "node_id,row,share,min_head_m,max_head_m";
+    // The heads are -0.5 and -1.5 for V-00, and -0.25 for the others.
+    for (wells, expected_names) in [
+        (
+            "V-00,2,0.75,-1.6,\nV-00,1,0.25,-0.6,0\nV-01,3,1,,\nV-02,4,1,-0.3,-0.2",
+            &["V-00", "V-01", "V-02"][..],
+        ),
+        ("V-00,2,0.75,-1.4,\nV-00,1,0.25,-1.6,0\nV-01,3,1,,\nV-02,4,1,,-0.3", &["V-01"]),
+    ] {
+        district.write_table("wells.csv", header, wells);
+        for options in ["", "--set groundwater.row_devices=[2,1,0,0]"] {
+            assert!(district.simulate_heads(options).keys().eq(expected_names), "{wells} {options}");
+        }
+    }
+    let history = fs::read_to_string(district.0.path().join("history.jsonl")).unwrap();
+    assert!(history.contains(r#""reason":"out_of_range""#));
+    district.write_table("wells.csv", header, "V-00,1,1,3,2");
+    district.assert_refused("", "line 2: min_head_m is 3; it must not exceed max_head_m");
+}

@@ -5,7 +5,7 @@ use nexmoor_core::Mesh;
 
 #[test]
 fn earlier_formats_verify_and_keep_the_digest_to_which_stored_states_are_bound() {
-    for (release, format_version) in [("0.1.0", 1), ("7fad743", 2)] {
+    for (release, format_version) in [("0.1.0", 1), ("7fad743", 2), ("4e73ac9", 3)] {
         let path = format!("{}/tests/fixtures/{release}", env!("CARGO_MANIFEST_DIR"));
         let directory = DeviceDirectory::new(format!("{path}/plan/devices/V-1"));
         let signed =
@@ -13,7 +13,7 @@ fn earlier_formats_verify_and_keep_the_digest_to_which_stored_states_are_bound()
         assert_eq!(signed.get_header().format_version, format_version);
         let mesh = Mesh::new(signed.to_manifest().unwrap()).unwrap();
         assert_eq!((mesh.get_node_count(), &mesh.get_policy().segments[..]), (8, &[][..]));
-        if format_version == 2 {
+        if format_version >= 2 {
             let state = std::fs::read(format!("{path}/data/V-1/state.0")).unwrap();
             assert!(
                 state.windows(size_of_val(&mesh.get_digest().0)).any(|bytes| bytes == mesh.get_digest().0)

@@ -22,7 +22,7 @@ const NOISE_PROTOCOL: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
 /// The Diffie-Hellman operations to write or read either message of that pattern.
 const AGREEMENTS_PER_MESSAGE: usize = 2;
 /// Ends with different versions of the link's formats fail the handshake.
-const PROLOGUE: &[u8] = b"nexmoor link version 3";
+const PROLOGUE: &[u8] = b"nexmoor link version 4";
 pub(super) const INITIATION_TAG: u8 = 0x80;
 pub(super) const RESPONSE_TAG: u8 = 0x81;
 const MAX_CANDIDATES: usize = 3;

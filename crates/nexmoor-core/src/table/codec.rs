@@ -5,14 +5,16 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use crate::Round;
-use crate::crypto::encode_value;
+use crate::crypto::{Digest, encode_value};
 use crate::table::{Entry, EntryInput, Table};
 use crate::wire::{Boot, RecordStamp, decode_integers, encode_integers};
 
 /// Sensors report few decimals, so most values are multiples of the reciprocal of this.
 const DECIMAL_SCALE: f64 = 1e6;
 /// The columns that precede those of the values, of which there are two for each.
-const FIXED_COLUMN_COUNT: usize = 11;
+const FIXED_COLUMN_COUNT: usize = 9;
+/// The columns that follow those of the values. A delta omits them unless one changes, as release 0.3.0 lacks them.
+const EXTENSION_COLUMN_COUNT: usize = 3;
 /// Bounds what a stored or received table can make its reader allocate.
 const MAX_CELL_COUNT: usize = 1 << 19;
 
@@ -34,52 +36,45 @@ fn encode_real(real: f64) -> [u64; 2] {
     if decode_real(decimal).to_bits() == real.to_bits() { decimal } else { [0, real.to_bits()] }
 }
 
+fn encode_extension(entry: &Entry) -> [u64; EXTENSION_COLUMN_COUNT] {
+    [entry.replaced_ms, entry.polled_s, entry.has_earlier_disk_input.into()]
+}
+
+/// Returns the digest of a table. While the extension columns are zero, it is the one that release 0.3.0 has decided.
+pub(super) fn hash_entries(entries: &[Entry]) -> Digest {
+    if entries.iter().any(|entry| encode_extension(entry) != [0; EXTENSION_COLUMN_COUNT]) {
+        return Digest::compute("extended table", entries);
+    }
+    let fields = entries.iter().map(|entry| {
+        let flags = [entry.is_faulty, entry.is_input_refused, entry.is_unknown];
+        (entry.stamp, entry.record_round, &entry.input, entry.accused, flags)
+    });
+    Digest::compute("table", &Vec::from_iter(fields))
+}
+
 fn encode_row(entry: &Entry, field_count: usize) -> Vec<u64> {
     let (input, boot) = (entry.input.as_ref(), encode_boot(entry.stamp.boot));
     let values = input.and_then(|input| input.values.as_ref());
-    let flags = [
-        entry.is_faulty,
-        entry.is_input_refused,
-        entry.is_unknown,
-        input.is_some(),
-        values.is_some(),
-        entry.has_earlier_disk_input,
-    ];
+    let flags =
+        [entry.is_faulty, entry.is_input_refused, entry.is_unknown, input.is_some(), values.is_some()];
     let flags = flags.iter().rfold(0, |bits, flag| bits << 1 | u64::from(*flag));
-    let mut row = Vec::from([
-        flags,
-        boot,
-        entry.stamp.sequence.into(),
-        entry.record_round.0,
-        entry.accused.into(),
-        entry.replaced_ms,
-        entry.polled_s,
-    ]);
+    let mut row =
+        Vec::from([flags, boot, entry.stamp.sequence.into(), entry.record_round.0, entry.accused.into()]);
     row.extend(input.into_iter().flat_map(|input| {
         [encode_boot(input.id.boot) ^ boot, input.id.sequence.into(), input.round.0, input.submitted_s]
     }));
     row.extend(values.into_iter().flatten().copied().flat_map(encode_real));
     row.resize(FIXED_COLUMN_COUNT + 2 * field_count, 0);
+    row.extend(encode_extension(entry));
     row
 }
 
 fn decode_row(row: &[u64]) -> Option<Entry> {
     let (
-        &[
-            flags,
-            boot,
-            sequence,
-            record_round,
-            accused,
-            replaced_ms,
-            polled_s,
-            input_boot,
-            input_sequence,
-            round,
-            submitted_s,
-        ],
+        &[flags, boot, sequence, record_round, accused, input_boot, input_sequence, round, submitted_s],
         values,
     ) = row.split_first_chunk()?;
+    let (values, &[replaced_ms, polled_s, has_earlier_disk_input]) = values.split_last_chunk()?;
     let has_flag = |index: u32| flags >> index & 1 == 1;
     Some(Entry {
         stamp: RecordStamp { boot: decode_boot(boot), sequence: sequence as u32 },
@@ -96,7 +91,7 @@ fn decode_row(row: &[u64]) -> Option<Entry> {
         is_faulty: has_flag(0),
         is_input_refused: has_flag(1),
         is_unknown: has_flag(2),
-        has_earlier_disk_input: has_flag(5),
+        has_earlier_disk_input: has_earlier_disk_input != 0,
     })
 }
 
@@ -138,9 +133,10 @@ fn encode_entries(entries: &[Entry], base: &[Entry]) -> Vec<u8> {
         entries.iter().find_map(|entry| entry.input.as_ref()?.values.as_ref()).map_or(0, Vec::len);
     let (rows, base_rows) = (encode_rows(entries, field_count), encode_rows(base, field_count));
     let mut bytes = encode_value(&field_count);
-    for column in 0..FIXED_COLUMN_COUNT + 2 * field_count {
-        let pairs = rows.iter().zip(&base_rows);
-        let differences = pairs.map(|(row, base)| row[column].wrapping_sub(base[column]) as i64);
+    let (pairs, extension_start) = (rows.iter().zip(&base_rows), FIXED_COLUMN_COUNT + 2 * field_count);
+    let has_extension = pairs.clone().any(|(row, base)| row[extension_start..] != base[extension_start..]);
+    for column in 0..extension_start + usize::from(has_extension) * EXTENSION_COLUMN_COUNT {
+        let differences = pairs.clone().map(|(row, base)| row[column].wrapping_sub(base[column]) as i64);
         encode_column(&Vec::from_iter(differences), &mut bytes);
     }
     bytes
@@ -152,6 +148,10 @@ fn decode_entries(base: &[Entry], bytes: &[u8]) -> Option<Table> {
     (base.len().saturating_mul(column_count) <= MAX_CELL_COUNT).then_some(())?;
     let mut rows = encode_rows(base, field_count.into());
     (0..column_count).try_for_each(|column| apply_column(&mut rows, column, &mut bytes))?;
+    if !bytes.is_empty() {
+        (column_count..column_count + EXTENSION_COLUMN_COUNT)
+            .try_for_each(|column| apply_column(&mut rows, column, &mut bytes))?;
+    }
     let entries = rows.iter().map(|row| decode_row(row)).collect::<Option<_>>()?;
     bytes.is_empty().then(|| Table::new(entries))
 }
@@ -195,7 +195,7 @@ impl TryFrom<EncodedTable> for Table {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::crypto::{Digest, decode_value};
+    use crate::crypto::decode_value;
 
     fn create_table(round: u64, compute_value: impl Fn(u64) -> f64) -> Table {
         let create_entry = |index: u64| {

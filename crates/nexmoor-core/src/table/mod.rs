@@ -38,7 +38,7 @@ impl PartialEq for Table {
 impl Table {
     /// Returns the table of `entries`. All inputs that have values must have equally many.
     pub fn new(entries: Vec<Entry>) -> Self {
-        Self { digest: Digest::compute("table", &entries), entries }
+        Self { digest: codec::hash_entries(&entries), entries }
     }
 
     /// Returns a table without records. `is_unknown` says that its devices may have had acknowledged inputs.

@@ -99,7 +99,7 @@ fn apply_binding_answers(
     };
     if !observation.cycles.contains_key(&cycle) {
         observation.is_fetching = true;
-        if let failure @ Some(_) = find_failure(answers) {
+        if let failure @ Some(_) = find_failure(layout, answers) {
             observation.cycles.entry(cycle).or_default().failure = failure;
         }
         return;

@@ -128,7 +128,7 @@ impl LedgerReader {
             failure: devices
                 .iter()
                 .filter_map(|device| device.reason)
-                .find(is_stage_failure)
+                .find(|reason| is_stage_failure(reason, layout.has_row_ranges()))
                 .map(Failure::new),
             delivery,
             membership: Some(Membership {
@@ -180,7 +180,11 @@ impl LedgerReader {
         {
             let reason = match cached_failures.get(&(cycle, round)) {
                 Some(reason) => *reason,
-                None => self.ledger.list_reasons(cycle)?.into_iter().find(is_stage_failure),
+                None => self
+                    .ledger
+                    .list_reasons(cycle)?
+                    .into_iter()
+                    .find(|reason| is_stage_failure(reason, layout.has_row_ranges())),
             };
             self.cached_failures.insert((cycle, round), reason);
             let result = observation.cycles.entry(cycle).or_default();

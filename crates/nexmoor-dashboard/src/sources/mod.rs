@@ -36,9 +36,10 @@ enum Kind {
 }
 
 /// Returns the first stage failure among one agent's `answers`.
-fn find_failure(answers: &[AnswerReport]) -> Option<Failure> {
+fn find_failure(layout: &Layout, answers: &[AnswerReport]) -> Option<Failure> {
     answers.iter().find_map(|answer| {
-        Some(Failure { reason: answer.reason.filter(is_stage_failure)?, detail: answer.detail.clone() })
+        let reason = answer.reason.filter(|reason| is_stage_failure(reason, layout.has_row_ranges()))?;
+        Some(Failure { reason, detail: answer.detail.clone() })
     })
 }
 

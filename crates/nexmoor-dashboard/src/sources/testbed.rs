@@ -195,8 +195,8 @@ impl LiveCluster {
             let Some(failure) = failure else { continue };
             let list =
                 if is_binding { client.list_binding_answers().await } else { client.list_answers().await };
-            if let Some(reported) =
-                find_failure(&list.ok()?.answers).filter(|reported| reported.reason == failure.reason)
+            if let Some(reported) = find_failure(&self.layout, &list.ok()?.answers)
+                .filter(|reported| reported.reason == failure.reason)
             {
                 failure.detail = reported.detail.or(failure.detail.take());
             }

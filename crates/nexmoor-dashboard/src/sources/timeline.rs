@@ -64,6 +64,7 @@ pub(super) struct Timeline {
     /// By the index of the cycle in the run.
     cycles: BTreeMap<usize, BindingRound>,
     allocation_stage: Option<usize>,
+    has_row_ranges: bool,
     keeps_past: bool,
     /// The time of the latest event.
     pub end_s: f64,
@@ -116,6 +117,7 @@ impl Timeline {
             rounds: BTreeMap::new(),
             cycles: BTreeMap::new(),
             allocation_stage: find_allocation_stage(layout.get_workflow()),
+            has_row_ranges: layout.has_row_ranges(),
             keeps_past,
             end_s: 0.0,
         }
@@ -196,7 +198,13 @@ impl Timeline {
         }
         // A history omits the rest of a binding round once an extra round has replaced it, so that one's end counts.
         if has_ended {
-            binding.add_end(node, time_s, reasons.find(is_stage_failure).filter(|_| binding.round == round));
+            binding.add_end(
+                node,
+                time_s,
+                reasons
+                    .find(|reason| is_stage_failure(reason, self.has_row_ranges))
+                    .filter(|_| binding.round == round),
+            );
         }
     }
 
@@ -301,7 +309,8 @@ impl Timeline {
         observation.devices = self.devices.iter().map(|device| device.observe_round(round, time_s)).collect();
         if let Some((round, summary)) = latest {
             let mut reasons = observation.devices.iter().filter_map(DeviceObservation::find_first_reason);
-            observation.failure = reasons.find(is_stage_failure).map(Failure::new);
+            observation.failure =
+                reasons.find(|reason| is_stage_failure(reason, self.has_row_ranges)).map(Failure::new);
             self.explain_failure(layout, *round, &mut observation.failure);
             observation.round =
                 Some(ShownRound { time_s: epoch_s + summary.time_s, is_binding: summary.is_binding });

@@ -73,9 +73,7 @@ fn no_head_is_recorded_while_one_is_outside_its_valid_range() {
             &[("groundwater.method", method), ("region_size", "16"), ("cell_size", "4")],
         );
         let limits = (0..36).flat_map(|row| [if row == 4 { minimum } else { -1e6 }, 1e7]).collect();
-        scenario.deployment.workflow.stages[2]
-            .settings
-            .insert("valid_ranges".into(), Setting::Vector(limits));
+        scenario.deployment.workflow.stages[2].settings.insert("row_ranges".into(), Setting::Vector(limits));
         let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
         assert!(simulation.get_mesh().get_regions().len() > 1);
         record_until(&mut simulation, &file, 100.0);
@@ -127,4 +125,22 @@ fn heads_follow_the_length_of_the_cycle_until_a_new_period_starts() {
         [60.0, 60.0, 60.0, 30.0, 30.0]
     );
     assert_eq!(file.verify_against(&simulation).unwrap().valid_cycle_count, 5);
+}
+
+#[test]
+fn a_head_outside_its_valid_range_is_recorded_as_such() {
+    let mut scenario = build_scenario(9, 1, &[]);
+    let wells = SparseMatrix::from_entries(9, Vec::from_iter((0..9).map(|device| (device, device, 1.0))));
+    let limits = (0..9).flat_map(|device| [if device == 4 { 1e6 } else { -1e6 }, 1e7]).collect();
+    scenario.deployment.workflow.stages[2].settings.extend([
+        ("wells".into(), Setting::Matrix(Arc::new(wells))),
+        ("valid_ranges".into(), Setting::Vector(limits)),
+    ]);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    record_until(&mut simulation, &file, 100.0);
+    let read_column = |name| file.export_column(&create_options(Grouping::Device, None), name);
+    assert_eq!(read_column("reason"), ["", "", "", "", "out_of_range", "", "", "", ""]);
+    let is_empty = |name| Vec::from_iter(read_column(name)[3..5].iter().map(String::is_empty));
+    assert_eq!((is_empty("allocation"), is_empty("groundwater")), (vec![false, false], vec![false, true]));
+    assert_eq!(file.verify_against(&simulation).unwrap().valid_cycle_count, 1);
 }

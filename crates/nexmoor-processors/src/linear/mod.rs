@@ -21,6 +21,7 @@ mod sparse;
 mod system;
 mod valid_range;
 mod varying;
+mod well_range;
 mod wells;
 
 use alloc::string::String;
@@ -40,6 +41,7 @@ use self::solver::LinearSolve;
 use self::system::{System, get_level_count};
 use self::valid_range::ValidRanges;
 use self::varying::check_varying_part;
+use self::well_range::WellRanges;
 
 /// The setting in which the planner stores the encoded [`Plan`], one byte per element.
 const PLAN_KEY: &str = "planner_data";
@@ -80,6 +82,7 @@ struct Options {
     /// `journal/singular-within-precision.md`.
     is_matrix_exact: bool,
     valid_ranges: Option<ValidRanges>,
+    well_ranges: Option<WellRanges>,
 }
 
 struct LinearSolveFactory;
@@ -97,6 +100,7 @@ fn read_settings(mesh: &Mesh, spec: &StageSpec) -> Result<(Arc<System>, Options)
         is_cell_answer: settings.get_choice("answer", &[("device", false), ("cell", true)])?.unwrap_or(false),
         is_matrix_exact: settings.get_flag("assume_exact_matrix")?.unwrap_or(false),
         valid_ranges: ValidRanges::read(&mut settings, system.get_original_row_count())?,
+        well_ranges: WellRanges::read(&mut settings)?,
     };
     if spec.settings.contains_key(PLAN_KEY) {
         settings.get_setting(PLAN_KEY);

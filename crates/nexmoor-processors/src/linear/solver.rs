@@ -292,6 +292,9 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         let own_rows = self.system.get_device_rows(member.node);
         let own = list_answer_rows().zip(&cell_values).filter(|(row, _)| own_rows.binary_search(row).is_ok());
         let own_values: Vec<f64> = own.map(|(_, value)| *value).collect();
+        if let Some(ranges) = &self.options.well_ranges {
+            ranges.check_values(member.node, &own_values)?;
+        }
         let values = if self.options.is_cell_answer { cell_values } else { own_values };
         let relative_error =
             values.iter().map(|value| accuracy.get_relative_error(*value)).fold(0.0, f64::max);

@@ -10,7 +10,7 @@ use nexmoor_core::manifest::SparseMatrix;
 use nexmoor_core::stage::{Payload, SettingError, Settings, StageError};
 use nexmoor_core::{Mesh, Reason};
 
-const KEY: &str = "valid_ranges";
+const KEY: &str = "row_ranges";
 
 /// A value outside the range of its row.
 #[derive(Clone, Copy)]
@@ -48,7 +48,7 @@ pub(super) struct ValidRanges {
 }
 
 impl ValidRanges {
-    /// Reads the setting `valid_ranges`. The setting `wells` must have been validated.
+    /// Reads the setting `row_ranges`. The setting `wells` must have been validated.
     pub fn read(settings: &mut Settings<'_>, row_count: u32) -> Result<Option<Self>, SettingError> {
         let Some(limits) = settings.get_vector(KEY)? else { return Ok(None) };
         if limits.len() != 2 * row_count as usize {

@@ -1,4 +1,4 @@
-//! Runs this release on the files that release 0.1.0 and commit 7fad743 stored. The scripts in `tests/fixtures` wrote them.
+//! Runs this release on the files that release 0.1.0 and commits 7fad743 and 4e73ac9 stored. The scripts in `tests/fixtures` wrote them.
 
 use std::fs;
 use std::net::TcpListener;
@@ -85,6 +85,16 @@ async fn agents_of_7fad743_keep_their_values_under_the_stored_manifest_and_the_n
 }
 
 #[tokio::test]
+async fn agents_of_4e73ac9_keep_their_values_under_the_stored_manifest_and_the_next() {
+    let (_lock, directory) = copy_fixture("4e73ac9");
+    let agents = start_agents(&directory);
+    assert_stored_values(&directory, list_clients(&agents)).await;
+    directory.run_checked("plan district --out plan", 0, "Manifest version 2");
+    directory.update_manifest("plan", &agents, 2).await;
+    assert_stored_values(&directory, list_clients(&agents)).await;
+}
+
+#[tokio::test]
 async fn a_stored_plan_that_never_ran_starts_after_init() {
     let (_lock, directory) = copy_fixture("7fad743");
     let start_agent = |number| {
@@ -133,7 +143,7 @@ async fn the_stored_operator_key_becomes_the_recovery_key() {
 
 #[tokio::test]
 async fn a_cluster_resumes_in_the_stored_work_directory() {
-    for release in ["0.1.0", "7fad743"] {
+    for release in ["0.1.0", "7fad743", "4e73ac9"] {
         check_stored_cluster(release).await;
     }
 }

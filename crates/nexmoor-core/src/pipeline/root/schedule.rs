@@ -105,7 +105,7 @@ impl Schedule {
         if plan.cycle.is_some()
             && decided.get_binding_cycle().is_none_or(|cycle| Some(cycle) == plan.cycle)
             && decided.roll_call_round == decided.round
-            && decided.deferred_cycle.is_none()
+            && decided.extension.deferred_cycle.is_none()
             && own_cycle.map_or(decided.unreadable_regions.is_empty(), |cycle| cycle == plan.cycle)
         {
             self.attempted_cycle = plan.cycle.filter(|_| environment.now >= plan.start);

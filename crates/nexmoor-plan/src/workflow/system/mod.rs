@@ -69,7 +69,7 @@ pub(crate) struct SystemReader<'a> {
 }
 
 impl SystemReader<'_> {
-    /// Adds the settings `wells`, `row_devices`, `constant`, `valid_ranges` and `period_s` to the stages of `document`.
+    /// Adds the settings `wells`, `row_devices`, `constant`, `valid_ranges`, `row_ranges` and `period_s` to the stages of `document`.
     pub(crate) fn read_systems(
         &self,
         document: &mut Document,
@@ -122,6 +122,9 @@ impl SystemReader<'_> {
                 Setting::Vector(assign_rows(&matrix, &shares).into_iter().map(f64::from).collect())
             });
             spec.settings.insert("wells".into(), Setting::Matrix(Arc::new(shares)));
+            let ranges = wells.list_valid_ranges(self.devices.get_names());
+            spec.settings
+                .extend(ranges.map(|limits| ("valid_ranges".into(), Setting::Vector(limits.into()))));
         } else if is_implicit && row_count != device_count && !spec.settings.contains_key("row_devices") {
             let message = format!(
                 "the matrix has {row_count} rows and nodes.csv has {device_count} devices; list each node_id and its \
@@ -135,7 +138,7 @@ impl SystemReader<'_> {
                 read_constant(self.reader, &path, column, self.devices, wells.as_ref(), row_count, periods)?;
             spec.settings.insert("constant".into(), Setting::Vector(values.into()));
             spec.settings
-                .extend(valid_ranges.map(|limits| ("valid_ranges".into(), Setting::Vector(limits.into()))));
+                .extend(valid_ranges.map(|limits| ("row_ranges".into(), Setting::Vector(limits.into()))));
             lines.data_files.insert(format!("stage.{}.constant", spec.name), path);
         }
         let find_period_s =

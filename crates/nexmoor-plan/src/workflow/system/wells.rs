@@ -12,8 +12,31 @@ use crate::{PlanError, format_list};
 const MAX_SHARE_DEVIATION: f64 = 0.011;
 const MAX_WELL_COUNT: usize = 200_000;
 
-/// The share at each row, from 0, by device name. A name that is not in nodes.csv is a retired device.
-pub(super) struct Wells(BTreeMap<String, BTreeMap<u32, f64>>);
+/// The range of a well without `min_head_m` and `max_head_m`.
+const UNLIMITED_RANGE: [f64; 2] = [f64::MIN, f64::MAX];
+
+struct Well {
+    share: f64,
+    /// The heads between which the linear model is valid.
+    valid_range: [f64; 2],
+}
+
+/// The well at each row, from 0, by device name. A name that is not in nodes.csv is a retired device.
+pub(super) struct Wells(BTreeMap<String, BTreeMap<u32, Well>>);
+
+fn read_well(record: &Row) -> Result<Well, PlanError> {
+    let minimum = record.get_optional_number("min_head_m")?.unwrap_or(UNLIMITED_RANGE[0]);
+    let maximum = record.get_optional_number("max_head_m")?.unwrap_or(UNLIMITED_RANGE[1]);
+    if minimum > maximum {
+        return Err(
+            record.build_error(format!("min_head_m is {minimum}; it must not exceed max_head_m, {maximum}"))
+        );
+    }
+    Ok(Well {
+        share: record.get_bounded_number("share", 0.0, 1.0)?.unwrap_or(1.0),
+        valid_range: [minimum, maximum],
+    })
+}
 
 /// Returns the cell `row`, which counts from 1, as an index.
 pub(super) fn read_row_index(record: &Row, row_count: usize) -> Result<u32, PlanError> {
@@ -29,7 +52,14 @@ pub(super) fn read_row_index(record: &Row, row_count: usize) -> Result<u32, Plan
 impl Wells {
     /// Gives the k-th of `names` one well, at row k.
     pub(super) fn from_names<'a>(names: impl Iterator<Item = &'a str>) -> Self {
-        Self(names.zip(0..).map(|(name, row)| (name.into(), [(row, 1.0)].into())).collect())
+        Self(
+            names
+                .zip(0..)
+                .map(|(name, row)| {
+                    (name.into(), [(row, Well { share: 1.0, valid_range: UNLIMITED_RANGE })].into())
+                })
+                .collect(),
+        )
     }
 
     pub(super) fn read_file(
@@ -38,7 +68,8 @@ impl Wells {
         devices: &DeviceIndex,
         row_count: usize,
     ) -> Result<Self, PlanError> {
-        let optional = ["share", "column", "col"].map(|name| Column::new_number(name).make_optional());
+        let optional = ["share", "min_head_m", "max_head_m", "column", "col"]
+            .map(|name| Column::new_number(name).make_optional());
         let columns = [Column::new_name("node_id"), Column::new_number("row")].into_iter().chain(optional);
         let table = reader.read_table(path, columns, devices)?;
         if table.has_column("column") || table.has_column("col") {
@@ -52,8 +83,7 @@ impl Wells {
         let (mut wells, mut last_records) = (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeMap::new());
         for record in table.get_rows() {
             let (name, row) = (record.get_name("node_id")?, read_row_index(&record, row_count)?);
-            let share = record.get_bounded_number("share", 0.0, 1.0)?.unwrap_or(1.0);
-            if wells.entry(name.to_string()).or_default().insert(row, share).is_some() {
+            if wells.entry(name.to_string()).or_default().insert(row, read_well(&record)?).is_some() {
                 let name = quote_text(name);
                 return Err(
                     record.build_error(format!("device {name} already has a well at row {}", row + 1))
@@ -62,9 +92,9 @@ impl Wells {
             last_records.insert(name, record);
         }
         for (shares, (name, record)) in wells.values_mut().zip(&last_records) {
-            let total: f64 = shares.values().sum();
+            let total: f64 = shares.values().map(|well| well.share).sum();
             if (total - 1.0).abs() <= MAX_SHARE_DEVIATION {
-                shares.values_mut().for_each(|share| *share /= total);
+                shares.values_mut().for_each(|well| well.share /= total);
             } else if total != 0.0 {
                 return Err(record.build_error(format!(
                     "the shares of device {} add up to {total}; expected 1, or 0 for a device that does not pump",
@@ -96,16 +126,23 @@ impl Wells {
         let mut entries = Vec::new();
         for (device, name) in (0..).zip(names) {
             let shares = self.0.get(name).ok_or(name.as_str())?;
-            entries.extend(shares.iter().map(|(row, share)| (device, *row, *share)));
+            entries.extend(shares.iter().map(|(row, well)| (device, *row, well.share)));
         }
         Ok(SparseMatrix::from_entries(names.len(), entries))
+    }
+
+    /// Returns the minimum and the maximum of each entry of [`Self::to_matrix`], or `None` if no well has either.
+    pub(super) fn list_valid_ranges(&self, names: &[String]) -> Option<Vec<f64>> {
+        let wells = names.iter().filter_map(|name| self.0.get(name)).flat_map(BTreeMap::values);
+        let ranges = wells.map(|well| well.valid_range);
+        ranges.clone().any(|range| range != UNLIMITED_RANGE).then(|| ranges.flatten().collect())
     }
 
     /// Returns the content of a file that [`Self::read_file`] reads. Its byte order mark overrides `--encoding`.
     pub(super) fn format_file(&self) -> Result<Vec<u8>, csv::Error> {
         let mut writer = csv::Writer::from_writer(Vec::from("\u{feff}node_id,row,share\n"));
         for (name, shares) in &self.0 {
-            shares.iter().try_for_each(|(row, share)| writer.serialize((name, row + 1, share)))?;
+            shares.iter().try_for_each(|(row, well)| writer.serialize((name, row + 1, well.share)))?;
         }
         writer.into_inner().map_err(|error| error.into_error().into())
     }
