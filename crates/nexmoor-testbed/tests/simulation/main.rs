@@ -1,5 +1,6 @@
 //! Tests of the radio model, the scenario formats, the simulator and corrupt firmware.
 
+mod clocks;
 mod corrupt_firmware;
 mod fleet;
 mod formats;

@@ -96,6 +96,9 @@ fn a_device_reads_its_neighbors_clocks_again_after_they_jump() {
     simulation.run_for(1.0);
     // The new sessions read the wrong clocks.
     inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(8)], 0.1);
+    // The council would overrule them.
+    simulation.run_for(0.101);
+    crate::clocks::drop_clock_polls(&mut simulation);
     simulation.run_until(49.0);
     assert!(!has_binding_answers(&simulation, NodeId(8)));
     assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, NodeId(8))));

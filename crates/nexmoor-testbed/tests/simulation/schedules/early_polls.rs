@@ -92,7 +92,7 @@ fn an_answer_from_before_the_end_of_the_window_binds_no_cycle() {
     assert_eq!(get_total(&simulation, leader), Some(11.0));
 }
 
-/// Devices 7 and 8 hang on device 6, so they follow their own clocks.
+/// Devices 7 and 8 hang on device 6, so without clock polls they follow their own clocks.
 #[test]
 fn a_clock_that_is_behind_costs_one_round_and_no_cycle() {
     let links =
@@ -102,6 +102,7 @@ fn a_clock_that_is_behind_costs_one_round_and_no_cycle() {
     let scenario =
         scenario.add_fault(FaultKind::ClockJump { offset_s: -3620.0 }, [7, 8], 21.0, Fault::NEVER_S);
     let (mut simulation, members) = start_settled_mesh(&scenario);
+    crate::clocks::drop_clock_polls(&mut simulation);
     simulation.run_until(WINDOW_END_S - 1.0);
     let round = get_next_round(&simulation, members[0]);
     assert!(simulation.wait_until(10.0, |mesh| has_binding_round(mesh, members[0])));

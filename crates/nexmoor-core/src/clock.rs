@@ -1,0 +1,241 @@
+//! Keeps the mesh time, which the schedule follows, the same at all devices.
+//!
+//! It is the median of the neighborhood's wall clocks, which costs no traffic. Adjacent devices can share one error, so a
+//! device that finds a disagreement polls a reference: a committee member polls the council, and any other device its
+//! collecting site. A corrected device disagrees with its other neighbors, so the correction spreads.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use crate::crypto::Digest;
+use crate::environment::Environment;
+use crate::manifest::Committee;
+use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::time::Duration;
+use crate::transport::{Audience, Publication, Topic};
+use crate::wire::RequestBody;
+use crate::{Instant, NodeId};
+
+/// A smaller difference between two clocks is within the error of measuring it.
+pub(crate) const CLOCK_TOLERANCE_US: u64 = 1_000_000;
+/// A monotonic clock with an error of 100 ppm drifts by a third of the tolerance in this time.
+const REFERENCE_LIFETIME: Duration = Duration::from_secs(3600);
+/// The interval between polls that correct nothing doubles up to this many times.
+const MAX_DOUBLING_COUNT: u32 = 5;
+
+/// The unit of the times that devices send each other.
+const DECISECOND_US: i64 = 100_000;
+
+pub(crate) fn convert_to_deciseconds(time: Duration) -> u64 {
+    (time.as_micros() / DECISECOND_US as u128) as u64
+}
+
+/// Returns the Unix time minus the monotonic time, in microseconds, by a clock that showed `unix_ds` between `sent` and
+/// now. A long round trip allows many values, and proves nothing against `expected_us` if that is one of them.
+pub(crate) fn estimate_offset_us(
+    environment: &Environment,
+    unix_ds: u64,
+    sent: Instant,
+    expected_us: i64,
+) -> Option<i64> {
+    let lowest_us =
+        i64::try_from(unix_ds).ok()?.checked_mul(DECISECOND_US)?.checked_sub(environment.now.0 as i64)?;
+    let width_us = (environment.now - sent).as_micros() as i64 + DECISECOND_US;
+    Some(match (lowest_us..=lowest_us.checked_add(width_us)?).contains(&expected_us) {
+        true => expected_us,
+        false => lowest_us + width_us.min(CLOCK_TOLERANCE_US as i64) / 2,
+    })
+}
+
+/// The result of a poll. Each offset is a Unix time minus the monotonic time.
+#[derive(Clone, Copy)]
+struct Reference {
+    offset_us: i64,
+    /// The median of the neighborhood at that time.
+    local_offset_us: i64,
+    time: Instant,
+}
+
+struct Poll {
+    nonce: Digest,
+    start: Instant,
+    committee: Committee,
+    is_for_site: bool,
+    offsets_us: BTreeMap<NodeId, i64>,
+}
+
+impl Poll {
+    /// Returns the median of the replies, if a majority of the committee agrees with it, or if a quorum has replied and
+    /// no more replies are expected. Of two medians, the one nearer to `preferred_us` counts.
+    fn find_median_us(&self, preferred_us: i64, is_final: bool) -> Option<i64> {
+        let mut offsets_us = Vec::from_iter(self.offsets_us.values().copied());
+        offsets_us.sort_unstable();
+        let count = offsets_us.len();
+        let medians_us = [*offsets_us.get(count / 2)?, offsets_us[(count - 1) / 2]];
+        let median_us = medians_us.into_iter().min_by_key(|median_us| median_us.abs_diff(preferred_us))?;
+        offsets_us.retain(|offset_us| offset_us.abs_diff(median_us) <= CLOCK_TOLERANCE_US);
+        (offsets_us.len() * 2 > self.committee.members.len()
+            || (is_final && count >= self.committee.quorum.into()))
+        .then_some(median_us)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Clock {
+    /// The median of the neighborhood's wall clocks, minus the monotonic time.
+    local_offset_us: i64,
+    reference: Option<Reference>,
+    poll: Option<Poll>,
+    /// Since when a neighbor's mesh time has differed from this device's.
+    disagreement_start: Option<Instant>,
+    /// The earliest start of the next poll, and the number of polls since one has corrected the mesh time.
+    backoff: (Instant, u32),
+}
+
+impl Clock {
+    /// Continues from the clock of the previous manifest, which ran in the same process.
+    pub fn inherit_state(&mut self, predecessor: &Self) {
+        self.reference = predecessor.reference;
+    }
+
+    /// Sets the mesh time from the neighbors' clocks and the reference. After a jump, the neighbors and this device
+    /// read each other again.
+    pub fn update_mesh_time(&mut self, runtime: &mut Runtime) {
+        let Runtime { environment, transport, .. } = runtime;
+        self.local_offset_us = transport.forwarder.neighbors.compute_median_offset_us(environment);
+        environment.set_mesh_offset_us(self.find_correction().unwrap_or(self.local_offset_us));
+        if core::mem::take(&mut environment.has_clock_jumped) {
+            transport.forwarder.neighbors.record_clock_jump();
+        }
+    }
+
+    /// Returns the offset of the reference if it overrules the neighborhood.
+    fn find_correction(&self) -> Option<i64> {
+        let offset_us = self.reference?.offset_us;
+        (offset_us.abs_diff(self.local_offset_us) > CLOCK_TOLERANCE_US).then_some(offset_us)
+    }
+
+    /// Answers a poll. A site member may share the error of the device that asks, so it first polls the council, unless
+    /// it has done so within its backoff.
+    pub fn handle_poll(&self, runtime: &mut Runtime, header: &RequestHeader, is_for_site: bool) -> Verdict {
+        let (council_size, environment) =
+            (runtime.get_configuration().council.members.len(), &mut runtime.environment);
+        if is_for_site && (self.reference.is_none() || self.backoff.0 <= environment.now) {
+            environment.request_clock_poll();
+            return Verdict::Deferred;
+        }
+        // A council member speaks for its neighborhood, unless each neighbor has a seat of its own.
+        let time = match () {
+            _ if is_for_site => environment.get_mesh_time(),
+            _ if council_size == environment.mesh.get_node_count() => environment.get_wall_clock(),
+            _ => Duration::from_micros(environment.now.0.saturating_add_signed(self.local_offset_us)),
+        };
+        let body = RequestBody::ClockReading { unix_ds: convert_to_deciseconds(time) };
+        let reply = runtime.sign_request(header.statement, body);
+        runtime.send_reply(header.author, &reply);
+        Verdict::Done
+    }
+
+    pub fn handle_reading(&mut self, runtime: &mut Runtime, header: &RequestHeader, unix_ds: u64) {
+        let Runtime { environment, transport, .. } = runtime;
+        if let Some(poll) = &mut self.poll
+            && poll.nonce == header.statement
+            && poll.committee.contains(header.author)
+            && environment.now < poll.start + environment.timing.get_phase_timeout() * 2
+            && let Some(offset_us) =
+                estimate_offset_us(environment, unix_ds, poll.start, environment.get_mesh_offset_us())
+        {
+            poll.offsets_us.entry(header.author).or_insert(offset_us);
+            transport
+                .get_slot(Topic::Clock)
+                .into_iter()
+                .for_each(|slot| slot.remove_recipient(header.author));
+        }
+    }
+
+    /// Returns whether the mesh time needs a poll.
+    fn poll_doubt(&mut self, runtime: &mut Runtime) -> bool {
+        let Runtime { environment, transport, .. } = runtime;
+        let (now, timeout) = (environment.now, environment.timing.get_timeout(0));
+        let has_disagreement = transport.forwarder.neighbors.has_other_mesh_time(environment, timeout * 3);
+        self.disagreement_start = has_disagreement.then(|| self.disagreement_start.unwrap_or(now));
+        let is_expired = self.reference.is_some_and(|held| now >= held.time + REFERENCE_LIFETIME);
+        if is_expired && self.find_correction().is_none() {
+            self.reference = None;
+        }
+        let is_outdated = self.reference.is_some_and(|held| {
+            is_expired || held.local_offset_us.abs_diff(self.local_offset_us) > CLOCK_TOLERANCE_US
+        });
+        // Within this delay, a neighbor whose clock alone is wrong reports that its own neighbors have outvoted it.
+        is_outdated
+            || environment.is_clock_poll_requested
+            || self.disagreement_start.is_some_and(|start| environment.poll_deadline(start + timeout * 2))
+    }
+
+    fn start_poll(&mut self, runtime: &mut Runtime) {
+        let (configuration, environment) = (runtime.get_configuration(), &mut runtime.environment);
+        let sites =
+            configuration.get_sites(&environment.mesh, environment.mesh.get_node_region(environment.node));
+        let site = sites.0.first().filter(|_| !configuration.has_member(environment.node));
+        if environment.now
+            > self.backoff.0 + environment.timing.get_phase_timeout() * (1 << MAX_DOUBLING_COUNT)
+        {
+            self.backoff.1 = 0;
+        }
+        self.poll = Some(Poll {
+            nonce: Digest(environment.generate_random()),
+            start: environment.now,
+            committee: site.unwrap_or(&configuration.council).clone(),
+            is_for_site: site.is_some(),
+            offsets_us: BTreeMap::new(),
+        });
+    }
+
+    /// Returns the offset that decides between two halves of the council: that of the latest round's time, which all
+    /// members share, or without one the later half, since an unset clock is behind.
+    fn find_tie_breaker_us(runtime: &Runtime) -> i64 {
+        runtime.get_latest_proposal().get_header().map_or(i64::MAX, |header| {
+            let fixed_us = i64::try_from(header.inputs_fixed_s.saturating_mul(1_000_000)).unwrap_or(i64::MAX);
+            fixed_us.saturating_sub(runtime.environment.now.0 as i64)
+        })
+    }
+
+    /// Starts, continues and ends the poll.
+    pub fn advance_poll(&mut self, runtime: &mut Runtime) {
+        if self.poll_doubt(runtime)
+            && self.poll.is_none()
+            && runtime.environment.poll_deadline(self.backoff.0)
+        {
+            self.start_poll(runtime);
+        }
+        let Some(poll) = &self.poll else { return };
+        let (timeout, is_for_site) = (runtime.environment.timing.get_phase_timeout(), poll.is_for_site);
+        let slot = runtime.publish_request(
+            Topic::Clock,
+            poll.nonce,
+            || RequestBody::ReadClock { is_for_site },
+            |item| Publication {
+                response_time: if is_for_site { timeout / 2 } else { Duration::ZERO },
+                ..Publication::new(Audience::Each, poll.committee.members.clone(), item)
+            },
+        );
+        let is_final = slot.is_finished() || runtime.environment.poll_deadline(poll.start + timeout * 2);
+        let preferred_us =
+            if is_for_site { self.local_offset_us } else { Self::find_tie_breaker_us(runtime) };
+        let (median_us, environment) =
+            (poll.find_median_us(preferred_us, is_final), &mut runtime.environment);
+        if let Some(offset_us) = median_us {
+            if offset_us.abs_diff(environment.get_mesh_offset_us()) > CLOCK_TOLERANCE_US {
+                self.backoff.1 = 0;
+            }
+            self.reference =
+                Some(Reference { offset_us, local_offset_us: self.local_offset_us, time: environment.now });
+        }
+        if median_us.is_some() || is_final {
+            let interval = timeout * (1 << self.backoff.1);
+            self.backoff = (environment.now + interval, (self.backoff.1 + 1).min(MAX_DOUBLING_COUNT));
+            (self.poll, environment.is_clock_poll_requested) = (None, false);
+            environment.request_pass();
+        }
+    }
+}
