@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::Arrival;
-use crate::wire::{ConfirmationStatus, Dependency, Item, RequestBody};
+use crate::wire::{ConfirmationStatus, Dependency, Item, Progress, RequestBody};
 use crate::{Mesh, ZoneId};
 
 pub(super) struct SiteMember {
@@ -67,6 +67,29 @@ impl SiteMember {
         if self.collector.handle_record(runtime, (record, arrival.source), *needs_reply, is_for_recipient) {
             self.stages.handle_fetch(runtime, computations, record.content.node, &[], false);
         }
+    }
+
+    /// Answers a device's fetch of the outcomes that it has not `held`, or tells it to ask the next member. Returns false
+    /// if this member may have missed a decision.
+    pub fn handle_fetch(
+        &mut self,
+        runtime: &mut Runtime,
+        computations: &mut Computations,
+        arrival: &Arrival,
+        held: &[Option<Progress>; 2],
+    ) -> bool {
+        let configuration = runtime.get_configuration();
+        let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
+        let can_lead =
+            !sites.contains(runtime.environment.node) || runtime.can_lead(sites, runtime.environment.node);
+        let has_outcome = can_lead
+            && self.stages.handle_fetch(runtime, computations, arrival.source, held, arrival.is_repetition);
+        let is_refused = !can_lead || (!has_outcome && computations.lacks_binding_round(runtime));
+        if is_refused {
+            let id = Item::compute_fetch_id(held, &sites.list_members());
+            runtime.send_confirmation(arrival.source, id, ConfirmationStatus::Unable);
+        }
+        has_outcome || !can_lead
     }
 
     /// Handles a request that names this region, and the next round if it names a round.

@@ -1,10 +1,18 @@
 //! Faults and load at a region's collecting site, which must neither cost a reading nor delay a round for long.
 
+mod binding_answers;
 mod records;
 mod table_limit;
 
 use nexmoor_core::NodeId;
+use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
+
+/// Returns a ring in which each device has 6 neighbors, so that the loss of a site cuts off no other device.
+fn create_dense_ring(node_count: u32) -> Scenario {
+    let links = (0..node_count).flat_map(|node| [1, 2, 5].map(|step| (node, (node + step) % node_count)));
+    super::create_scenario(node_count, links)
+}
 
 /// Returns the members of the first region's site at `site_index`, in the order in which they lead.
 fn list_site_members(simulation: &Simulation, site_index: usize) -> Vec<NodeId> {

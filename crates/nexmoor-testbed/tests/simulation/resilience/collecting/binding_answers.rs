@@ -1,0 +1,92 @@
+//! A device that restarts gets the cycle's binding answer, whatever its collecting site has missed or lost.
+
+use nexmoor_core::{NodeId, Reason};
+use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::generate::{GenerateOptions, Kind};
+use nexmoor_testbed::simulator::Simulation;
+
+use super::super::{GROUNDWATER, PERIOD_S, SHARE, generate_with, has_binding_answers, start_settled_mesh};
+use super::{create_dense_ring, list_site_members};
+use crate::schedules::{SETTLE_S, acknowledge_input, inject_fault};
+
+fn restart_nodes(simulation: &mut Simulation, nodes: &[NodeId]) {
+    inject_fault(simulation, FaultKind::Crash, nodes, 0.5);
+    simulation.run_for(1.0);
+}
+
+#[track_caller]
+fn assert_binding_answers(simulation: &mut Simulation, nodes: &[NodeId]) {
+    assert!(
+        simulation.wait_until(SETTLE_S, |mesh| nodes.iter().all(|node| has_binding_answers(mesh, *node)))
+    );
+}
+
+#[test]
+fn site_members_that_have_missed_the_binding_round_get_its_answer() {
+    for (node_count, victim_count, has_later_round) in [(12, 3, false), (12, 3, true), (40, 5, true)] {
+        let mut simulation = start_settled_mesh(&create_dense_ring(node_count));
+        let victims = &list_site_members(&simulation, 0)[..victim_count];
+        let client = simulation.get_mesh().get_nodes().find(|node| !victims.contains(node)).unwrap();
+        simulation.run_until(PERIOD_S - 2.0);
+        inject_fault(&mut simulation, FaultKind::Crash, victims, 80.0);
+        simulation.run_until(PERIOD_S + 55.0);
+        assert!(has_binding_answers(&simulation, client));
+        if has_later_round {
+            acknowledge_input(&mut simulation, client, 2.0);
+        }
+        simulation.run_until(PERIOD_S + 78.0);
+        assert_binding_answers(&mut simulation, victims);
+    }
+}
+
+#[test]
+fn a_site_that_cannot_sign_passes_a_fetch_on() {
+    let mut simulation = start_settled_mesh(&create_dense_ring(40));
+    let members = list_site_members(&simulation, 0);
+    inject_fault(&mut simulation, FaultKind::Crash, &members[2..], PERIOD_S);
+    simulation.submit_input(members[0], &[2.0]).unwrap();
+    simulation.run_for(4.0 * SETTLE_S);
+    let configuration = simulation.get_mesh().get_first_configuration().clone();
+    let device = simulation.get_mesh().get_nodes().find(|node| !configuration.has_member(*node)).unwrap();
+    restart_nodes(&mut simulation, &[device]);
+    assert_binding_answers(&mut simulation, &[device]);
+}
+
+/// Returns a mesh that has settled a binding round with an iteration.
+fn start_jacobi_mesh() -> Simulation {
+    let options = GenerateOptions {
+        cycle_count: 1,
+        input_window_s: 5.0,
+        corrupt_fraction: Some(0.0),
+        ..GenerateOptions::new(Kind::Calm, 36, 1)
+    };
+    let scenario = generate_with(options, &[("groundwater.method", "jacobi")]);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(60.0);
+    simulation.abandon_submissions();
+    assert!(simulation.get_mesh().get_nodes().all(|node| has_binding_answers(&simulation, node)));
+    simulation
+}
+
+#[test]
+fn restarted_signers_fetch_the_values_of_an_iteration() {
+    let mut simulation = start_jacobi_mesh();
+    for member in list_site_members(&simulation, 0) {
+        restart_nodes(&mut simulation, &[member]);
+        assert_binding_answers(&mut simulation, &[member]);
+    }
+}
+
+#[test]
+fn the_stages_before_an_iteration_outlive_the_restart_of_its_whole_site() {
+    let mut simulation = start_jacobi_mesh();
+    let members = list_site_members(&simulation, 0);
+    let get_answer = |mesh: &Simulation, stage_index: usize| {
+        mesh.get_agent(members[0]).unwrap().get_binding_answers().get(stage_index).cloned()
+    };
+    let expected = get_answer(&simulation, SHARE);
+    restart_nodes(&mut simulation, &members);
+    assert!(simulation.wait_until(SETTLE_S, |mesh| get_answer(mesh, SHARE) == expected));
+    assert_eq!(get_answer(&simulation, GROUNDWATER).unwrap().reason, Some(Reason::NoRound));
+    assert!(simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled));
+}
