@@ -120,6 +120,10 @@ class Agent:
         reply = self._transport.request_json("PUT", format_path("tags", tag), encode_value(value))
         return Version(**reply["version"]) if reply["version"] else None
 
+    def list_tags(self) -> list[str]:
+        """Returns the tags that this device publishes. A restart of the agent erases them."""
+        return [entry["tag"] for entry in self._transport.request_json("GET", "/v1/tags")["tags"]]
+
     def delete_tag(self, tag: str) -> None:
         """Stops publishing `tag`."""
         self._transport.request_json("DELETE", format_path("tags", tag))

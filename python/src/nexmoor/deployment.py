@@ -27,8 +27,14 @@ def format_array(array: Any, comment: str = "") -> bytes:
     import numpy
     import scipy
 
+    if numpy.ma.is_masked(array):
+        raise ValueError("the array has masked entries; fill them first")
     if not scipy.sparse.issparse(array):
         array = numpy.asarray(array)
+    if numpy.iscomplexobj(array):
+        raise ValueError(f"the array has the dtype {array.dtype}; expected real numbers")
+    # mmwrite truncates or garbles every other floating-point dtype.
+    array = array.astype(numpy.float64)
     content = io.BytesIO()
     scipy.io.mmwrite(
         content, array.reshape(-1, 1) if array.ndim == 1 else array, comment=comment, precision=17

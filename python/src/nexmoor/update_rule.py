@@ -5,15 +5,21 @@ The runtime does not check such a rule, so its values have no label and no error
 
 import dataclasses
 import sys
+import threading
 import time
-from collections.abc import Callable, Generator, Iterable, Mapping
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from typing import TypeVar
 
 from .agent import Agent
 from .documents import Delivery, DeviceName
+from .errors import NexmoorError
 from .transport import encode_value
 
 Value = TypeVar("Value")
+
+# A subscription expires 30 s after its latest read.
+RENEWAL_INTERVAL_S = 10.0
 
 
 def convert_delivery(delivery: Delivery, own_value: object) -> Delivery:
@@ -22,6 +28,26 @@ def convert_delivery(delivery: Delivery, own_value: object) -> Delivery:
     if numpy and isinstance(own_value, numpy.ndarray) and isinstance(delivery.value, list):
         return dataclasses.replace(delivery, value=numpy.asarray(delivery.value))
     return delivery
+
+
+@contextmanager
+def keep_subscriptions(agent: Agent, peers: list[DeviceName], tag: str) -> Iterator[None]:
+    """Subscribes to `tag` at each of `peers`, and renews that in a thread, however long the caller pauses."""
+    is_closed = threading.Event()
+
+    def renew_subscriptions() -> None:
+        while not is_closed.is_set():
+            for peer in peers:
+                # The next step raises any error that lasts.
+                with suppress(NexmoorError):
+                    agent.read_value(peer, tag, timeout_s=0)
+            is_closed.wait(RENEWAL_INTERVAL_S)
+
+    threading.Thread(target=renew_subscriptions, daemon=True).start()
+    try:
+        yield
+    finally:
+        is_closed.set()
 
 
 def iterate_update_rule(
@@ -41,19 +67,26 @@ def iterate_update_rule(
     """
     peers = [neighbor.device for neighbor in agent.get_status().neighbors] if peers is None else list(peers)
     value = initial_value
-    deliveries: dict[DeviceName, Delivery] = {}
+    # Each delivery, with the monotonic time before its request.
+    received: dict[DeviceName, tuple[Delivery, float]] = {}
     published_content = None
-    while True:
-        # Comparing encodings also detects an `update` that changed a list in place.
-        content = encode_value(value)
-        if content != published_content:
-            agent.publish_value(tag, value)
-            published_content = content
-        yield value
-        time.sleep(interval_s)
-        for peer in peers:
-            previous = deliveries.get(peer)
-            delivery = agent.read_value(peer, tag, timeout_s=0)
-            if delivery and (previous is None or delivery.version >= previous.version):
-                deliveries[peer] = convert_delivery(delivery, initial_value)
-        value = update(value, dict(deliveries))
+    with keep_subscriptions(agent, peers, tag):
+        while True:
+            # Comparing encodings also detects an `update` that changed a list in place.
+            content = encode_value(value)
+            if content != published_content or tag not in agent.list_tags():
+                agent.publish_value(tag, value)
+                published_content = content
+            yield value
+            time.sleep(interval_s)
+            for peer in peers:
+                request_s = time.monotonic()
+                delivery = agent.read_value(peer, tag, timeout_s=0)
+                if delivery and (peer not in received or delivery.version >= received[peer][0].version):
+                    received[peer] = convert_delivery(delivery, initial_value), request_s
+            now_s = time.monotonic()
+            deliveries = {
+                peer: dataclasses.replace(delivery, age_s=delivery.age_s + now_s - request_s)
+                for peer, (delivery, request_s) in received.items()
+            }
+            value = update(value, deliveries)
