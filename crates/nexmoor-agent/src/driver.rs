@@ -59,6 +59,8 @@ pub(crate) struct Driver {
     pub agent: Agent,
     pub links: UdpLinks,
     pub storage: StorageReport,
+    /// [`WriteResult::may_hold_refused_state`] of the latest write.
+    pub may_hold_refused_state: bool,
     pub counters: Counters,
     pub submissions: Submissions,
     /// By stage index: the latest round in which the current answer was settled.
@@ -81,6 +83,7 @@ impl Driver {
             agent,
             links,
             storage: StorageReport::default(),
+            may_hold_refused_state: false,
             counters: Counters::default(),
             tag_watchers: TagWatchers::default(),
             fleet,
@@ -155,11 +158,11 @@ impl Driver {
     /// Handles the queued datagrams before any output, so that a busy agent acts on the freshest values and its
     /// acknowledgments share frames.
     fn receive_datagrams(&mut self, buffer: &mut [u8]) {
-        let now = self.get_now();
         for _ in 0..MAX_DATAGRAMS_PER_PASS {
             match self.links.receive_frame(buffer) {
+                // The process may pause at any point, and the age of a value rests on a time after its frame's arrival.
                 Ok(Some((neighbor, byte_count))) => {
-                    self.handle_datagram(now, neighbor, &buffer[..byte_count])
+                    self.handle_datagram(self.get_now(), neighbor, &buffer[..byte_count])
                 }
                 Ok(None) => self.counters.ignored_datagrams += 1,
                 Err(_) => return,
@@ -236,7 +239,23 @@ impl Driver {
         }
     }
 
-    fn handle_write_result(&mut self, WriteResult { result, duration }: WriteResult) {
+    /// Writes a `state` that the state machine has returned.
+    pub fn start_write(&mut self, state: Vec<u8>) {
+        if self.hooks.has_failing_writes() {
+            let (result, may_hold_refused_state) =
+                (Err(std::io::ErrorKind::StorageFull.into()), self.may_hold_refused_state);
+            self.handle_write_result(WriteResult {
+                result,
+                duration: Duration::ZERO,
+                may_hold_refused_state,
+            });
+        } else {
+            self.writer.start_write(state);
+        }
+    }
+
+    fn handle_write_result(&mut self, WriteResult { result, duration, may_hold_refused_state }: WriteResult) {
+        self.may_hold_refused_state = may_hold_refused_state;
         self.counters.writes += 1;
         self.counters.failed_writes += u64::from(result.is_err());
         self.counters.write_time += duration;
@@ -270,12 +289,7 @@ impl Driver {
             if let Some(event) = self.agent.poll_event() {
                 self.handle_event(now, &event);
             } else if let Some(state) = self.agent.poll_write() {
-                if self.hooks.has_failing_writes() {
-                    let result = Err(std::io::ErrorKind::StorageFull.into());
-                    self.handle_write_result(WriteResult { result, duration: Duration::ZERO });
-                } else {
-                    self.writer.start_write(state);
-                }
+                self.start_write(state);
             } else if let Some((neighbor, bytes)) = self.agent.poll_frame(now) {
                 self.filter_frame(now, Frame { direction: Direction::Outbound, neighbor, bytes });
             } else {

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::client_socket::{CURRENT_CLIENT, ClientMonitor};
 use crate::driver::Driver;
 
 pub(crate) type Command = Box<dyn FnOnce(&mut Driver) + Send>;
@@ -25,12 +26,20 @@ pub(crate) struct AgentHandle {
 
 impl AgentHandle {
     /// Runs `function` on the event loop, which then drains the state machine's outputs.
+    ///
+    /// It does not run once the client has closed its connection. Connections are served in any order, so that request
+    /// could otherwise undo one that the client has sent after it.
     pub async fn call_driver<T: Send + 'static>(
         &self,
         function: impl FnOnce(&mut Driver) -> T + Send + 'static,
     ) -> Result<T, Stopping> {
         let (sender, receiver) = oneshot::channel();
-        let command = Box::new(move |driver: &mut Driver| drop(sender.send(function(driver))));
+        let client = CURRENT_CLIENT.try_with(ClientMonitor::clone).ok();
+        let command = Box::new(move |driver: &mut Driver| {
+            if !client.is_some_and(|client| client.is_closed()) {
+                drop(sender.send(function(driver)));
+            }
+        });
         self.commands.send(command).await.map_err(|_| Stopping)?;
         receiver.await.map_err(|_| Stopping)
     }

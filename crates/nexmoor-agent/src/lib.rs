@@ -5,6 +5,7 @@
 
 mod api;
 mod client;
+mod client_socket;
 mod device_directory;
 mod driver;
 pub mod explanation;

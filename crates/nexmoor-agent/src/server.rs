@@ -147,7 +147,10 @@ impl AgentServer {
         let mut agent = Agent::new(config, Instant(0), hooks.get_unix_time())?;
         hooks.configure_agent(&mut agent, &mesh, node);
         let hook_routes = hooks.build_routes();
-        let mut driver = Driver::new(agent, fleet, links, Writer::spawn(store, tokens)?, Box::new(hooks));
+        let initial_state = agent.poll_write().expect("every start stores its boot id");
+        let writer = Writer::spawn(store, tokens, initial_state.clone())?;
+        let mut driver = Driver::new(agent, fleet, links, writer, Box::new(hooks));
+        driver.start_write(initial_state);
         if let Some(damage) = recovery.damage.or(manifest_damage) {
             driver.report_damage(damage);
         }

@@ -9,7 +9,9 @@ use axum::extract::{Query, Request, State};
 use axum::http::{StatusCode, header};
 use http_body_util::BodyExt;
 use nexmoor_core::crypto::PublicKey;
-use nexmoor_core::manifest::{MAX_MANIFEST_BYTES, ManifestError, ManifestHeader, SignedManifest};
+use nexmoor_core::manifest::{
+    ChunkVerifier, MAX_MANIFEST_BYTES, ManifestError, ManifestHeader, SignedManifest,
+};
 use tokio::sync::Semaphore;
 use utoipa_axum::routes;
 
@@ -51,26 +53,29 @@ async fn update_manifest(
     )
 }
 
-/// Buffers `body` if `trusted_key` vouches for its header. Otherwise it discards the rest as it arrives, because
+/// Buffers `body` while `trusted_key` vouches for it. Otherwise it discards the rest as it arrives, because
 /// most clients read the error only after their upload.
 async fn read_body(mut body: Body, trusted_key: &PublicKey) -> Result<Vec<u8>, ManifestError> {
     // glibc maps a block of 32 MiB separately, so only its written pages are resident, and `free` unmaps them.
     // A buffer that grows in steps stays in the heap.
-    let (mut bytes, mut byte_count, mut header) = (Vec::with_capacity(MAX_MANIFEST_BYTES), 0, None);
+    let (mut bytes, mut byte_count, mut verifier) = (Vec::with_capacity(MAX_MANIFEST_BYTES), 0, None);
     while let Some(frame) = body.frame().await {
         let data = frame.map_err(|_| ManifestError::Malformed)?.into_data().unwrap_or_default();
         byte_count += data.len();
         if byte_count > MAX_MANIFEST_BYTES {
             return Err(ManifestError::TooLarge);
         }
-        if header.as_ref().is_none_or(Result::is_ok) {
+        if verifier.as_ref().is_none_or(Result::is_ok) {
             bytes.extend_from_slice(&data);
         }
         if bytes.len() >= ManifestHeader::MAX_ENCODED_BYTES {
-            header.get_or_insert_with(|| ManifestHeader::decode(&bytes, trusted_key));
+            let started = verifier
+                .take()
+                .unwrap_or_else(|| Ok(ChunkVerifier::new(&ManifestHeader::decode(&bytes, trusted_key)?)));
+            verifier = Some(started.and_then(|mut started| started.verify_chunks(&bytes).map(|()| started)));
         }
     }
-    header.transpose().map(|_| bytes)
+    verifier.transpose().map(|_| bytes)
 }
 
 async fn store_manifest(

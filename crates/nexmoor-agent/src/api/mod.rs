@@ -40,7 +40,9 @@ type Routes = OpenApiRouter<AgentHandle>;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Nexmoor agent", description = "The local API of one device. docs/api.md is its manual."),
-    security((), ("token" = []))
+    security((), ("token" = [])),
+    // `IntoResponses` registers no schema.
+    components(schemas(crate::types::SubmissionReport))
 )]
 struct DocumentHeader;
 

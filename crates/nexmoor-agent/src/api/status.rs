@@ -19,7 +19,8 @@ use crate::driver::Driver;
 use crate::handle::AgentHandle;
 use crate::problems::find_problems;
 use crate::types::{
-    CommitteeReport, CommitteeRole, MeshReport, NeighborReport, ParameterReport, StatusReport, WorkflowReport,
+    CommitteeReport, CommitteeRole, MeshReport, NeighborReport, ParameterReport, StatusReport, WaitOptions,
+    WorkflowReport,
 };
 
 pub(super) fn build_routes() -> Routes {
@@ -90,7 +91,9 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         is_catching_up: status.is_catching_up,
         is_in_contact: status.is_in_contact,
         is_log_stalled: status.is_log_stalled,
-        acknowledgment_timeout_s: Some(driver.agent.get_acknowledgment_timeout().as_secs_f64()),
+        acknowledgment_timeout_s: Some(
+            driver.agent.get_acknowledgment_timeout().as_secs_f64().min(WaitOptions::MAX_TIMEOUT_S),
+        ),
         decided_parameter_versions: (mesh
             .get_manifest()
             .workflow

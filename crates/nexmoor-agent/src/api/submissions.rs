@@ -211,8 +211,16 @@ async fn wait_for_receipt(
             return Err(ApiError::new(StatusCode::CONFLICT, "stale_version", message).with_field(name));
         }
         Receipt::WriteFailed => {
-            let cause = handle.call_driver(|driver| driver.storage.write_error.clone()).await?;
+            let read_error =
+                |driver: &mut Driver| (driver.storage.write_error.clone(), driver.may_hold_refused_state);
+            let (cause, may_be_stored) = handle.call_driver(read_error).await?;
             let cause = cause.as_deref().unwrap_or("transient error");
+            if may_be_stored {
+                let message = format!(
+                    "the write and its erasure have failed ({cause}); the value may count after a restart"
+                );
+                return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "write_uncertain", message));
+            }
             let message = format!("the data directory cannot be written ({cause}); the previous value stays");
             return Err(ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "write_failed", message));
         }

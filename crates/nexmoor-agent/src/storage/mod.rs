@@ -1,6 +1,7 @@
-//! The data directory: an exclusive lock and two slot files that are overwritten in turn.
+//! The data directory: an exclusive lock and two slot files that each write overwrites, one after the other.
 //!
-//! A write never touches the slot that holds the last durable state, so a torn or failed write cannot lose it.
+//! A slot is overwritten only while the other holds a durable state, so a torn or failed write cannot lose it. A write
+//! ends after both, so neither can the loss of a slot.
 //! journal/storage.md compares the alternatives.
 
 mod slot;
@@ -14,6 +15,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
 
 use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 
 use self::slot::{COPY_COUNT, FORMAT_VERSION, MAX_FILE_BYTES, MAX_STATE_BYTES, Record};
 pub(crate) use self::writer::{WriteResult, Writer};
@@ -37,10 +39,10 @@ pub(crate) struct Store {
     /// Holds the lock. Slots are opened relative to it, so a write fails if the directory was removed.
     directory: File,
     sequence: u64,
-    /// The slot that does not hold the last durable state.
+    /// The slot that the next write overwrites first. The other holds the last durable state.
     next_slot: usize,
-    /// Whether the next write should also replace the other slot, which is missing or damaged.
-    needs_repair: bool,
+    /// Whether `next_slot` may hold the state of a failed write.
+    may_hold_refused_state: bool,
     is_directory_synced: bool,
 }
 
@@ -53,8 +55,13 @@ impl Store {
             TryLockError::WouldBlock => FileError::new(path, "another agent is using this data directory"),
             TryLockError::Error(error) => FileError::new(path, format!("flock failed: {error}")),
         })?;
-        let mut store =
-            Self { directory, sequence: 0, next_slot: 0, needs_repair: true, is_directory_synced: false };
+        let mut store = Self {
+            directory,
+            sequence: 0,
+            next_slot: 0,
+            may_hold_refused_state: false,
+            is_directory_synced: false,
+        };
         let read_slot =
             |slot| store.read_slot(slot).map_err(|error| FileError::new(&path.join(SLOT_NAMES[slot]), error));
         let contents = [read_slot(0)?, read_slot(1)?];
@@ -76,7 +83,6 @@ impl Store {
             }
         }
         let damage = describe_damage(records.each_ref().map(Vec::len));
-        store.needs_repair = damage.is_some();
         // The second slot is created only once the first is durable.
         let has_completed_write = state.is_some() || contents[1].is_some();
         Ok((store, Recovery { state: state.map(<[u8]>::to_vec), damage, has_completed_write }))
@@ -86,6 +92,7 @@ impl Store {
     fn read_slot(&self, slot: usize) -> io::Result<Option<Vec<u8>>> {
         let file = match self.open_slot(slot, OFlags::RDONLY) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(error) if is_media_error(&error) => return Ok(Some(Vec::new())),
             result => result?,
         };
         // A killed agent may have left this slot only in the page cache. It must be durable before the other
@@ -93,7 +100,7 @@ impl Store {
         let _ = file.sync_data();
         let mut content = Vec::new();
         match file.take(MAX_FILE_BYTES as u64).read_to_end(&mut content) {
-            Err(error) if error.raw_os_error() != Some(rustix::io::Errno::IO.raw_os_error()) => Err(error),
+            Err(error) if !is_media_error(&error) => Err(error),
             _ => Ok(Some(content)),
         }
     }
@@ -107,8 +114,9 @@ impl Store {
         self.sequence = self.sequence.saturating_add(1);
         self.write_slot(self.next_slot, state)?;
         self.next_slot = 1 - self.next_slot;
-        // The state is already durable, so a failed repair does not fail the write.
-        self.needs_repair = self.needs_repair && self.write_slot(self.next_slot, state).is_err();
+        // The state is already durable, so a failure of its second copy does not fail the write.
+        let _ = self.write_slot(self.next_slot, state);
+        self.may_hold_refused_state = false;
         Ok(())
     }
 
@@ -123,22 +131,42 @@ impl Store {
         let record = Record { format_version: FORMAT_VERSION, sequence: self.sequence, state };
         let content = record.encode_file(current_bytes);
         // Linux marks pages clean when fsync fails, so a retry is valid only because it rewrites every byte.
-        let result = file
-            .write_all_at(&content, 0)
+        let write_result = file.write_all_at(&content, 0);
+        let is_written = write_result.is_ok();
+        let result = write_result
             .and_then(|()| file.sync_data())
             .and_then(|()| if self.is_directory_synced { Ok(()) } else { self.directory.sync_all() });
-        match result {
-            Ok(()) => self.is_directory_synced = true,
-            // Otherwise a restart could read the refused state from the page cache and take it for durable.
-            Err(_) => drop(file.write_all_at(&vec![0; content.len()], 0)),
+        if result.is_ok() {
+            self.is_directory_synced = true;
+        } else if is_written || self.may_hold_refused_state || self.holds_latest_record(slot) {
+            // Otherwise a restart could read the refused state from the page cache or the disk. On a full disk, the
+            // zeros end where the write did.
+            let _ = file.write_all_at(&vec![0; content.len()], 0);
+            self.may_hold_refused_state = file.sync_data().is_err() || self.holds_latest_record(slot);
         }
         result
+    }
+
+    /// Returns whether `slot` may hold an intact record of the latest write, or of an earlier one that was refused.
+    fn holds_latest_record(&self, slot: usize) -> bool {
+        let is_latest = |record: Record<'_>| self.may_hold_refused_state || record.sequence == self.sequence;
+        self.read_slot(slot)
+            .map_or(true, |content| Record::decode_file(&content.unwrap_or_default()).any(is_latest))
     }
 
     fn open_slot(&self, slot: usize, flags: OFlags) -> io::Result<File> {
         let mode = Mode::RUSR | Mode::WUSR;
         Ok(rustix::fs::openat(&self.directory, SLOT_NAMES[slot], flags | OFlags::CLOEXEC, mode)?.into())
     }
+}
+
+/// Returns whether `error` reports a bad block, or metadata that has failed the file system's checks.
+fn is_media_error(error: &io::Error) -> bool {
+    #[cfg(target_os = "linux")]
+    let codes = [Errno::IO, Errno::BADMSG, Errno::UCLEAN];
+    #[cfg(not(target_os = "linux"))]
+    let codes = [Errno::IO, Errno::BADMSG];
+    Errno::from_io_error(error).is_some_and(|code| codes.contains(&code))
 }
 
 /// Creates `path` and its missing ancestors, and makes each new directory entry durable.
@@ -164,8 +192,7 @@ fn describe_damage(record_counts: [usize; 2]) -> Option<String> {
         (COPY_COUNT, _) => return None,
         (0, 0) => "no slot is intact, so the input is recovered from the mesh".into(),
         (0, _) => format!(
-            "{name} is missing or unreadable, as after an interrupted write, so the other slot is used and any \
-             newer input is recovered from the mesh"
+            "{name} is missing or unreadable, as after an interrupted write, so the other slot is used"
         ),
         _ => format!("one of the two records in {name} is unreadable, and the other is intact"),
     })

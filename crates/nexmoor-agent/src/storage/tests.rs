@@ -4,7 +4,7 @@ use tempfile::TempDir;
 
 use super::*;
 
-/// Returns a directory in which `state.0` holds "third" and `state.1` holds "second".
+/// Returns a directory whose slots hold "third".
 fn create_written_directory() -> TempDir {
     let directory = TempDir::new().unwrap();
     let (mut store, recovery) = Store::open(directory.path()).unwrap();
@@ -64,6 +64,8 @@ fn a_torn_write_gives_the_previous_or_the_new_state() {
     let new_state = vec![9; 1500];
     Store::open(directory.path()).unwrap().0.write_state(&new_state).unwrap();
     let new_content = fs::read(&path).unwrap();
+    // The write overwrites `state.1` first.
+    fs::write(directory.path().join("state.0"), &old_content).unwrap();
     // Each bit chooses whether one of the six sectors that hold a record reached the disk.
     for sector_mask in 0..64 {
         let mut content = old_content.clone();
@@ -90,7 +92,7 @@ fn loss_of_the_newest_slot_is_reported_and_then_repaired() {
         let directory = create_written_directory();
         damage_file(&directory.path().join("state.0"));
         let (mut store, recovery) = Store::open(directory.path()).unwrap();
-        assert_eq!(recovery.state.as_deref(), Some(&b"second"[..]));
+        assert_eq!(recovery.state.as_deref(), Some(&b"third"[..]));
         assert!(recovery.damage.unwrap().contains("state.0 is missing or unreadable"));
         store.write_state(b"fourth").unwrap();
         drop(store);
@@ -122,14 +124,34 @@ fn failed_writes_never_touch_the_last_durable_state() {
         assert!(store.write_state(b"refused").is_err());
     }
     assert!(store.write_state(&vec![0; MAX_STATE_BYTES + 1]).is_err());
+    assert_eq!(fs::read(&durable_path).unwrap(), durable_content);
     fs::remove_dir(&failing_path).unwrap();
     store.write_state(b"fourth").unwrap();
-    assert_eq!(fs::read(&durable_path).unwrap(), durable_content);
     drop(store);
     assert_eq!(
         read_recovery(&directory),
         Recovery { state: Some(b"fourth".into()), damage: None, has_completed_write: true }
     );
+}
+
+#[test]
+fn a_slot_whose_write_has_failed_is_overwritten_first() {
+    let directory = create_written_directory();
+    let (mut store, _) = Store::open(directory.path()).unwrap();
+    let failing_path = directory.path().join("state.0");
+    fs::remove_file(&failing_path).unwrap();
+    fs::create_dir(&failing_path).unwrap();
+    store.write_state(b"fourth").unwrap();
+    assert!(store.write_state(b"refused").is_err());
+    drop(store);
+    fs::remove_dir(&failing_path).unwrap();
+    assert_eq!(read_recovery(&directory).state.as_deref(), Some(&b"fourth"[..]));
+}
+
+#[test]
+fn only_errors_of_the_medium_count_as_damage() {
+    assert!([Errno::IO, Errno::BADMSG].into_iter().all(|code| is_media_error(&code.into())));
+    assert!(![Errno::ACCESS, Errno::MFILE].into_iter().any(|code| is_media_error(&code.into())));
 }
 
 #[test]

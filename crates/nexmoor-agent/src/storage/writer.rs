@@ -14,6 +14,8 @@ use crate::first_start::FirstStartTokens;
 pub(crate) struct WriteResult {
     pub result: io::Result<()>,
     pub duration: Duration,
+    /// Whether a restart may read the state of a failed write, since its erasure has failed too.
+    pub may_hold_refused_state: bool,
 }
 
 /// The state machine has at most one write outstanding, which bounds both channels.
@@ -24,15 +26,32 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    /// The first successful write removes `tokens`.
-    pub fn spawn(mut store: Store, mut tokens: FirstStartTokens) -> io::Result<Self> {
+    /// Until `tokens` are removed, only `initial_state`, which holds no submission, is written. So a failed removal
+    /// leaves nothing on the disk that was reported as refused.
+    pub fn spawn(mut store: Store, mut tokens: FirstStartTokens, initial_state: Vec<u8>) -> io::Result<Self> {
+        let mut initial_state = Some(initial_state).filter(|_| !tokens.is_empty());
         let (states, mut state_receiver) = mpsc::unbounded_channel::<Vec<u8>>();
         let (result_sender, results) = mpsc::unbounded_channel();
         let thread = thread::Builder::new().name("storage".into()).spawn(move || {
             while let Some(state) = state_receiver.blocking_recv() {
                 let start = Instant::now();
-                let result = store.write_state(&state).and_then(|()| tokens.remove_files());
-                let _ = result_sender.send(WriteResult { result, duration: start.elapsed() });
+                let mut write_state = || {
+                    if let Some(initial) = &initial_state {
+                        store.write_state(initial)?;
+                        tokens.remove_files()?;
+                    }
+                    if initial_state.take().is_some_and(|initial| initial == state) {
+                        Ok(())
+                    } else {
+                        store.write_state(&state)
+                    }
+                };
+                let (result, may_hold_refused_state) = (write_state(), store.may_hold_refused_state);
+                let _ = result_sender.send(WriteResult {
+                    result,
+                    duration: start.elapsed(),
+                    may_hold_refused_state,
+                });
             }
         })?;
         Ok(Self { states, results, thread })

@@ -86,9 +86,34 @@ pub struct DeliveryReport {
     pub value: Box<RawValue>,
 }
 
+/// The most nested arrays and objects in a value. Recursive parsers fail on more, `serde_json` from 128 on.
+const MAX_JSON_DEPTH: usize = 100;
+
+/// Returns the deepest nesting in valid JSON `text`. A parser would also refuse numbers that exceed its range.
+fn measure_depth(text: &str) -> usize {
+    let (mut depth, mut max_depth, mut is_in_string, mut bytes) = (0, 0, false, text.bytes());
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => _ = bytes.next(),
+            b'"' => is_in_string = !is_in_string,
+            b'[' | b'{' if !is_in_string => depth += 1,
+            b']' | b'}' if !is_in_string => depth -= 1,
+            _ => {}
+        }
+        max_depth = max_depth.max(depth);
+    }
+    max_depth
+}
+
 /// Returns `bytes` on one line if they are JSON text, in which a line break can only be whitespace.
 pub(crate) fn parse_json_text(bytes: &[u8]) -> serde_json::Result<Box<RawValue>> {
-    RawValue::from_string(serde_json::from_slice::<&RawValue>(bytes)?.get().replace(['\n', '\r'], " "))
+    let text = serde_json::from_slice::<&RawValue>(bytes)?.get();
+    if measure_depth(text) > MAX_JSON_DEPTH {
+        return Err(serde::de::Error::custom(format_args!(
+            "it nests more than {MAX_JSON_DEPTH} arrays and objects"
+        )));
+    }
+    RawValue::from_string(text.replace(['\n', '\r'], " "))
 }
 
 impl DeliveryReport {

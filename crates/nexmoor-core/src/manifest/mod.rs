@@ -32,7 +32,7 @@ pub use self::order_rules::{MAX_PLAUSIBLE_VERSION, OrderRules};
 pub use self::paths::PathSearch;
 pub use self::radio::{Medium, Radio};
 pub use self::schedule::ScheduleSegment;
-pub use self::signed::{MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES, ManifestHeader, SignedManifest};
+pub use self::signed::{ChunkVerifier, MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES, ManifestHeader, SignedManifest};
 pub(crate) use self::signed::{compute_chunk_digest, list_children};
 pub use self::workflow::{
     InputField, ParameterField, Policy, Setting, SparseMatrix, StageSpec, WeakNodePolicy, Workflow,

@@ -133,6 +133,43 @@ fn build_index_chunks(children: &[Vec<u8>]) -> Vec<Vec<u8>> {
     chunks
 }
 
+/// Verifies the chunks of a signed manifest while its bytes arrive.
+pub struct ChunkVerifier {
+    /// The length of the header and the verified chunks.
+    verified_length: usize,
+    expected_digests: Vec<Digest>,
+    chunk_ranges: Vec<Range<u32>>,
+}
+
+impl ChunkVerifier {
+    /// Starts after `header`, whose signature the caller has verified.
+    pub fn new(header: &ManifestHeader) -> Self {
+        let verified_length = header.encode_prefix().len();
+        Self { verified_length, expected_digests: vec![header.root], chunk_ranges: Vec::new() }
+    }
+
+    /// Verifies the further complete chunks in `bytes`, the manifest so far. Less than one chunk stays unverified.
+    pub fn verify_chunks(&mut self, bytes: &[u8]) -> Result<(), ManifestError> {
+        /// A chunk with its length and its tag.
+        const MAX_ENCODED_BYTES: usize = MAX_CHUNK_BYTES + 3;
+        loop {
+            let rest = bytes.get(self.verified_length..).unwrap_or_default();
+            let Ok(chunk) = postcard::from_bytes::<&[u8]>(rest) else {
+                return if rest.len() < MAX_ENCODED_BYTES { Ok(()) } else { Err(ManifestError::Malformed) };
+            };
+            let encoded = encode_value(chunk);
+            if !rest.starts_with(&encoded)
+                || self.expected_digests.get(self.chunk_ranges.len()) != Some(&compute_chunk_digest(chunk))
+            {
+                return Err(ManifestError::Malformed);
+            }
+            self.expected_digests.extend(list_children(chunk));
+            self.verified_length += encoded.len();
+            self.chunk_ranges.push((self.verified_length - chunk.len()) as u32..self.verified_length as u32);
+        }
+    }
+}
+
 /// A complete manifest whose every chunk has been verified.
 #[derive(Debug)]
 pub struct SignedManifest {
@@ -200,20 +237,13 @@ impl SignedManifest {
         if bytes.len() > MAX_MANIFEST_BYTES {
             return Err(ManifestError::TooLarge);
         }
-        let prefix = header.encode_prefix();
-        let mut rest = bytes.strip_prefix(&prefix[..]).ok_or(ManifestError::Malformed)?;
-        let (mut expected_digests, mut chunk_ranges) = (vec![header.root], Vec::new());
-        while !rest.is_empty() {
-            let chunk = postcard::from_bytes::<&[u8]>(rest).map_err(|_| ManifestError::Malformed)?;
-            rest = rest.strip_prefix(&encode_value(chunk)[..]).ok_or(ManifestError::Malformed)?;
-            if expected_digests.get(chunk_ranges.len()) != Some(&compute_chunk_digest(chunk)) {
-                return Err(ManifestError::Malformed);
-            }
-            expected_digests.extend(list_children(chunk));
-            let end = bytes.len() - rest.len();
-            chunk_ranges.push((end - chunk.len()) as u32..end as u32);
-        }
-        if [expected_digests.len(), chunk_ranges.len()] != [header.chunk_count as usize; 2] {
+        let mut verifier = ChunkVerifier::new(&header);
+        verifier.verify_chunks(&bytes)?;
+        let ChunkVerifier { verified_length, expected_digests, chunk_ranges } = verifier;
+        if !bytes.starts_with(&header.encode_prefix())
+            || verified_length != bytes.len()
+            || [expected_digests.len(), chunk_ranges.len()] != [header.chunk_count as usize; 2]
+        {
             return Err(ManifestError::Malformed);
         }
         bytes.shrink_to_fit();

@@ -53,6 +53,18 @@ impl Leases {
         self.entries.iter().position(|lease| lease.subscriber == message.author && lease.tag == message.tag)
     }
 
+    /// Ends the oldest lease of a `subscriber` that has its share, if that began before `start`. A device has no more
+    /// subscriptions than that share, so one has expired without notice.
+    fn end_expired_lease(&mut self, subscriber: NodeId, start: Instant) {
+        let own = self.entries.iter().enumerate().filter(|(_, lease)| lease.subscriber == subscriber);
+        if own.clone().count() >= MAX_TAG_COUNT
+            && let Some((index, oldest)) = own.min_by_key(|(_, lease)| lease.start)
+            && oldest.start < start
+        {
+            self.entries.remove(index);
+        }
+    }
+
     /// Creates or renews the lease that `request` asks for, from `start`.
     pub fn grant_lease(
         &mut self,
@@ -61,6 +73,7 @@ impl Leases {
         held_sequence: u64,
     ) -> SubscriptionState {
         let index = self.find_index(request).or_else(|| {
+            self.end_expired_lease(request.author, start);
             let lease = Lease { subscriber: request.author, tag: request.tag.clone(), ..Lease::default() };
             admit_entry(&mut self.entries, lease, |lease| lease.subscriber).then(|| self.entries.len() - 1)
         });

@@ -166,6 +166,10 @@ impl TestAgent {
         self.process.terminate_process()
     }
 
+    pub fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.process.0), signal).unwrap();
+    }
+
     pub async fn wait_for_exit(&mut self) -> ExitStatus {
         let start = Instant::now();
         loop {

@@ -2,6 +2,7 @@
 
 mod access;
 mod answers;
+mod arrival_time;
 mod commands;
 mod directory;
 mod durability;
@@ -15,6 +16,8 @@ mod link_local;
 mod orders;
 mod power_failure;
 mod pubsub;
+mod refused_writes;
+mod request_limits;
 mod submissions;
 mod suspensions;
 mod upgrade;

@@ -1,6 +1,6 @@
 //! Accepts HTTP connections, and bounds their number, their buffers and the time to send a header.
 //!
-//! At the limit, a new connection replaces one whose client has stopped reading. If there is none, it becomes a
+//! At the limit, a new connection replaces one whose client has left or stopped reading. If there is none, it becomes a
 //! reserve connection, which serves one request on one of [`RESERVE_PATHS`]. A new reserve connection replaces an
 //! old one, so clients that hold connections cannot block a submission.
 
@@ -17,13 +17,14 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use self::stream::MonitoredStream;
 use super::ApiError;
+use crate::client_socket::{CURRENT_CLIENT, ClientMonitor, ClientSocket};
 use crate::handle::AgentHandle;
 
 pub(crate) const MAX_CONNECTION_COUNT: usize = 256;
@@ -48,6 +49,7 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 struct Connection {
     task: JoinHandle<()>,
+    client: ClientMonitor,
     /// Since when the connection has waited for its client to read or, in the reserve, to send its request.
     stall_time: watch::Receiver<Option<Instant>>,
 }
@@ -77,6 +79,11 @@ pub(crate) async fn serve_connections(listener: TcpListener, router: Router, mut
         };
         connections.retain(|connection| !connection.task.is_finished());
         reserve.retain(|connection| !connection.task.is_finished());
+        if connections.len() == MAX_CONNECTION_COUNT {
+            // hyper does not notice the end of a stream behind bytes that it has not read, such as an unused body.
+            let closed = connections.extract_if(.., |connection| connection.client.is_closed());
+            closed.for_each(|connection| connection.task.abort());
+        }
         if connections.len() == MAX_CONNECTION_COUNT
             && let Some((stall_time, index)) = find_longest_stall(&connections)
             && stall_time.elapsed() >= STALL_TIMEOUT
@@ -88,13 +95,20 @@ pub(crate) async fn serve_connections(listener: TcpListener, router: Router, mut
             reserve.remove(find_longest_stall(&reserve).map_or(0, |(_, index)| index)).task.abort();
         }
         let (sender, stall_time) = watch::channel(is_reserve.then(Instant::now));
-        let task = tokio::spawn(serve_connection(stream, sender, is_reserve, router.clone(), handle.clone()));
+        let socket = ClientSocket::new(stream);
+        let client = socket.create_monitor();
+        let service = serve_connection(socket, sender, is_reserve, router.clone(), handle.clone());
+        let connection = Connection {
+            task: tokio::spawn(CURRENT_CLIENT.scope(client.clone(), service)),
+            client,
+            stall_time,
+        };
         if is_reserve {
-            reserve.push(Connection { task, stall_time });
+            reserve.push(connection);
             // Lets the connection read its request before a burst of later ones can replace it.
             tokio::task::yield_now().await;
         } else {
-            connections.push(Connection { task, stall_time });
+            connections.push(connection);
         }
     }
     drop(listener);
@@ -104,15 +118,15 @@ pub(crate) async fn serve_connections(listener: TcpListener, router: Router, mut
 }
 
 async fn serve_connection(
-    stream: TcpStream,
+    socket: ClientSocket,
     stall_time: watch::Sender<Option<Instant>>,
     is_reserve: bool,
     router: Router,
     mut handle: AgentHandle,
 ) {
-    let _ = stream.set_nodelay(true);
+    let _ = socket.lock_stream().set_nodelay(true);
     let (stream, router) =
-        (MonitoredStream { stream, stall_time: stall_time.clone() }, TowerToHyperService::new(router));
+        (MonitoredStream { socket, stall_time: stall_time.clone() }, TowerToHyperService::new(router));
     let service = service_fn(move |request: hyper::Request<hyper::body::Incoming>| {
         stall_time.send_replace(None);
         let is_admitted = !is_reserve || RESERVE_PATHS.contains(&request.uri().path());

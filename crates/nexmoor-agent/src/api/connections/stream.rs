@@ -5,23 +5,24 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::client_socket::ClientSocket;
+
 pub(super) struct MonitoredStream {
-    pub stream: TcpStream,
+    pub socket: ClientSocket,
     /// When the pending write first found the send buffer full. Any progress clears it.
     pub stall_time: watch::Sender<Option<Instant>>,
 }
 
 impl AsyncRead for MonitoredStream {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        Pin::new(&mut *self.socket.lock_stream()).poll_read(context, buffer)
     }
 }
 
@@ -31,11 +32,11 @@ impl AsyncWrite for MonitoredStream {
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let result = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        let result = Pin::new(&mut *self.socket.lock_stream()).poll_write_vectored(context, slices);
         self.stall_time
             .send_modify(|time| *time = result.is_pending().then(|| time.unwrap_or_else(Instant::now)));
         result
@@ -46,11 +47,11 @@ impl AsyncWrite for MonitoredStream {
         true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.socket.lock_stream()).poll_flush(context)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.socket.lock_stream()).poll_shutdown(context)
     }
 }

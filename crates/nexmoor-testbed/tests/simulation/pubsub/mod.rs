@@ -1,6 +1,7 @@
 //! Application pubsub in the simulator. [`PubsubRun`] checks the promises on every delivery.
 
 mod delivery;
+mod expiry;
 mod load;
 mod versions;
 
