@@ -67,6 +67,8 @@ pub struct Deployment {
     pub file_periods: FilePeriods,
     /// Set if the plan starts a new epoch of an existing mesh.
     pub new_epoch: Option<NewEpoch>,
+    /// The names of devices of an existing mesh that are down, and that the plan keeps out of all committees.
+    pub avoided: Vec<String>,
     /// It applies if the plan changes the schedule of an existing mesh.
     pub schedule_change: ScheduleChange,
 }
@@ -86,6 +88,7 @@ impl Deployment {
             workflow_lines,
             file_periods: FilePeriods::default(),
             new_epoch,
+            avoided: Vec::new(),
             schedule_change: ScheduleChange::default(),
         }
     }
@@ -170,6 +173,7 @@ impl Deployment {
             workflow_lines: document.lines,
             file_periods: file_periods.take(),
             new_epoch: None,
+            avoided: Vec::new(),
             schedule_change: ScheduleChange::default(),
         };
         Ok((deployment, derived_file))

@@ -1,10 +1,9 @@
 //! Relates a manifest to its predecessor: who endorses its first decision, who is new, and the epoch.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
-use nexmoor_core::manifest::{Epoch, Lineage, OrderRules};
-use nexmoor_core::wire::{NodeSet, Threshold};
+use nexmoor_core::manifest::{Committee, CycleReset, Epoch, KeyHistory, Lineage, OrderRules};
+use nexmoor_core::wire::{FormerCommittee, NodeSet, Threshold};
 use nexmoor_core::{Manifest, Mesh, NodeId};
 
 use crate::PlanError;
@@ -18,22 +17,23 @@ pub struct NewEpoch {
     pub lost: Vec<String>,
 }
 
-/// Returns the lineage of `manifest`, which follows `previous`.
+/// Returns the lineage of `manifest`, which follows `previous`. `avoided` names devices that are down.
 pub(crate) fn build_lineage(
     previous: &Manifest,
     manifest: &Manifest,
     new_epoch: Option<&NewEpoch>,
+    avoided: &[String],
 ) -> Result<Lineage, PlanError> {
-    let nodes: HashMap<_, _> =
-        manifest.devices.iter().map(|device| device.signing_key).zip((0..).map(NodeId)).collect();
-    let convert_node = |node: NodeId| nodes.get(&previous.devices[node.to_index()].signing_key).copied();
+    let nodes = previous.map_nodes(manifest);
+    let convert_node = |node: NodeId| nodes[node.to_index()];
+    let avoided = find_devices(manifest, avoided, "avoided")?;
     let previous_mesh = Mesh::new(previous.clone()).map_err(|error| PlanError::new(error.to_string()))?;
     let (epoch, lost): (_, NodeSet) = match new_epoch {
         None => (previous.lineage.epoch, previous.lineage.lost.iter().filter_map(convert_node).collect()),
         Some(NewEpoch { unix_time, lost }) => {
             let policy = &manifest.workflow.policy;
             let start_time = policy.get_cycle_start(policy.locate_cycle(*unix_time).0 + 1);
-            let lost = lost.iter().map(|name| find_lost_device(manifest, name)).collect::<Result<_, _>>()?;
+            let lost = find_devices(manifest, lost, "lost")?;
             (Some(Epoch { first_version: manifest.version, start_time }), lost)
         }
     };
@@ -44,21 +44,66 @@ pub(crate) fn build_lineage(
     candidates.sort_by_cached_key(|node| previous.lineage.added.contains(*node));
     let mut endorsers = Vec::new();
     for node in incumbents.iter().copied().chain(candidates).filter_map(convert_node) {
-        if endorsers.len() < incumbents.len() && !endorsers.contains(&node) && !lost.contains(node) {
+        if endorsers.len() < incumbents.len()
+            && !endorsers.contains(&node)
+            && !lost.contains(node)
+            && !avoided.contains(node)
+        {
             endorsers.push(node);
         }
     }
     let continuing: NodeSet = previous_mesh.get_nodes().filter_map(convert_node).collect();
-    let added = nodes.values().copied().filter(|node| !continuing.contains(*node)).collect();
+    let added =
+        (0..manifest.devices.len() as u32).map(NodeId).filter(|node| !continuing.contains(*node)).collect();
     let order_rules = OrderRules::from_predecessor(previous, manifest, new_epoch.is_some());
-    Ok(Lineage { endorsers, added, lost, epoch, order_rules, ..Lineage::default() })
+    // A manifest of release 0.3.0 names no founders, so its endorsers stand for them.
+    let mut founders = previous.lineage.founders.clone().unwrap_or_else(|| FormerCommittee {
+        members: incumbents.iter().copied().filter(|node| !previous.lineage.added.contains(*node)).collect(),
+        ..(&Committee::new(incumbents.clone())).into()
+    });
+    founders.members =
+        founders.members.iter().filter_map(convert_node).filter(|node| !lost.contains(*node)).collect();
+    let lineage = Lineage {
+        endorsers,
+        added,
+        lost,
+        epoch,
+        order_rules,
+        founders: Some(founders),
+        avoided,
+        last_unreplicated_version: match previous.workflow.policy.input_replicas {
+            0 => previous.version,
+            _ => previous.lineage.last_unreplicated_version,
+        },
+        cycle_reset: select_cycle_reset(&previous_mesh, manifest, new_epoch.is_some()),
+        ..Lineage::default()
+    };
+    let key_history =
+        KeyHistory::from_predecessor(previous, &Manifest { lineage: lineage.clone(), ..manifest.clone() });
+    Ok(Lineage { key_history, ..lineage })
+}
+
+/// Resets the cycles that a thief of the former operator key has used, and those that an epoch of release 0.3.0 has used
+/// by its planner's clock.
+fn select_cycle_reset(previous_mesh: &Mesh, manifest: &Manifest, starts_epoch: bool) -> Option<CycleReset> {
+    let (previous, version) = (previous_mesh.get_manifest(), manifest.version);
+    let Lineage { epoch, key_history, cycle_reset, .. } = &previous.lineage;
+    let is_untracked =
+        |epoch: Epoch| key_history.first_version == 0 || epoch.first_version <= key_history.first_version;
+    if starts_epoch && epoch.is_some_and(is_untracked) {
+        Some(CycleReset { version, trusted_digest: None })
+    } else if manifest.get_generation() > previous.get_generation() {
+        Some(CycleReset { version, trusted_digest: Some(previous_mesh.get_digest()) })
+    } else {
+        *cycle_reset
+    }
 }
 
 /// Refuses a mesh in which so many devices are lost that a committee could certify no value.
 pub(crate) fn check_committees(mesh: &Mesh) -> Result<(), PlanError> {
     let configuration = mesh.get_first_configuration();
     let mut committees = configuration.regions.iter().flat_map(|sites| &sites.0).chain(&configuration.roots);
-    if mesh.get_manifest().lineage.lost.is_empty()
+    if mesh.get_manifest().lineage.count_ineligible() == 0
         || committees
             .all(|committee| Threshold::for_computing_quorum(committee).is_met(mesh, &committee.members))
     {
@@ -69,9 +114,12 @@ pub(crate) fn check_committees(mesh: &Mesh) -> Result<(), PlanError> {
     ))
 }
 
-fn find_lost_device(manifest: &Manifest, name: &str) -> Result<NodeId, PlanError> {
-    let index = manifest.devices.iter().position(|device| device.name == name);
-    index
-        .map(|index| NodeId(index as u32))
-        .ok_or_else(|| PlanError::new(format!("the lost device {name:?} is not in nodes.csv")))
+fn find_devices(manifest: &Manifest, names: &[String], adjective: &str) -> Result<NodeSet, PlanError> {
+    let find_device = |name: &String| {
+        let index = manifest.devices.iter().position(|device| device.name == name);
+        index
+            .map(|index| NodeId(index as u32))
+            .ok_or_else(|| PlanError::new(format!("the {adjective} device {name:?} is not in nodes.csv")))
+    };
+    names.iter().map(find_device).collect()
 }

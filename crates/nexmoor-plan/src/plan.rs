@@ -65,7 +65,8 @@ pub fn build_plan(
     if let KeySource::Previous { manifest: previous, .. } = key_source {
         manifest = index_manifest(manifest)?.into_manifest();
         deployment.schedule_change.continue_schedule(previous, &mut manifest);
-        manifest.lineage = build_lineage(previous, &manifest, deployment.new_epoch.as_ref())?;
+        manifest.lineage =
+            build_lineage(previous, &manifest, deployment.new_epoch.as_ref(), &deployment.avoided)?;
     }
     // Indexing a manifest with one zone validates the links and the policy, on which the layout relies.
     let mesh = index_manifest(manifest)?;

@@ -6,21 +6,39 @@
 use serde::{Deserialize, Serialize};
 
 use super::format_v3::FieldsV3;
-use super::{Manifest, OrderRules};
+use super::{CycleReset, KeyHistory, Manifest, OrderRules};
 use crate::crypto::Digest;
+use crate::wire::{FormerCommittee, NodeSet};
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct FieldsV4 {
     order_rules: OrderRules,
+    founders: Option<FormerCommittee>,
+    avoided: NodeSet,
+    last_unreplicated_version: u32,
+    cycle_reset: Option<CycleReset>,
+    key_history: KeyHistory,
 }
 
 impl FieldsV4 {
     pub(super) fn from_manifest(manifest: &Manifest) -> Self {
-        Self { order_rules: manifest.lineage.order_rules.clone() }
+        Self {
+            order_rules: manifest.lineage.order_rules.clone(),
+            founders: manifest.lineage.founders.clone(),
+            avoided: manifest.lineage.avoided.clone(),
+            last_unreplicated_version: manifest.lineage.last_unreplicated_version,
+            cycle_reset: manifest.lineage.cycle_reset,
+            key_history: manifest.lineage.key_history.clone(),
+        }
     }
 
     pub(super) fn apply_fields(self, mut manifest: Manifest) -> Manifest {
         manifest.lineage.order_rules = self.order_rules;
+        manifest.lineage.founders = self.founders;
+        manifest.lineage.avoided = self.avoided;
+        manifest.lineage.last_unreplicated_version = self.last_unreplicated_version;
+        manifest.lineage.cycle_reset = self.cycle_reset;
+        manifest.lineage.key_history = self.key_history;
         manifest
     }
 }

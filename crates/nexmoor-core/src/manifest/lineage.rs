@@ -1,13 +1,14 @@
 //! How a manifest continues the earlier manifests of its mesh.
 
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Manifest, OrderRules, Policy};
+use super::{KeyHistory, Manifest, OrderRules, Policy};
 use crate::crypto::Digest;
 use crate::time::Duration;
-use crate::wire::{NodeSet, UsedCycles};
+use crate::wire::{FormerCommittee, NodeSet, UsedCycles};
 use crate::{NodeId, Round};
 
 /// Each manifest version numbers its rounds in a range of this size, so no answer mixes two manifests.
@@ -18,15 +19,25 @@ const ROUNDS_PER_MANIFEST: u64 = 1_000_000_000;
 pub struct Epoch {
     /// The first manifest version of the epoch.
     pub first_version: u32,
-    /// No cycle that begins before this Unix time gets a binding round in the epoch.
+    /// The start of the cycle after the plan, by the planner's clock. It is informational: the council's clocks decide
+    /// which cycles count as used.
     pub start_time: Duration,
+}
+
+/// Names the logs whose used cycles may lie in the future, because a stolen key or a planner's clock chose them. A
+/// succession counts the cycles up to its own as used instead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CycleReset {
+    /// It applies to the logs of the manifests before this version.
+    pub version: u32,
+    /// The digest of a manifest that is exempt, since the operator has planned from it.
+    pub trusted_digest: Option<Digest>,
 }
 
 /// What the planner knows about the earlier manifests. A mesh's first manifest has the default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
-    /// Devices of earlier manifests, a quorum of which must endorse the first decision. So added devices, whose disks
-    /// are empty, cannot start the mesh anew.
+    /// Devices of earlier manifests. They or the first council must vouch for the checkpoint of the first decision.
     pub endorsers: Vec<NodeId>,
     /// Devices whose keys are new in this manifest, so that they have no earlier input.
     pub added: NodeSet,
@@ -44,9 +55,54 @@ pub struct Lineage {
     /// How the parameters and the suspension list continue.
     #[serde(skip)]
     pub order_rules: OrderRules,
+    /// What remains of the council of the mesh's first manifest. Only it can show that no round was ever decided, since
+    /// any other device may have been added afterwards. It is `None` in that manifest, and in those of release 0.3.0.
+    #[serde(skip)]
+    pub founders: Option<FormerCommittee>,
+    /// Devices that were down when the manifest was planned. They are members of no committee.
+    #[serde(skip)]
+    pub avoided: NodeSet,
+    /// The latest earlier version with `input_replicas = 0`, or 0. Its devices have acknowledged inputs that no table holds.
+    #[serde(skip)]
+    pub last_unreplicated_version: u32,
+    /// The latest reset of the used cycles.
+    #[serde(skip)]
+    pub cycle_reset: Option<CycleReset>,
+    /// The earlier keys and epochs.
+    #[serde(skip)]
+    pub key_history: KeyHistory,
+}
+
+impl Lineage {
+    /// Returns whether `node` may be a member of a committee.
+    pub fn is_eligible(&self, node: NodeId) -> bool {
+        !self.lost.contains(node) && !self.avoided.contains(node)
+    }
+
+    /// Returns the number of devices that are members of no committee.
+    pub fn count_ineligible(&self) -> usize {
+        self.lost.get_count() + self.avoided.iter().filter(|node| !self.lost.contains(*node)).count()
+    }
+}
+
+/// Returns the version of the manifest whose log has `round`.
+pub(crate) fn get_log_version(round: Round) -> u64 {
+    round.0 / ROUNDS_PER_MANIFEST + 1
 }
 
 impl Manifest {
+    /// Returns, for each device, the id that its key has in `other`.
+    pub fn map_nodes(&self, other: &Self) -> Vec<Option<NodeId>> {
+        let keys = other.devices.iter().map(|device| &device.signing_key);
+        let nodes: BTreeMap<_, _> = keys.zip((0..).map(NodeId)).collect();
+        self.devices.iter().map(|device| nodes.get(&device.signing_key).copied()).collect()
+    }
+
+    /// Returns the first version of the latest epoch, or 0.
+    pub(crate) fn get_epoch_version(&self) -> u32 {
+        self.lineage.epoch.map_or(0, |epoch| epoch.first_version)
+    }
+
     pub(super) fn compute_base_round(&self) -> Round {
         let quarter_count = 2 * u64::from(self.lineage.is_format_1) + u64::from(self.lineage.predates_tables);
         Round(u64::from(self.version - 1) * ROUNDS_PER_MANIFEST + quarter_count * ROUNDS_PER_MANIFEST / 4)
@@ -64,9 +120,16 @@ impl Manifest {
             && self.lineage.epoch.is_some_and(|epoch| epoch.first_version == self.version)
     }
 
+    /// Returns whether the epoch has yet to have its succession, if `next_round` follows the latest decision.
+    pub(crate) fn is_epoch_pending(&self, next_round: Round) -> bool {
+        self.starts_epoch()
+            || (!self.lineage.predates_tables
+                && get_log_version(next_round) < self.get_epoch_version().into())
+    }
+
     /// Returns [`Policy::absence_timeout`], unless it is the default of release 0.1.0. An operator who has set no time
     /// has not agreed to lose acknowledged inputs.
-    pub(crate) fn get_absence_timeout(&self) -> Option<Duration> {
+    pub fn get_absence_timeout(&self) -> Option<Duration> {
         let is_former_default = |timeout| self.lineage.is_format_1 && timeout == Duration::from_secs(300);
         self.workflow.policy.absence_timeout.filter(|timeout| !is_former_default(*timeout))
     }
@@ -90,11 +153,5 @@ impl Manifest {
             Some(earlier) => convert(&earlier).merge_cycles(cycles),
             None => convert(&Policy { period, schedule_offset, ..Policy::default() }),
         }
-    }
-
-    /// Returns the cycles that begin before the epoch.
-    pub(crate) fn list_cycles_before_epoch(&self) -> UsedCycles {
-        let interval = self.lineage.epoch.map(|epoch| Duration::ZERO..epoch.start_time);
-        UsedCycles::from_intervals(&self.workflow.policy, interval)
     }
 }

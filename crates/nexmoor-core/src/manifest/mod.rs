@@ -6,6 +6,7 @@ mod extent;
 mod format_v1;
 mod format_v3;
 mod format_v4;
+mod key_history;
 mod lineage;
 mod mesh;
 mod order_rules;
@@ -26,7 +27,9 @@ pub use self::configuration::{Committee, Configuration, Sites};
 pub use self::delegation::{Delegation, OperatorCertificate, VERSIONS_PER_GENERATION};
 pub(crate) use self::extent::Extent;
 
-pub use self::lineage::{Epoch, Lineage};
+pub use self::key_history::{DescentError, KeyHistory};
+pub(crate) use self::lineage::get_log_version;
+pub use self::lineage::{CycleReset, Epoch, Lineage};
 pub use self::mesh::{Mesh, Neighbor};
 pub use self::order_rules::{MAX_PLAUSIBLE_VERSION, OrderRules};
 pub use self::paths::PathSearch;

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 
 use super::proposal::verify_report;
 use super::selection::{Inheritance, ReportSet};
-use super::{is_operator_agent, publish_request};
+use super::{is_inviting, publish_request};
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::runtime::{Runtime, Verdict};
@@ -75,7 +75,7 @@ impl ReportCollector {
     }
 
     pub fn request_reports(&self, runtime: &mut Runtime) {
-        let request = SuccessionRequest::Report { is_invitation: is_operator_agent(runtime) };
+        let request = SuccessionRequest::Report { is_invitation: is_inviting(runtime) };
         let id = Digest::compute("report request", &request);
         for devices in &self.named_devices {
             let mut is_reply_expected = false;

@@ -20,7 +20,7 @@ use self::collector::ReportCollector;
 use self::deriver::Deriver;
 use self::leader::SuccessionLeader;
 pub(crate) use self::proposal::verify_succession;
-use self::report::build_report;
+use self::report::{build_report, get_next_round};
 pub use self::selection::{Inheritance, ReportSet};
 use crate::NodeId;
 use crate::crypto::Digest;
@@ -60,6 +60,16 @@ fn is_operator_agent(runtime: &Runtime) -> bool {
     runtime.get_device_state().submitted_version == runtime.environment.mesh.get_manifest().version
 }
 
+/// Returns whether the operator has handed the running manifest to this disk, which knows no decision of its epoch.
+fn is_inviting(runtime: &Runtime) -> bool {
+    is_operator_agent(runtime)
+        && runtime
+            .environment
+            .mesh
+            .get_manifest()
+            .is_epoch_pending(get_next_round(runtime.get_member_state()))
+}
+
 /// A device's parts in the succession, for as long as it lacks the decision.
 pub(crate) struct SuccessionRoles {
     /// The revision of the store that first had the running manifest, and the invitation if there is one.
@@ -89,15 +99,17 @@ impl SuccessionRoles {
     fn send_report(&mut self, runtime: &mut Runtime, recipient: NodeId, is_invitation: bool) -> Verdict {
         let (environment, member) = (&runtime.environment, runtime.get_member_state());
         let (report, checkpoints) = build_report(&environment.mesh, environment.node, member);
-        if environment.mesh.get_manifest().starts_epoch()
+        let manifest = environment.mesh.get_manifest();
+        if manifest.is_epoch_pending(report.next_round)
             && report.complete_from.is_none()
             && !member.is_invited
         {
-            if !is_invitation {
+            if is_invitation {
+                runtime.store.modify_state().member.is_invited = true;
+                self.switch_revision = runtime.store.request_durability();
+            } else if manifest.starts_epoch() {
                 return Verdict::Deferred;
             }
-            runtime.store.modify_state().member.is_invited = true;
-            self.switch_revision = runtime.store.request_durability();
         }
         if runtime.store.get_durable_revision() < self.switch_revision {
             runtime.store.request_durability();

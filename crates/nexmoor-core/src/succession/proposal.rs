@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use super::selection::{Inheritance, ReportSet};
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
-use crate::manifest::Sites;
+use crate::manifest::{Sites, get_log_version};
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::wire::{
@@ -81,8 +81,12 @@ fn merge_operator_values(runtime: &Runtime, inherited: &OperatorValues) -> Opera
 pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, tables: Vec<Digest>) -> Proposal {
     let (mesh, checkpoint) = (&runtime.environment.mesh, inheritance.checkpoint.clone().unwrap_or_default());
     let policy = mesh.get_policy();
+    let is_reset = mesh.get_manifest().lineage.cycle_reset.is_some_and(|reset| {
+        get_log_version(checkpoint.round) < reset.version.into()
+            && checkpoint.used_cycles == UsedCycles::default()
+    });
     // In a recovery, any cycle so far may have had a binding round.
-    let elapsed = (!inheritance.is_complete || mesh.get_manifest().starts_epoch())
+    let elapsed = (!inheritance.is_complete || inheritance.starts_epoch || is_reset)
         .then(|| Duration::ZERO..policy.get_cycle_start(runtime.environment.get_cycle_position().cycle + 1));
     Proposal {
         round: mesh.get_base_round(),
@@ -90,11 +94,7 @@ pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, table
         // A decision with a configuration reaches every device.
         configuration: Some(mesh.get_first_configuration().clone()),
         configuration_round: mesh.get_base_round(),
-        used_cycles: mesh
-            .get_manifest()
-            .list_cycles_before_epoch()
-            .merge_cycles(&UsedCycles::from_intervals(policy, elapsed))
-            .merge_cycles(&checkpoint.used_cycles),
+        used_cycles: UsedCycles::from_intervals(policy, elapsed).merge_cycles(&checkpoint.used_cycles),
         operator_values: merge_operator_values(runtime, &checkpoint.operator_values),
         ..Proposal::clone(mesh.get_initial_proposal())
     }

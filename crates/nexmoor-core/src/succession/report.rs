@@ -10,7 +10,9 @@ use alloc::vec::Vec;
 use crate::ids::collect_unique_ids;
 use crate::manifest::{KeyPrefix, ParameterField};
 use crate::storage::{EarlierLog, MemberState};
-use crate::wire::{CarriedTable, Checkpoint, FormerCommittee, NodeSet, OperatorValues, Report, Source};
+use crate::wire::{
+    CarriedTable, Checkpoint, FormerCommittee, NodeSet, OperatorValues, Report, Source, UsedCycles,
+};
 use crate::{Mesh, NodeId, Round};
 
 struct Translation<'a> {
@@ -58,6 +60,17 @@ impl<'a> Translation<'a> {
         OperatorValues { parameters, suspension: suspension.unwrap_or_default() }
     }
 
+    /// Returns no cycle if a [`CycleReset`](crate::manifest::CycleReset) applies.
+    fn convert_cycles(&self, cycles: &UsedCycles) -> UsedCycles {
+        let (manifest, index) = (self.mesh.get_manifest(), &self.log.index);
+        match manifest.lineage.cycle_reset {
+            Some(reset) if index.version < reset.version && reset.trusted_digest != Some(index.digest) => {
+                UsedCycles::default()
+            }
+            _ => manifest.convert_cycles(cycles, index.version, index.schedule),
+        }
+    }
+
     fn convert_checkpoint(&self, checkpoint: &Checkpoint) -> Arc<Checkpoint> {
         let convert_source = |source: &Source| match source {
             Source::Table { id, site_members } => {
@@ -68,17 +81,13 @@ impl<'a> Translation<'a> {
             }
             Source::Unknown => Source::Unknown,
         };
-        let (sources, index) = (checkpoint.sources.iter(), &self.log.index);
+        let sources = checkpoint.sources.iter();
         Arc::new(Checkpoint {
             round: checkpoint.round,
             sources: sources
                 .map(|(devices, source)| (self.convert_nodes(devices), convert_source(source)))
                 .collect(),
-            used_cycles: self.mesh.get_manifest().convert_cycles(
-                &checkpoint.used_cycles,
-                index.version,
-                index.schedule,
-            ),
+            used_cycles: self.convert_cycles(&checkpoint.used_cycles),
             operator_values: self.convert_values(&checkpoint.operator_values),
         })
     }
@@ -93,6 +102,11 @@ fn list_site_members(checkpoints: &[Arc<Checkpoint>], is_recovery: bool) -> Node
         _ => None,
     });
     committees.flat_map(NodeSet::iter).collect()
+}
+
+/// Returns the round after the latest decision of the earlier logs in `member`, or round 0.
+pub(super) fn get_next_round(member: &MemberState) -> Round {
+    member.earlier_logs.iter().filter_map(|log| log.decided_round).max().map_or(Round(0), Round::get_next)
 }
 
 /// Returns the report of `node`, whose disk holds `member`, and the checkpoints that it names.
@@ -117,17 +131,17 @@ pub(super) fn build_report(
         let nodes = table.keys.iter().filter_map(|key| nodes_by_key.get(key));
         (table.get_id(), collect_unique_ids(nodes.map(|node| mesh.get_node_region(*node))))
     };
-    let decided_round = member.earlier_logs.iter().filter_map(|log| log.decided_round).max();
-    let is_recovery =
-        mesh.get_manifest().starts_epoch() || councils.iter().any(FormerCommittee::is_dissolved);
+    let next_round = get_next_round(member);
+    let is_recovery = mesh.get_manifest().is_epoch_pending(next_round)
+        || councils.iter().any(FormerCommittee::is_dissolved);
     let report = Report {
         node,
-        complete_from: if member.is_founder && decided_round.is_none() {
+        complete_from: if member.is_founder && next_round == Round(0) {
             Some(Round(0))
         } else {
             member.complete_from
         },
-        next_round: decided_round.map_or(Round(0), Round::get_next),
+        next_round,
         councils: councils.into_iter().collect(),
         latest,
         checkpoints: checkpoints.iter().map(|checkpoint| checkpoint.compute_id()).collect(),

@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 
 use crate::crypto::Digest;
 use crate::ids::collect_unique_ids;
-use crate::manifest::{Committee, Configuration};
+use crate::manifest::{Committee, Configuration, Lineage, get_log_version};
 use crate::wire::{
     Agreement, Checkpoint, CheckpointId, Copies, DerivationPlan, FormerCommittee, NodeSet, Report, Signed,
     Source,
@@ -24,6 +24,8 @@ pub struct Inheritance {
     pub checkpoint: Option<Arc<Checkpoint>>,
     /// Whether `checkpoint` provably covers every earlier decision.
     pub is_complete: bool,
+    /// Whether the succession starts an epoch.
+    pub starts_epoch: bool,
     /// The plan of each region.
     pub plans: Vec<Arc<DerivationPlan>>,
 }
@@ -68,17 +70,37 @@ impl<'a> ReportSet<'a> {
         })
     }
 
-    /// Returns whether the operator has given up a council: by an epoch, or by retiring a quorum of the one that most
-    /// reports name.
-    fn is_recovery(&self) -> bool {
-        let informed = self.reports.iter().filter(|report| !report.councils.is_empty());
-        let dissolved =
-            informed.clone().filter(|report| report.councils.iter().any(FormerCommittee::is_dissolved));
-        self.mesh.get_manifest().starts_epoch() || 2 * dissolved.count() > informed.count()
+    fn get_next_round(&self) -> Round {
+        self.reports.iter().map(|report| report.next_round).max().unwrap_or_default()
     }
 
-    /// Returns the endorsers and the devices that `mention_count` reports name, except lost ones. In a recovery no
-    /// council member may remain to name the earlier committees, so the planned ones, which are mostly the same, are added.
+    /// Returns whether the manifest starts an epoch, or inherits one of which no reporter knows a decision. The latter
+    /// takes a council whose empty disks vote only by invitation.
+    fn starts_epoch(&self) -> bool {
+        let (manifest, council) = (self.mesh.get_manifest(), &self.mesh.get_first_configuration().council);
+        manifest.starts_epoch()
+            || (council.get_spare_count() > 0 && manifest.is_epoch_pending(self.get_next_round()))
+    }
+
+    /// Returns whether the operator has given up a council: by an epoch, by retiring a quorum of the one that most
+    /// reports name, or by retiring a quorum of the founders while the endorsers know no decision.
+    fn is_recovery(&self) -> bool {
+        let knows_decision = self.get_next_round() > Round(0);
+        let informed = self.reports.iter().filter(|report| {
+            !report.councils.is_empty() && (report.next_round > Round(0) || !knows_decision)
+        });
+        let dissolved =
+            informed.clone().filter(|report| report.councils.iter().any(FormerCommittee::is_dissolved));
+        let founders = &self.mesh.get_manifest().lineage.founders;
+        self.starts_epoch()
+            || 2 * dissolved.count() > informed.count()
+            || (founders.as_ref().is_some_and(FormerCommittee::is_dissolved)
+                && self.clone().retain_consistent(None).is_vouched_by(&self.get_endorsers(), None))
+    }
+
+    /// Returns the endorsers, the first council and the devices that `mention_count` reports name, except lost ones. In a
+    /// recovery no council member may remain to name the earlier sites, so the planned ones, which are mostly the same,
+    /// are added. So are the founders, while no report knows a decision.
     pub(super) fn list_named_devices(&self, mention_count: usize) -> NodeSet {
         let list_mentions = |report: &&Report| {
             let councils = report.councils.iter().map(|council| &council.members);
@@ -91,10 +113,12 @@ impl<'a> ReportSet<'a> {
             .filter(|equal| equal.len() >= mention_count)
             .map(|equal| equal[0]);
         let Configuration { council, regions, .. } = &**self.mesh.get_first_configuration();
-        let planned = regions.iter().flat_map(|sites| &sites.0).chain([council]);
-        let planned = self.is_recovery().then_some(planned).into_iter().flatten();
+        let sites = self.is_recovery().then_some(regions).into_iter().flatten().flat_map(|sites| &sites.0);
+        let founders = self.mesh.get_manifest().lineage.founders.iter();
+        let founders = founders.filter(|_| self.get_next_round() == Round(0));
         named
-            .chain(planned.flat_map(|committee| committee.members.iter().copied()))
+            .chain(sites.chain([council]).flat_map(|committee| committee.members.iter().copied()))
+            .chain(founders.flat_map(|founders| founders.members.iter()))
             .chain(self.get_endorsers().members.iter())
             .filter(|node| !self.mesh.get_manifest().lineage.lost.contains(*node))
             .collect()
@@ -110,7 +134,7 @@ impl<'a> ReportSet<'a> {
         let FormerCommittee { members, quorum, spare_count } = committee;
         let quorum = members.get_count().min((*quorum).into());
         let complete_count = self.list_reports(members).filter(|report| is_complete(report)).count();
-        let allows_empty_disks = self.mesh.get_manifest().starts_epoch() || *spare_count == 0;
+        let allows_empty_disks = self.starts_epoch() || *spare_count == 0;
         (complete_count >= quorum || (allows_empty_disks && self.has_all_reports(members)))
             .then(|| complete_count.min(quorum).saturating_sub((*spare_count).into()))
     }
@@ -128,56 +152,85 @@ impl<'a> ReportSet<'a> {
         overlap.filter(|count| *count > 0)
     }
 
-    /// Returns whether `root` vouches for `candidate`, or for a council that does so in turn. That takes an overlap's
-    /// worth of its members, which includes an honest one.
-    fn is_vouched_by(&self, root: &FormerCommittee, candidate: Option<CheckpointId>) -> bool {
-        let (mut trusted, mut index) = (Vec::from([root]), 0);
-        while let Some(committee) = trusted.get(index)
-            && let Some(overlap) = self.count_council_overlap(committee, candidate)
-        {
-            let reports = Vec::from_iter(self.list_reports(&committee.members));
-            let is_vouched = |is_named: &dyn Fn(&Report) -> bool| {
-                reports.iter().filter(|report| is_named(report)).count() >= overlap
-            };
-            if candidate.is_none_or(|candidate| is_vouched(&|report| report.checkpoints.contains(&candidate)))
-            {
-                return true;
-            }
-            for council in reports.iter().flat_map(|report| &report.councils) {
-                if !trusted.contains(&council) && is_vouched(&|report| report.councils.contains(council)) {
-                    trusted.push(council);
-                }
-            }
-            index += 1;
-        }
-        false
+    /// Returns whether an overlap's worth of the members of `committee`, which includes an honest one, name `candidate`
+    /// or one of the `vouching` councils. They need not name the same, since each may have left the log at another time.
+    fn has_supporters(
+        &self,
+        committee: &FormerCommittee,
+        candidate: Option<CheckpointId>,
+        vouching: &BTreeSet<&FormerCommittee>,
+    ) -> bool {
+        let is_supporter = |report: &&Report| {
+            candidate.is_none_or(|candidate| report.checkpoints.contains(&candidate))
+                || report.councils.iter().any(|council| vouching.contains(council))
+        };
+        self.count_council_overlap(committee, candidate).is_some_and(|overlap| {
+            self.list_reports(&committee.members).filter(is_supporter).count() >= overlap
+        })
     }
 
-    /// Returns whether the reports that know nothing later than `candidate` prove that nobody does, and that it is no
-    /// forgery. `None` stands for empty logs.
-    fn proves_checkpoint(mut self, candidate: Option<CheckpointId>) -> bool {
+    /// Returns the reported councils that vouch for `candidate`, directly or through other ones.
+    fn list_vouching_councils(&self, candidate: Option<CheckpointId>) -> BTreeSet<&'a FormerCommittee> {
+        let (mut others, mut vouching) = (self.list_councils(), BTreeSet::new());
+        loop {
+            let vouching_count = vouching.len();
+            others.retain(|council| {
+                !(self.has_supporters(council, candidate, &vouching) && vouching.insert(*council))
+            });
+            if vouching.len() == vouching_count {
+                return vouching;
+            }
+        }
+    }
+
+    fn list_councils(&self) -> BTreeSet<&'a FormerCommittee> {
+        self.reports.iter().flat_map(|report| &report.councils).collect()
+    }
+
+    fn is_vouched_by(&self, root: &FormerCommittee, candidate: Option<CheckpointId>) -> bool {
+        self.has_supporters(root, candidate, &self.list_vouching_councils(candidate))
+    }
+
+    /// Keeps the reports that know nothing later than `candidate`, and whose councils show that they have decided
+    /// nothing later. `None` stands for empty logs.
+    fn retain_consistent(mut self, candidate: Option<CheckpointId>) -> Self {
         self.reports.retain(|report| {
             report.latest.is_none_or(|latest| Some(latest) == candidate || latest.0 < get_round(candidate))
         });
         // A report counts only with a quorum of each council that it names, which may have decided more. If it knows a
         // decision, one of them must vouch too, since a mesh that has grown may have fewer endorsers than that.
         loop {
-            let councils = BTreeSet::from_iter(self.reports.iter().flat_map(|report| &report.councils));
-            let closed = councils
-                .into_iter()
-                .filter(|council| self.count_council_overlap(council, candidate).is_some());
-            let is_vouching =
-                BTreeMap::from_iter(closed.map(|council| (council, self.is_vouched_by(council, candidate))));
+            let (mut closed, vouching) = (self.list_councils(), self.list_vouching_councils(candidate));
+            closed.retain(|council| self.count_council_overlap(council, candidate).is_some());
             let report_count = self.reports.len();
             self.reports.retain(|report| {
-                report.councils.iter().all(|council| is_vouching.contains_key(council))
+                report.councils.iter().all(|council| closed.contains(council))
                     && (report.next_round == Round(0)
-                        || report.councils.iter().any(|council| is_vouching[council]))
+                        || report.councils.iter().any(|council| vouching.contains(council)))
             });
             if self.reports.len() == report_count {
-                return self.is_vouched_by(&self.get_endorsers(), candidate);
+                return self;
             }
         }
+    }
+
+    /// Returns whether the reports prove that nobody knows anything later than `candidate`, and that it is no forgery.
+    fn proves_checkpoint(self, candidate: Option<CheckpointId>) -> bool {
+        let (mesh, reports) = (self.mesh, self.retain_consistent(candidate));
+        let is_vouched_by = |root: &FormerCommittee| reports.is_vouched_by(root, candidate);
+        let is_endorsed = is_vouched_by(&reports.get_endorsers());
+        match candidate {
+            Some(_) => is_endorsed || is_vouched_by(&(&mesh.get_first_configuration().council).into()),
+            None => is_endorsed && mesh.get_manifest().lineage.founders.iter().all(is_vouched_by),
+        }
+    }
+
+    /// Returns whether the devices may have acknowledged inputs that the tables of `checkpoint` lack.
+    fn has_unlogged_inputs(&self, checkpoint: Option<&Checkpoint>) -> bool {
+        let Lineage { last_unreplicated_version, .. } = self.mesh.get_manifest().lineage;
+        let version = checkpoint.map_or(1, |checkpoint| get_log_version(checkpoint.round));
+        (self.mesh.get_policy().input_replicas > 0 && version <= last_unreplicated_version.into())
+            || (checkpoint.is_none() && self.reports.iter().any(|report| report.has_unlogged_state))
     }
 
     /// Returns the tables of `region` that each of `members` holds. Nothing proves them complete.
@@ -220,7 +273,7 @@ impl<'a> ReportSet<'a> {
     }
 
     /// Returns the plan of `region`, or `None` if further reports are needed. If there are `recovery_sources`, their
-    /// tables replace the checkpoint.
+    /// tables add to the checkpoint, and every entry is unknown.
     fn plan_derivation(
         &self,
         region: ZoneId,
@@ -268,10 +321,11 @@ impl<'a> ReportSet<'a> {
             .into_iter()
             .find(|candidate| self.clone().proves_checkpoint(*candidate));
         let (checkpoint, recovery_sources) = match selected {
-            Some(Some(id)) => (Some(find_checkpoint(id)?), None),
-            // No table was ever decided, so any that a report lists may be a forgery.
-            Some(None) => {
-                (None, self.reports.iter().any(|report| report.has_unlogged_state).then(NodeSet::default))
+            Some(id) => {
+                let checkpoint = if let Some(id) = id { Some(find_checkpoint(id)?) } else { None };
+                // No decided table has those inputs, so any that a report lists may be a forgery.
+                let recovery_sources = self.has_unlogged_inputs(checkpoint.as_deref()).then(NodeSet::default);
+                (checkpoint, recovery_sources)
             }
             None => {
                 let named = self.list_named_devices(1);
@@ -282,7 +336,8 @@ impl<'a> ReportSet<'a> {
             self.plan_derivation(*region, checkpoint.as_deref(), recovery_sources.as_ref()).map(Arc::new)
         };
         let plans = self.mesh.get_regions().iter().map(plan_region).collect::<Option<_>>()?;
-        Some(Inheritance { checkpoint, is_complete: recovery_sources.is_none(), plans })
+        let is_complete = checkpoint.is_some() || recovery_sources.is_none();
+        Some(Inheritance { checkpoint, is_complete, starts_epoch: self.starts_epoch(), plans })
     }
 }
 

@@ -66,7 +66,8 @@ fn issue_daily_key(
 ) -> Result<Rotation, PlanError> {
     let daily_key = generate_key()?;
     manifest.delegation.daily_key = Some(get_public_key(&daily_key));
-    manifest.lineage = build_lineage(previous, &manifest, None)?;
+    manifest.workflow.policy.absence_timeout = previous.get_absence_timeout();
+    manifest.lineage = build_lineage(previous, &manifest, None, &[])?;
     match retained_signatures {
         Some(_) => manifest.lineage.order_rules.retain_values(),
         None => manifest.lineage.order_rules.drop_values(manifest.version),

@@ -9,13 +9,13 @@ use super::*;
 use crate::schedules::{acknowledge_input, edit_items};
 
 /// Hands device 0 an epoch whose committees avoid the devices `lost`.
-fn start_epoch(simulation: &mut Simulation, deployment: &Deployment, lost: Range<u32>) {
+pub(super) fn start_epoch(simulation: &mut Simulation, deployment: &Deployment, lost: Range<u32>) {
     let lost = lost.map(|index| index.to_string()).collect();
     let new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost });
     submit_update(simulation, &Deployment { new_epoch, ..deployment.clone() }, 0);
 }
 
-fn suspend_devices(simulation: &mut Simulation, devices: Range<u32>) {
+pub(super) fn suspend_devices(simulation: &mut Simulation, devices: Range<u32>) {
     let names = devices.map(|index| index.to_string()).collect();
     let suspension =
         SignedSuspension::sign(&simulation.get_plan().operator_key, simulation.get_time_s() as u64, names);
@@ -96,7 +96,7 @@ fn an_epoch_that_arrives_late_at_a_working_mesh_binds_no_cycle_twice() {
     assert_eq!(list_binding_rounds(&simulation), [(0, 1), (1, 1), (2, 2)]);
 }
 
-fn wipe_disks(simulation: &mut Simulation, devices: Range<u32>) {
+pub(super) fn wipe_disks(simulation: &mut Simulation, devices: Range<u32>) {
     devices.for_each(|device| add_fault(simulation, FaultKind::WipeDisk, device, 1.0));
     simulation.run_for(1.1);
 }

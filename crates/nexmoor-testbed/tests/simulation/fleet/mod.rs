@@ -4,6 +4,7 @@ mod changes;
 mod corruption;
 mod epochs;
 mod faults;
+mod lineage;
 mod schedule;
 mod succession;
 mod upgrade;
