@@ -76,6 +76,7 @@ pub(crate) fn build_lineage(
             _ => previous.lineage.last_unreplicated_version,
         },
         cycle_reset: select_cycle_reset(&previous_mesh, manifest, new_epoch.is_some()),
+        placement_version: Lineage::PLACEMENT_VERSION,
         ..Lineage::default()
     };
     let key_history =

@@ -143,7 +143,7 @@ fn build_manifest(deployment: &Deployment, keys: &Keys) -> Manifest {
         version: keys.version,
         operator_key: get_public_key(&keys.operator_key),
         delegation: keys.delegation.clone(),
-        lineage: Lineage::default(),
+        lineage: Lineage { placement_version: Lineage::PLACEMENT_VERSION, ..Lineage::default() },
         radio: deployment.radio,
         devices: deployment.devices.iter().zip(&keys.devices).map(build_device).collect(),
         links: deployment.links.clone(),

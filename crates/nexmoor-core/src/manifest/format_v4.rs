@@ -18,6 +18,7 @@ pub(super) struct FieldsV4 {
     last_unreplicated_version: u32,
     cycle_reset: Option<CycleReset>,
     key_history: KeyHistory,
+    placement_version: u8,
 }
 
 impl FieldsV4 {
@@ -29,6 +30,7 @@ impl FieldsV4 {
             last_unreplicated_version: manifest.lineage.last_unreplicated_version,
             cycle_reset: manifest.lineage.cycle_reset,
             key_history: manifest.lineage.key_history.clone(),
+            placement_version: manifest.lineage.placement_version,
         }
     }
 
@@ -39,6 +41,7 @@ impl FieldsV4 {
         manifest.lineage.last_unreplicated_version = self.last_unreplicated_version;
         manifest.lineage.cycle_reset = self.cycle_reset;
         manifest.lineage.key_history = self.key_history;
+        manifest.lineage.placement_version = self.placement_version;
         manifest
     }
 }

@@ -34,7 +34,7 @@ pub struct CycleReset {
     pub trusted_digest: Option<Digest>,
 }
 
-/// What the planner knows about the earlier manifests. A mesh's first manifest has the default.
+/// What the planner knows about the earlier manifests.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
     /// Devices of earlier manifests. They or the first council must vouch for the checkpoint of the first decision.
@@ -71,9 +71,16 @@ pub struct Lineage {
     /// The earlier keys and epochs.
     #[serde(skip)]
     pub key_history: KeyHistory,
+    /// The rules that place the committees: 0 in a manifest of release 0.3.0 or earlier, whose stored decisions rest on its
+    /// first configuration, and otherwise [`Self::PLACEMENT_VERSION`].
+    #[serde(skip)]
+    pub placement_version: u8,
 }
 
 impl Lineage {
+    /// The [`Self::placement_version`] of every new plan.
+    pub const PLACEMENT_VERSION: u8 = 1;
+
     /// Returns whether `node` may be a member of a committee.
     pub fn is_eligible(&self, node: NodeId) -> bool {
         !self.lost.contains(node) && !self.avoided.contains(node)
