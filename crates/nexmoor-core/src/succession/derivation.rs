@@ -2,7 +2,7 @@
 //!
 //! Invariant: an entry keeps its stamp, and its input keeps its id and its round, so T1 and T2 hold across manifests.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -10,6 +10,20 @@ use crate::crypto::Digest;
 use crate::table::{Entry, EntryInput, Table};
 use crate::wire::{Agreement, Boot, CarriedTable, Copies, DerivationPlan};
 use crate::{Mesh, NodeId, Round, ZoneId};
+
+/// The most holders of one table, and the most copies that one entry follows from. A region has at most 24 site members,
+/// so this leaves room for a region that unites dozens of earlier ones.
+const MAX_COPY_COUNT: usize = 1024;
+
+/// Returns whether the work on `plan` is bounded by its bytes, of which a list or a run of devices takes only a few.
+pub(super) fn is_plan_bounded(mesh: &Mesh, plan: &DerivationPlan) -> bool {
+    let count_copies = |node: &NodeId| {
+        let copies = plan.copies.iter().filter(|copies| copies.devices.contains(*node));
+        copies.map(|copies| copies.tables.len().max(1)).sum::<usize>()
+    };
+    plan.locations.iter().all(|(_, holders)| holders.is_within(mesh) && holders.get_count() <= MAX_COPY_COUNT)
+        && mesh.get_zone_nodes(plan.region).iter().all(|node| count_copies(node) <= MAX_COPY_COUNT)
+}
 
 /// Returns the most site members of `region` that have not signed its decided table, for which two sites suffice.
 fn count_non_signers(mesh: &Mesh, region: ZoneId) -> usize {
@@ -44,16 +58,24 @@ fn convert_entry(mesh: &Mesh, carried: &CarriedTable, node: NodeId) -> Option<En
     })
 }
 
-fn has_same_input(first: &Entry, second: &Entry) -> bool {
-    (&first.input, first.is_faulty) == (&second.input, second.is_faulty)
+fn hash_input(entry: &Entry) -> Digest {
+    Digest::compute("input of a copy", &(&entry.input, entry.is_faulty))
+}
+
+/// Returns the number of `copies` that have each input, by [`hash_input`].
+fn count_holders<'a>(copies: impl Iterator<Item = &'a [Entry]>) -> BTreeMap<Digest, usize> {
+    let mut counts = BTreeMap::new();
+    for input in copies.flat_map(|copy| BTreeSet::from_iter(copy.iter().map(hash_input))) {
+        *counts.entry(input).or_default() += 1;
+    }
+    counts
 }
 
 /// Returns the newest entry on which enough `copies` agree. Within a copy, the newest entry counts.
 fn select_agreed(copies: Vec<Vec<Entry>>, Agreement { holder_count, quorum }: Agreement) -> Entry {
     let entries = Vec::from_iter(copies.into_iter().map(select_newest));
-    let is_agreed = |entry: &&Entry| {
-        entries.iter().filter(|other| has_same_input(entry, other)).count() >= holder_count.into()
-    };
+    let holder_counts = count_holders(entries.chunks(1));
+    let is_agreed = |entry: &&Entry| holder_counts[&hash_input(entry)] >= holder_count.into();
     let mut entry = select_newest(entries.iter().filter(is_agreed).cloned());
     let covered_count = entries.iter().filter(|other| rank_input(other) <= rank_input(&entry)).count();
     entry.is_unknown |= covered_count < quorum.into();
@@ -65,9 +87,9 @@ fn select_agreed(copies: Vec<Vec<Entry>>, Agreement { holder_count, quorum }: Ag
 /// corrupt members to deny it than to forge it.
 fn select_unrefuted(mut copies: Vec<Vec<Entry>>, non_signer_count: usize) -> Entry {
     copies.retain(|copy| !copy.is_empty());
+    let holder_counts = count_holders(copies.iter().map(Vec::as_slice));
     let is_unrefuted = |entry: &&Entry| {
-        let holder_count =
-            copies.iter().filter(|copy| copy.iter().any(|other| has_same_input(entry, other))).count();
+        let holder_count = holder_counts[&hash_input(entry)];
         copies.len() - holder_count <= non_signer_count + holder_count
     };
     Entry { is_unknown: true, ..select_newest(copies.iter().flatten().filter(is_unrefuted).cloned()) }

@@ -7,14 +7,14 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::derivation::derive_table;
+use super::derivation::{derive_table, is_plan_bounded};
 use super::publish_request;
 use crate::crypto::Digest;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::{Audience, Topic};
 use crate::wire::{
-    CarriedTable, ConfirmationStatus, Derivation, DerivationRequest, Item, RequestBody, Signed, Statement,
-    SuccessionReply, SuccessionRequest, Threshold,
+    CarriedTable, ConfirmationStatus, Derivation, DerivationRequest, EncodedCarriedTable, Item, RequestBody,
+    Signed, Statement, SuccessionReply, SuccessionRequest, Threshold,
 };
 use crate::{NodeId, ZoneId};
 
@@ -58,15 +58,21 @@ impl Deriver {
     pub fn handle_fetch(&self, runtime: &mut Runtime, header: &RequestHeader, id: Digest) {
         match self.tables.get(&id) {
             Some(table) => {
-                runtime.send_reply(header.author, &Item::Succession(SuccessionReply::Table(table.clone())))
+                let reply = SuccessionReply::Table(Arc::new(EncodedCarriedTable::new(table)));
+                runtime.send_reply(header.author, &Item::Succession(reply))
             }
             None => runtime.send_confirmation(header.author, id, ConfirmationStatus::Unable),
         }
     }
 
-    pub fn handle_table(&mut self, table: &Arc<CarriedTable>) -> Verdict {
-        let id = table.get_id();
-        self.tables.extend(self.is_needed(id).then(|| (id, table.clone())));
+    pub fn handle_table(&mut self, encoded: &EncodedCarriedTable) -> Verdict {
+        let mut locations = self.jobs.values().flat_map(|job| &job.request.content.plan.locations);
+        if locations.any(|(id, _)| !self.tables.contains_key(id))
+            && let Some(table) = encoded.decode_table()
+            && self.is_needed(table.get_id())
+        {
+            self.tables.insert(table.get_id(), Arc::new(table));
+        }
         Verdict::Done
     }
 
@@ -86,7 +92,7 @@ impl Deriver {
         };
         if !(if is_leading { requester == *proposer } else { site.contains(requester) })
             || !configuration.list_proposers().contains(proposer)
-            || !plan.locations.iter().all(|(_, holders)| holders.is_within(&mesh))
+            || !is_plan_bounded(&mesh, plan)
             || !runtime.environment.verify_value(request)
         {
             return;

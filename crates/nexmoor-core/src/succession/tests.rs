@@ -8,7 +8,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use super::derivation::derive_table;
+use super::derivation::{derive_table, is_plan_bounded};
 use super::selection::{Inheritance, ReportSet};
 use crate::manifest::{Committee, Device, Epoch, Lineage, Link, Radio, Zone};
 use crate::table::{Entry, EntryInput, Table};
@@ -237,4 +237,21 @@ fn replicas_yield_an_input_that_three_hold_and_that_a_quorum_does_not_exceed() {
     assert_eq!(derive_entry(&[9, 9, 5, 5, 5]), (Some(5), true));
     assert_eq!(derive_entry(&[9, 9, 5, 5, 5, 4, 4]), (Some(5), false));
     assert_eq!(derive_entry(&[1, 2, 3, 4, 5]), (None, true));
+}
+
+#[test]
+fn a_plan_with_thousands_of_empty_copies_is_refused() {
+    let mesh = create_mesh(Lineage::default());
+    let is_bounded = |(list_count, copy_count): (usize, usize)| {
+        let copies = Copies {
+            devices: mesh.get_nodes().collect(),
+            tables: vec![Vec::new(); copy_count],
+            agreement: None,
+        };
+        is_plan_bounded(
+            &mesh,
+            &DerivationPlan { region: ZoneId::ROOT, copies: vec![copies; list_count], locations: Vec::new() },
+        )
+    };
+    assert_eq!([(2, 24), (1, 50_000), (10_000, 0)].map(is_bounded), [true, false, false]);
 }

@@ -1,7 +1,10 @@
 //! A multicast tree and its encoding, which lets a relay forward without a search.
 //!
 //! The encoding lists the tree in preorder. A device is one byte: its index among its parent's neighbors, and flags.
+//!
+//! Invariant: a route holds each device at most once, so a relay sends at most one copy on each link.
 
+use alloc::collections::BTreeSet;
 use alloc::vec;
 use alloc::vec::Vec;
 
@@ -11,7 +14,6 @@ const INDEX_MASK: u8 = 0x0f;
 const IS_TARGET: u8 = 0x10;
 const HAS_CHILD: u8 = 0x20;
 const HAS_SIBLING: u8 = 0x40;
-const MAX_HOP_COUNT: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Hop {
@@ -48,8 +50,11 @@ impl Route {
     pub fn add_path(&mut self, mesh: &Mesh, path: &[NodeId]) -> Option<()> {
         let find_hop = |(position, node)| Some((position, self.0.iter().position(|hop| hop.node == node)?));
         let (position, mut index) = path.iter().copied().enumerate().rev().find_map(find_hop)?;
-        for node in &path[position + 1..] {
+        let mut rest = &path[position + 1..];
+        while let Some(node) = rest.first() {
             index = self.add_hop(mesh, index, mesh.find_neighbor_index(self.0[index].node, *node)? as u8)?;
+            // A path that returns to `node` continues from there.
+            rest = &rest[rest.iter().rposition(|other| other == node)? + 1..];
         }
         self.0[index].is_target = true;
         Some(())
@@ -116,15 +121,17 @@ impl Route {
         children.into_iter().map(encode_branch).collect()
     }
 
-    /// Decodes a branch whose first device is `root`.
+    /// Decodes a branch whose first device is `root`, unless it repeats a device.
     pub fn decode(mesh: &Mesh, root: NodeId, bytes: &[u8]) -> Option<Self> {
-        let (first, rest) = bytes.split_first().filter(|_| bytes.len() <= MAX_HOP_COUNT)?;
+        let (first, rest) = bytes.split_first()?;
+        let mut nodes = BTreeSet::from([root]);
         let (mut route, mut parents) =
             (Self::new(root), Vec::from_iter((first & HAS_CHILD != 0).then_some(0)));
         route.0[0].is_target = first & IS_TARGET != 0;
         for byte in rest {
             let parent = if byte & HAS_SIBLING != 0 { *parents.last()? } else { parents.pop()? };
             let index = route.add_hop(mesh, parent, byte & INDEX_MASK)?;
+            nodes.insert(route.0[index].node).then_some(())?;
             route.0[index].is_target = byte & IS_TARGET != 0;
             parents.extend((byte & HAS_CHILD != 0).then_some(index));
         }

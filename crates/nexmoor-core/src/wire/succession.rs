@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Certificate, NodeSet, OperatorValues, Proposal, Signable, Signed, Statement, UsedCycles};
 use crate::crypto::Digest;
 use crate::manifest::{Committee, KeyPrefix};
-use crate::table::Table;
+use crate::table::{Entry, Table};
 use crate::{NodeId, Round, ZoneId};
 
 /// A committee of an earlier log.
@@ -92,6 +92,31 @@ impl CarriedTable {
     /// Returns the id.
     pub fn get_id(&self) -> Digest {
         Self::compute_id(&self.fields, &self.keys, self.table.get_digest())
+    }
+}
+
+/// A [`CarriedTable`] in a message. A few bytes can stand for many entries, so only a device that needs it decodes it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EncodedCarriedTable {
+    fields: Vec<String>,
+    keys: Vec<KeyPrefix>,
+    entries: Vec<u8>,
+}
+
+impl EncodedCarriedTable {
+    /// Encodes `carried`.
+    pub fn new(carried: &CarriedTable) -> Self {
+        Self {
+            fields: carried.fields.clone(),
+            keys: carried.keys.clone(),
+            entries: carried.table.encode_entries(),
+        }
+    }
+
+    /// Returns the table, which has one entry for each key.
+    pub fn decode_table(&self) -> Option<CarriedTable> {
+        let table = Table::new(alloc::vec![Entry::default(); self.keys.len()]).apply_delta(&self.entries)?;
+        Some(CarriedTable { fields: self.fields.clone(), keys: self.keys.clone(), table: Arc::new(table) })
     }
 }
 
@@ -231,6 +256,6 @@ pub enum SuccessionRequest {
 pub enum SuccessionReply {
     /// A report, and the checkpoints that it names.
     Report(Arc<Signed<Report>>, Vec<Arc<Checkpoint>>),
-    Table(Arc<CarriedTable>),
+    Table(Arc<EncodedCarriedTable>),
     Derivation(DerivationCertificate),
 }

@@ -6,8 +6,8 @@ use nexmoor_core::crypto::SigningKey;
 use nexmoor_core::manifest::WeakNodePolicy;
 use nexmoor_core::table::{Entry, Table};
 use nexmoor_core::wire::{
-    Ballot, CarriedTable, Checkpoint, Envelope, Item, Justification, Proposal, Report, Request, RequestBody,
-    Signed, Statement, Succession, SuccessionReply,
+    Ballot, CarriedTable, Checkpoint, EncodedCarriedTable, Envelope, Item, Justification, Proposal, Report,
+    Request, RequestBody, Signed, Statement, Succession, SuccessionReply,
 };
 use nexmoor_core::{Mesh, Round};
 use nexmoor_testbed::fault::FirmwareMode;
@@ -122,12 +122,13 @@ fn a_member_cannot_report_a_later_checkpoint_without_inputs() {
 #[test]
 fn a_site_member_cannot_serve_another_table() {
     check_firmware(0, |_, _, item| {
-        let Item::Succession(SuccessionReply::Table(carried)) = item else { return None };
+        let Item::Succession(SuccessionReply::Table(encoded)) = item else { return None };
+        let carried = encoded.decode_table().unwrap();
         let table = Arc::new(Table::new(vec![Entry::default(); carried.keys.len()]));
-        Some(Item::Succession(SuccessionReply::Table(Arc::new(CarriedTable {
+        Some(Item::Succession(SuccessionReply::Table(Arc::new(EncodedCarriedTable::new(&CarriedTable {
             table,
-            ..CarriedTable::clone(carried)
-        }))))
+            ..carried
+        })))))
     });
 }
 
