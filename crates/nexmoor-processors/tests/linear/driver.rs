@@ -38,12 +38,21 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(problem: Problem) -> Result<Self, SettingError> {
+        Self::with_planned_period(problem.period, problem)
+    }
+
+    /// Plans as if the period were `planned_period`, as release 0.3.0 did, which ignored the period.
+    pub fn with_planned_period(
+        planned_period: std::time::Duration,
+        problem: Problem,
+    ) -> Result<Self, SettingError> {
         let (mesh, mut spec) =
             (build_mesh(problem.side, problem.region_size, problem.period), problem.to_spec());
         let registry = nexmoor_processors::build_registry();
         let factory = registry.get_factory(&spec)?;
         Ok(Self {
-            report: factory.prepare(&mesh, &mut spec)?,
+            report: factory
+                .prepare(&build_mesh(problem.side, problem.region_size, planned_period), &mut spec)?,
             algorithm: factory.build(&mesh, &spec)?,
             delivery_probability: 0.3,
             max_sweep_count: 8,

@@ -121,7 +121,7 @@ fn auto_turns_to_the_direct_method_after_a_failed_check() {
 #[test]
 fn auto_turns_to_the_direct_method_if_the_period_has_no_time_for_another_attempt() {
     let problem = Problem { period: std::time::Duration::from_secs(21), ..Problem::build_aquifer(6, "auto") };
-    let mut driver = Driver::new(problem).unwrap();
+    let mut driver = Driver::with_planned_period(std::time::Duration::from_secs(300), problem).unwrap();
     driver.assert_round_settles("direct", &|unit, _, payload| {
         scale_payload(payload, if unit == ZoneId(20) { 1.001 } else { 1.0 })
     });

@@ -57,3 +57,18 @@ fn a_front_past_the_limit_is_refused() {
         Problem { side: 1, wells, row_devices: vec![0; 2500], ..Problem::build_aquifer(50, "auto") };
     assert_refused(problem, "matrix", "more than 1800 rows");
 }
+
+#[test]
+fn auto_chooses_direct_if_the_next_cycle_would_end_the_iteration() {
+    let problem = Problem::build_aquifer(6, "auto");
+    assert_settles(problem.clone(), "jacobi");
+    let driver = assert_settles(Problem { period: std::time::Duration::from_secs(21), ..problem }, "direct");
+    assert!(driver.report.last().unwrap().contains("period"), "{:?}", driver.report);
+}
+
+#[test]
+fn auto_chooses_direct_if_a_stalled_iteration_would_miss_the_deadline() {
+    // The slowest run takes 73 s, and the stall before it 51 s, of a deadline of 120 s.
+    let driver = assert_settles(Problem::new(Matrix::build_diffusion(6, 0.45, || 1.0), "auto"), "direct");
+    assert!(driver.report.last().unwrap().contains("failed check; the deadline"), "{:?}", driver.report);
+}

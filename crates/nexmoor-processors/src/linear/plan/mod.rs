@@ -182,6 +182,8 @@ pub(super) fn build_plan(
         * (RECOVERY_FACTOR * preceding_seconds
             + prediction.failure_seconds
             + checked_cost.unwrap_or(direct_cost).seconds);
+    // A host that restarts in a binding iteration holds back the next round until that iteration has stalled.
+    let stall_seconds = prediction.failure_seconds + mesh.get_round_timeout().as_secs_f64();
     if options.overlap.is_some() && options.method != Method::BlockJacobi {
         report.push("warning: overlap has no effect unless method is block_jacobi".into());
     }
@@ -204,8 +206,11 @@ pub(super) fn build_plan(
         Method::Auto if mesh.get_node_count() >= MAX_AUTO_DEVICE_COUNT => {
             "direct, as jacobi waits for every device, and this mesh has too many"
         }
+        Method::Auto if worst_seconds > policy.period.saturating_sub(policy.input_window).as_secs_f64() => {
+            "direct, as jacobi leaves no time for a slow run or a failed check within the period"
+        }
         Method::Auto
-            if worst_seconds <= policy.deadline.as_secs_f64()
+            if stall_seconds + worst_seconds <= policy.deadline.as_secs_f64()
                 && check_message_sizes(mesh, system).is_ok() =>
         {
             (plan.jacobi, plan.max_failure_count) = (Some(jacobi), Some(1));
