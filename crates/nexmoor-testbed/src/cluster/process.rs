@@ -76,6 +76,8 @@ impl Process {
         let log_path = get_log_path(device_directory);
         let log =
             OpenOptions::new().create(true).append(true).open(&log_path).map_err(describe_path(&log_path))?;
+        // An agent holds this lock through its standard error, so this waits for the exit of a killed launcher's agent.
+        log.lock().map_err(describe_path(&log_path))?;
         let mut command = Command::new(executable);
         command.args(["cluster", "device"]).arg(device_directory);
         // In its own process group, the agent does not get the terminal's SIGINT before the launcher has.

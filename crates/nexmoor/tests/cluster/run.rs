@@ -247,3 +247,25 @@ fn the_demo_settles_correctly_and_names_the_excluded_device() {
     assert_eq!(result["excluded"], json!(Vec::from_iter(corrupt)));
     assert!(devices.iter().any(|device| device["errors"][2].as_f64().is_some_and(|error| error <= 1e-6)));
 }
+
+/// The open files stand for an agent that has yet to exit after its launcher was killed.
+#[test]
+fn a_resumed_launcher_waits_for_the_agents_of_the_killed_one() {
+    let (directory, scenario) = (tempfile::tempdir().unwrap(), build_scenario(300.0));
+    let start_cluster = || {
+        let work_directory = Some(directory.path().into());
+        Cluster::start(&scenario, ClusterOptions { work_directory, ..build_options() })
+    };
+    let device_directory = directory.path().join("devices/4");
+    let paths = ["data", "agent.log"].map(|name| device_directory.join(name));
+    let cluster = start_cluster().unwrap();
+    assert!(paths.iter().all(|path| fs::File::open(path).unwrap().try_lock().is_err()));
+    drop(cluster);
+    let files = paths.map(|path| fs::File::open(path).unwrap());
+    files.iter().for_each(|file| file.lock().unwrap());
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        drop(files);
+    });
+    start_cluster().unwrap();
+}
