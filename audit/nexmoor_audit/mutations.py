@@ -46,6 +46,29 @@ def add_lost_writes(analysis: Analysis, kind: str, build_request: Callable[[int]
     return replace(analysis.record, exchanges=sorted(exchanges, key=lambda exchange: exchange.start_s))
 
 
+def drop_last_window_input(analysis: Analysis) -> Record:
+    """Returns the record in which one device's last input of one fault-free window is missing from its binding round.
+
+    The round counts that device's previous input instead. An added write would not do: a counted input from after the
+    window hides it.
+    """
+    deployment, cycle = analysis.deployment, analysis.record.fault_free_cycles[-1]
+    device, window_end_s = deployment.busy_devices[0], analysis.get_window_end_s(cycle) - writes.ROUNDING_S
+    stored = [write for write in analysis.inputs[device].values() if write.status in (200, 202)]
+    last_start_s = max(write.start_s for write in stored if write.end_s < window_end_s)
+    previous = max((write for write in stored if write.end_s < last_start_s), key=lambda write: write.end_s)
+    field_index, shift, _ = deployment.locate_code(device)
+
+    def replace_code(answer: dict[str, Any]) -> dict[str, Any]:
+        sums, counted_code = list(answer["value"]), deployment.decode_codes(answer["value"])[device]
+        sums[field_index] += (
+            deployment.compute_code(device, previous.request["serial"]) - counted_code
+        ) << shift
+        return {"value": sums} if answer["binding_cycle"] == cycle else {}
+
+    return edit_answers(analysis, "serials", replace_code)
+
+
 def list_mutations(analysis: Analysis) -> Iterator[tuple[str, Check, Record]]:
     record = analysis.record
     for stage in ("mean_moisture", "allocation", "groundwater"):
@@ -54,9 +77,7 @@ def list_mutations(analysis: Analysis) -> Iterator[tuple[str, Check, Record]]:
     lost_input = add_lost_writes(analysis, "input", lambda index: {"serial": -index})
     yield "an input is lost", writes.check_acknowledged_writes, lost_input
     yield "an input is acknowledged before its round", writes.check_decided_inputs, lost_input
-    # Under load every device's counted input may be from after the window, which would hide a lost earlier one.
-    no_input = edit_answers(analysis, "serials", lambda answer: {"value": [0] * len(answer["value"])})
-    yield "an input misses its binding round", writes.check_window_inputs, no_input
+    yield "an input misses its binding round", writes.check_window_inputs, drop_last_window_input(analysis)
     yield "an agent ignores its own input", writes.check_own_input, lost_input
     lost_quota = add_lost_writes(
         analysis, "quota", lambda index: {"body": {"version": 1 << 60, "value": -index}}
