@@ -51,12 +51,33 @@ fn parse_columns(text: &str) -> BTreeMap<&str, Vec<&str>> {
 
 #[test]
 fn the_ledgers_of_commit_7fad743_verify_and_export_the_same_figures() {
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/7fad743");
-    for (subdirectory, manifest, cycle_count, groupings) in [
-        (".", "plan/manifest.bin", 10, &["device", "farm", "cycle"][..]),
-        ("jacobi", "manifest.bin", 6, &["device"]),
-        ("regions", "manifest.bin", 4, &["device"]),
-    ] {
+    check_stored_ledgers(
+        "7fad743",
+        &[
+            (".", "plan/manifest.bin", 10, &["device", "farm", "cycle"]),
+            ("jacobi", "manifest.bin", 6, &["device"]),
+            ("regions", "manifest.bin", 4, &["device"]),
+        ],
+    );
+}
+
+#[test]
+fn the_ledgers_of_commit_4e73ac9_verify_and_export_the_same_figures() {
+    check_stored_ledgers(
+        "4e73ac9",
+        &[
+            (".", "plan/manifest.bin", 11, &["device", "farm", "cycle"]),
+            ("jacobi", "manifest.bin", 6, &["device"]),
+            ("ranges", "manifest.bin", 5, &["device"]),
+            ("regions", "manifest.bin", 7, &["device"]),
+        ],
+    );
+}
+
+/// Each of `ledgers` is a subdirectory of the fixture, its manifest, its number of cycles and its exported groupings.
+fn check_stored_ledgers(release: &str, ledgers: &[(&str, &str, u64, &[&str])]) {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release);
+    for &(subdirectory, manifest, cycle_count, groupings) in ledgers {
         let (stored, directory) = (fixture.join(subdirectory), tempfile::tempdir().unwrap());
         let ledger = &format!("{}/ledger.sqlite", directory.path().display());
         fs::copy(stored.join("ledger.sqlite"), ledger).unwrap();

@@ -37,8 +37,9 @@ fn read_state(release: &str, device: u32) -> Vec<u8> {
 fn create_simulation(release: &str) -> (Simulation, Deployment) {
     let (path, options) = (get_fixture_path(release), SimulationOptions::new(1));
     let deployment = Deployment::read_directory(&path.join("district"), &[]).unwrap();
-    let directories =
-        (1..=8).map(|number| DeviceDirectory::from_plan(&path.join("plan"), &format!("V-{number}")));
+    let device_count = deployment.devices.len() as u32;
+    let directories = (1..=device_count)
+        .map(|number| DeviceDirectory::from_plan(&path.join("plan"), &format!("V-{number}")));
     let identities: Vec<_> = directories.map(|directory| directory.read_identity().unwrap()).collect();
     let signed =
         DeviceDirectory::new(path.join("plan")).read_signed_manifest(&identities[0].recovery_key).unwrap();
@@ -54,7 +55,7 @@ fn create_simulation(release: &str) -> (Simulation, Deployment) {
         device_keys: identities.into_iter().map(|identity| identity.keys).collect(),
         ..build_plan(&deployment, &options.registry, KeySource::Seeded(1)).unwrap()
     };
-    let scenario = Scenario::new(deployment.clone()).add_fault(FaultKind::Crash, 0..8, 0.0, 1.0);
+    let scenario = Scenario::new(deployment.clone()).add_fault(FaultKind::Crash, 0..device_count, 0.0, 1.0);
     let options =
         SimulationOptions { earliest_epoch: Duration::from_secs(5 * BOUND_CYCLES.start), ..options };
     (Simulation::with_plan(&scenario, plan, options).unwrap(), deployment)
@@ -62,7 +63,8 @@ fn create_simulation(release: &str) -> (Simulation, Deployment) {
 
 fn start_upgrade(release: &str) -> (Simulation, Deployment) {
     let (mut simulation, deployment) = create_simulation(release);
-    (0..8).for_each(|device| simulation.install_state(NodeId(device), Some(read_state(release, device))));
+    (0..deployment.devices.len() as u32)
+        .for_each(|device| simulation.install_state(NodeId(device), Some(read_state(release, device))));
     (simulation, deployment)
 }
 
@@ -160,4 +162,31 @@ fn a_stored_plan_that_never_ran_starts_only_on_first_disks() {
         simulation.run_until(100.0);
         assert_eq!(list_answers(&simulation).count(), 0);
     }
+}
+
+#[test]
+fn the_log_of_4e73ac9_continues_with_an_absent_and_a_wiped_device() {
+    let (mut simulation, _) = start_upgrade("4e73ac9");
+    add_fault(&mut simulation, FaultKind::Crash, 7, 1e6);
+    simulation.install_state(NodeId(1), None);
+    simulation.run_until(1.1);
+    wait_for_value(&mut simulation, 1, 0.45, 30.0);
+    check_settled_values(&simulation, 1, 0.45);
+    assert!(list_answers(&simulation).all(|answer| answer.absent.contains(&NodeId(7))));
+    assert_eq!(simulation.get_status(NodeId(1)).unwrap().input.unwrap()[0], 0.2);
+}
+
+/// In this fixture device `k` has the moisture (k + 1) / 100, and devices 22 and 24 have been replaced in the council.
+#[test]
+fn several_regions_of_4e73ac9_continue_under_a_replaced_council_and_take_a_plan() {
+    let (mut simulation, deployment) = start_upgrade("4e73ac9/regions");
+    [22, 24].into_iter().for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 1e6));
+    simulation.install_state(NodeId(1), None);
+    simulation.run_until(1.1);
+    wait_for_value(&mut simulation, 1, 0.205, 30.0);
+    check_settled_values(&simulation, 1, 0.205);
+    let version = submit_update(&mut simulation, &deployment, 0);
+    wait_for_value(&mut simulation, version, 0.205, 120.0);
+    check_settled_values(&simulation, version, 0.205);
+    assert!(list_answers(&simulation).all(|answer| answer.parameters[0] == Some(200.0)));
 }
