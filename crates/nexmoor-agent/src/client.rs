@@ -165,9 +165,11 @@ impl Client {
         signed_manifest: Vec<u8>,
         options: ManifestOptions,
     ) -> Result<ManifestReport, ClientError> {
-        // An earlier release refuses the parameter, so the default is left out.
-        let path = if options.renumber { "/v1/manifest?renumber=true" } else { "/v1/manifest" };
-        self.send_request(Method::PUT, path, "application/octet-stream", signed_manifest).await
+        // An earlier release refuses the parameters, so the defaults are left out.
+        let flags = [(options.renumber, "renumber=true"), (options.restore_devices, "restore_devices=true")];
+        let query = Vec::from_iter(flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)));
+        let path = format!("/v1/manifest?{}", query.join("&"));
+        self.send_request(Method::PUT, &path, "application/octet-stream", signed_manifest).await
     }
 
     /// Returns which cycles can be fetched through the agent.

@@ -10,8 +10,8 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use nexmoor_core::crypto::{PublicKey, SoftwareVerifier};
-use nexmoor_core::distribution::UpdateError;
-use nexmoor_core::manifest::SignedManifest;
+use nexmoor_core::distribution::{Readiness, ReadinessError, UpdateError};
+use nexmoor_core::manifest::{DescentError, SignedManifest};
 use nexmoor_core::stage::{Algorithm, Registry};
 use nexmoor_core::{AgentConfig, Mesh};
 use tokio::sync::oneshot;
@@ -23,7 +23,8 @@ use crate::server::bind_links;
 use crate::types::{ManifestOptions, UpdateReport};
 use crate::verifier::SIGNATURE_CACHE_ENTRY_COUNT;
 use crate::{
-    AgentOptions, CachingVerifier, DeviceDirectory, DeviceIdentity, FileError, ServerError, generate_secret,
+    AgentOptions, CachingVerifier, DeviceDirectory, DeviceIdentity, DeviceName, FileError, ServerError,
+    generate_secret,
 };
 
 /// The wait before a failed write of a received manifest is repeated.
@@ -60,6 +61,37 @@ pub(crate) enum StoreError {
          already runs this manifest, pass --renumber instead"
     )]
     LateSchedule(u32),
+    #[error(transparent)]
+    Diverged(#[from] DescentError),
+    #[error(
+        "the manifest has keys that version {1} does not list, for these devices: {0}. If you have retired or replaced \
+         any of them, run `nexmoor plan` without it, or with --replace for it. If only a stolen key has, pass \
+         --restore-devices"
+    )]
+    RestoredDevices(String, u32),
+    #[error(transparent)]
+    NotReady(#[from] ReadinessError),
+}
+
+/// What only a client's manifest must pass. A device that refused a neighbor's for these causes would be left behind.
+struct SubmissionCheck {
+    schedule: Option<ScheduleCheck>,
+    readiness: Option<Readiness>,
+    restores_devices: bool,
+}
+
+impl SubmissionCheck {
+    fn check_mesh(self, mesh: &Mesh, newest: &Mesh) -> Result<(), StoreError> {
+        let restored = mesh.get_manifest().list_restored_devices(newest.get_manifest());
+        if !restored.is_empty() && !self.restores_devices {
+            let names =
+                Vec::from_iter(DeviceName::from_nodes(mesh, &restored).iter().map(ToString::to_string));
+            return Err(StoreError::RestoredDevices(names.join(" "), newest.get_manifest().version));
+        }
+        self.schedule.map(|check| check.check_mesh(mesh)).transpose()?;
+        self.readiness.map(|readiness| readiness.check_mesh(mesh)).transpose()?;
+        Ok(())
+    }
 }
 
 /// A running mesh, and the Unix time at which a client submitted its next manifest.
@@ -144,6 +176,10 @@ impl Fleet {
                 Ok(stored) if stored.get_header().version > newest.get_header().version => {
                     (newest, path) = (stored, self.directory.get_manifest_path());
                 }
+                Ok(stored) if stored.get_header().version < newest.get_header().version => {
+                    let descent = newest.to_manifest()?.check_descent(&stored.to_manifest()?);
+                    descent.map_err(|error| FileError::new(&path, error))?;
+                }
                 Ok(_) => {}
                 Err(error) => {
                     damage = Some(format!("{error}, so the manifest is fetched from the neighbors"))
@@ -182,18 +218,21 @@ impl Fleet {
         })
     }
 
-    /// Builds and writes `signed` on another thread, after `delay`.
+    /// Builds and writes `signed` on another thread, after `delay`, if it continues the stored manifest, or else `running`.
     fn start_write(
         &mut self,
+        running: &Arc<Mesh>,
         signed: Arc<SignedManifest>,
         reply: Option<Reply>,
-        check: Option<ScheduleCheck>,
+        check: Option<SubmissionCheck>,
         delay: Duration,
     ) {
         let (registry, directory, input) = (self.registry.clone(), self.directory.clone(), signed.clone());
+        let newest = self.stored.as_ref().map_or(running, |stored| &stored.mesh).clone();
         let store_manifest = move || {
             let manifest = RunnableManifest::build(input, &registry)?;
-            check.map(|check| check.check_mesh(&manifest.mesh)).transpose()?;
+            manifest.mesh.get_manifest().check_descent(newest.get_manifest())?;
+            check.map(|check| check.check_mesh(&manifest.mesh, &newest)).transpose()?;
             write_manifest(&directory, &manifest.signed)?;
             Ok(manifest)
         };
@@ -224,9 +263,15 @@ impl Driver {
         match self.agent.check_manifest(signed.get_header()) {
             Ok(true) if self.fleet.writes.is_empty() => {
                 let unix_time = self.agent.get_mesh_time(self.get_now());
-                let check =
-                    (!options.renumber).then(|| ScheduleCheck(self.agent.get_mesh().clone(), unix_time));
-                self.fleet.start_write(Arc::new(signed), Some(reply), check, Duration::ZERO);
+                let running = self.agent.get_mesh();
+                let is_repeated =
+                    self.fleet.stored.iter().any(|stored| stored.signed.get_header() == signed.get_header());
+                let check = SubmissionCheck {
+                    schedule: (!options.renumber).then(|| ScheduleCheck(running.clone(), unix_time)),
+                    readiness: self.agent.get_readiness(self.get_now()).filter(|_| !is_repeated),
+                    restores_devices: options.restore_devices,
+                };
+                self.fleet.start_write(running, Arc::new(signed), Some(reply), Some(check), Duration::ZERO);
             }
             Ok(true) => drop(reply.send(Err(StoreError::Busy))),
             _ => {
@@ -241,7 +286,7 @@ impl Driver {
         if self.fleet.writes.is_empty()
             && let Some(signed) = self.agent.poll_manifest()
         {
-            self.fleet.start_write(signed, None, None, Duration::ZERO);
+            self.fleet.start_write(self.agent.get_mesh(), signed, None, None, Duration::ZERO);
         }
     }
 
@@ -262,10 +307,13 @@ impl Driver {
                     error!(version, %cause, "the received manifest cannot take effect");
                     self.fleet.failure = failure;
                 }
+                if matches!(cause, StoreError::Diverged(_)) {
+                    self.agent.refuse_manifest(self.get_now(), signed.get_header());
+                }
                 if matches!(cause, StoreError::Write(_))
                     && self.agent.check_manifest(signed.get_header()).is_ok()
                 {
-                    self.fleet.start_write(signed, None, None, RETRY_INTERVAL);
+                    self.fleet.start_write(self.agent.get_mesh(), signed, None, None, RETRY_INTERVAL);
                 }
             }
         }

@@ -84,6 +84,27 @@ pub(crate) fn build_lineage(
     Ok(Lineage { key_history, ..lineage })
 }
 
+/// Returns the lineage of `manifest`, which has its final zones. It avoids the `unavailable` devices if the committees
+/// could not start otherwise.
+pub(crate) fn build_available_lineage(
+    previous: &Manifest,
+    manifest: &Manifest,
+    unavailable: &[String],
+) -> Result<Lineage, PlanError> {
+    let mut names = unavailable.to_vec();
+    names.retain(|name| manifest.devices.iter().any(|device| device.name == name));
+    let nodes = find_devices(manifest, &names, "unavailable")?;
+    let can_start = |lineage: &Lineage| {
+        Mesh::new(Manifest { lineage: lineage.clone(), ..manifest.clone() })
+            .is_ok_and(|mesh| mesh.can_start_without(&nodes))
+    };
+    let planned = build_lineage(previous, manifest, None, &[])?;
+    if can_start(&planned) {
+        return Ok(planned);
+    }
+    Ok(Some(build_lineage(previous, manifest, None, &names)?).filter(can_start).unwrap_or(planned))
+}
+
 /// Resets the cycles that a thief of the former operator key has used, and those that an epoch of release 0.3.0 has used
 /// by its planner's clock.
 fn select_cycle_reset(previous_mesh: &Mesh, manifest: &Manifest, starts_epoch: bool) -> Option<CycleReset> {

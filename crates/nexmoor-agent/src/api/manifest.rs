@@ -9,6 +9,7 @@ use axum::extract::{Query, Request, State};
 use axum::http::{StatusCode, header};
 use http_body_util::BodyExt;
 use nexmoor_core::crypto::PublicKey;
+use nexmoor_core::distribution::UpdateError;
 use nexmoor_core::manifest::{
     ChunkVerifier, MAX_MANIFEST_BYTES, ManifestError, ManifestHeader, SignedManifest,
 };
@@ -35,7 +36,7 @@ pub(super) fn build_routes() -> Routes {
     request_body(content = String, content_type = "application/octet-stream", description = "The file manifest.bin"),
     responses(
         (status = 200, description = "Durable at this device", body = ManifestReport),
-        (status = "4XX", description = "Invalid, too large, not the operator's, not the newest, or too late for its schedule", body = ErrorReport),
+        (status = "4XX", description = "Invalid, too large, not the operator's, not the newest, planned from an older copy, too late for its schedule, or in need of devices that are down", body = ErrorReport),
         (status = "5XX", description = "Not confirmed as durable", body = ErrorReport),
     ),
 )]
@@ -114,6 +115,11 @@ impl From<ManifestError> for ApiError {
 impl From<StoreError> for ApiError {
     fn from(error: StoreError) -> Self {
         let (status, code) = match error {
+            StoreError::Diverged(_) | StoreError::Refused(UpdateError::Descent(_)) => {
+                (StatusCode::CONFLICT, "diverged_plan")
+            }
+            StoreError::RestoredDevices(..) => (StatusCode::CONFLICT, "restored_devices"),
+            StoreError::NotReady(_) => (StatusCode::CONFLICT, "members_unavailable"),
             StoreError::Refused(_) => (StatusCode::CONFLICT, "stale_version"),
             StoreError::LateSchedule(_) => (StatusCode::CONFLICT, "late_schedule"),
             StoreError::Invalid(_) => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_manifest"),

@@ -117,6 +117,10 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
             .filter(|_| has_replicas)
             .map(|term| report_committee(mesh, CommitteeRole::Replicas, term)),
         committees: report_memberships(mesh, &status.configuration, driver.get_node()),
+        unavailable_devices: (driver.agent.get_readiness(now).iter())
+            .flat_map(|readiness| readiness.unavailable.iter())
+            .map(|node| DeviceName::from_node(mesh, node))
+            .collect(),
         suspects: suspects.map(|neighbor| DeviceName::from_node(mesh, neighbor.node)).collect(),
         neighbors: neighbors.collect(),
         pending_bytes: status.pending_bytes,

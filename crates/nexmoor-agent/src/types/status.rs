@@ -59,6 +59,10 @@ pub struct StatusReport {
     /// The committees of which this device is a member.
     #[serde(default)]
     pub committees: Vec<CommitteeReport>,
+    /// The devices on which a fleet change cannot rely: the absent ones, and the suspended or excluded ones that are in
+    /// no committee. It is empty while the rounds do not settle.
+    #[serde(default)]
+    pub unavailable_devices: Vec<DeviceName>,
     /// The latest stored parameters.
     pub parameters: Vec<ParameterReport>,
     /// The version of each parameter that has a value in the latest decided round.

@@ -34,4 +34,6 @@ pub struct ManifestReport {
 pub struct ManifestOptions {
     /// Accepts a manifest that numbers the current cycle differently, as at a device that missed a change of period.
     pub renumber: bool,
+    /// Accepts a manifest of a new operator key that lists device keys which the running one has revoked.
+    pub restore_devices: bool,
 }

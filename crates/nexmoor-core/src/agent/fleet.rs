@@ -9,13 +9,13 @@ use alloc::vec::Vec;
 
 use super::{Agent, AgentConfig, StartError};
 use crate::crypto::PublicKey;
-use crate::distribution::{UpdateError, UpdateStatus};
+use crate::distribution::{Readiness, UpdateError, UpdateStatus};
 use crate::link::LinkEvent;
 use crate::manifest::{ManifestHeader, SignedManifest, Workflow};
 use crate::protocol::Protocol;
 use crate::runtime::Runtime;
 use crate::time::Duration;
-use crate::{Instant, Mesh, NodeId};
+use crate::{Instant, Manifest, Mesh, NodeId};
 
 /// Returns whether both meshes have the same stages, parameters and cycles.
 fn has_same_layout(previous: &Mesh, mesh: &Mesh) -> bool {
@@ -47,14 +47,39 @@ impl Agent {
         manifest: Arc<SignedManifest>,
     ) -> Result<(), UpdateError> {
         self.run_protocol(now, |agent| {
-            let version = manifest.get_header().version;
-            let is_offered = agent.get_update_status().is_some_and(|status| status.version == version);
-            agent.check_manifest(manifest.get_header())?;
-            if !is_offered {
-                agent.protocol.runtime.store.modify_state().device.submitted_version = version;
+            let header = *manifest.get_header();
+            agent.check_manifest(&header)?;
+            if !agent.distribution.has_received_manifest(&header) {
+                agent.protocol.runtime.store.modify_state().device.submitted_version = header.version;
             }
-            agent.distribution.accept_manifest(now, manifest)
+            let is_abandoned = manifest.to_manifest().is_ok_and(|next| agent.abandons_council(&next));
+            agent.distribution.accept_manifest(now, manifest)?;
+            agent.distribution.set_council_abandoned(&header, is_abandoned);
+            Ok(())
         })
+    }
+
+    /// Reports that the received manifest with `header` will never run here. It is still served, so that the other
+    /// devices can judge it too.
+    pub fn refuse_manifest(&mut self, now: Instant, header: &ManifestHeader) {
+        self.run_protocol(now, |agent| agent.distribution.set_council_abandoned(header, false));
+    }
+
+    /// Returns whether `next` starts a new epoch, or retires so many council members that they are a quorum.
+    fn abandons_council(&self, next: &Manifest) -> bool {
+        let (running, council) =
+            (self.get_mesh().get_manifest(), &self.protocol.runtime.get_configuration().council);
+        let nodes = running.map_nodes(next);
+        let retired = council.members.iter().filter(|member| nodes[member.to_index()].is_none());
+        next.get_epoch_version() > running.version || retired.count() >= council.quorum.into()
+    }
+
+    /// Returns the devices on which a switch cannot rely, or `None` if this device knows of no current round that settles.
+    pub fn get_readiness(&self, now: Instant) -> Option<Readiness> {
+        let (status, latest) = (self.get_status(now), self.protocol.participant.outcomes.get_latest()?);
+        let membership = &latest.evaluator.header.membership;
+        (status.is_in_contact && !status.is_log_stalled && membership.missing.is_empty())
+            .then(|| Readiness::new(self.get_mesh().clone(), &status.configuration, membership))
     }
 
     /// Returns the progress of the fleet change, if one is under way.

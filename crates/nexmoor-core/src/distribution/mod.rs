@@ -6,6 +6,7 @@
 
 mod download;
 mod message;
+mod readiness;
 mod summary;
 
 use alloc::boxed::Box;
@@ -15,10 +16,11 @@ use alloc::vec::Vec;
 
 use self::download::{Download, WINDOW_SIZE};
 pub use self::message::TransferMessage;
+pub use self::readiness::{Readiness, ReadinessError};
 pub use self::summary::ManifestSummary;
 use crate::crypto::Verifier;
 use crate::link::Links;
-use crate::manifest::{MAX_CHUNK_BYTES, ManifestHeader, SignedManifest};
+use crate::manifest::{DescentError, MAX_CHUNK_BYTES, ManifestHeader, SignedManifest};
 use crate::time::Duration;
 use crate::timing::Timing;
 use crate::{Instant, Mesh};
@@ -43,6 +45,8 @@ pub enum UpdateError {
     OlderVersion { version: u32, known_version: u32 },
     #[error("this device has another manifest with version {0}; plan again to get a higher version")]
     ConflictingVersion(u32),
+    #[error(transparent)]
+    Descent(#[from] DescentError),
 }
 
 /// The progress of a fleet change at one device.
@@ -88,8 +92,23 @@ enum Phase {
 
 struct Update {
     header: ManifestHeader,
+    /// When the header arrived, or when the download last resumed.
     first_seen: Instant,
+    progress_time: Instant,
+    /// Whether the manifest starts without the running council, which must then decide nothing more.
+    abandons_council: bool,
     phase: Phase,
+}
+
+impl Update {
+    /// Restarts the activation delay if the download had stalled for `timeout`, as when the only holder had failed. The
+    /// first chunk after that crosses the mesh about as fast as a header.
+    fn record_progress(&mut self, now: Instant, timeout: Duration) {
+        if self.progress_time + timeout <= now {
+            self.first_seen = now;
+        }
+        self.progress_time = now;
+    }
 }
 
 /// The manifest transfer of one device. Peers are link indexes.
@@ -188,10 +207,29 @@ impl Distribution {
         self.peers[peer].running_version >= self.running.get_header().version
     }
 
+    /// Returns whether the newest manifest starts without the running council.
+    pub fn is_council_abandoned(&self) -> bool {
+        self.update.as_ref().is_some_and(|update| update.abandons_council)
+    }
+
+    /// Corrects that by the content of the manifest with `header`.
+    pub fn set_council_abandoned(&mut self, header: &ManifestHeader, is_abandoned: bool) {
+        if let Some(update) = self.update.as_mut().filter(|update| update.header == *header) {
+            update.abandons_council = is_abandoned;
+        }
+    }
+
+    /// Returns whether the manifest with `header` has arrived from the neighbors, and has yet to be stored.
+    pub fn has_received_manifest(&self, header: &ManifestHeader) -> bool {
+        (self.update.iter())
+            .any(|update| update.header == *header && matches!(update.phase, Phase::Complete { .. }))
+    }
+
     /// Starts on `header`, abandoning an older update.
     fn start_update(&mut self, now: Instant, header: ManifestHeader, sender: Option<usize>) {
         let phase = Phase::Downloading(Box::new(Download::new(&header, self.peers.len())));
-        self.update = Some(Update { header, first_seen: now, phase });
+        let abandons_council = header.epoch_version > self.running.get_header().version;
+        self.update = Some(Update { header, first_seen: now, progress_time: now, abandons_council, phase });
         for (index, peer) in self.peers.iter_mut().enumerate() {
             (peer.reported_progress, peer.served_chunk_count) = ((header.version, 0), 0);
             self.outbox.extend((Some(index) != sender).then_some((index, TransferMessage::Offer(header))));
@@ -266,7 +304,12 @@ impl Distribution {
     /// Returns whether `header` is newer than the running manifest, or why it is refused.
     pub fn check_header(&self, header: &ManifestHeader) -> Result<bool, UpdateError> {
         let (version, newest) = (header.version, self.get_newest_header());
-        if version < newest.version {
+        let is_rival = header.certificate.zip(newest.certificate).is_some_and(|(own, other)| {
+            own.generation == other.generation && own.operator_key != other.operator_key
+        });
+        if is_rival && version <= newest.version {
+            Err(DescentError::OtherOperatorKey(newest.version).into())
+        } else if version < newest.version {
             Err(UpdateError::OlderVersion { version, known_version: newest.version })
         } else if version == newest.version && *header != newest {
             Err(UpdateError::ConflictingVersion(version))
@@ -285,10 +328,14 @@ impl Distribution {
             self.start_update(now, header, None);
         }
         let (chunk_count, byte_count) = manifest.measure_difference(&self.running);
-        let delay = self.timing.get_phase_timeout() * DELAY_SWEEP_COUNT
+        let min_delay = self.timing.get_phase_timeout() * DELAY_SWEEP_COUNT;
+        let delay = min_delay
             + self.timing.get_hop_time(chunk_count)
             + self.mesh.get_manifest().radio.get_airtime(byte_count) * DELAY_AIRTIME_FACTOR;
         if let Some(update) = &mut self.update {
+            if matches!(update.phase, Phase::Downloading(_)) {
+                update.record_progress(now, min_delay);
+            }
             update.phase = Phase::Stored { manifest, activation_time: update.first_seen + delay };
         }
         Ok(())
@@ -312,6 +359,7 @@ impl Distribution {
 
     /// Sends the requests and reports that are due, and sets the next timeout.
     pub fn advance_transfer(&mut self, now: Instant, links: &Links) {
+        let previous_progress = self.get_progress();
         let Some(Update { header, phase, .. }) = &mut self.update else { return };
         let mut request_timeout = None;
         if let Phase::Downloading(download) = phase {
@@ -339,6 +387,9 @@ impl Distribution {
             }
         }
         let progress = self.get_progress();
+        if let Some(update) = self.update.as_mut().filter(|_| progress > previous_progress) {
+            update.record_progress(now, self.timing.get_phase_timeout() * DELAY_SWEEP_COUNT);
+        }
         let is_behind = |peer: &Peer| peer.progress.max(peer.reported_progress) < progress;
         if self.next_report <= now {
             for peer in 0..self.peers.len() {

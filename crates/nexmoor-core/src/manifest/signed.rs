@@ -51,6 +51,9 @@ pub struct ManifestHeader {
     pub signature: Signature,
     /// The certificate in the content, repeated so that the header verifies by itself. Format version 1 has none.
     pub certificate: Option<OperatorCertificate>,
+    /// The first version of the latest epoch, repeated so that it spreads as fast as the header. It is 0 without an
+    /// epoch, and before format version 4.
+    pub epoch_version: u32,
 }
 
 impl ManifestHeader {
@@ -59,29 +62,43 @@ impl ManifestHeader {
 
     /// Decodes the header at the start of a signed manifest, and [verifies](Self::verify) it.
     pub fn decode(bytes: &[u8], trusted_key: &PublicKey) -> Result<Self, ManifestError> {
-        let header = match *bytes.first().ok_or(ManifestError::Malformed)? {
-            1 => {
-                postcard::from_bytes(bytes).map(|(format_version, version, chunk_count, root, signature)| {
-                    Self { format_version, version, chunk_count, root, signature, certificate: None }
-                })
-            }
-            2..=MANIFEST_FORMAT_VERSION => postcard::from_bytes(bytes),
-            format_version => return Err(ManifestError::UnsupportedFormat(format_version)),
-        };
+        let header =
+            match *bytes.first().ok_or(ManifestError::Malformed)? {
+                1 => postcard::from_bytes(bytes).map(
+                    |(format_version, version, chunk_count, root, signature)| Self {
+                        format_version,
+                        version,
+                        chunk_count,
+                        root,
+                        signature,
+                        certificate: None,
+                        epoch_version: 0,
+                    },
+                ),
+                2 | 3 => postcard::from_bytes(bytes).map(
+                    |(format_version, version, chunk_count, root, signature, certificate)| Self {
+                        format_version,
+                        version,
+                        chunk_count,
+                        root,
+                        signature,
+                        certificate,
+                        epoch_version: 0,
+                    },
+                ),
+                MANIFEST_FORMAT_VERSION => postcard::from_bytes(bytes),
+                format_version => return Err(ManifestError::UnsupportedFormat(format_version)),
+            };
         let header = header.map_err(|_| ManifestError::Malformed)?;
         header.verify(trusted_key, &SoftwareVerifier).then_some(header).ok_or(ManifestError::BadSignature)
     }
 
     /// Returns the first bytes of the signed manifest.
     fn encode_prefix(&self) -> Vec<u8> {
+        let fields = (self.format_version, self.version, self.chunk_count, self.root, self.signature);
         match self.format_version {
-            1 => encode_value(&(
-                self.format_version,
-                self.version,
-                self.chunk_count,
-                self.root,
-                self.signature,
-            )),
+            1 => encode_value(&fields),
+            2 | 3 => encode_value(&(fields, self.certificate)),
             _ => encode_value(self),
         }
     }
@@ -89,6 +106,9 @@ impl ManifestHeader {
     fn compute_digest(&self) -> Digest {
         let fields = (self.format_version, self.version, self.chunk_count, self.root);
         match self.certificate {
+            _ if self.epoch_version > 0 => {
+                Digest::compute("manifest of an epoch", &(fields, self.certificate, self.epoch_version))
+            }
             None => Digest::compute("manifest", &fields),
             Some(certificate) => Digest::compute("certified manifest", &(fields, certificate)),
         }
@@ -212,6 +232,7 @@ impl SignedManifest {
             root: compute_chunk_digest(&chunks[0]),
             signature: Signature::from_bytes(&[0; 64]),
             certificate: manifest.delegation.certificate,
+            epoch_version: manifest.get_epoch_version(),
         };
         header.signature = sign_digest(operator_key, header.compute_digest());
         Self::from_chunks(header, chunks.iter().map(Vec::as_slice))

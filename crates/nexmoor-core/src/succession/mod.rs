@@ -19,7 +19,7 @@ use alloc::vec::Vec;
 use self::collector::ReportCollector;
 use self::deriver::Deriver;
 use self::leader::SuccessionLeader;
-pub(crate) use self::proposal::verify_succession;
+pub(crate) use self::proposal::{REQUIRED_SITE_COUNT, verify_succession};
 use self::report::{build_report, get_next_round};
 pub use self::selection::{Inheritance, ReportSet};
 use crate::NodeId;

@@ -15,7 +15,7 @@ use crate::wire::{
 };
 
 /// The sites that must store a table, in a region that has so many.
-const REQUIRED_SITE_COUNT: usize = 2;
+pub(crate) const REQUIRED_SITE_COUNT: usize = 2;
 /// The most councils, and the most checkpoints, in one report. It bounds the work that a corrupt device can cause.
 const MAX_LIST_LENGTH: usize = 32;
 /// A succession holds the reports, so larger ones could make it too large to send.

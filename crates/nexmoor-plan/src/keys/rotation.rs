@@ -6,7 +6,7 @@ use nexmoor_core::manifest::{OperatorCertificate, SignedManifest, VERSIONS_PER_G
 
 use super::{KeyRole, compute_next_version, generate_key, get_public_key};
 use crate::PlanError;
-use crate::lineage::build_lineage;
+use crate::lineage::build_available_lineage;
 use crate::plan::sign_manifest;
 
 /// The result of a key rotation.
@@ -18,21 +18,23 @@ pub struct Rotation {
 }
 
 /// Replaces the daily key. Of the signatures by former keys, only `retained_signatures` stay valid. The decided values
-/// stay in force, unless that is `None`.
+/// stay in force, unless that is `None`. `unavailable` names the devices that are down.
 pub fn rotate_daily_key(
     previous: &Manifest,
     operator_key: &SigningKey,
     retained_signatures: Option<Vec<Digest>>,
+    unavailable: &[String],
 ) -> Result<Rotation, PlanError> {
     let manifest = Manifest { version: compute_next_version(operator_key, previous)?, ..previous.clone() };
-    issue_daily_key(previous, manifest, operator_key, retained_signatures)
+    issue_daily_key(previous, manifest, operator_key, retained_signatures, unavailable)
 }
 
-/// Replaces the operator key and the daily key. `retained_signatures` is as for [`rotate_daily_key`].
+/// Replaces the operator key and the daily key. The other parameters are as for [`rotate_daily_key`].
 pub fn rotate_operator_key(
     previous: &Manifest,
     recovery_key: &SigningKey,
     retained_signatures: Option<Vec<Digest>>,
+    unavailable: &[String],
 ) -> Result<Rotation, PlanError> {
     if get_public_key(recovery_key) != previous.get_recovery_key() {
         return Err(PlanError::new(
@@ -50,7 +52,7 @@ pub fn rotate_operator_key(
     };
     manifest.delegation.certificate =
         Some(OperatorCertificate::sign(recovery_key, manifest.operator_key, generation));
-    let mut rotation = issue_daily_key(previous, manifest, &operator_key, retained_signatures)?;
+    let mut rotation = issue_daily_key(previous, manifest, &operator_key, retained_signatures, unavailable)?;
     rotation.issued_keys.push((KeyRole::Operator, operator_key));
     if previous.delegation.certificate.is_none() {
         rotation.issued_keys.push((KeyRole::Recovery, recovery_key.clone()));
@@ -63,11 +65,12 @@ fn issue_daily_key(
     mut manifest: Manifest,
     operator_key: &SigningKey,
     retained_signatures: Option<Vec<Digest>>,
+    unavailable: &[String],
 ) -> Result<Rotation, PlanError> {
     let daily_key = generate_key()?;
     manifest.delegation.daily_key = Some(get_public_key(&daily_key));
     manifest.workflow.policy.absence_timeout = previous.get_absence_timeout();
-    manifest.lineage = build_lineage(previous, &manifest, None, &[])?;
+    manifest.lineage = build_available_lineage(previous, &manifest, unavailable)?;
     match retained_signatures {
         Some(_) => manifest.lineage.order_rules.retain_values(),
         None => manifest.lineage.order_rules.drop_values(manifest.version),

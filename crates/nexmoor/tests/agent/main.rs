@@ -12,6 +12,7 @@ mod harness;
 mod input_health;
 mod keys;
 mod limits;
+mod lineage;
 mod link_local;
 mod orders;
 mod power_failure;

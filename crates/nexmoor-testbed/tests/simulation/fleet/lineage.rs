@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use nexmoor_core::Reason;
-use nexmoor_plan::NewEpoch;
+use nexmoor_core::distribution::ReadinessError;
+use nexmoor_core::{Mesh, Reason};
+use nexmoor_plan::{NewEpoch, rotate_daily_key};
 
-use super::epochs::{start_epoch, wipe_disks};
+use super::epochs::{start_epoch, suspend_devices, wipe_disks};
 use super::*;
 
 fn crash_devices(simulation: &mut Simulation, devices: Range<u32>, duration_s: f64) {
@@ -58,6 +59,47 @@ fn a_mesh_that_has_grown_changes_its_manifest_without_its_first_devices() {
 }
 
 #[test]
+fn lost_devices_that_return_together_do_not_bind_the_cycle_of_their_epoch() {
+    // Each remaining device has one lost neighbor, so no lost device sees two that have switched.
+    let pairs = (0..9).flat_map(|second| (0..second).map(move |first| (first, second)));
+    let edges = pairs.filter(|(first, second)| *first >= 3 || *second < 3 || *second == first + 3);
+    let scenario = crate::support::create_scenario(9, edges).add_readings(0, |index| vec![index.into()]);
+    let mut simulation = start_simulation(&scenario, 4);
+    crash_devices(&mut simulation, 3..9, 180.0);
+    start_epoch(&mut simulation, &scenario.deployment, 3..9);
+    suspend_devices(&mut simulation, 3..9);
+    simulation.run_until(290.0);
+    let rounds = list_binding_rounds(&simulation);
+    assert!(rounds.ends_with(&[(3, 2), (4, 2)]), "{rounds:?}");
+}
+
+#[test]
+fn a_council_stops_voting_once_it_holds_a_manifest_that_retires_its_quorum() {
+    let scenario = create_small_scenario(4);
+    let mut simulation = start_simulation(&scenario, 5);
+    simulation.run_until(52.0);
+    replace_devices(&mut simulation, &scenario.deployment, 0..3);
+    assert_eq!(simulation.submit_manifest(NodeId(3), 2), Some(Ok(())));
+    simulation.run_for(2.0);
+    // Device 3 runs the manifest at once, and the retired devices only after the delay.
+    restart_under_manifest(&mut simulation, 2, 3..4);
+    simulation.run_until(100.0);
+    assert_eq!(list_binding_rounds(&simulation), [(0, 1), (1, 2)]);
+}
+
+#[test]
+#[should_panic(expected = "), (1, 2, Round(")]
+fn known_issue_a_retired_quorum_that_is_cut_off_and_runs_binds_the_same_cycles() {
+    let scenario = create_small_scenario(4);
+    let mut simulation = start_simulation(&scenario, 6);
+    add_partition(&mut simulation, [0..3, 3..4], 1e6);
+    replace_devices(&mut simulation, &scenario.deployment, 0..3);
+    restart_under_manifest(&mut simulation, 2, 3..4);
+    simulation.run_until(150.0);
+    list_binding_rounds(&simulation);
+}
+
+#[test]
 fn a_change_that_supersedes_an_epoch_before_its_switch_starts_that_epoch() {
     let scenario = create_small_scenario(6);
     let mut simulation = start_simulation(&scenario, 7);
@@ -102,5 +144,66 @@ fn a_silent_device_stays_missing_after_a_change_from_no_input_replicas() {
         assert_eq!((answer.reason, &answer.missing[..]), (Some(Reason::MissingDevices), &[NodeId(5)][..]));
         wait_for_value(&mut simulation, version, 3.5, 120.0);
         check_settled_values(&simulation, version, 3.5);
+    }
+}
+
+#[test]
+fn a_transfer_that_resumes_after_the_loss_of_its_only_holder_does_not_split_the_mesh() {
+    let scenario = create_scenario();
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 10), scenario.deployment);
+    pad_deployment(&mut deployment, 60_000);
+    submit_update(&mut simulation, &deployment, 0);
+    simulation.run_for(1.0);
+    add_fault(&mut simulation, FaultKind::Crash, 0, 1e6);
+    simulation.run_for(400.0);
+    assert_eq!(simulation.submit_manifest(NodeId(10), 2), Some(Ok(())));
+    let count_switched = |simulation: &Simulation| {
+        (1..DEVICE_COUNT).filter(|device| simulation.get_manifest_version(NodeId(*device)) == 2).count()
+    };
+    assert!(simulation.wait_until(300.0, |simulation| count_switched(simulation) > 0));
+    simulation.run_for(5.0);
+    assert_eq!(count_switched(&simulation), 19);
+}
+
+/// Returns a mesh of 40 devices that has replaced and suspended three members of each of two planned sites.
+fn start_worn_mesh() -> (Simulation, Deployment, Vec<NodeId>) {
+    let edges = (0..40).flat_map(|index| [1, 2, 7].map(|step| (index, (index + step) % 40)));
+    let scenario = crate::support::create_scenario(40, edges).add_readings(0, |_| vec![1.0]);
+    let mut simulation = start_simulation(&scenario, 11);
+    let (planned, mut dead) = (simulation.get_mesh().get_first_configuration().clone(), Vec::new());
+    for site in &planned.regions[0].0[..2] {
+        site.members[..3]
+            .iter()
+            .for_each(|member| add_fault(&mut simulation, FaultKind::Crash, member.0, 1e6));
+        dead.extend(&site.members[..3]);
+        simulation.run_for(240.0);
+    }
+    (simulation, scenario.deployment, dead)
+}
+
+#[test]
+fn a_plan_whose_sites_are_down_is_refused_until_it_avoids_their_members() {
+    let (mut simulation, mut deployment, dead) = start_worn_mesh();
+    let entry = (0..40).map(NodeId).find(|device| !dead.contains(device)).unwrap();
+    let readiness = simulation.update_agent(entry, |agent, now| agent.get_readiness(now)).unwrap().unwrap();
+    let error = readiness.check_mesh(&simulation.plan_update(&deployment, &[]).unwrap().mesh).unwrap_err();
+    let ReadinessError::Committees(names) = error else { panic!("{error}") };
+    deployment.avoided = names.split(' ').map(Into::into).collect();
+    assert_eq!(deployment.avoided.len(), dead.len());
+    assert_eq!(readiness.check_mesh(&simulation.plan_update(&deployment, &[]).unwrap().mesh), Ok(()));
+    assert_eq!(simulation.submit_manifest(entry, 3), Some(Ok(())));
+    wait_for_value(&mut simulation, 3, 1.0, 120.0);
+}
+
+#[test]
+fn a_rotation_avoids_the_devices_that_are_down_only_if_its_committees_need_that() {
+    let (simulation, _, dead) = start_worn_mesh();
+    let plan = simulation.get_plan();
+    for (down, expected_count) in [(&dead[..3], 0), (&dead[..], 6)] {
+        let names = Vec::from_iter(down.iter().map(|node| node.0.to_string()));
+        let rotation = rotate_daily_key(plan.mesh.get_manifest(), &plan.operator_key, None, &names).unwrap();
+        let mesh = Mesh::new(rotation.signed_manifest.to_manifest().unwrap()).unwrap();
+        assert!(mesh.can_start_without(&down.iter().copied().collect()));
+        assert_eq!(mesh.get_manifest().lineage.avoided.get_count(), expected_count);
     }
 }

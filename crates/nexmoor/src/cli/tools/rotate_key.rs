@@ -95,9 +95,11 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         DeviceDirectory::new(&plan_directory).read_manifest(signing_key.verifying_key().as_bytes())?;
 
     let (mut summary, mut retained_signatures) = (Summary::default(), Vec::new());
+    let mut unavailable = Vec::new();
     if !drop_parameters {
         let status = fetch_status(connection)
             .context("cannot read the parameters to retain; pass another --agent, or --drop-parameters")?;
+        unavailable.extend(status.unavailable_devices.into_iter().map(|DeviceName(name)| name));
         if let Some(SignedSuspension { version, devices, signature }) = status.suspension.map(Into::into) {
             let digest = SignedSuspension::compute_digest(version, &devices);
             retained_signatures.extend(compute_retention_digest(
@@ -122,8 +124,10 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     }
     let retained_signatures = (!drop_parameters).then_some(retained_signatures);
     let rotation = match key {
-        RotatedKey::Daily => rotate_daily_key(&previous, &signing_key, retained_signatures),
-        RotatedKey::Operator => rotate_operator_key(&previous, &signing_key, retained_signatures),
+        RotatedKey::Daily => rotate_daily_key(&previous, &signing_key, retained_signatures, &unavailable),
+        RotatedKey::Operator => {
+            rotate_operator_key(&previous, &signing_key, retained_signatures, &unavailable)
+        }
     }?;
     directory
         .write_rotation(&rotation, &previous)

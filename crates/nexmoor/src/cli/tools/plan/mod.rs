@@ -37,6 +37,9 @@ pub(super) struct Arguments {
     /// Keep these devices out of all committees, until they are replaced or another epoch begins
     #[arg(long, value_name = "NAME", num_args = 1.., requires = "new_epoch")]
     lost: Vec<String>,
+    /// Keep these devices, which are down, out of all committees until the next plan or rotation
+    #[arg(long = "avoid", value_name = "NAME", num_args = 1..)]
+    avoided: Vec<String>,
     /// Keep the former period and schedule_offset for this long, in which the mesh must get the plan [default: 5m]
     #[arg(long, value_name = "DURATION", value_parser = nexmoor_plan::parse_duration)]
     schedule_delay: Option<Duration>,
@@ -137,6 +140,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         replaced,
         new_epoch,
         lost,
+        avoided,
         base_port,
         dry_run,
         ..
@@ -149,12 +153,17 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         previous.is_some() || (replaced.is_empty() && !new_epoch && arguments.running_version.is_none()),
         "--replace, --new-epoch and --running-version need an earlier plan in the directory that --out names"
     );
+    ensure!(
+        previous.is_some() || avoided.is_empty(),
+        "--avoid needs an earlier plan in the directory that --out names"
+    );
     let (mut deployment, derived_wells, input_notes) =
         input.read_deployment(&input_directory, previous.map(|(_, manifest)| manifest))?;
     let previous_devices = previous.map(|(_, manifest)| manifest.devices.as_slice());
     fill_addresses(&mut deployment.devices, previous_devices.unwrap_or_default(), base_port)?;
     let unix_time = SystemTime::UNIX_EPOCH.elapsed()?;
     deployment.new_epoch = new_epoch.then_some(NewEpoch { unix_time, lost });
+    deployment.avoided = avoided;
     let running = (output.as_ref().zip(previous).zip(arguments.running_version))
         .map(|((output, (_, previous)), version)| output.read_version(previous, version));
     deployment.schedule_change = ScheduleChange {

@@ -1,0 +1,131 @@
+//! Plans from an older copy of the plan directory, from a stolen key, and for a mesh in which devices are down.
+
+use std::fs;
+
+use nexmoor::agent::DeviceDirectory;
+use nexmoor::agent::types::StatusReport;
+
+use crate::harness::{TestAgent, TestMesh, assert_settled, has_problem};
+
+/// Starts agents with an input, and copies `plan` to `backup`.
+async fn start_mesh(device_count: usize) -> (TestMesh, Vec<TestAgent>) {
+    let mesh = TestMesh::new(device_count);
+    let agents = mesh.install_devices();
+    agents[0].submit_moisture(0.25).await;
+    mesh.copy_directory("plan", "backup");
+    (mesh, agents)
+}
+
+#[track_caller]
+fn run_at_agent(mesh: &TestMesh, agent: &TestAgent, command: &str, expected_code: i32, expected_text: &str) {
+    mesh.run_checked(&format!("{command} --agent {}", agent.address), expected_code, expected_text);
+}
+
+async fn rotate_key(mesh: &TestMesh, agents: &[TestAgent], role: &str, directory: &str, version: u32) {
+    run_at_agent(mesh, &agents[0], &format!("rotate-key {role} {directory}"), 0, "Wrote manifest");
+    mesh.update_manifest(directory, agents, version).await;
+}
+
+#[tokio::test]
+async fn a_plan_from_a_backup_revives_no_daily_key_by_any_route() {
+    let (mesh, mut agents) = start_mesh(2).await;
+    rotate_key(&mesh, &agents, "daily", "plan", 2).await;
+    (0..2).for_each(|_| mesh.run_checked("plan . --out backup", 0, "Wrote backup"));
+    run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "could make a revoked key valid again");
+
+    agents[1].kill_process();
+    mesh.copy_directory("device1", "copied1");
+    fs::copy(mesh.get_path("backup/manifest.bin"), mesh.get_path("copied1/manifest.bin")).unwrap();
+    mesh.run_checked("agent copied1", 1, "could make a revoked key valid again");
+    // A device without a stored manifest cannot tell, and offers the plan to its neighbor.
+    fs::remove_dir_all(mesh.get_path("copied1/data")).unwrap();
+    agents[1] = mesh.start_device("copied1");
+    let status = agents[0].wait_for_status(|status| has_problem(status, "update_failed")).await;
+    assert_eq!(status.manifest_version, 2);
+
+    agents[1].kill_process();
+    agents[1] = mesh.start_device("device1");
+    let running = agents[0].client.get_signed_manifest().await.unwrap();
+    DeviceDirectory::new(mesh.get_path("backup")).write_manifest(&running).unwrap();
+    (0..2).for_each(|_| mesh.run_checked("plan . --out backup", 0, "Wrote backup"));
+    mesh.update_manifest("backup", &agents, 4).await;
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
+    let command = "set-parameter quota_m3=9 --key backup/daily.key";
+    run_at_agent(&mesh, &agents[0], command, 1, "not signed by this mesh's");
+}
+
+#[tokio::test]
+async fn a_rotation_from_a_backup_leaves_no_other_operator_key_valid() {
+    let (mesh, agents) = start_mesh(1).await;
+    rotate_key(&mesh, &agents, "operator", "plan", 100_001).await;
+    agents[0].wait_for_fresh_answer().await;
+    run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 0, "version 100001");
+    for _ in 0..2 {
+        run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "`nexmoor rotate-key operator` again");
+        mesh.run_checked("plan . --out backup", 0, "Wrote backup");
+    }
+    rotate_key(&mesh, &agents, "operator", "backup", 200_001).await;
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    run_at_agent(&mesh, &agents[0], "update-manifest plan", 1, "already has version 200001");
+}
+
+#[tokio::test]
+async fn a_rotation_from_a_backup_revives_a_device_key_only_on_request() {
+    let (mesh, mut agents) = start_mesh(3).await;
+    agents.pop();
+    mesh.run_checked("plan . --out plan --replace 2", 0, "Replaced: 2");
+    agents.push(mesh.install_device("2", "replacement2"));
+    mesh.update_manifest("plan", &agents, 2).await;
+    agents[0].wait_for_fresh_answer().await;
+    run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 0, "version 100001");
+    run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "for these devices: 2.");
+    run_at_agent(&mesh, &agents[0], "update-manifest backup --restore-devices", 0, "is stored");
+}
+
+#[tokio::test]
+async fn a_rotation_frees_the_cycles_that_a_stolen_key_has_used() {
+    let mesh = TestMesh::new(1);
+    mesh.run_checked("plan . --out plan --set period=2s", 0, "Wrote plan");
+    mesh.copy_directory("plan", "stolen");
+    let agents = [mesh.install_device("0", "device0")];
+    let wait_for_binding = |first_round: u64| {
+        let deadline = std::time::Instant::now() + crate::harness::TIMEOUT;
+        let get_round =
+            || agents[0].post_json("/v1/binding/mean/wait?timeout_s=1", "").parse_body()["round"].as_u64();
+        while get_round() < Some(first_round) {
+            assert!(std::time::Instant::now() < deadline, "no binding round from {first_round} on");
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+    };
+    agents[0].submit_moisture(0.25).await;
+    wait_for_binding(1);
+    // An epoch uses up the current cycle, which the thief has made long.
+    mesh.run_checked(
+        "plan . --out stolen --set period=24h --schedule-delay 0s --new-epoch",
+        0,
+        "Wrote stolen",
+    );
+    run_at_agent(&mesh, &agents[0], "update-manifest stolen --renumber --wait", 0, "runs manifest version 2");
+    agents[0].wait_for_fresh_answer().await;
+    run_at_agent(&mesh, &agents[0], "rotate-key operator plan", 0, "version 100001");
+    run_at_agent(
+        &mesh,
+        &agents[0],
+        "update-manifest plan --renumber --wait",
+        0,
+        "runs manifest version 100001",
+    );
+    wait_for_binding(100_000 * 1_000_000_000);
+}
+
+#[tokio::test]
+async fn a_change_that_needs_a_device_which_is_down_is_refused() {
+    let (mesh, mut agents) = start_mesh(4).await;
+    agents.pop();
+    let is_unavailable = |status: &StatusReport| status.unavailable_devices.len() == 1;
+    agents[0].wait_for_fresh_answer().await;
+    agents[0].wait_for_status(is_unavailable).await;
+    mesh.run_checked("plan . --out plan --replace 2", 0, "Replaced: 2");
+    run_at_agent(&mesh, &agents[0], "update-manifest plan", 1, "the remaining ones that are down: 3;");
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
+}
