@@ -76,7 +76,7 @@ impl Retry {
 #[derive(Default)]
 pub(super) struct Schedule {
     plan: Option<Plan>,
-    /// The cycle in which a round of this proposer was decided, whether or not it could bind that cycle.
+    /// The cycle in which a round of this proposer was decided, and could not bind that cycle.
     attempted_cycle: Option<u64>,
     retry: Retry,
     /// When the budget is whole again, for each horizon.
@@ -100,12 +100,12 @@ impl Schedule {
         self.retry.handle_decision(runtime, self.plan.as_ref());
         let Some(plan) = self.plan.take() else { return };
         self.spread_end = environment.now + environment.timing.get_local_timeout();
+        // Only a roll call without a result shows that the cycle cannot be bound, and whatever changes that demands a round.
         // Another proposer may have left out readable regions, but cannot have hidden all inputs. A round that was
         // proposed for an earlier cycle is no attempt at this one.
         if plan.cycle.is_some()
-            && decided.get_binding_cycle().is_none_or(|cycle| Some(cycle) == plan.cycle)
+            && decided.get_header().is_some_and(|header| !header.membership.has_result())
             && decided.roll_call_round == decided.round
-            && decided.extension.deferred_cycle.is_none()
             && own_cycle.map_or(decided.unreadable_regions.is_empty(), |cycle| cycle == plan.cycle)
         {
             self.attempted_cycle = plan.cycle.filter(|_| environment.now >= plan.start);

@@ -1,0 +1,79 @@
+//! The scheduled round stays due until its cycle is bound, and no step of all clocks uses up a cycle.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use nexmoor_core::NodeId;
+use nexmoor_core::wire::{Abridged, AbridgedContent, Item, RequestBody, UsedCycles};
+use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::simulator::Simulation;
+
+use super::{PERIOD_S, PERMANENT_S, create_grid, list_unbound_devices};
+use crate::schedules::{drop_items, inject_fault};
+
+const WINDOW_S: f64 = 30.0;
+
+/// Returns a mesh just after its second window, whose council has prepared a roll call and not committed it. A client asks for
+/// that round `lead_s` before the window's end.
+fn prepare_roll_call_in_window(lead_s: f64) -> Simulation {
+    let mut scenario = create_grid(4);
+    scenario.deployment.workflow.policy.input_window = Duration::from_secs_f64(WINDOW_S);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(PERIOD_S + WINDOW_S - lead_s);
+    let is_prepared = Arc::new(AtomicBool::new(false));
+    let flag = is_prepared.clone();
+    drop_items(&mut simulation, move |item| {
+        let (Item::Request(signed)
+        | Item::Abridged(Abridged { content: AbridgedContent::Request(signed), .. })) = item
+        else {
+            return false;
+        };
+        let is_commit = matches!(signed.content.body, RequestBody::Commit(_));
+        flag.fetch_or(is_commit, Ordering::Relaxed);
+        is_commit
+    });
+    simulation.submit_input(NodeId(0), &[2.0]).unwrap();
+    simulation.update_agent(NodeId(0), |agent, now| agent.request_fresh_round(now));
+    assert!(simulation.wait_until(11.0, |_| is_prepared.load(Ordering::Relaxed)));
+    simulation.run_until(PERIOD_S + WINDOW_S + 0.2);
+    drop_items(&mut simulation, |_| false);
+    simulation
+}
+
+#[test]
+fn a_roll_call_that_is_decided_after_the_window_leaves_the_scheduled_round_due() {
+    for (lead_s, is_proposer_lost) in [(11.0, false), (10.0, true), (11.0, true), (12.0, true)] {
+        let mut simulation = prepare_roll_call_in_window(lead_s);
+        let proposers = simulation.get_mesh().get_first_configuration().list_proposers();
+        let get_round = |mesh: &Simulation| mesh.get_status(proposers[1]).unwrap().round;
+        let round = get_round(&simulation);
+        assert!(simulation.wait_until(10.0, |mesh| get_round(mesh) > round));
+        if is_proposer_lost {
+            inject_fault(&mut simulation, FaultKind::Crash, &proposers[..1], PERMANENT_S);
+        }
+        simulation.run_until(2.0 * PERIOD_S - 1.0);
+        assert_eq!(
+            list_unbound_devices(&simulation),
+            [],
+            "lead_s {lead_s}, is_proposer_lost {is_proposer_lost}"
+        );
+    }
+}
+
+/// Two outages of 12 hours, optionally after a cycle of 1970, and then a step of one hour during which cycles are skipped.
+#[test]
+fn earlier_gaps_do_not_use_up_the_cycles_before_a_step() {
+    for history in [&[][..], &[0]] {
+        for ahead in [&[6_000_312][..], &[6_000_312, 6_000_314, 6_000_317, 6_000_319, 6_000_322]] {
+            let cycles = [history, &[6_000_000, 6_000_150, 6_000_300], ahead].concat();
+            let mut used =
+                cycles.iter().fold(UsedCycles::default(), |used, cycle| used.add_cycle(Some(*cycle)));
+            for cycle in (6_000_301..6_000_312).step_by(2) {
+                assert!(!used.contains(cycle), "{cycle} is in {used:?}");
+                used = used.add_cycle(Some(cycle));
+            }
+            assert!(cycles.iter().all(|cycle| used.contains(*cycle)));
+        }
+    }
+}
