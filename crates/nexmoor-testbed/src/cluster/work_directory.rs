@@ -54,6 +54,14 @@ pub(super) fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
+/// An agent may remove its first-start token at any time, so a file that is gone is no error.
+fn sync_existing_file(path: &Path) -> io::Result<()> {
+    match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        file => file?.sync_all(),
+    }
+}
+
 impl WorkDirectory {
     /// Creates or opens `path`, or a temporary directory that is removed when the result is dropped.
     pub fn open(path: Option<&Path>) -> Result<Self, ClusterError> {
@@ -125,10 +133,8 @@ impl WorkDirectory {
             self.path.join("devices"),
             self.path.join(".."),
         ];
-        let paths: Vec<_> = paths.chain(root_paths).filter(|path| path.exists()).collect();
-        paths.par_iter().try_for_each(|path| {
-            File::open(path).and_then(|file| file.sync_all()).map_err(describe_path(path))
-        })
+        let paths: Vec<_> = paths.chain(root_paths).collect();
+        paths.par_iter().try_for_each(|path| sync_existing_file(path).map_err(describe_path(path)))
     }
 
     pub fn write_state(&self, run: &RunState) -> Result<(), ClusterError> {
@@ -163,5 +169,24 @@ impl WorkDirectory {
             directory.link_manifest(&root.get_manifest_path(), plan.signed_manifest.get_bytes())?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_removed_concurrently_fails_no_sync() {
+        let directory = TempDir::new().unwrap();
+        let path = directory.path().join("first-start");
+        std::thread::scope(|scope| {
+            let remover = scope.spawn(|| {
+                (0..2000).for_each(|_| File::create(&path).and_then(|_| fs::remove_file(&path)).unwrap())
+            });
+            while !remover.is_finished() {
+                sync_existing_file(&path).unwrap();
+            }
+        });
     }
 }
