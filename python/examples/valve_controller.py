@@ -3,6 +3,9 @@
 Each cycle it submits a reading and waits. The valve closes if no binding allocation settles by the end of the
 cycle, or as soon as the sensor or the agent fails. Replace FileDevice with your hardware's driver.
 
+It delivers a cycle at most once, and only within that cycle, under any restart, pause or clock. That needs no disk:
+a cycle has one binding round, and each run delivers only rounds that were decided after its start, in ascending order.
+
 Usage: python valve_controller.py MOISTURE_FILE [--agent HOST:PORT] [--outage-m3 VOLUME] [--outage-after-s SECONDS]
 """
 
@@ -13,6 +16,7 @@ import math
 import signal
 import sys
 import time
+from collections import deque
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
@@ -22,6 +26,7 @@ import nexmoor
 DEMAND_SETTINGS = {"priority": 1.0, "min_m3": 0.0, "max_m3": 4.0}
 RETRY_INTERVAL_S = 5.0
 INVALID_INPUT_STATUS = 422
+MAX_CYCLE_COUNT = 10_000
 
 logger = logging.getLogger("valve_controller")
 
@@ -63,6 +68,28 @@ class OutageSchedule:
     after_s: float = 6 * 3600.0
 
 
+@dataclass
+class MeshState:
+    """The mesh's time and rounds, as the agent last reported them. The device's wall clock is never read."""
+
+    offset_s: float = 0.0
+    used_round: float = math.inf
+    """No binding round up to this one is delivered. A previous run may have delivered any that the agent knew."""
+
+    def read_status(self, agent: nexmoor.Agent) -> None:
+        # Reading the boot clock first keeps a delayed reply from making the time too early.
+        boot_s = time.clock_gettime(time.CLOCK_BOOTTIME)
+        status = agent.get_status()
+        self.offset_s = status.mesh_time_unix_s - boot_s
+        # An agent that has caught up knows every round that it has offered, in this boot or an earlier one.
+        if self.used_round == math.inf and not status.is_catching_up:
+            self.used_round = status.round
+
+    def get_time_s(self) -> float:
+        """Returns the mesh's Unix time. It keeps running while the agent is down, or this process is paused."""
+        return self.offset_s + time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
 def submit_reading(agent: nexmoor.Agent, device: Device) -> bool:
     """Returns whether the sensor works. If not, it withdraws the previous reading, which would still count."""
     try:
@@ -70,74 +97,106 @@ def submit_reading(agent: nexmoor.Agent, device: Device) -> bool:
         agent.submit_input({"moisture": device.read_moisture(), **DEMAND_SETTINGS}, timeout_s=0)
     except (nexmoor.RefusedError, OSError, ValueError) as error:
         if isinstance(error, nexmoor.RefusedError) and error.status != INVALID_INPUT_STATUS:
-            raise
+            # The previous reading still counts, so the binding round may allocate water.
+            logger.warning("the reading was not stored: %s", error)
+            return True
         logger.warning("no valid reading: %s", error)
-        agent.delete_input(timeout_s=0)
+        with contextlib.suppress(nexmoor.RefusedError):
+            agent.delete_input(timeout_s=0)
         return False
     return True
 
 
 def request_allocation(
-    agent: nexmoor.Agent, device: Device, schedule: nexmoor.Schedule, cycle: int
+    agent: nexmoor.Agent,
+    device: Device,
+    schedule: nexmoor.Schedule,
+    cycle: int,
+    mesh: MeshState | None = None,
+    margin_s: float = 0.0,
 ) -> float | None:
-    """Returns the volume to deliver in `cycle`, or None if its binding round did not reach this controller."""
+    """Returns the volume to deliver in `cycle`, or None if its binding round did not reach this controller.
+
+    It waits until `margin_s` before the cycle's end, and uses no round that `mesh` marks as used.
+    """
+    mesh, has_round = mesh or MeshState(used_round=0), False
     try:
+        mesh.read_status(agent)
         if not submit_reading(agent, device):
             return 0.0
-        has_round = False
-        while (remaining_s := schedule.get_cycle_start(cycle + 1) - time.time()) > 0:
-            timeout_s = min(remaining_s, schedule.period_s / 4, RETRY_INTERVAL_S)
+        # The wait also ends if the mesh's time steps back by more than a cycle.
+        start_s, end_s = schedule.get_cycle_start(cycle - 1), schedule.get_cycle_start(cycle + 1) - margin_s
+        while start_s <= (now_s := mesh.get_time_s()) < end_s:
+            timeout_s = min(end_s - now_s, schedule.period_s / 4, RETRY_INTERVAL_S)
             try:
                 answer = agent.wait_for_binding_answer("allocation", timeout_s=timeout_s, min_cycle=cycle)
             except nexmoor.WaitTimeoutError as error:
                 # A partial binding answer, such as `infeasible`, is no outage.
                 has_round |= error.answer.binding_cycle == cycle
+                mesh.read_status(agent)
             else:
-                # A later cycle's allocation is delivered in that cycle, and not twice.
-                return answer.get_settled_scalar() if answer.binding_cycle == cycle else 0.0
+                # A later cycle's allocation is delivered in that cycle.
+                if answer.binding_cycle != cycle or answer.round <= mesh.used_round:
+                    return 0.0
+                mesh.used_round = answer.round
+                return answer.get_settled_scalar()
         logger.warning("no binding allocation: %s", agent.get_answer("allocation").explanation)
-        return 0.0 if has_round else None
     except nexmoor.NexmoorError as error:
         logger.warning("the agent failed: %s", error)
-        return None
+    return 0.0 if has_round else None
 
 
-def wait_for_schedule(agent: nexmoor.Agent) -> nexmoor.Schedule:
+def wait_for_schedule(agent: nexmoor.Agent, mesh: MeshState) -> nexmoor.Schedule:
     while True:
         try:
+            mesh.read_status(agent)
             return agent.get_schedule()
         except nexmoor.NexmoorError as error:
             logger.warning("no schedule: %s", error)
             time.sleep(RETRY_INTERVAL_S)
 
 
-def wait_for_cycle(agent: nexmoor.Agent, schedule: nexmoor.Schedule, after_s: float) -> nexmoor.Schedule:
-    """Waits for a cycle that starts after `after_s`, and returns the schedule, which a fleet change may extend."""
+def wait_for_cycle(
+    agent: nexmoor.Agent, mesh: MeshState, schedule: nexmoor.Schedule, previous_cycle: int
+) -> tuple[nexmoor.Schedule, int]:
+    """Returns the schedule, which a fleet change may extend, and the cycle, once that is not `previous_cycle`."""
     while True:
         with contextlib.suppress(nexmoor.NexmoorError):
             schedule = agent.get_schedule()
-        now_s = time.time()
-        if schedule.get_cycle(now_s) > schedule.get_cycle(after_s):
-            return schedule
-        time.sleep(min(max(schedule.get_cycle_end(after_s) - now_s, 0.0), RETRY_INTERVAL_S))
+            mesh.read_status(agent)
+        now_s = mesh.get_time_s()
+        if (cycle := schedule.get_cycle(now_s)) != previous_cycle:
+            return schedule, cycle
+        time.sleep(min(max(schedule.get_cycle_end(now_s) - now_s, 0.0), RETRY_INTERVAL_S))
 
 
 def run_controller(agent: nexmoor.Agent, device: Device, outage: OutageSchedule) -> None:
     try:
         device.close_valve()
-        # Starting at the next cycle keeps a restarted controller from delivering twice in one.
-        schedule, handled_s, outage_s = wait_for_schedule(agent), time.time(), 0.0
+        mesh, outage_s, delivered_cycles = MeshState(), 0.0, deque[int](maxlen=MAX_CYCLE_COUNT)
+        schedule = wait_for_schedule(agent, mesh)
+        # A previous run may have delivered outage water in this cycle, so the first one is the next.
+        cycle = schedule.get_cycle(mesh.get_time_s())
         while True:
-            schedule = wait_for_cycle(agent, schedule, handled_s)
-            handled_s = time.time()
-            cycle = schedule.get_cycle(handled_s)
+            previous_cycle, (schedule, cycle) = cycle, wait_for_cycle(agent, mesh, schedule, cycle)
             start_s, end_s = schedule.get_cycle_start(cycle), schedule.get_cycle_start(cycle + 1)
-            volume_m3 = request_allocation(agent, device, schedule, cycle)
-            outage_s = outage_s + end_s - start_s if volume_m3 is None else 0.0
-            if volume_m3 is None and outage_s >= outage.after_s:
+            # After a pause or a step of the time, this controller has not watched the whole cycle.
+            is_watched = cycle == previous_cycle + 1
+            outage_s += (end_s - start_s) * is_watched
+            is_outage_due = outage.volume_m3 > 0 and is_watched and outage_s >= outage.after_s
+            # Outage water is delivered shortly before the cycle's end, since the binding round may come until then.
+            margin_s = min((end_s - start_s) / 4, RETRY_INTERVAL_S) * is_outage_due
+            volume_m3 = request_allocation(agent, device, schedule, cycle, mesh, margin_s)
+            while is_outage_due and volume_m3 is None and start_s <= mesh.get_time_s() < end_s - margin_s:
+                time.sleep(margin_s / 4)
+                volume_m3 = request_allocation(agent, device, schedule, cycle, mesh, margin_s)
+            if volume_m3 is not None:
+                outage_s = 0.0
+            elif is_outage_due:
                 volume_m3 = outage.volume_m3
-            if volume_m3:
+            if volume_m3 and cycle not in delivered_cycles and schedule.get_cycle(mesh.get_time_s()) == cycle:
                 device.deliver_water(volume_m3)
+                delivered_cycles.append(cycle)
             else:
                 device.close_valve()
     finally:

@@ -9,6 +9,7 @@ import pytest
 import valve_controller
 from conftest import FAST_SETTINGS
 
+import nexmoor
 from nexmoor.binary import run_command
 
 FIRST, LAST = (0, 0), (1, 2)
@@ -112,3 +113,111 @@ def test_a_change_of_period_keeps_the_cycle_numbers_and_the_deliveries(mesh, tmp
             assert answer.binding_cycle == expected_cycle == schedule.get_cycle(time.time())
         assert schedule.get_cycle_end(time.time()) == schedule.segments[1].start_unix_s + 12
         assert set(commands) == {"deliver 2.000 m3"}
+
+
+class ScriptedSite:
+    """An agent, a valve and their clocks in virtual time. Each cycle of 100 s is bound after 20 s, with 1 m3."""
+
+    def __init__(self, monkeypatch):
+        self.true_s, self.end_s, self.clock_error_s, self.mesh_error_s = 100_050.0, 0.0, 0.0, 0.0
+        self.allocation_m3, self.has_rounds, self.is_disk_full = 1.0, True, False
+        self.events, self.deliveries, self.pause_s = [], [], 0.0
+        self.schedule = nexmoor.Schedule(100.0, 0.0, 10.0)
+        clock = SimpleNamespace(
+            time=lambda: self.true_s + self.clock_error_s,
+            clock_gettime=lambda _: self.true_s - 100_000,
+            sleep=self.advance_time,
+            CLOCK_BOOTTIME=time.CLOCK_BOOTTIME,
+        )
+        monkeypatch.setattr(valve_controller, "time", clock)
+
+    def advance_time(self, duration_s):
+        self.true_s += max(duration_s, 0.001)
+        while self.events and self.events[0][0] <= self.true_s:
+            vars(self).update(self.events.pop(0)[1])
+        if self.true_s >= self.end_s:
+            raise KeyboardInterrupt
+
+    def run_until(self, end_s, *events, outage_m3=0.0):
+        """Each event is a time and the attributes that change then."""
+        self.end_s, self.events = end_s, list(events)
+        with pytest.raises(KeyboardInterrupt):
+            valve_controller.run_controller(self, self, valve_controller.OutageSchedule(outage_m3, 200.0))
+
+    def get_schedule(self):
+        return self.schedule
+
+    def get_status(self):
+        mesh_time_s, latest_round = self.true_s + self.mesh_error_s, int(self.true_s - 20) // 100
+        return SimpleNamespace(mesh_time_unix_s=mesh_time_s, round=latest_round, is_catching_up=False)
+
+    def submit_input(self, values, timeout_s):
+        if self.is_disk_full:
+            raise nexmoor.RefusedError("the disk is full", 507, "write_failed", None)
+
+    def get_answer(self, stage):
+        cycle, elapsed_s = divmod(int(self.true_s), 100)
+        is_offered = self.has_rounds and elapsed_s >= 20 and self.mesh_error_s == 0
+        return SimpleNamespace(
+            round=cycle,
+            binding_cycle=cycle if is_offered else None,
+            get_settled_scalar=lambda: self.allocation_m3,
+            explanation="",
+        )
+
+    def wait_for_binding_answer(self, stage, timeout_s, min_cycle):
+        self.advance_time(min(timeout_s, 1.0))
+        answer = self.get_answer(stage)
+        if answer.binding_cycle is None or answer.binding_cycle < min_cycle:
+            raise nexmoor.WaitTimeoutError("timed out", answer)
+        pause_s, self.pause_s = self.pause_s, 0.0
+        self.advance_time(pause_s)
+        return answer
+
+    def read_moisture(self):
+        return 0.3
+
+    def deliver_water(self, volume_m3):
+        self.deliveries.append((int(self.true_s) // 100, volume_m3))
+
+    def close_valve(self):
+        pass
+
+
+@pytest.fixture
+def site(monkeypatch):
+    return ScriptedSite(monkeypatch)
+
+
+@pytest.mark.parametrize("is_agent_wrong", [False, True])
+def test_a_reboot_with_a_clock_that_is_behind_delivers_no_cycle_twice(site, is_agent_wrong):
+    site.run_until(100_130)
+    site.clock_error_s, site.mesh_error_s = -3600, -3600 * is_agent_wrong
+    site.run_until(100_290, (100_140, {"clock_error_s": 0, "mesh_error_s": 0}))
+    assert site.deliveries == [(1001, 1.0), (1002, 1.0)]
+
+
+def test_a_reply_that_a_pause_has_outdated_is_not_delivered(site):
+    site.pause_s = 90
+    site.run_until(100_390)
+    assert site.deliveries == [(1002, 1.0), (1003, 1.0)]
+
+
+@pytest.mark.parametrize("is_agent_wrong", [False, True])
+def test_deliveries_resume_after_the_clock_has_jumped_ahead_and_back(site, is_agent_wrong):
+    jump = {"clock_error_s": 86_400, "mesh_error_s": 86_400 * is_agent_wrong}
+    site.run_until(100_390, (100_150, jump), (100_160, {"clock_error_s": 0, "mesh_error_s": 0}))
+    assert site.deliveries == [(1001, 1.0), (1002, 1.0), (1003, 1.0)]
+
+
+@pytest.mark.parametrize("fault", [{"is_disk_full": True}, {"clock_error_s": 3600}])
+def test_no_outage_water_is_delivered_beside_a_binding_round(site, fault):
+    vars(site).update(fault, allocation_m3=0.0)
+    site.run_until(100_690, outage_m3=2.0)
+    assert site.deliveries == []
+
+
+def test_outage_water_is_delivered_within_its_own_cycle(site):
+    site.has_rounds = False
+    site.run_until(100_490, (100_410, {"has_rounds": True}), outage_m3=2.0)
+    assert site.deliveries == [(1002, 2.0), (1003, 2.0), (1004, 1.0)]

@@ -96,6 +96,8 @@ class Status:
 
     device: DeviceName
     manifest_version: int
+    mesh_time_unix_s: float
+    """The time by which the agent tells the cycle. Unlike the device's clock, it follows the other devices."""
     round: int
     is_catching_up: bool
     is_in_contact: bool

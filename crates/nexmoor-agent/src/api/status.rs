@@ -86,6 +86,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         manifest_version: mesh.get_manifest().version,
         update: driver.report_update(),
         uptime_s: (now - Instant(0)).as_secs_f64(),
+        mesh_time_unix_s: driver.agent.get_mesh_time(now).as_secs_f64(),
         round: status.round.0,
         incarnation: status.incarnation,
         is_catching_up: status.is_catching_up,

@@ -19,6 +19,9 @@ pub struct StatusReport {
     pub update: Option<UpdateReport>,
     /// The seconds since the agent started.
     pub uptime_s: f64,
+    /// The Unix time by which the agent tells the cycle. Unlike the device's clock, it follows the other devices.
+    #[serde(default)]
+    pub mesh_time_unix_s: f64,
     /// The latest round that is known to be decided.
     pub round: u64,
     /// The incarnation of this boot.
