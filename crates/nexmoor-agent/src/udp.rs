@@ -63,12 +63,22 @@ fn convert_address(local: SocketAddr, remote: SocketAddr) -> Option<SocketAddr> 
     }
 }
 
+/// Returns the link-local `remote` on the interface that has the address `local`. The neighbor's zone is its own name
+/// for the radio, which this device may lack.
+fn add_local_scope(local: SocketAddr, remote: SocketAddr) -> Option<SocketAddr> {
+    let SocketAddr::V6(mut remote) = remote else { return None };
+    let mut interfaces = if_addrs::get_if_addrs().ok()?.into_iter();
+    remote.set_scope_id(interfaces.find(|interface| interface.ip() == local.ip())?.index?);
+    Some(remote.into())
+}
+
 async fn resolve_periodically(local: SocketAddr, address: String, sender: watch::Sender<Option<SocketAddr>>) {
     loop {
         let candidates: Vec<_> = match split_zoned_address(&address) {
-            Some((literal, host)) => {
-                lookup_host((host, literal.port())).await.into_iter().flatten().collect()
-            }
+            Some((literal, host)) => match lookup_host((host, literal.port())).await {
+                Ok(addresses) => addresses.collect(),
+                Err(_) => Vec::from_iter(add_local_scope(local, literal)),
+            },
             None => lookup_host(&address).await.into_iter().flatten().collect(),
         };
         // The lowest address is a stable choice when the resolver rotates its records.

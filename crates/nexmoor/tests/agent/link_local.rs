@@ -110,3 +110,8 @@ fn link_local_neighbors_settle_also_after_their_interfaces_are_recreated() {
 fn a_device_with_a_routable_address_reaches_a_link_local_neighbor() {
     check_traffic(["wpan0"; 2], ["[fd00::1]:4700", "[fe80::2%wpan0]:4700"], 0);
 }
+
+#[test]
+fn a_device_with_a_routable_address_reaches_a_link_local_neighbor_whose_interface_has_another_name() {
+    check_traffic(DIFFERENT_INTERFACES, ["[fd00::1]:4700", "[fe80::2%tun1]:4700"], 0);
+}
