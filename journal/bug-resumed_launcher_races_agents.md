@@ -12,3 +12,8 @@ Waiting on the data directory's lock instead would miss an agent that has been s
 **Test.** `a_resumed_launcher_waits_for_the_agents_of_the_killed_one`.
 
 **Cost.** None.
+
+## A third cause
+
+With both causes fixed, 14 and then 16 of 24 concurrent runs on 8 cores still failed: "first-start: No such file or directory". The launcher syncs each device's files while its agents start, and tested that a token
+exists before it opened it. An agent consumed it in between. It now opens the file and ignores its absence (`a_file_that_is_removed_concurrently_fails_no_sync`). After that, 24 of 24 runs passed.

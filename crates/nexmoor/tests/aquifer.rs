@@ -355,3 +355,39 @@ fn a_head_outside_the_valid_range_of_its_well_is_partial() {
     district.write_table("wells.csv", header, "V-00,1,1,3,2");
     district.assert_refused("", "line 2: min_head_m is 3; it must not exceed max_head_m");
 }
+
+/// The couplings are equal, so only the river in the first row's diagonal tells the ends of the strip apart.
+#[test]
+fn sorting_and_adding_a_device_in_one_plan_does_not_mirror_the_aquifer() {
+    let district = District::build_identity(3);
+    let write_files = |order: &[usize]| {
+        let size = order.len();
+        district.write_table(
+            "nodes.csv",
+            "node_id",
+            &format_lines(order.iter(), |index| format!("V-0{index}")),
+        );
+        district.write_table(
+            "links.csv",
+            "node_a,node_b",
+            &format_lines(1..size, |index| format!("V-00,V-0{index}")),
+        );
+        district.write_table(
+            "recharge.csv",
+            "row,recharge",
+            &format_lines(1..=size, |row| format!("{row},3")),
+        );
+        let entries = format_lines(2..=size, |row| {
+            format!("{row} {row} {}\n{row} {} -1", 1 + usize::from(row < size), row - 1)
+        });
+        let header =
+            format!("%%MatrixMarket matrix coordinate real symmetric\n{size} {size} {}\n1 1 6", 2 * size - 1);
+        district.write_table("aquifer.mtx", &header, &entries);
+    };
+    write_files(&[0, 1, 2]);
+    district.update_plan();
+    write_files(&[2, 1, 0, 3]);
+    district.assert_refused("", "the matrix changed while devices were retired or reordered");
+    write_files(&[0, 1, 2, 3]);
+    district.update_plan();
+}

@@ -16,6 +16,7 @@ pub use self::file_name::{find_input_file, find_optional_file};
 pub(crate) use self::matrix_market::{MAX_VALUE_COUNT, read_matrix_with_period};
 pub use self::matrix_market::{read_matrix, read_vector};
 pub use self::period::FilePeriods;
+pub(crate) use self::table::is_missing_value;
 pub use self::table::{Column, Encoding, Row, Table, TableReader};
 pub use self::text::read_text;
 pub(crate) use self::text::{count_lines, normalize_label, quote_text};

@@ -158,7 +158,8 @@ fn a_number_with_two_readings_needs_evidence_from_the_file() {
     let cases = [
         ("a,b\n1.234,1", 1.234),
         ("a;b\n1,234;1", 1.234),
-        ("a;b\n1.234;3,5 inch valve", 1.234),
+        ("a\tb\n1.234\t3,5 inch valve", 1.234),
+        ("a;b\n1.234;3,5 inch valve\n0.5;1", 1.234),
         ("a\tb\n1,234\t0,5", 1.234),
         ("a;b\n1.234,5;1", 1234.5),
     ];
@@ -167,7 +168,7 @@ fn a_number_with_two_readings_needs_evidence_from_the_file() {
     {
         assert_eq!(read_first(content), Ok(expected), "{content:?}");
     }
-    for content in ["a,b\n\"1,234\",1", "a;b\n1.234;0,5", "a;b\n1,234;0.5"] {
+    for content in ["a,b\n\"1,234\",1", "a;b\n1.234;0,5", "a;b\n1,234;0.5", "a;b\n1.234;1"] {
         assert_error(read_first(content).unwrap_err(), &["line 2", "could be", "1234", "1.234"]);
     }
     assert_error(read_first("a;b\n1.2.3;1").unwrap_err(), &["not a number"]);

@@ -1,6 +1,7 @@
 //! Tests of the planner through its public interface.
 
 mod addresses;
+mod ambiguities;
 mod caps;
 mod columns;
 mod files;

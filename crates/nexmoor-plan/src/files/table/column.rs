@@ -81,8 +81,15 @@ impl Column {
         Self { role: Role::Optional, ..self }
     }
 
-    /// Lets the table omit the column, unless it has a heading that resembles it.
+    /// Lets the table omit the column, unless it has a heading that resembles it. The last of any number of words may be
+    /// a unit, as in `min_head_m`.
     pub(crate) fn make_limit(self) -> Self {
+        if let [stem @ .., spelling] = &self.words[..]
+            && stem.len() > 1
+            && let Some(unit) = Unit::from_symbol(spelling)
+        {
+            return Self { role: Role::Limit, stem: stem.concat(), unit: Some(unit), ..self };
+        }
         Self { role: Role::Limit, ..self }
     }
 
@@ -135,6 +142,12 @@ impl Column {
                 || expected.len() >= 3 && actual.contains(expected)
                 || strsim::normalized_damerau_levenshtein(actual, expected) >= min_similarity
         };
+        if let [stem @ .., _] = &self.words[..]
+            && stem.len() > 1
+            && self.has_unit_suffix()
+        {
+            return stem.iter().all(|expected| words.iter().any(|word| is_similar(word, expected)));
+        }
         let is_limit = words.iter().any(|word| LIMIT_WORDS.contains(&word.as_str()));
         let first_word = self.words.first().map_or("", String::as_str);
         words.iter().any(|word| is_similar(word, first_word))

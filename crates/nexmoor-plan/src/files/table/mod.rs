@@ -14,11 +14,11 @@ use std::path::{Path, PathBuf};
 pub use self::column::Column;
 use self::column::{MatchRank, Role};
 use self::header::{Binding, Header};
-use self::number::NumberFormat;
+use self::number::{NumberFormat, has_any_reading};
 pub use self::reader::{Encoding, TableReader};
 use self::records::{Cells, Record, check_line_lengths, split_records};
 pub use self::row::Row;
-use self::row::is_missing_value;
+pub(crate) use self::row::is_missing_value;
 use self::unit::{Conversion, split_quantity, split_words};
 use super::quote_text;
 use crate::PlanError;
@@ -37,6 +37,8 @@ pub struct Table<'a> {
     header: Header,
     bindings: Vec<Binding>,
     cells: Cells,
+    /// The rows above the header.
+    title_records: Vec<Record>,
     units_record: Option<Record>,
     records: Vec<Record>,
     number_format: NumberFormat,
@@ -60,20 +62,48 @@ impl<'a> Table<'a> {
             ));
         }
         // Concatenated exports repeat the header.
-        records.retain(|record| record.line > header.line && !cells.list_cells(record).eq(&header.headings));
+        let is_header = |record: &mut Record| cells.list_cells(record).eq(&header.headings);
+        let header_lines = Vec::from_iter(records.extract_if(.., is_header).map(|record| record.line));
+        let title_records = Vec::from_iter(records.extract_if(.., |record| record.line < header.line));
         let all_cells = records.iter().flat_map(|record| cells.list_cells(record));
         let number_format = NumberFormat::from_cells(all_cells, header.delimiter);
         let (path, bindings, units_record) = (path.into(), Vec::new(), None);
-        let mut table = Self { reader, path, header, bindings, cells, units_record, records, number_format };
+        let mut table = Self {
+            reader,
+            path,
+            header,
+            bindings,
+            cells,
+            title_records,
+            units_record,
+            records,
+            number_format,
+        };
         table.check_row_widths()?;
         if table.records.first().is_some_and(|record| table.is_units_record(record, &columns)) {
             table.units_record = Some(table.records.remove(0));
         }
         reader.add_headings(&table.path, &table.header.headings);
+        table.add_line_note("ignored as a title row", table.title_records.iter().map(|record| record.line));
+        table.add_line_note(
+            "ignored as a repeated header",
+            header_lines.into_iter().filter(|line| *line != table.header.line),
+        );
+        let continued = table
+            .records
+            .iter()
+            .filter(|record| table.cells.list_cells(record).any(|cell| cell.contains('\n')));
+        table.add_line_note(
+            "a quoted cell continues on the next line, which is no row",
+            continued.map(|record| record.line),
+        );
         table.add_line_note("read as the units row", table.units_record.iter().map(|record| record.line));
         // Absent columns come last, so that the heading of a present one is not taken for their near miss.
         columns.sort_by_key(|column| !table.header.has_match(column));
         columns.into_iter().try_for_each(|column| table.add_column(column))?;
+        let mut numeric = table.bindings.iter().filter(|binding| binding.column.is_numeric());
+        numeric.try_for_each(|binding| table.check_split_numbers(binding.index))?;
+        table.check_title_rows(|_| false)?;
         Ok(table)
     }
 
@@ -81,19 +111,56 @@ impl<'a> Table<'a> {
     fn check_row_widths(&self) -> Result<(), PlanError> {
         let expected_count = self.header.cell_count;
         let wide = self.records.iter().find(|record| self.cells.list_cells(record).len() > expected_count);
-        wide.map_or(Ok(()), |record| {
+        wide.map_or(Ok(()), |record| Err(self.build_width_error(record)))
+    }
+
+    fn build_width_error(&self, record: &Record) -> PlanError {
+        let message = format!(
+            "the row has {} cells, but the header has {}; quote values that contain the delimiter",
+            record.cell_count, self.header.cell_count
+        );
+        PlanError::from_line(&self.path, record.line, message)
+    }
+
+    /// Refuses a row above the header that could be data: its required cells are numbers and names, or else devices.
+    pub(crate) fn check_title_rows(&self, is_device: impl Fn(&str) -> bool) -> Result<(), PlanError> {
+        let required = self.bindings.iter().filter(|binding| binding.column.role == Role::Required);
+        let has_number = required.clone().any(|binding| binding.column.is_numeric());
+        let is_value = |record: &Record, binding: &Binding| match self.cells.get_cell(record, binding.index) {
+            cell if binding.column.is_numeric() => has_any_reading(split_quantity(cell).0),
+            cell => !cell.is_empty() && (has_number || is_device(cell)),
+        };
+        let is_data = |record: &&Record| {
+            required.clone().next().is_some() && required.clone().all(|binding| is_value(record, binding))
+        };
+        self.title_records.iter().find(is_data).map_or(Ok(()), |record| {
             let message = format!(
-                "the row has {} cells, but the header has {expected_count}; quote values that contain the delimiter",
-                record.cell_count
+                "the row looks like data, but is above the header on line {}; keep one header, in the first line",
+                self.header.line
             );
             Err(PlanError::from_line(&self.path, record.line, message))
         })
     }
 
+    /// Refuses a row whose surplus of empty cells may come from a comma in the number at `index`. Some exports end every
+    /// row with a delimiter, so the row must also be wider than another, or have digits in a column that is not read.
+    fn check_split_numbers(&self, index: usize) -> Result<(), PlanError> {
+        let min_cell_count = self.records.iter().map(|record| record.cell_count).min().unwrap_or(0);
+        let is_next_read = self.bindings.iter().any(|binding| binding.index == index + 1);
+        let is_digits = |cell: &str| !cell.is_empty() && cell.bytes().all(|byte| byte.is_ascii_digit());
+        let is_split = |record: &&Record| {
+            self.header.delimiter == b','
+                && record.cell_count > self.header.cell_count
+                && (record.cell_count > min_cell_count || !is_next_read)
+                && [index, index + 1].iter().all(|index| is_digits(self.cells.get_cell(record, *index)))
+        };
+        self.records.iter().find(is_split).map_or(Ok(()), |record| Err(self.build_width_error(record)))
+    }
+
     /// A units row has no number. It also has no device name, or has a unit in a numeric column, so it is never
     /// a valid data row.
     fn is_units_record(&self, record: &Record, columns: &[Column]) -> bool {
-        let is_number = |cell| self.number_format.parse_number(split_quantity(cell).0).is_ok();
+        let is_number = |cell| has_any_reading(split_quantity(cell).0);
         let bindings =
             columns.iter().filter_map(|column| self.header.bind_column(column.clone(), &[]).ok()?);
         let mut spellings = bindings.map(|binding| {
@@ -121,6 +188,10 @@ impl<'a> Table<'a> {
         if binding.rank > MatchRank::SameLetters || !detail.is_empty() {
             let heading = quote_text(&self.header.headings[binding.index]);
             self.add_note(format!("read the column {heading} as {}{detail}", binding.column.name));
+        }
+        if binding.column.is_numeric() {
+            self.number_format
+                .add_read_cells(self.records.iter().map(|record| self.cells.get_cell(record, binding.index)));
         }
         self.reader.mark_heading_used(&self.path, binding.index);
         self.bindings.push(binding);

@@ -6,57 +6,82 @@ use super::unit::{is_unit_or_empty, split_quantity};
 
 const GROUPING_MARKS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
 
-/// The decimal marks that a file provably uses.
+/// The decimal marks that some cells provably use.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct NumberFormat {
-    has_decimal_point: bool,
-    has_decimal_comma: bool,
-    is_semicolon_delimited: bool,
+struct DecimalMarks {
+    has_point: bool,
+    has_comma: bool,
 }
 
-impl NumberFormat {
-    /// Infers the format from those `cells` that have only one reading.
-    pub(super) fn from_cells<'a>(cells: impl Iterator<Item = &'a str>, delimiter: u8) -> Self {
-        let mut format = Self { is_semicolon_delimited: delimiter == b';', ..Self::default() };
+impl DecimalMarks {
+    /// Adds the marks of those `cells` that have only one reading.
+    fn add_cells<'a>(&mut self, cells: impl Iterator<Item = &'a str>) {
         for cell in cells.filter(|cell| cell.contains(['.', ','])) {
             let (cell, unit) = split_quantity(cell);
             if !is_unit_or_empty(unit) {
                 continue;
             }
-            if cell.contains('.') && !format.has_decimal_point {
-                format.has_decimal_point = parse_with(cell, '.').is_some() && parse_with(cell, ',').is_none();
+            if cell.contains('.') && !self.has_point {
+                self.has_point = parse_with(cell, '.').is_some() && parse_with(cell, ',').is_none();
             }
-            if cell.contains(',') && !format.has_decimal_comma {
-                format.has_decimal_comma = parse_with(cell, ',').is_some() && parse_with(cell, '.').is_none();
+            if cell.contains(',') && !self.has_comma {
+                self.has_comma = parse_with(cell, ',').is_some() && parse_with(cell, '.').is_none();
             }
         }
+    }
+}
+
+/// What a file shows about its decimal mark.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct NumberFormat {
+    /// Any cell can make a mark doubtful, but one such as `3,4` in an ignored column may be a list.
+    all_marks: DecimalMarks,
+    /// Only the numeric columns that are read prove a mark.
+    read_marks: DecimalMarks,
+    is_semicolon_delimited: bool,
+}
+
+impl NumberFormat {
+    /// Starts from all `cells` of a file, of which none is read yet.
+    pub(super) fn from_cells<'a>(cells: impl Iterator<Item = &'a str>, delimiter: u8) -> Self {
+        let mut format = Self { is_semicolon_delimited: delimiter == b';', ..Self::default() };
+        format.all_marks.add_cells(cells);
         format
+    }
+
+    /// Adds the `cells` of a numeric column that is read.
+    pub(super) fn add_read_cells<'a>(&mut self, cells: impl Iterator<Item = &'a str>) {
+        self.read_marks.add_cells(cells);
     }
 
     /// Parses `text`, or returns the cause as the rest of a sentence about it.
     pub(super) fn parse_number(self, text: &str) -> Result<f64, String> {
-        if !self.has_decimal_comma
-            && let Ok(value) = text.parse()
-        {
+        // Spreadsheets use semicolons where the decimal mark is a comma.
+        let is_point_decimal =
+            !self.all_marks.has_comma && (self.read_marks.has_point || !self.is_semicolon_delimited);
+        let is_comma_decimal =
+            !self.all_marks.has_point && (self.read_marks.has_comma || self.is_semicolon_delimited);
+        if is_point_decimal && let Ok(value) = text.parse() {
             return Ok(value);
         }
         match (parse_with(text, '.'), parse_with(text, ',')) {
-            (Some(with_point), Some(with_comma)) if text.contains(['.', ',']) => {
-                let has_point = text.contains('.');
-                match (self.has_decimal_point, self.has_decimal_comma) {
-                    (_, false) if has_point => Ok(with_point),
-                    (false, true) if !has_point => Ok(with_comma),
-                    (false, false) if self.is_semicolon_delimited => Ok(with_comma),
-                    _ => Err(format!(
-                        "which could be {with_point} or {with_comma}; save it without thousands separators, \
-                         and use one decimal mark in the whole file"
-                    )),
-                }
-            }
+            (Some(with_point), Some(with_comma)) if text.contains(['.', ',']) => match text.contains('.') {
+                true if is_point_decimal => Ok(with_point),
+                false if is_comma_decimal => Ok(with_comma),
+                _ => Err(format!(
+                    "which could be {with_point} or {with_comma}; save it without thousands separators, \
+                     and use one decimal mark in the whole file"
+                )),
+            },
             (Some(value), _) | (_, Some(value)) => Ok(value),
             _ => Err("which is not a number".into()),
         }
     }
+}
+
+/// Returns whether `text` is a number with either decimal mark.
+pub(super) fn has_any_reading(text: &str) -> bool {
+    ['.', ','].into_iter().any(|mark| parse_with(text, mark).is_some())
 }
 
 /// Parses `text` with `decimal_mark`. Other marks must separate groups of three digits in the integer part.

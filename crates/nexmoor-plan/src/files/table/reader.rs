@@ -67,6 +67,7 @@ impl TableReader {
         devices: &DeviceIndex,
     ) -> Result<Table<'_>, PlanError> {
         let mut table = self.read_table_with_summary_rows(path, columns)?;
+        table.check_title_rows(|name| devices.get_node(name).is_some())?;
         table.remove_summary_rows(|name| devices.get_node(name).is_some());
         Ok(table)
     }
@@ -114,7 +115,7 @@ impl TableReader {
         }
     }
 
-    pub(super) fn add_note(&self, path: &Path, lines: &[usize], message: &str) {
+    pub(crate) fn add_note(&self, path: &Path, lines: &[usize], message: &str) {
         let (note, mut files) = (format_note(path, lines, message), self.files.borrow_mut());
         let notes = &mut files.entry(path.into()).or_default().notes;
         if !notes.contains(&note) {

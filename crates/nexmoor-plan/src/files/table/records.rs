@@ -69,13 +69,17 @@ pub(super) fn split_records(
         };
         let stored_count = record.len() - trailing_count;
         let (offset, line) = record.position().map_or((0, 1), |start| (start.byte(), start.line()));
-        let source = &text.as_bytes()[offset as usize..reader.position().byte() as usize];
+        let source = &text[offset as usize..reader.position().byte() as usize];
         // The reader reports the position before any blank lines that it skipped.
-        let line = line as usize + source.iter().take_while(|byte| **byte == b'\n').count();
-        // The reader takes an unclosed quote as one cell that holds all later rows.
+        let line = line as usize + source.bytes().take_while(|byte| *byte == b'\n').count();
+        // The reader takes an unclosed quote as one cell that holds the later rows, up to any other mark. RFC 4180 allows
+        // no text after the closing one.
+        let is_closed = |cell: &str| {
+            let is_quoted = |content: &str| source.contains(&format!("\"{}\"", content.replace('"', "\"\"")));
+            is_quoted(cell) || is_quoted(cell.trim_end_matches(' '))
+        };
         let has_unclosed_quote = record.as_slice().len() > MAX_ROW_BYTES
-            || record.as_slice().contains('\n')
-                && source.iter().filter(|byte| **byte == b'"').count() % 2 == 1;
+            || record.iter().any(|cell| cell.contains('\n') && !is_closed(cell));
         if has_unclosed_quote || stored_count > MAX_COLUMN_COUNT {
             let message = match has_unclosed_quote {
                 true => "a cell starts with a quotation mark that is not closed".into(),

@@ -14,7 +14,7 @@ use crate::files::{DeviceIndex, quote_text};
 
 const MISSING_VALUE_MARKERS: [&str; 8] = ["-", "–", "—", "n/a", "#n/a", "na", "null", "none"];
 
-pub(super) fn is_missing_value(cell: &str) -> bool {
+pub(crate) fn is_missing_value(cell: &str) -> bool {
     MISSING_VALUE_MARKERS.iter().any(|marker| cell.eq_ignore_ascii_case(marker))
 }
 

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
-use nexmoor_core::manifest::{ParameterField, Setting, Workflow};
+use nexmoor_core::manifest::{ParameterField, Setting, StageSpec, Workflow};
 
 use super::Topology;
 use super::groups::{Group, check_every_cell, list_groups};
@@ -19,12 +19,25 @@ const DEFAULT_FILE_NAME: &str = "caps.csv";
 /// The `cap_m3` of a group that is meant to have no cap.
 const NO_CAP: &str = "none";
 
-/// Returns the row's `parameter`, or else a name such as `cap_farm_north_field`.
-fn build_parameter_name(row: &Row, column: &str, group: &str) -> String {
+/// Returns a name such as `cap_farm_north_field`.
+fn build_parameter_name(column: &str, group: &str) -> String {
     let text = format!("cap {column} {group}").to_lowercase();
     let words =
         text.split(|character: char| !character.is_ascii_alphanumeric()).filter(|word| !word.is_empty());
-    row.get_optional_text("parameter").map_or_else(|| words.collect::<Vec<_>>().join("_"), String::from)
+    words.collect::<Vec<_>>().join("_")
+}
+
+/// Refuses a default name that another group would get too. A value that is set stays with its name in later plans.
+fn check_default_name(row: &Row, column: &str, groups: &[Group], index: usize) -> Result<(), PlanError> {
+    let name = build_parameter_name(column, &groups[index].name);
+    let is_namesake =
+        |group: &&Group| group.key != groups[index].key && build_parameter_name(column, &group.name) == name;
+    groups.iter().find(is_namesake).map_or(Ok(()), |other| {
+        Err(row.build_error(format!(
+            "the default name {name} fits the {column} {} too; name this cap in a column parameter",
+            quote_text(&other.name)
+        )))
+    })
 }
 
 impl Topology<'_> {
@@ -36,9 +49,14 @@ impl Topology<'_> {
         reader: &TableReader,
         workflow: &mut Workflow,
     ) -> Result<(), PlanError> {
-        let stages: Vec<_> =
-            workflow.stages.iter_mut().filter(|stage| stage.processor == "allocation").collect();
+        // An allocation with a custom cost has another processor name, and refuses caps that it cannot keep.
+        let is_allocation =
+            |stage: &&mut StageSpec| stage.processor == "allocation" || stage.settings.contains_key("quota");
+        let stages: Vec<_> = workflow.stages.iter_mut().filter(is_allocation).collect();
         let stage_count = stages.len();
+        if let (0, Ok(Some(path))) = (stage_count, find_optional_file(directory, DEFAULT_FILE_NAME)) {
+            reader.add_note(&path, &[], "ignored, as the workflow has no allocation stage");
+        }
         for stage in stages {
             let path = match stage.settings.get("caps") {
                 Some(Setting::Text(name)) => find_input_file(directory, name)?,
@@ -83,6 +101,11 @@ impl Topology<'_> {
         let mut columns = Vec::new();
         for row in table.get_rows() {
             let column = row.get_text("group_by")?.to_lowercase();
+            if column.starts_with('#') {
+                return Err(row.build_error(
+                    "group_by starts with #, but a CSV file has no comments; remove the row or the #",
+                ));
+            }
             if !self.nodes_table.has_column(&column) {
                 self.nodes_table.add_column(Column::new_name(&column))?;
             }
@@ -90,7 +113,10 @@ impl Topology<'_> {
         }
         let mut partitions = BTreeMap::new();
         for column in columns.iter().collect::<BTreeSet<_>>() {
-            check_every_cell(&self.nodes_table, column)?;
+            let rows = table.get_rows().zip(&columns).filter(|(_, other)| *other == column);
+            let keys =
+                HashSet::<_>::from_iter(rows.flat_map(|(row, _)| row.get_name("group")).map(build_group_key));
+            check_every_cell(&self.nodes_table, column, |name| keys.contains(&build_group_key(name)))?;
             partitions.insert(column, (list_groups(&self.nodes_table, column)?, BTreeMap::new()));
         }
         let mut caps = Vec::new();
@@ -104,6 +130,9 @@ impl Topology<'_> {
             let parameter = read_parameter(&row, column, &name)?;
             *is_capped.entry(index).or_default() |= parameter.is_some();
             let Some(parameter) = parameter else { continue };
+            if row.get_optional_text("parameter").is_none() {
+                check_default_name(&row, column, groups, index)?;
+            }
             let devices = groups[index].devices.iter().map(|device| *device as f64).collect();
             caps.push(Setting::List(vec![Setting::Text(parameter.name.clone()), Setting::Vector(devices)]));
             parameters.push(parameter);
@@ -123,7 +152,9 @@ fn read_parameter(row: &Row, column: &str, group: &str) -> Result<Option<Paramet
     if row.get_raw_text("cap_m3").eq_ignore_ascii_case(NO_CAP) {
         return Ok(None);
     }
-    let (name, cap) = (build_parameter_name(row, column, group), row.get_number("cap_m3")?);
+    let name =
+        row.get_optional_text("parameter").map_or_else(|| build_parameter_name(column, group), String::from);
+    let cap = row.get_number("cap_m3")?;
     if cap < 0.0 {
         return Err(row.build_error(format!("cap_m3 is {cap}; it must be at least 0")));
     }

@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use crate::PlanError;
-use crate::files::{Row, Table, normalize_label, quote_text};
+use crate::files::{Row, Table, is_missing_value, normalize_label, quote_text};
 use crate::group_name::{Spelling, build_group_key};
 
 /// The cell of a device that is in no group.
@@ -72,11 +72,21 @@ pub(super) fn check_merged_cells(table: &Table, column: &str, groups: &[Group]) 
 }
 
 /// Refuses a cell that states no group in a column with caps: an empty one, a ditto mark or a spreadsheet's error.
-pub(super) fn check_every_cell(table: &Table, column: &str) -> Result<(), PlanError> {
+/// A marker such as `NA` is a name only if it `has_row` in the caps file.
+pub(super) fn check_every_cell(
+    table: &Table,
+    column: &str,
+    has_row: impl Fn(&str) -> bool,
+) -> Result<(), PlanError> {
     for row in table.get_rows() {
         let cell = normalize_label(row.get_optional_text(column).unwrap_or_default());
         let is_error = cell.starts_with('#') && (cell.ends_with(['!', '?']) || cell.contains('/'));
-        if cell != NO_GROUP && (is_error || !cell.contains(char::is_alphanumeric)) {
+        let is_marker = is_missing_value(&cell)
+            || cell.eq_ignore_ascii_case("nan")
+            || cell.strip_prefix('#').is_some_and(|code| code.chars().all(char::is_alphabetic));
+        if cell != NO_GROUP
+            && (is_error || is_marker && !has_row(&cell) || !cell.contains(char::is_alphanumeric))
+        {
             let content = if cell.is_empty() { "empty".into() } else { quote_text(&cell) };
             return Err(row.build_error(format!(
                 "{column} is {content}, so the device would escape the caps by {column}; {EMPTY_CELL_REMEDY}"

@@ -40,6 +40,7 @@ impl<'a> Topology<'a> {
         let mut links_table = reader.read_table_with_summary_rows(&links_path, links::list_columns())?;
         // A row named `Total` is a device only if a link joins it to another.
         let listed_names = collect_names(&nodes_table, &["node_id"]);
+        links_table.check_title_rows(|name| listed_names.contains(name))?;
         links_table.remove_summary_rows(|name| listed_names.contains(name));
         let linked_names = collect_names(&links_table, &["node_a", "node_b"]);
         nodes_table.remove_summary_rows(|name| linked_names.contains(name));

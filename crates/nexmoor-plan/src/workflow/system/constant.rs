@@ -7,7 +7,7 @@ use crate::PlanError;
 use crate::files::{Column, DeviceIndex, FilePeriods, Row, TableReader, quote_text};
 
 /// The range of a row without `min_head_m` and `max_head_m`.
-const UNLIMITED_RANGE: [f64; 2] = [f64::MIN, f64::MAX];
+pub(super) const UNLIMITED_RANGE: [f64; 2] = [f64::MIN, f64::MAX];
 
 /// What the file states for the rows of the matrix.
 pub(super) struct Constant {
@@ -16,7 +16,11 @@ pub(super) struct Constant {
     pub valid_ranges: Option<Vec<f64>>,
 }
 
-fn read_valid_range(record: &Row) -> Result<[f64; 2], PlanError> {
+pub(super) fn list_range_columns() -> [Column; 2] {
+    ["min_head_m", "max_head_m"].map(|name| Column::new_number(name).make_limit())
+}
+
+pub(super) fn read_valid_range(record: &Row) -> Result<[f64; 2], PlanError> {
     let minimum = record.get_optional_number("min_head_m")?.unwrap_or(UNLIMITED_RANGE[0]);
     let maximum = record.get_optional_number("max_head_m")?.unwrap_or(UNLIMITED_RANGE[1]);
     if minimum > maximum {
@@ -38,8 +42,7 @@ pub(super) fn read_constant(
     periods: &mut FilePeriods,
 ) -> Result<Constant, PlanError> {
     let keys = [Column::new_name("node_id"), Column::new_number("row")];
-    let [minimum, maximum] =
-        ["min_head_m", "max_head_m"].map(|name| Column::new_number(name).make_optional());
+    let [minimum, maximum] = list_range_columns();
     let value_columns = [Column::new_number(column), minimum, maximum];
     let read_table = |keys: &[Column]| reader.read_table(path, [keys, &value_columns].concat(), devices);
     let header = read_table(
@@ -48,7 +51,7 @@ pub(super) fn read_constant(
     for record in header.get_rows() {
         periods.add_period(path, record.get_optional_number("period_s")?);
     }
-    let is_by_row = header.has_column("row") && !header.has_column("node_id");
+    let is_by_row = header.has_column("row");
     let is_by_position = !is_by_row && wells.is_none();
     if is_by_position
         && !header.get_rows().flat_map(|record| record.get_device("node_id", devices)).is_sorted()
@@ -58,7 +61,10 @@ pub(super) fn read_constant(
         );
     }
     drop(header);
-    let table = read_table(if is_by_row { &keys[1..] } else { &keys[..1] })?;
+    let table = match is_by_row {
+        true => read_table(&[keys[1].clone(), keys[0].clone().make_optional()])?,
+        false => read_table(&keys[..1])?,
+    };
     let mut entries = vec![None; if is_by_position { devices.get_names().len() } else { row_count }];
     for record in table.get_rows() {
         let row = match wells {
@@ -74,6 +80,17 @@ pub(super) fn read_constant(
                 })?
             }
         };
+        if let (true, Ok(name)) = (is_by_row, record.get_name("node_id"))
+            && !wells.map_or(devices.get_node(name).is_some_and(|node| node.0 == row), |wells| {
+                wells.has_well(name, row)
+            })
+        {
+            return Err(record.build_error(format!(
+                "row is {}, but device {} has no well there; correct it, or remove one of the columns row and node_id",
+                row + 1,
+                quote_text(name)
+            )));
+        }
         let entry = (record.get_number(column)?, read_valid_range(&record)?);
         if let Some((_, line)) = entries[row as usize].replace((entry, record.get_line())) {
             return Err(record.build_error(match is_by_position {

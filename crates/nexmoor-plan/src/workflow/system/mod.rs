@@ -68,6 +68,22 @@ pub(crate) struct SystemReader<'a> {
     pub(crate) previous: Option<&'a Manifest>,
 }
 
+/// Adds the `setting` that a data file states, and refuses another value of `key` in the workflow.
+fn add_file_setting(
+    spec: &mut StageSpec,
+    lines: &WorkflowLines,
+    key: &str,
+    setting: Option<Setting>,
+) -> Result<(), PlanError> {
+    match setting {
+        Some(setting) if *spec.settings.entry(key.into()).or_insert_with(|| setting.clone()) != setting => {
+            let message = "a data file of this stage also sets it, to another value; remove one of them";
+            Err(lines.build_error(&format!("stage.{}.{key}", spec.name), message))
+        }
+        _ => Ok(()),
+    }
+}
+
 impl SystemReader<'_> {
     /// Adds the settings `wells`, `row_devices`, `constant`, `valid_ranges`, `row_ranges` and `period_s` to the stages of `document`.
     pub(crate) fn read_systems(
@@ -123,8 +139,12 @@ impl SystemReader<'_> {
             });
             spec.settings.insert("wells".into(), Setting::Matrix(Arc::new(shares)));
             let ranges = wells.list_valid_ranges(self.devices.get_names());
-            spec.settings
-                .extend(ranges.map(|limits| ("valid_ranges".into(), Setting::Vector(limits.into()))));
+            add_file_setting(
+                spec,
+                lines,
+                "valid_ranges",
+                ranges.map(|limits| Setting::Vector(limits.into())),
+            )?;
         } else if is_implicit && row_count != device_count && !spec.settings.contains_key("row_devices") {
             let message = format!(
                 "the matrix has {row_count} rows and nodes.csv has {device_count} devices; list each node_id and its \
@@ -137,14 +157,18 @@ impl SystemReader<'_> {
             let Constant { values, valid_ranges } =
                 read_constant(self.reader, &path, column, self.devices, wells.as_ref(), row_count, periods)?;
             spec.settings.insert("constant".into(), Setting::Vector(values.into()));
-            spec.settings
-                .extend(valid_ranges.map(|limits| ("row_ranges".into(), Setting::Vector(limits.into()))));
+            add_file_setting(
+                spec,
+                lines,
+                "row_ranges",
+                valid_ranges.map(|limits| Setting::Vector(limits.into())),
+            )?;
             lines.data_files.insert(format!("stage.{}.constant", spec.name), path);
         }
         let find_period_s =
             |key| periods.find_period_s(lines.data_files.get(&format!("stage.{}.{key}", spec.name))?);
         let period_s = ["matrix", "constant"].into_iter().find_map(find_period_s);
-        spec.settings.extend(period_s.map(|period_s| ("period_s".into(), Setting::Number(period_s))));
+        add_file_setting(spec, lines, "period_s", period_s.map(Setting::Number))?;
         let Some(wells) = wells.filter(|_| is_implicit) else { return Ok(None) };
         let bytes = wells.format_file().map_err(|error| refuse(error.to_string()))?;
         Ok(Some(DerivedFile { path, bytes }))

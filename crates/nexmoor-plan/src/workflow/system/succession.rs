@@ -2,16 +2,22 @@
 //!
 //! Without that file, row k belongs to the k-th device, so a retirement or a sort would give a different aquifer.
 
+use std::collections::BTreeSet;
+
 use nexmoor_core::manifest::{Manifest, Setting, SparseMatrix, StageSpec};
 
 use super::wells::Wells;
 use crate::files::DeviceIndex;
 
-/// Returns whether `matrix` is `previous` with row and column k moved to `indexes[k]`. Added rows may change the diagonal.
+/// Returns whether `matrix` is `previous` with row and column k moved to `indexes[k]`. An added row may change
+/// the diagonal of the rows that it is coupled to.
 fn is_permutation(previous: &SparseMatrix, matrix: &SparseMatrix, indexes: &[u32]) -> bool {
-    let has_added_rows = matrix.get_row_count() > indexes.len();
+    let kept_rows = BTreeSet::from_iter(indexes.iter().copied());
+    let is_added = |column: u32| !kept_rows.contains(&column);
     let is_row_kept = |(row, index): (u32, &u32)| {
-        let mut entries = previous.get_row_entries(row).filter(|entry| !(has_added_rows && entry.0 == row));
+        let is_coupled_to_added = || matrix.get_row_entries(*index).any(|(column, _)| is_added(column));
+        let mut entries =
+            previous.get_row_entries(row).filter(|entry| !(entry.0 == row && is_coupled_to_added()));
         (*index as usize) < matrix.get_row_count()
             && entries.all(|(column, value)| {
                 matrix.get_row_entries(*index).any(|entry| entry == (indexes[column as usize], value))
@@ -60,7 +66,9 @@ pub(super) fn derive_wells(
     let indexes: Option<Vec<u32>> = indexes.into_iter().collect();
     match (stage.settings.get("matrix"), spec.settings.get("matrix"), indexes) {
         (Some(Setting::Matrix(old)), Some(Setting::Matrix(new)), Some(indexes))
-            if is_permutation(old, new, &indexes) =>
+            // If the unchanged order fits too, the matrix does not show whether it was reordered with the devices.
+            if is_permutation(old, new, &indexes)
+                && !is_permutation(old, new, &Vec::from_iter(0..indexes.len() as u32)) =>
         {
             Ok(None)
         }

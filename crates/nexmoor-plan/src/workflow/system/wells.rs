@@ -5,15 +5,13 @@ use std::path::Path;
 
 use nexmoor_core::manifest::SparseMatrix;
 
+use super::constant::{UNLIMITED_RANGE, list_range_columns, read_valid_range};
 use crate::files::{Column, DeviceIndex, Row, TableReader, quote_text};
 use crate::{PlanError, format_list};
 
 /// The largest deviation from 1 of the sum of a device's shares that is rounding, as in three shares of 0.33.
 const MAX_SHARE_DEVIATION: f64 = 0.011;
 const MAX_WELL_COUNT: usize = 200_000;
-
-/// The range of a well without `min_head_m` and `max_head_m`.
-const UNLIMITED_RANGE: [f64; 2] = [f64::MIN, f64::MAX];
 
 struct Well {
     share: f64,
@@ -25,17 +23,9 @@ struct Well {
 pub(super) struct Wells(BTreeMap<String, BTreeMap<u32, Well>>);
 
 fn read_well(record: &Row) -> Result<Well, PlanError> {
-    let minimum = record.get_optional_number("min_head_m")?.unwrap_or(UNLIMITED_RANGE[0]);
-    let maximum = record.get_optional_number("max_head_m")?.unwrap_or(UNLIMITED_RANGE[1]);
-    if minimum > maximum {
-        return Err(
-            record.build_error(format!("min_head_m is {minimum}; it must not exceed max_head_m, {maximum}"))
-        );
-    }
-    Ok(Well {
-        share: record.get_bounded_number("share", 0.0, 1.0)?.unwrap_or(1.0),
-        valid_range: [minimum, maximum],
-    })
+    let valid_range = read_valid_range(record)?;
+    let share = record.get_bounded_number("share", 0.0, 1.0 + MAX_SHARE_DEVIATION)?.unwrap_or(1.0);
+    Ok(Well { share, valid_range })
 }
 
 /// Returns the cell `row`, which counts from 1, as an index.
@@ -68,9 +58,11 @@ impl Wells {
         devices: &DeviceIndex,
         row_count: usize,
     ) -> Result<Self, PlanError> {
-        let optional = ["share", "min_head_m", "max_head_m", "column", "col"]
-            .map(|name| Column::new_number(name).make_optional());
-        let columns = [Column::new_name("node_id"), Column::new_number("row")].into_iter().chain(optional);
+        let optional = ["share", "column", "col"].map(|name| Column::new_number(name).make_optional());
+        let columns = [Column::new_name("node_id"), Column::new_number("row")]
+            .into_iter()
+            .chain(optional)
+            .chain(list_range_columns());
         let table = reader.read_table(path, columns, devices)?;
         if table.has_column("column") || table.has_column("col") {
             let cause =
@@ -114,6 +106,10 @@ impl Wells {
     /// Returns the row of `name`, if it has exactly one well.
     pub(super) fn get_only_row(&self, name: &str) -> Option<u32> {
         self.0.get(name).filter(|shares| shares.len() == 1)?.keys().next().copied()
+    }
+
+    pub(super) fn has_well(&self, name: &str, row: u32) -> bool {
+        self.0.get(name).is_some_and(|wells| wells.contains_key(&row))
     }
 
     /// Returns a name that has a well at `row`.

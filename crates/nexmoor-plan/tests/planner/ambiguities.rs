@@ -1,0 +1,175 @@
+//! No row, column or limit is dropped or reinterpreted in silence.
+
+use nexmoor_core::manifest::Setting;
+use nexmoor_plan::{Deployment, PlanError};
+
+use crate::files::{LINKS, assert_equals_clean_file, read_with, read_with_notes};
+use crate::{assert_error, read_files};
+
+const STAGE: &str = "[[stage]]\nname = 'water'\nprocessor = 'allocation'\nquota = 'quota_m3'\n";
+const FARMS: [&str; 3] = ["East", "North", "North"];
+
+fn read_caps(workflow: &str, farms: [&str; 3], caps: &str) -> Result<(Deployment, Vec<String>), PlanError> {
+    let nodes = format!("node_id,farm\nV-1,{}\nV-2,{}\nV-3,{}\n", farms[0], farms[1], farms[2]);
+    read_files(&[
+        ("nodes.csv", &nodes),
+        ("links.csv", LINKS),
+        ("workflow.toml", workflow),
+        ("caps.csv", caps),
+    ])
+}
+
+fn list_caps(farms: [&str; 3], caps: &str) -> Result<Vec<f64>, PlanError> {
+    let parameters = read_caps(STAGE, farms, caps)?.0.workflow.parameters;
+    Ok(parameters.iter().filter_map(|parameter| parameter.default).collect())
+}
+
+#[test]
+fn a_data_row_above_the_header_is_refused_and_other_skipped_rows_are_noted() {
+    for (caps, line) in [
+        ("group_by,group,cap_m3\nfarm,East,1\ngroup_by,group,cap_m3,parameter\nfarm,North,3,north", "line 2"),
+        ("farm,East,1\ngroup_by,group,cap_m3\nfarm,North,3", "line 1"),
+    ] {
+        assert_error(list_caps(FARMS, caps).unwrap_err(), &[line, "above the header"]);
+    }
+    let error = read_with("links.csv", "V-1,V-3\nnode_a,node_b\nV-1,V-2\nV-2,V-3").unwrap_err();
+    assert_error(error, &["line 1", "above the header"]);
+    let links = "Survey,2026\nnode_a,node_b\nV-1,V-2\nnode_a,node_b\nV-2,V-3";
+    let notes = read_with_notes("links.csv", links).unwrap().1.join("\n");
+    assert_error(notes, &["line 1: ignored as a title row", "line 4: ignored as a repeated header"]);
+}
+
+#[test]
+fn a_missing_value_marker_is_no_group_under_caps_unless_it_has_a_row() {
+    let caps = "group_by,group,cap_m3\nfarm,East,1\n";
+    for marker in ["NA", "n/a", "NULL", "NaN", "#NV", "None"] {
+        assert_error(list_caps(["East", marker, "East"], caps).unwrap_err(), &["line 3", "escape the caps"]);
+    }
+    assert_eq!(list_caps(["East", "NA", "#2"], &format!("{caps}farm,na,2")).unwrap(), [1.0, 2.0]);
+}
+
+#[test]
+fn a_thousands_separator_is_never_read_as_a_decimal_mark_or_a_delimiter() {
+    for caps in [
+        "group_by;group;cap_m3\nfarm;East;1.200\nfarm;North;12,125",
+        "group_by;group;cap_m3\nfarm;East;1.200\nfarm;North;950",
+        "group_by,group,cap_m3,turnouts\nfarm,East,\"1,200\",\"3,4\"\nfarm,North,950,7",
+        "group_by,group,cap_m3,note\nfarm,East,1,200,\nfarm,North,950,",
+        "group_by,group,cap_m3,note\nfarm,East,1,200,",
+    ] {
+        assert_error(list_caps(FARMS, caps).unwrap_err(), &["caps.csv, line 2"]);
+    }
+    assert_eq!(
+        list_caps(FARMS, "group_by;group;cap_m3\nfarm;East;1.200\nfarm;North;2.5").unwrap(),
+        [1.2, 2.5]
+    );
+    let links =
+        read_with("links.csv", "node_a,node_b,loss,delay_ms\nV-1,V-2,0,300,\nV-2,V-3,0,40,").unwrap().links;
+    assert_eq!(links[0].delay_ms, 300.0);
+}
+
+#[test]
+fn an_inch_mark_does_not_close_a_quotation_mark() {
+    let format_caps =
+        |note| format!("group_by,group,cap_m3,note\nfarm,East,1,\"board decision\nfarm,North,3,{note}\n");
+    assert_error(list_caps(FARMS, &format_caps("6\" meter")).unwrap_err(), &["line 2", "quotation mark"]);
+    let notes = read_caps(STAGE, FARMS, &format_caps("6\"")).unwrap().1.join("\n");
+    assert_error(notes, &["caps.csv, line 2: a quoted cell continues on the next line"]);
+    let links = "node_a,node_b,loss,delay_ms,note\nV-1,V-2,0.125,30.5,\"a 6\"\" mast\r\nby the gate\"\r\nV-2,V-3,0.25,40,6\"";
+    assert_equals_clean_file("links.csv", links);
+}
+
+#[test]
+fn a_row_that_looks_like_a_comment_sets_no_cap() {
+    let error = list_caps(FARMS, "group_by,group,cap_m3\n#farm,East,1").unwrap_err();
+    assert_error(error, &["line 2", "no comments"]);
+}
+
+#[test]
+fn a_default_parameter_name_that_fits_another_group_is_refused() {
+    let (farms, caps) = (["Северная", "Южная", "Peña"], "group_by,group,cap_m3,parameter\nfarm,Peña,1,\n");
+    assert_error(
+        list_caps(farms, &format!("{caps}farm,Северная,9,")).unwrap_err(),
+        &["line 3", "Южная", "parameter"],
+    );
+    assert_eq!(list_caps(farms, &format!("{caps}farm,Северная,9,north")).unwrap(), [1.0, 9.0]);
+}
+
+#[test]
+fn caps_reach_a_custom_allocation_and_an_unread_file_is_noted() {
+    let caps = "group_by,group,cap_m3\nfarm,East,1";
+    let (deployment, _) = read_caps(&STAGE.replace("'allocation'", "'quartic'"), FARMS, caps).unwrap();
+    assert!(deployment.workflow.stages[0].settings.contains_key("caps"));
+    assert_error(read_caps("stage = []", FARMS, caps).unwrap().1.join("\n"), &["caps.csv: ignored"]);
+}
+
+/// A name that does not resemble the capped one cannot be told from a farm without a cap.
+#[test]
+#[should_panic(expected = "the device escapes its cap")]
+fn known_issue_an_unlike_misspelling_of_a_capped_group_is_accepted() {
+    let result =
+        list_caps(["Hollow Creek", "HC", "Hollow Creek"], "group_by,group,cap_m3\nfarm,Hollow Creek,1");
+    assert!(result.is_err(), "the device escapes its cap");
+}
+
+/// Only the order of recharge.csv hints that nodes.csv was sorted, and that file may have any order.
+#[test]
+#[should_panic(expected = "the devices pump at other rows")]
+fn known_issue_devices_that_were_sorted_before_the_first_plan_take_other_rows() {
+    let result = read_with("nodes.csv", "node_id\nV-3\nV-2\nV-1");
+    assert!(result.is_err(), "the devices pump at other rows");
+}
+
+#[test]
+fn a_row_beside_a_device_must_be_that_devices_row() {
+    assert_equals_clean_file("recharge.csv", "row,recharge,node_id\n3,3.5,V-3\n1,1.5,\n2,2.5,V-2");
+    let error =
+        read_with("recharge.csv", "row,recharge,node_id\n1,1.5,V-1\n2,2.5,V-3\n3,3.5,V-2").unwrap_err();
+    assert_error(error, &["line 3", "row is 2", "\"V-3\""]);
+}
+
+#[test]
+fn a_valid_range_is_converted_or_refused() {
+    for (file, keys, setting) in [
+        ("wells.csv", ["node_id,row", "V-1,1", "V-2,2", "V-3,3"], "valid_ranges"),
+        ("recharge.csv", ["row,recharge", "1,0", "2,0", "3,0"], "row_ranges"),
+    ] {
+        let read_minimum = |heading: &str, cell: &str| {
+            let text = format!("{},{heading}\n{},{cell}\n{},\n{},", keys[0], keys[1], keys[2], keys[3]);
+            Ok(match read_with(file, &text)?.workflow.stages[2].settings.get(setting) {
+                Some(Setting::Vector(limits)) => Some(limits[0]),
+                _ => None,
+            })
+        };
+        assert_eq!(read_minimum("Min head (ft)", "100").unwrap(), Some(30.48));
+        assert_eq!(read_minimum("Max depth (m)", "100").unwrap(), None);
+        for (heading, cell, cause) in [
+            ("min_head_m", "#N/A", "not a number"),
+            ("min_head", "9", "no unit"),
+            ("Minimum head (m)", "9", "resembles"),
+        ] {
+            let error: PlanError = read_minimum(heading, cell).unwrap_err();
+            assert_error(error, &[file, cause]);
+        }
+    }
+}
+
+#[test]
+fn a_setting_that_a_file_states_too_is_refused() {
+    let directory = crate::write_files(&[
+        ("nodes.csv", "node_id\nV-1\nV-2\nV-3"),
+        ("links.csv", LINKS),
+        ("aquifer.mtx", "%%MatrixMarket matrix coordinate real general\n3 3 3\n1 1 2\n2 2 2\n3 3 2\n"),
+        ("recharge.csv", "row,recharge,min_head_m\n1,0,5\n2,0,\n3,0,"),
+    ]);
+    let overrides = [("groundwater.row_ranges".into(), "[15,99,15,99,15,99]".into())];
+    assert_error(
+        Deployment::read_directory(directory.path(), &overrides).unwrap_err(),
+        &["row_ranges", "also"],
+    );
+}
+
+#[test]
+fn a_share_may_exceed_1_as_far_as_a_sum_may() {
+    read_with("wells.csv", "node_id,row,share\nV-1,1,1.0000000000000002\nV-2,2,1\nV-3,3,1").unwrap();
+}
