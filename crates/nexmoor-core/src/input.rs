@@ -7,7 +7,9 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{Digest, Signature, SigningKey, Verifier, sign_digest};
-use crate::wire::OperatorValues;
+use crate::interface::Receipt;
+use crate::storage::StoredOrders;
+use crate::wire::{OperatorValues, RoundHeader};
 use crate::{Mesh, NodeId};
 
 /// Why an input or a parameter was refused. The previous value stays.
@@ -174,6 +176,13 @@ impl Order {
         }
     }
 
+    /// Returns whether the decided `header` holds this order or has superseded it, or `None` if a later round may hold it.
+    pub(crate) fn find_receipt(&self, mesh: &Mesh, header: &RoundHeader) -> Option<Receipt> {
+        let decided =
+            header.find_order_rank(mesh, self.get_key()).filter(|decided| decided.0 >= self.get_version())?;
+        Some(if decided == self.get_rank() { Receipt::Acknowledged } else { Receipt::Superseded })
+    }
+
     /// Checks the content and the signature.
     pub fn validate(&self, mesh: &Mesh, verifier: &dyn Verifier) -> Result<(), InputError> {
         let SignedSuspension { version, devices, signature } = match self {
@@ -189,9 +198,9 @@ impl Order {
         check_revocation(mesh, None, *version)
     }
 
-    /// Returns the values of validated `orders`.
-    pub(crate) fn collect_values(mesh: &Mesh, orders: &[Self]) -> OperatorValues {
-        let find_order = |key| orders.iter().find(|order| order.get_key() == key);
+    /// Returns the values of the first of `orders` for each key.
+    pub(crate) fn collect_values(mesh: &Mesh, orders: &StoredOrders) -> OperatorValues {
+        let find_order = |key| Some(&orders.list_orders(key).first()?.order);
         let get_value = |order: &Self| (order.get_version(), f64::from_bits(order.get_rank().1));
         let fields = mesh.get_manifest().workflow.parameters.iter();
         let parameters = fields.map(|field| find_order(Some(&field.name)).map(get_value)).collect();

@@ -146,7 +146,7 @@ impl From<Device> for DeviceState {
             input_fields,
             input: reading.map(|reading| Input { id, reading }),
             ancestry,
-            orders,
+            orders: orders.into_iter().collect(),
             submitted_version: 0,
         }
     }

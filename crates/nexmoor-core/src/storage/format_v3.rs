@@ -47,7 +47,7 @@ impl From<Device> for DeviceState {
                 boots: device.boots,
                 ..Ancestry::default()
             },
-            orders: device.orders,
+            orders: device.orders.into_iter().collect(),
             submitted_version: device.submitted_version,
         }
     }
