@@ -24,8 +24,11 @@ pub(crate) struct Options {
     pub(crate) layout: LayoutSettings,
 }
 
-/// Parses a duration such as `300ms`, `20s` or `1h 30m`, of at most 366 days.
+/// Parses a duration such as `300ms`, `20s` or `1h 30m`, of at most 366 days. It refuses `M`, which would be months.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    if text.contains('M') {
+        return Err(format!("{text:?} has the ambiguous unit M; expected \"m\" for minutes, or \"months\""));
+    }
     let duration = humantime::parse_duration(text).ok().filter(|duration| *duration <= MAX_DURATION);
     duration
         .ok_or_else(|| format!("{text:?} is not a duration of at most 366 days, such as \"20s\" or \"5m\""))
@@ -86,5 +89,19 @@ fn convert_replica_count(value: Value) -> Result<u8, String> {
     match convert_value(value)? {
         count @ (0 | 7..=16) => Ok(count),
         count => Err(format!("{count} is invalid; expected 0, or from 7 to 16")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn months_have_to_be_spelled_out() {
+        for text in ["5M", "1h 5M"] {
+            assert!(parse_duration(text).unwrap_err().contains("\"m\" for minutes"));
+        }
+        assert_eq!(parse_duration("5m"), Ok(Duration::from_secs(300)));
+        assert_eq!(parse_duration("1month"), Ok(Duration::from_secs(2_630_016)));
     }
 }
