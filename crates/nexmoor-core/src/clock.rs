@@ -47,6 +47,19 @@ pub(crate) fn estimate_offset_us(
     })
 }
 
+fn send_reading(runtime: &mut Runtime, header: &RequestHeader, time: Duration) {
+    let body = RequestBody::ClockReading { unix_ds: convert_to_deciseconds(time) };
+    let reply = runtime.sign_request(header.statement, body);
+    runtime.send_reply(header.author, &reply);
+}
+
+/// Refuses a request whose time contradicts the mesh time, by replying with that time. Either may be the wrong one, so both
+/// devices poll, and the author then repeats or replaces its request.
+pub(crate) fn refuse_time(runtime: &mut Runtime, header: &RequestHeader) {
+    runtime.environment.request_clock_poll();
+    send_reading(runtime, header, runtime.environment.get_mesh_time());
+}
+
 /// The result of a poll. Each offset is a Unix time minus the monotonic time.
 #[derive(Clone, Copy)]
 struct Reference {
@@ -57,7 +70,6 @@ struct Reference {
 }
 
 struct Poll {
-    nonce: Digest,
     start: Instant,
     committee: Committee,
     is_for_site: bool,
@@ -86,6 +98,8 @@ pub(crate) struct Clock {
     local_offset_us: i64,
     reference: Option<Reference>,
     poll: Option<Poll>,
+    /// The statement of the latest poll, whose replies may arrive after its end.
+    nonce: Digest,
     /// Since when a neighbor's mesh time has differed from this device's.
     disagreement_start: Option<Instant>,
     /// The earliest start of the next poll, and the number of polls since one has corrected the mesh time.
@@ -130,16 +144,18 @@ impl Clock {
             _ if council_size == environment.mesh.get_node_count() => environment.get_wall_clock(),
             _ => Duration::from_micros(environment.now.0.saturating_add_signed(self.local_offset_us)),
         };
-        let body = RequestBody::ClockReading { unix_ds: convert_to_deciseconds(time) };
-        let reply = runtime.sign_request(header.statement, body);
-        runtime.send_reply(header.author, &reply);
+        send_reading(runtime, header, time);
         Verdict::Done
     }
 
+    /// Handles a reply to the poll, or a member's [refusal](refuse_time).
     pub fn handle_reading(&mut self, runtime: &mut Runtime, header: &RequestHeader, unix_ds: u64) {
+        if header.statement != self.nonce && runtime.get_configuration().has_member(header.author) {
+            return runtime.environment.request_clock_poll();
+        }
         let Runtime { environment, transport, .. } = runtime;
         if let Some(poll) = &mut self.poll
-            && poll.nonce == header.statement
+            && self.nonce == header.statement
             && poll.committee.contains(header.author)
             && environment.now < poll.start + environment.timing.get_phase_timeout() * 2
             && let Some(offset_us) =
@@ -167,9 +183,21 @@ impl Clock {
             is_expired || held.local_offset_us.abs_diff(self.local_offset_us) > CLOCK_TOLERANCE_US
         });
         // Within this delay, a neighbor whose clock alone is wrong reports that its own neighbors have outvoted it.
+        // With a `max_input_age`, inputs wait for the poll.
+        let delay = environment.mesh.get_policy().max_input_age.map_or(timeout * 2, |_| Duration::ZERO);
         is_outdated
             || environment.is_clock_poll_requested
-            || self.disagreement_start.is_some_and(|start| environment.poll_deadline(start + timeout * 2))
+            || self.disagreement_start.is_some_and(|start| environment.poll_deadline(start + delay))
+    }
+
+    /// Returns whether the mesh time is about to be confirmed or corrected for the first time: no neighbor's clock has been
+    /// read, or one disagrees and the poll has had little time.
+    fn poll_first_check(&self, runtime: &mut Runtime) -> bool {
+        let Runtime { environment, transport, .. } = runtime;
+        let timeout = environment.timing.get_round_timeout();
+        let is_pending = self.reference.is_none()
+            && self.disagreement_start.is_some_and(|start| !environment.poll_deadline(start + timeout));
+        is_pending || transport.forwarder.neighbors.has_no_clock_reading()
     }
 
     fn start_poll(&mut self, runtime: &mut Runtime) {
@@ -182,8 +210,8 @@ impl Clock {
         {
             self.backoff.1 = 0;
         }
+        self.nonce = Digest(environment.generate_random());
         self.poll = Some(Poll {
-            nonce: Digest(environment.generate_random()),
             start: environment.now,
             committee: site.unwrap_or(&configuration.council).clone(),
             is_for_site: site.is_some(),
@@ -202,17 +230,17 @@ impl Clock {
 
     /// Starts, continues and ends the poll.
     pub fn advance_poll(&mut self, runtime: &mut Runtime) {
-        if self.poll_doubt(runtime)
-            && self.poll.is_none()
-            && runtime.environment.poll_deadline(self.backoff.0)
-        {
+        let has_doubt = self.poll_doubt(runtime);
+        runtime.is_time_unchecked =
+            runtime.environment.mesh.get_policy().max_input_age.is_some() && self.poll_first_check(runtime);
+        if has_doubt && self.poll.is_none() && runtime.environment.poll_deadline(self.backoff.0) {
             self.start_poll(runtime);
         }
         let Some(poll) = &self.poll else { return };
         let (timeout, is_for_site) = (runtime.environment.timing.get_phase_timeout(), poll.is_for_site);
         let slot = runtime.publish_request(
             Topic::Clock,
-            poll.nonce,
+            self.nonce,
             || RequestBody::ReadClock { is_for_site },
             |item| Publication {
                 response_time: if is_for_site { timeout / 2 } else { Duration::ZERO },

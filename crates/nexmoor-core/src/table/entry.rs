@@ -54,6 +54,12 @@ pub struct Entry {
     pub is_unknown: bool,
 }
 
+/// Returns the input of `record` if it was submitted in the record's boot. Only that boot knows its age on a monotonic clock,
+/// and so may date it again.
+fn find_own_input(record: &Record) -> Option<&Input> {
+    record.input.as_ref().filter(|input| input.id.boot == record.stamp.boot)
+}
+
 impl Entry {
     /// The boot of an entry that replaces a lost one. A record lists it only once its device has been told of it, so no
     /// delayed record can bring back an older input.
@@ -92,6 +98,13 @@ impl Entry {
                 || record.input.as_ref().is_some_and(is_on_new_disk))
     }
 
+    /// Returns whether `record` gives the entry's input another date.
+    pub(crate) fn is_redated_by(&self, record: &Record) -> bool {
+        let inputs = self.input.as_ref().zip(find_own_input(record));
+        inputs
+            .is_some_and(|(held, input)| held.id == input.id && held.submitted_s != input.reading.submitted_s)
+    }
+
     /// Applies `record` in `round`, if it is admissible.
     pub fn apply_record(&mut self, mesh: &Mesh, round: Round, record: &Record) {
         if !self.admits_record(record) {
@@ -118,6 +131,12 @@ impl Entry {
             let (values, submitted_s) = (reading.values.clone(), reading.submitted_s);
             self.input = Some(EntryInput { id: *id, round, values, submitted_s });
             self.has_earlier_disk_input = false;
+        }
+        if self.is_redated_by(record)
+            && !self.is_faulty
+            && let Some((held, input)) = self.input.as_mut().zip(record.input.as_ref())
+        {
+            held.submitted_s = input.reading.submitted_s;
         }
         self.is_input_refused = !is_held(self);
         self.is_unknown &= self.is_faulty;

@@ -198,6 +198,13 @@ impl Simulation {
         });
     }
 
+    /// Gives `device`, whose agent must be killed, an empty disk with a copy of its first-start token.
+    pub fn reinstall_device(&mut self, device: NodeId) {
+        self.scheduler.update_device(device, self.now, |device| {
+            (device.disk.stored_state, device.disk.is_unused) = (None, true);
+        });
+    }
+
     /// Returns the devices of the manifest with `version`, in its order.
     pub fn list_devices(&self, version: u32) -> Vec<NodeId> {
         self.environment.fleets.find_version(version).devices.clone()

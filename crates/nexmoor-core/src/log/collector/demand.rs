@@ -26,6 +26,7 @@ pub(super) struct DeviceBudgets(u64, BTreeMap<NodeId, DeviceBudget>);
 
 pub(super) fn has_new_input(entry: &Entry, record: &Record) -> bool {
     record.input.as_ref().is_some_and(|input| entry.input.as_ref().is_none_or(|held| held.id != input.id))
+        || entry.is_redated_by(record)
 }
 
 /// Returns whether the input of `record` was submitted in the window of this cycle, which has ended.

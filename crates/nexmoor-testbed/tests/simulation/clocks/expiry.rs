@@ -1,0 +1,138 @@
+//! Neither a wrong clock nor a step of all clocks expires an input or suspends a device.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use nexmoor_core::NodeId;
+use nexmoor_core::wire::{Item, Request, RequestBody, Statement, Summary, SummaryQuery};
+use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::scenario::Scenario;
+use nexmoor_testbed::simulator::Simulation;
+
+use super::{
+    PERIOD_S, PERMANENT_S, drop_clock_polls, get_first_proposer, list_nearest_devices, start_settled_mesh,
+    step_clocks,
+};
+use crate::resilience::list_settled_answers;
+use crate::schedules::injector::Injector;
+use crate::schedules::{
+    acknowledge_input, drop_items, get_total, inject_fault, isolate_nodes, run_fresh_round,
+};
+use crate::support::{create_ring, create_scenario};
+
+const MAX_AGE_S: f64 = 600.0;
+
+fn limit_input_age(mut scenario: Scenario) -> Scenario {
+    scenario.deployment.workflow.policy.max_input_age = Some(Duration::from_secs_f64(MAX_AGE_S));
+    scenario.add_readings(0, |_| vec![1.0])
+}
+
+fn list_devices(simulation: &Simulation) -> Vec<NodeId> {
+    simulation.get_mesh().get_nodes().collect()
+}
+
+/// Asserts that every answer that has settled so far has `count` contributors.
+#[track_caller]
+fn assert_contributor_count(simulation: &Simulation, count: u32) {
+    let mut answers = list_settled_answers(simulation.get_history());
+    assert_eq!(answers.find(|answer| answer.contributor_count != count), None);
+}
+
+#[test]
+fn wrong_clocks_at_the_leaders_expire_no_input() {
+    // The window leaves time for a round that binds no cycle.
+    let mut scenario = limit_input_age(create_ring(16));
+    scenario.deployment.workflow.policy.input_window = Duration::from_secs(45);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(PERIOD_S + 1.0);
+    simulation.take_history();
+    let nodes = list_nearest_devices(&simulation, get_first_proposer(&simulation), 5);
+    step_clocks(&mut simulation, &nodes, 7200.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 0.1);
+    simulation.run_for(0.11);
+    // Until their polls are answered, only the council's check stands in the way.
+    drop_clock_polls(&mut simulation);
+    simulation.submit_input(nodes[0], &[5.0]).unwrap();
+    simulation.update_agent(nodes[0], |agent, now| agent.request_fresh_round(now));
+    simulation.run_for(15.0);
+    drop_items(&mut simulation, |_| false);
+    assert_eq!(run_fresh_round(&mut simulation, nodes[0]), 20.0);
+    assert_contributor_count(&simulation, 16);
+}
+
+#[test]
+fn an_input_from_before_the_clock_is_set_counts() {
+    let links = (0..6).map(|node| (node, (node + 1) % 6)).chain([(0, 6)]);
+    let scenario = limit_input_age(create_scenario(7, links));
+    // The clock of device 3 is set while it is cut off, and that of the leaf never.
+    for (node, wrong_s) in [(NodeId(3), 2.0), (NodeId(6), PERMANENT_S)] {
+        let mut simulation = start_settled_mesh(&scenario);
+        inject_fault(&mut simulation, FaultKind::ClockReset, &[node], wrong_s);
+        inject_fault(&mut simulation, FaultKind::Crash, &[node], 0.1);
+        isolate_nodes(&mut simulation, &[node], 3.0);
+        simulation.run_for(1.0);
+        acknowledge_input(&mut simulation, node, 5.0);
+        assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 11.0);
+        assert_contributor_count(&simulation, 7);
+    }
+}
+
+#[test]
+fn inputs_expire_by_their_true_age_after_a_step_of_all_clocks() {
+    for offset_s in [7200.0, -7200.0] {
+        let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+        let nodes = list_devices(&simulation);
+        step_clocks(&mut simulation, &nodes, offset_s);
+        simulation.run_until(MAX_AGE_S - PERIOD_S);
+        assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 7.0);
+        assert_contributor_count(&simulation, 7);
+        acknowledge_input(&mut simulation, NodeId(0), 5.0);
+        simulation.run_until(MAX_AGE_S + PERIOD_S / 2.0);
+        assert_eq!(get_total(&simulation, NodeId(0)), Some(5.0), "offset_s {offset_s}");
+    }
+}
+
+/// See `journal/bug-boot_in_1970_expires_fresh_input.md`.
+#[test]
+#[should_panic(expected = "the input of the absent device has expired")]
+fn known_issue_a_step_of_all_clocks_keeps_the_input_of_an_absent_device() {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+    let nodes = list_devices(&simulation);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes[6..], PERMANENT_S);
+    step_clocks(&mut simulation, &nodes, 7200.0);
+    simulation.run_for(PERIOD_S);
+    assert_eq!(get_total(&simulation, NodeId(0)), Some(7.0), "the input of the absent device has expired");
+}
+
+#[test]
+fn a_site_signs_no_summary_with_a_false_time() {
+    let links = (0..7).flat_map(|second| (0..second).map(move |first| (first, second)));
+    let mut simulation = start_settled_mesh(&create_scenario(7, links).add_readings(0, |_| vec![1.0]));
+    let (corrupt, items) = (NodeId(6), Arc::new(Mutex::new(Vec::new())));
+    let recorded = items.clone();
+    drop_items(&mut simulation, move |item| {
+        recorded.lock().unwrap().push(item.clone());
+        false
+    });
+    let injector = Injector::install_filter(&mut simulation, corrupt);
+    let find_summary = |item: &Item| match item {
+        Item::Summary(summary, _) => Some(summary.content.clone()),
+        _ => None,
+    };
+    let latest = items.lock().unwrap().iter().rev().find_map(find_summary).unwrap();
+    let (region, round) = (latest.region, latest.round.get_next());
+    let query = SummaryQuery { round, roll_call_round: latest.roll_call_round, ..SummaryQuery::default() };
+    for (offset_s, is_signed) in [(0, true), (100, false), (-100, false)] {
+        let read_s = simulation.get_unix_time().as_secs().saturating_add_signed(offset_s);
+        let summary = Summary { round, batch: None, record_count: 0, read_s, ..latest.clone() };
+        let statement = summary.get_digest(simulation.get_mesh());
+        let body = RequestBody::SignSummary { region, query: query.clone(), batch: None, read_s };
+        let request = injector.sign_value(&simulation, Request { author: corrupt, statement, body });
+        injector
+            .send_items(&mut simulation, (0..6).map(|node| (NodeId(node), Item::Request(request.clone()))));
+        simulation.run_for(2.0);
+        let is_vote =
+            |item: &Item| matches!(item, Item::Vote(vote) if vote.statement == statement.to_prefix());
+        assert_eq!(items.lock().unwrap().iter().any(is_vote), is_signed, "offset_s {offset_s}");
+    }
+}
