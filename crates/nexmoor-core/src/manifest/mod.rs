@@ -33,6 +33,7 @@ pub use self::lineage::{CycleReset, Epoch, Lineage};
 pub use self::mesh::{Mesh, Neighbor};
 pub use self::order_rules::{MAX_PLAUSIBLE_VERSION, OrderRules};
 pub use self::paths::PathSearch;
+pub(crate) use self::placement::{Availability, Repair};
 pub use self::radio::{Medium, Radio};
 pub use self::schedule::ScheduleSegment;
 pub use self::signed::{ChunkVerifier, MAX_CHUNK_BYTES, MAX_MANIFEST_BYTES, ManifestHeader, SignedManifest};

@@ -30,7 +30,9 @@ impl Signable for FailureReport {
 /// The results of the probes for one proposal.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FailureEvidence {
-    /// The reports that confirm [`ProposalChoice::unresponsive`](super::ProposalChoice::unresponsive).
+    /// The members and candidates that have not answered the leader's probes.
+    pub unresponsive: NodeSet,
+    /// The reports that confirm that.
     pub reports: Vec<Arc<Signed<FailureReport>>>,
     /// The absent devices that have answered the leader. It needs no proof, since it cannot change which device is selected.
     pub responsive: NodeSet,

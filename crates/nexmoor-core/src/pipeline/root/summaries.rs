@@ -1,5 +1,6 @@
 //! A root member's certified summaries for the next round, and its endorsement of a proposal on them.
 
+use super::failures::verify_report;
 use super::limiter::RoundLimiter;
 use super::notices::{HeldNotice, Notices};
 use super::proposal::build_proposal;
@@ -166,11 +167,12 @@ impl Summaries {
             || (mesh.get_policy().absence_timeout.is_some()
                 && time_error > environment.timing.get_local_timeout())
             || !runtime.get_configuration().list_proposers().contains(&header.author)
-            || !runtime
-                .get_configuration()
-                .roots
-                .get(usize::from(choice.root_index))
-                .is_some_and(|root| root.contains(environment.node))
+            || !runtime.get_configuration().roots.get(usize::from(choice.root_index)).is_some_and(|root| {
+                let reports = choice.evidence.as_ref().map_or(&[][..], |evidence| &evidence.reports);
+                root.contains(environment.node)
+                    && reports.len() <= root.members.len()
+                    && reports.iter().all(|signed| verify_report(runtime, root, signed))
+            })
         {
             return Verdict::Done;
         }

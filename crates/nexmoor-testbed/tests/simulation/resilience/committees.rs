@@ -1,5 +1,8 @@
 //! The permanent loss of a whole committee or farm, in the middle of a round.
 
+mod repair;
+mod survivors;
+
 use std::collections::BTreeSet;
 
 use nexmoor_core::{Mesh, NodeId};

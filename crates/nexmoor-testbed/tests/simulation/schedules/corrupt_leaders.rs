@@ -4,9 +4,9 @@ use std::sync::{Arc, Mutex};
 
 use nexmoor_core::crypto::Digest;
 use nexmoor_core::wire::{
-    Ballot, Basis, Batch, BatchHeader, Boot, Certificate, Dependency, Endorsement, Item, Justification,
-    Membership, NodeSet, Proposal, ProposalChoice, RecordStamp, Request, RequestBody, RoundHeader, Statement,
-    Summary,
+    Ballot, Basis, Batch, BatchHeader, Boot, Certificate, Dependency, Endorsement, FailureEvidence, Item,
+    Justification, Membership, NodeSet, Proposal, ProposalChoice, RecordStamp, Request, RequestBody,
+    RoundHeader, Statement, Summary,
 };
 use nexmoor_core::{NodeId, Round};
 use nexmoor_testbed::fault::FaultKind;
@@ -151,7 +151,7 @@ impl Fixture {
             is_roll_call: false,
             cycle: None,
             may_keep_basis: false,
-            unresponsive,
+            evidence: Some(FailureEvidence { unresponsive, ..FailureEvidence::default() }),
             time_s: 0,
         };
         let summaries =

@@ -1,0 +1,276 @@
+//! Establishes which members and candidates have failed.
+//!
+//! Invariant: a device counts as unresponsive only if as many root members as endorse a proposal have each probed it in
+//! vain. A corrupt leader can make honest devices absent, but can neither evict them nor choose their successors.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::prober::{MAX_ADDED_COUNT, PROBE_TIMEOUT_COUNT, Prober};
+use super::proposal::repair_configuration;
+use crate::crypto::Digest;
+use crate::manifest::{Committee, Configuration, PathSearch, Repair};
+use crate::runtime::Runtime;
+use crate::transport::{Audience, ProbeTarget, Publication, Topic};
+use crate::wire::{FailureEvidence, FailureReport, Item, NodeSet, RequestBody, Signed, Threshold};
+use crate::{Instant, Mesh, NodeId, Round, ZoneId};
+
+/// The devices around the candidates of which the absent ones are probed with them.
+const NEARBY_NODE_COUNT: usize = 128;
+
+/// Returns the devices that enough members of `root` have reported for `round`. The signatures are not verified here.
+pub(super) fn find_unresponsive(
+    mesh: &Mesh,
+    root: &Committee,
+    round: Round,
+    reports: &[Arc<Signed<FailureReport>>],
+) -> NodeSet {
+    let threshold = Threshold::for_root_value(mesh, root);
+    let find_report = |member: &NodeId| {
+        reports
+            .iter()
+            .map(|signed| &signed.content)
+            .find(|report| (report.node, report.round) == (*member, round))
+    };
+    let reports = Vec::from_iter(root.members.iter().filter_map(find_report));
+    let is_certified = |node: &NodeId| {
+        let witnesses = reports.iter().filter(|report| report.unresponsive.contains(*node));
+        threshold.is_met(mesh, &Vec::from_iter(witnesses.map(|report| report.node)))
+    };
+    let reported = NodeSet::from_iter(reports.iter().flat_map(|report| report.unresponsive.iter()));
+    reported.iter().filter(is_certified).collect()
+}
+
+/// Returns whether `signed` is a valid report of a member of `root`.
+pub(super) fn verify_report(runtime: &Runtime, root: &Committee, signed: &Signed<FailureReport>) -> bool {
+    root.contains(signed.content.node)
+        && signed.content.unresponsive.is_within(&runtime.environment.mesh)
+        && runtime.environment.verify_value(signed)
+}
+
+fn find_own_root<'a>(runtime: &Runtime, configuration: &'a Configuration) -> Option<&'a Committee> {
+    configuration.roots.iter().find(|root| root.contains(runtime.environment.node))
+}
+
+fn sign_report(runtime: &Runtime, unresponsive: NodeSet) -> Arc<Signed<FailureReport>> {
+    let report =
+        FailureReport { node: runtime.environment.node, round: runtime.get_next_round(), unresponsive };
+    Arc::new(runtime.environment.sign_value(report))
+}
+
+/// This member's probes for one other member of its root.
+#[derive(Default)]
+struct WitnessTask {
+    suspects: NodeSet,
+    prober: Prober,
+    expiry: Instant,
+    is_reply_due: bool,
+}
+
+/// What the probes have shown so far.
+#[derive(Default, PartialEq)]
+struct Findings {
+    /// The next round.
+    round: Round,
+    /// The regions whose roll call is overdue, so that their devices will be absent.
+    stalled_regions: Vec<ZoneId>,
+    /// The devices that have missed a probe, and those of them that the root confirms to be unresponsive.
+    silent: NodeSet,
+    unresponsive: NodeSet,
+    responsive: NodeSet,
+}
+
+#[derive(Default)]
+pub(crate) struct FailureDetector {
+    /// By the member that has asked.
+    tasks: BTreeMap<NodeId, WitnessTask>,
+    prober: Prober,
+    /// The absent devices that a repair would make members, and the round that decided the configuration to be repaired.
+    candidates: (Round, BTreeSet<NodeId>),
+    /// The latest report of each root member for the next round.
+    reports: BTreeMap<NodeId, Arc<Signed<FailureReport>>>,
+    findings: Findings,
+    /// Whether a round on the latest membership and on `findings` would replace a member.
+    is_replaceable: bool,
+    /// Whether every probe has a result that the root confirms.
+    is_resolved: bool,
+}
+
+impl FailureDetector {
+    /// Starts to probe `suspects` for `author`.
+    pub fn handle_suspects(&mut self, runtime: &Runtime, author: NodeId, suspects: &NodeSet) {
+        let Runtime { environment, .. } = runtime;
+        let is_shared = |root: &Committee| root.contains(author) && root.contains(environment.node);
+        if runtime.get_configuration().roots.iter().any(is_shared) && suspects.is_within(&environment.mesh) {
+            let task = self.tasks.entry(author).or_default();
+            (task.suspects, task.is_reply_due) = (suspects.clone(), true);
+            task.expiry = environment.now + environment.timing.get_round_timeout() * 4;
+        }
+    }
+
+    pub fn handle_report(&mut self, runtime: &Runtime, signed: &Arc<Signed<FailureReport>>) {
+        let configuration = runtime.get_configuration();
+        if signed.content.round == runtime.get_next_round()
+            && find_own_root(runtime, &configuration).is_some_and(|root| verify_report(runtime, root, signed))
+        {
+            self.reports.insert(signed.content.node, signed.clone());
+        }
+    }
+
+    /// Probes for the other root members, and reports the results. An honest one asks only for devices that it has not
+    /// heard, so the number that answer is limited.
+    pub fn advance_tasks(&mut self, runtime: &mut Runtime) {
+        self.tasks.retain(|_, task| !runtime.environment.poll_deadline(task.expiry));
+        for (author, WitnessTask { suspects, prober, is_reply_due, .. }) in &mut self.tasks {
+            if prober.poll_probes(runtime, ProbeTarget::Suspects(*author), suspects, MAX_ADDED_COUNT)
+                && core::mem::take(is_reply_due)
+            {
+                let report = sign_report(runtime, prober.list_silent(PROBE_TIMEOUT_COUNT));
+                runtime.send_reply(*author, &Item::FailureReport(report));
+            }
+        }
+    }
+
+    /// Returns the stalled regions in which too few sites can sign, once one round can replace all failed members.
+    pub fn list_disabled_regions(&self, runtime: &Runtime) -> Vec<ZoneId> {
+        let (mesh, configuration) = (&runtime.environment.mesh, runtime.get_configuration());
+        let Findings { stalled_regions, unresponsive, .. } = &self.findings;
+        let is_disabled = |region: &ZoneId| {
+            self.is_resolved
+                && !configuration
+                    .get_sites(mesh, *region)
+                    .can_store_table(mesh, &|node| unresponsive.contains(node))
+        };
+        stalled_regions.iter().copied().filter(is_disabled).collect()
+    }
+
+    /// Returns whether a round is needed to replace failed members.
+    pub fn needs_round(&self) -> bool {
+        self.is_resolved && self.is_replaceable
+    }
+
+    /// Returns the evidence for a proposal of the next round.
+    pub fn build_evidence(&self) -> Option<FailureEvidence> {
+        let Findings { unresponsive, responsive, .. } = &self.findings;
+        let reports = self.reports.values().filter(|_| !unresponsive.is_empty()).cloned().collect();
+        Some(FailureEvidence { unresponsive: unresponsive.clone(), reports, responsive: responsive.clone() })
+            .filter(|evidence| *evidence != FailureEvidence::default())
+    }
+
+    /// Asks the other members of `root` to probe the devices that have missed a probe of this one.
+    fn request_reports(&mut self, runtime: &mut Runtime, root: &Committee) {
+        let (round, node, suspects) =
+            (runtime.get_next_round(), runtime.environment.node, self.prober.list_silent(1));
+        self.reports.retain(|_, signed| signed.content.round == round);
+        if suspects.is_empty() {
+            return;
+        }
+        let unresponsive = self.prober.list_silent(PROBE_TIMEOUT_COUNT);
+        if self.reports.get(&node).is_none_or(|signed| signed.content.unresponsive != unresponsive) {
+            self.reports.insert(node, sign_report(runtime, unresponsive));
+        }
+        let response_time = runtime.environment.timing.get_local_timeout();
+        let slot = runtime.publish_request(
+            Topic::Suspects,
+            Digest::compute("suspects", &(round, &suspects)),
+            || RequestBody::Suspects { round, nodes: suspects.clone() },
+            |item| Publication {
+                response_time,
+                ..Publication::new(Audience::Each, root.members.clone(), item)
+            },
+        );
+        let is_answered = |member: &NodeId| {
+            let report = self.reports.get(member).map(|signed| &signed.content);
+            *member == node
+                || suspects.contains(*member)
+                || report.is_some_and(|report| suspects.iter().all(|node| report.unresponsive.contains(node)))
+        };
+        root.members.iter().copied().filter(is_answered).for_each(|member| slot.remove_recipient(member));
+    }
+
+    /// Computes whether the next round would replace a member, and notes the candidates that have to answer first.
+    fn update_forecast(&mut self, runtime: &Runtime) {
+        let (mesh, configuration, previous) =
+            (&runtime.environment.mesh, runtime.get_configuration(), runtime.get_latest_proposal());
+        let Findings { stalled_regions, silent, unresponsive, responsive, .. } = &self.findings;
+        let mut membership =
+            previous.get_header().map(|header| header.membership.clone()).unwrap_or_default();
+        let unheard = stalled_regions.iter().flat_map(|region| mesh.get_zone_nodes(*region)).copied();
+        membership.missing = membership.missing.iter().chain(unheard).collect();
+        let compute_repair = |unresponsive: &NodeSet, responsive: &NodeSet| {
+            repair_configuration(mesh, &configuration, previous, &membership, (unresponsive, responsive))
+        };
+        // The candidates are probed while the root still confirms the failures.
+        let Repair { configuration: next, unconfirmed } = compute_repair(silent, responsive);
+        self.is_replaceable = stalled_regions.is_empty()
+            && silent == unresponsive
+            && next != *configuration
+            && next != compute_repair(&NodeSet::default(), &NodeSet::default()).configuration;
+        if unconfirmed.iter().any(|node| !self.candidates.1.contains(node)) {
+            // The absent devices around a dead candidate would come next, one timeout after another.
+            let search = PathSearch::new(mesh, unconfirmed.iter().map(|node| (*node, 0)), |neighbor| {
+                Some(neighbor.cost_us.into())
+            });
+            let is_new = |node: &NodeId| {
+                (membership.absent.contains(*node) || membership.missing.contains(*node))
+                    && !self.candidates.1.contains(node)
+            };
+            let nearby = Vec::from_iter(
+                search.map(|(node, _)| node).take(NEARBY_NODE_COUNT).filter(is_new).take(MAX_ADDED_COUNT),
+            );
+            self.candidates.1.extend(unconfirmed.into_iter().chain(nearby));
+            self.is_resolved = false;
+        }
+    }
+
+    /// Probes the members that the latest roll call has missed, the site members of the `stalled_regions`, and the absent
+    /// devices that would replace them. The first reachable member of each root does so, since either root may be unable to sign.
+    pub fn advance_detection(&mut self, runtime: &mut Runtime, stalled_regions: &[ZoneId]) {
+        let (mesh, configuration, previous) = (
+            runtime.environment.mesh.clone(),
+            runtime.get_configuration(),
+            runtime.get_latest_proposal().clone(),
+        );
+        let is_responsible = |root: &&Committee| {
+            configuration.roots.len() > 1
+                && runtime.find_rank(&root.members) == Some(0)
+                && runtime.can_reach_council()
+        };
+        let Some(root) = find_own_root(runtime, &configuration).filter(is_responsible) else {
+            *self = Self { tasks: core::mem::take(&mut self.tasks), ..Self::default() };
+            return;
+        };
+        if self.candidates.0 != previous.configuration_round {
+            self.candidates = (previous.configuration_round, BTreeSet::new());
+        }
+        let is_silent = |node: &NodeId| {
+            previous.get_header().is_some_and(|header| {
+                header.membership.absent.contains(*node) || header.membership.missing.contains(*node)
+            })
+        };
+        let members = configuration.list_committees().flat_map(|committee| &committee.members).copied();
+        let stalled =
+            stalled_regions.iter().flat_map(|region| configuration.get_sites(&mesh, *region).list_members());
+        let suspects =
+            members.filter(is_silent).chain(stalled).chain(self.candidates.1.iter().copied()).collect();
+        let has_results = self.prober.poll_probes(runtime, ProbeTarget::AbsentMembers, &suspects, usize::MAX);
+        self.request_reports(runtime, root);
+
+        let (round, silent) = (runtime.get_next_round(), self.prober.list_silent(1));
+        let certified =
+            find_unresponsive(&mesh, root, round, &Vec::from_iter(self.reports.values().cloned()));
+        let unresponsive = NodeSet::from_iter(
+            self.prober.list_silent(PROBE_TIMEOUT_COUNT).iter().filter(|node| certified.contains(*node)),
+        );
+        let responsive = suspects.iter().filter(|node| self.prober.get_responsive().contains(node)).collect();
+        self.is_resolved = has_results && unresponsive == silent;
+        let findings =
+            Findings { round, stalled_regions: stalled_regions.to_vec(), silent, unresponsive, responsive };
+        if findings != self.findings {
+            self.findings = findings;
+            self.update_forecast(runtime);
+            runtime.environment.request_pass();
+        }
+    }
+}

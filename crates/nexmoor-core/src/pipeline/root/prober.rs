@@ -1,0 +1,89 @@
+//! Finds out which of a changing set of devices answer this device's probes.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+
+use crate::runtime::Runtime;
+use crate::transport::{Audience, ProbeTarget};
+use crate::wire::NodeSet;
+use crate::{Instant, NodeId, Round};
+
+/// A device counts as unresponsive after this many unanswered probes in a row. Each takes another route.
+pub(super) const PROBE_TIMEOUT_COUNT: u32 = 3;
+/// The most devices that one probe adds to the pending ones.
+pub(super) const MAX_ADDED_COUNT: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Prober {
+    /// The serial of the current probe, and the timeouts of it that `pending` includes.
+    probe: (u64, u32),
+    /// The unanswered probes of each device. The count outlives rounds and cycles, which may be shorter than a timeout.
+    pending: BTreeMap<NodeId, u32>,
+    responsive: BTreeSet<NodeId>,
+    /// The roll call and the cycle in which `responsive` was last cleared, and the time.
+    last_reset: ((Round, u64), Instant),
+}
+
+impl Prober {
+    /// Returns the devices that have left at least `timeout_count` probes unanswered.
+    pub fn list_silent(&self, timeout_count: u32) -> NodeSet {
+        self.pending.iter().filter(|(_, count)| **count >= timeout_count).map(|(node, _)| *node).collect()
+    }
+
+    pub fn get_responsive(&self) -> &BTreeSet<NodeId> {
+        &self.responsive
+    }
+
+    /// Probes `suspects`, and returns whether each is known to be responsive or unresponsive. It adds no further device
+    /// once `max_responsive_count` have answered.
+    pub fn poll_probes(
+        &mut self,
+        runtime: &mut Runtime,
+        target: ProbeTarget,
+        suspects: &NodeSet,
+        max_responsive_count: usize,
+    ) -> bool {
+        let environment = &runtime.environment;
+        let (now, interval) = (
+            environment.now,
+            (runtime.get_latest_proposal().roll_call_round, environment.get_cycle_position().cycle),
+        );
+        if self.last_reset.0 != interval && now >= self.last_reset.1 + environment.timing.get_round_timeout()
+        {
+            (self.last_reset, self.responsive) = ((interval, now), BTreeSet::new());
+        }
+        self.pending.retain(|node, _| suspects.contains(*node));
+        self.follow_probe(runtime, target);
+        // A new probe restarts the timeout, so it waits until the current one has had its first.
+        if self.responsive.len() < max_responsive_count && self.pending.values().all(|count| *count > 0) {
+            let is_new = |node: &NodeId| !self.responsive.contains(node) && !self.pending.contains_key(node);
+            let added = BTreeMap::from_iter(
+                suspects.iter().filter(is_new).take(MAX_ADDED_COUNT).map(|node| (node, 0)),
+            );
+            if !added.is_empty() {
+                self.pending.extend(added);
+                self.probe = (now.0.max(self.probe.0 + 1), 0);
+                self.follow_probe(runtime, target);
+            }
+        }
+        suspects.iter().all(|node| {
+            self.responsive.contains(&node) || self.pending.get(&node) >= Some(&PROBE_TIMEOUT_COUNT)
+        })
+    }
+
+    /// Keeps the current probe published, and applies its answers and timeouts.
+    fn follow_probe(&mut self, runtime: &mut Runtime, target: ProbeTarget) {
+        if self.pending.is_empty() {
+            return;
+        }
+        let slot = runtime
+            .publish_probe(target, self.probe.0, Audience::Each, || self.pending.keys().copied().collect());
+        let timeout_count = slot.get_timeout_count();
+        let added_count = timeout_count.saturating_sub(core::mem::replace(&mut self.probe.1, timeout_count));
+        self.pending.retain(|node, count| {
+            *count = count.saturating_add(added_count);
+            let is_pending = slot.get_pending_recipients().contains(node);
+            self.responsive.extend((!is_pending).then_some(*node));
+            is_pending
+        });
+    }
+}
