@@ -43,6 +43,12 @@ pub enum ClientError {
     /// The agent replied with a 4xx or 5xx status.
     #[error("{}", report.error)]
     Refused { status: u16, report: ErrorReport },
+    /// Nothing was submitted, since the list to replace is unknown.
+    #[error(
+        "the agent holds a list of suspended devices that no round has decided, or lacks the decided one; try again \
+         once its answers are current, or at a council member"
+    )]
+    UndecidedSuspension,
 }
 
 /// A client of one agent. Clones share a pool of connections.

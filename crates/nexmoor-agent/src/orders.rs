@@ -1,13 +1,19 @@
-//! Signs parameters and suspension lists with the next version: the highest that the agent knows, plus one.
+//! Signs parameters and suspension lists with the next version.
+//!
+//! A refused order is never signed again, since the one that has superseded it may be later than the call.
 
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use nexmoor_core::crypto::SigningKey;
 use nexmoor_core::input::{SignedParameter, SignedSuspension};
 pub use nexmoor_core::manifest::MAX_PLAUSIBLE_VERSION;
 
 use crate::types::SubmissionReport;
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, DeviceName};
+
+/// How long to wait for a round to decide the agent's stored list.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Returns the version that follows `known_version`.
 pub fn compute_next_version(known_version: u64) -> u64 {
@@ -25,41 +31,51 @@ impl Client {
         name: &str,
         value: f64,
     ) -> Result<SubmissionReport, ClientError> {
-        self.submit_next_version(Some(name), |version| {
-            self.submit_parameter(SignedParameter::sign(key, name, version, value))
-        })
-        .await
+        let status = self.get_status().await?;
+        let version =
+            compute_next_version(status.find_highest_version(Some(name)).max(status.order_version_floor));
+        self.submit_parameter(SignedParameter::sign(key, name, version, value)).await
     }
 
-    /// Signs the complete list of suspended devices with the next version, and submits it.
+    /// Replaces the decided list of suspended devices by `devices`.
     pub async fn set_suspension(
         &self,
         key: &SigningKey,
         devices: &[String],
     ) -> Result<SubmissionReport, ClientError> {
-        self.submit_next_version(None, |version| {
-            self.submit_suspension(SignedSuspension::sign(key, version, devices.into()))
-        })
-        .await
+        Ok(self.update_suspension(key, |_, _| devices.into()).await?.0)
     }
 
-    /// An agent that has restarted or missed a round learns the version in force only when its order is refused, so
-    /// the first refusal is followed by a second attempt.
-    async fn submit_next_version<F: Future<Output = Result<SubmissionReport, ClientError>>>(
+    /// Replaces the decided list of suspended devices by the result of `edit_list`, and returns that too. That function
+    /// gets the manifest version and the list.
+    ///
+    /// Its version follows the decided one, so it is refused if a round has decided any list that `edit_list` did not get.
+    pub async fn update_suspension(
         &self,
-        parameter_name: Option<&str>,
-        submit_order: impl Fn(u64) -> F,
-    ) -> Result<SubmissionReport, ClientError> {
-        let mut is_retry = false;
+        key: &SigningKey,
+        edit_list: impl Fn(u32, &[DeviceName]) -> Vec<String>,
+    ) -> Result<(SubmissionReport, Vec<String>), ClientError> {
+        let start = Instant::now();
         loop {
             let status = self.get_status().await?;
-            let version = compute_next_version(
-                status.find_highest_version(parameter_name).max(status.order_version_floor),
-            );
-            match submit_order(version).await {
-                Err(ClientError::Refused { status: 409, .. }) if !is_retry => is_retry = true,
-                result => return result,
+            let decided_version = status.decided_suspension_version;
+            let version = compute_next_version(decided_version.max(status.order_version_floor));
+            let pending =
+                status.suspension.filter(|list| list.version > decided_version).map(SignedSuspension::from);
+            if let Some(devices) = status
+                .decided_suspension
+                .as_deref()
+                .map(|decided| edit_list(status.manifest_version, decided))
+                && pending.is_none_or(|pending| pending.devices == devices && pending.version == version)
+            {
+                let report =
+                    self.submit_suspension(SignedSuspension::sign(key, version, devices.clone())).await?;
+                return Ok((report, devices));
             }
+            if start.elapsed() >= DECISION_TIMEOUT {
+                return Err(ClientError::UndecidedSuspension);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 }

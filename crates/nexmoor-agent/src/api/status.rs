@@ -104,6 +104,9 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         .filter_map(|(field, version)| Some((field.name.clone(), version?)))
         .collect(),
         decided_suspension_version: status.decided_suspension_version,
+        decided_suspension: status
+            .decided_suspension
+            .map(|names| names.into_iter().map(DeviceName).collect()),
         order_version_floor: mesh.get_manifest().lineage.order_rules.version_floor,
         council: Some(report_committee(mesh, CommitteeRole::Council, &status.configuration.council)),
         input: status.input.map(|values| field_names.zip(values).collect()),

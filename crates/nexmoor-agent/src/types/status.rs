@@ -46,11 +46,14 @@ pub struct StatusReport {
     pub acknowledged_version: Option<VersionReport>,
     /// The inputs that were refused since the latest valid one or the agent's start.
     pub refused_inputs: Option<RefusalReport>,
-    /// The latest stored list of suspended devices.
+    /// The decided list of suspended devices, or a stored one with a higher version.
     pub suspension: Option<SuspensionRequest>,
     /// The version of the list of suspended devices in the latest decided round, or 0.
     #[serde(default)]
     pub decided_suspension_version: u64,
+    /// The devices in that list, or null while they are unknown.
+    #[serde(default)]
+    pub decided_suspension: Option<Vec<DeviceName>>,
     /// The version of a new parameter or list of suspended devices must exceed this one.
     #[serde(default)]
     pub order_version_floor: u64,
@@ -66,7 +69,7 @@ pub struct StatusReport {
     /// no committee. It is empty while the rounds do not settle.
     #[serde(default)]
     pub unavailable_devices: Vec<DeviceName>,
-    /// The latest stored parameters.
+    /// The decided parameters, or stored ones with a higher version.
     pub parameters: Vec<ParameterReport>,
     /// The version of each parameter that has a value in the latest decided round.
     #[serde(default)]
@@ -146,7 +149,7 @@ pub struct ParameterReport {
     pub version: u64,
     /// The stored value.
     pub value: f64,
-    /// The stored signature, as 128 hexadecimal digits.
+    /// The stored signature, as 128 hexadecimal digits. They are zeros if the agent knows only the decided value.
     #[serde(default, with = "hex")]
     #[schema(value_type = String)]
     pub signature: Vec<u8>,

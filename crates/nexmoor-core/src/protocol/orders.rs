@@ -10,7 +10,11 @@ use crate::storage::StoredOrder;
 use crate::wire::{Message, RoundHeader};
 
 pub(super) fn build_order_message(held: &StoredOrder) -> Message {
-    Message::Order(held.order.clone())
+    if held.is_decided {
+        Message::DecidedOrder(held.order.clone())
+    } else {
+        Message::Order(held.order.clone())
+    }
 }
 
 fn update_values(runtime: &mut Runtime) {

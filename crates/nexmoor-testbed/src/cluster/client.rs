@@ -56,7 +56,9 @@ fn build_client(shared: &Shared, device: &Device, deadline_s: f64) -> Client {
 fn has_reply(result: &Result<SubmissionReport, ClientError>) -> bool {
     !matches!(
         result,
-        Err(ClientError::NoReply { .. } | ClientError::Refused { status: SERVICE_UNAVAILABLE, .. })
+        Err(ClientError::NoReply { .. }
+            | ClientError::UndecidedSuspension
+            | ClientError::Refused { status: SERVICE_UNAVAILABLE, .. })
     )
 }
 

@@ -14,6 +14,7 @@ mod keys;
 mod limits;
 mod lineage;
 mod link_local;
+mod order_history;
 mod orders;
 mod power_failure;
 mod pubsub;

@@ -79,12 +79,16 @@ async fn an_outdated_order_is_refused_with_the_version_in_force() {
 }
 
 #[tokio::test]
-async fn a_client_of_an_outdated_agent_signs_again_and_its_quota_is_used() {
+async fn a_client_of_an_outdated_agent_is_refused_once_and_then_its_quota_is_used() {
     let (mesh, version) = (TestMesh::new(4), compute_clock_version(10 * MINUTE_MS));
     let agent = isolate_outdated_agent(&mesh, version, 18.0).await;
     let client = agent.client.clone().with_acknowledgment_timeout(TIMEOUT);
     let submission = client.set_parameter(&mesh.plan.operator_key, "quota_m3", 2.0);
     let (result, others) = tokio::join!(submission, heal_mesh(&mesh, &agent));
+    // No agent can tell whether the other quota was acknowledged before this call or during it.
+    assert!(matches!(result, Err(ClientError::Refused { status: 409, .. })), "{result:?}");
+    assert_eq!(get_quota(&others[1]).await, Some(18.0));
+    let result = client.set_parameter(&mesh.plan.operator_key, "quota_m3", 2.0).await;
     assert_eq!(result.unwrap().receipt, SubmissionReceipt::Acknowledged);
     drop(agent);
     assert_eq!(get_quota(&others[1]).await, Some(2.0));

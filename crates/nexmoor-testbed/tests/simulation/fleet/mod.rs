@@ -5,6 +5,7 @@ mod corruption;
 mod epochs;
 mod faults;
 mod lineage;
+mod orders;
 mod schedule;
 mod succession;
 mod upgrade;

@@ -1,4 +1,4 @@
-//! `nexmoor suspend` and `nexmoor resume`: edit an agent's list of suspended devices, sign it and submit it.
+//! `nexmoor suspend` and `nexmoor resume`: edit the decided list of suspended devices, sign it and submit it.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -6,8 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use nexmoor_agent::types::{DeviceReport, SubmissionReport};
-use nexmoor_agent::{DeviceName, compute_next_version, read_operator_key};
-use nexmoor_core::input::SignedSuspension;
+use nexmoor_agent::{DeviceName, read_operator_key};
 use nexmoor_plan::build_group_key;
 use serde::Serialize;
 
@@ -37,7 +36,7 @@ pub(super) struct Arguments {
     /// daily.key or operator.key from `nexmoor plan`. The key is not sent
     #[arg(long, env = "NEXMOOR_OPERATOR_KEY", value_name = "FILE")]
     key: PathBuf,
-    /// Use the list of an agent that is out of contact, which undoes any change that it has missed
+    /// Use the list of an agent that is out of contact, which is refused later if that agent has missed a change
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -78,8 +77,7 @@ pub(super) fn run_command(
 ) -> anyhow::Result<Outcome> {
     let key = read_operator_key(&arguments.key)?;
     let summary = arguments.connection.call_agent(async |client| {
-        let devices = client.get_mesh().await?.devices;
-        let (selected, mut status) = (select_devices(&arguments, &devices)?, client.get_status().await?);
+        let mut status = client.get_status().await?;
         let start = Instant::now();
         while status.is_catching_up && !arguments.force && start.elapsed() < CATCH_UP_TIMEOUT {
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -87,23 +85,30 @@ pub(super) fn run_command(
         }
         ensure!(
             status.is_in_contact || arguments.force,
-            "device {} is out of contact, so its list of suspended devices may be out of date, and signing it \
-             could undo later changes; pass another --agent, or --force",
+            "device {} is out of contact, so its list of suspended devices may be out of date; pass \
+             another --agent, or --force",
             status.device
         );
-        // A refusal is not retried, since the agent may not hold the list that has superseded this one yet.
-        let version = compute_next_version(status.find_highest_version(None).max(status.order_version_floor));
-        let previous: BTreeSet<_> = status.suspension.into_iter().flat_map(|suspension| suspension.devices).collect();
-        let names = match change {
-            Change::Suspend => &previous | &selected,
-            Change::Resume => &previous - &selected,
+        let devices = client.get_mesh().await?.devices;
+        let selected = select_devices(&arguments, &devices)?;
+        let edit_list = |manifest_version, decided: &[DeviceName]| {
+            let previous = BTreeSet::from_iter(decided.iter().cloned());
+            let names = match change {
+                Change::Suspend => &previous | &selected,
+                Change::Resume => &previous - &selected,
+            };
+            let known =
+                Vec::from_iter(devices.iter().map(|device| &device.name).filter(|name| names.contains(name)));
+            // After a switch, a name that `devices` lacks may be an added device, not a retired one.
+            let added = names
+                .iter()
+                .filter(|name| manifest_version != status.manifest_version && !known.contains(name));
+            known.iter().copied().chain(added).map(ToString::to_string).collect()
         };
-        let suspended: Vec<_> = devices.into_iter().map(|device| device.name).filter(|name| names.contains(name)).collect();
-        let suspension = SignedSuspension::sign(&key, version, suspended.iter().map(ToString::to_string).collect());
         let client = arguments.acknowledgment.configure_client(client)?;
-        let report = client.submit_suspension(suspension).await?;
+        let (report, suspended) = client.update_suspension(&key, edit_list).await?;
         remove_plan_tokens(&client, &arguments.key, &report).await;
-        Ok(Summary { report, suspended })
+        Ok(Summary { report, suspended: suspended.into_iter().map(DeviceName).collect() })
     })?;
     context.print_result(&summary, || {
         let names =

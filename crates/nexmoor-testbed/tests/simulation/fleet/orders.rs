@@ -1,0 +1,126 @@
+//! Orders that overlap each other, a partition or an epoch. Each sets the parameter `limit`.
+
+use nexmoor_core::Event;
+use nexmoor_core::agent::Receipt;
+use nexmoor_core::input::SignedParameter;
+use nexmoor_plan::NewEpoch;
+
+use super::*;
+use crate::schedules::{isolate_nodes, run_fresh_round};
+
+fn submit_limit(simulation: &mut Simulation, device: u32, version: u64, value: f64) {
+    let parameter = SignedParameter::sign(&simulation.get_plan().operator_key, "limit", version, value);
+    simulation.update_agent(NodeId(device), |agent, now| {
+        agent.submit_parameter(now, parameter).unwrap();
+        agent.request_round(now);
+    });
+}
+
+fn has_receipt(simulation: &Simulation, device: u32, expected: Receipt) -> bool {
+    simulation.get_other_events().iter().any(|(_, node, event)| {
+        node.0 == device && matches!(event, Event::Submission { receipt, .. } if *receipt == expected)
+    })
+}
+
+fn acknowledge_limit(simulation: &mut Simulation, device: u32, version: u64, value: f64) {
+    submit_limit(simulation, device, version, value);
+    assert!(simulation.wait_until(30.0, |mesh| has_receipt(mesh, device, Receipt::Acknowledged)));
+    simulation.run_for(5.0);
+}
+
+fn get_used_limit(simulation: &Simulation, device: u32) -> Option<f64> {
+    simulation.get_agent(NodeId(device)).unwrap().get_answers()[0].parameters[0]
+}
+
+/// Starts an epoch of devices 0 to 2, whose readings are the only ones that count.
+fn start_recovery(simulation: &mut Simulation, deployment: &Deployment) {
+    let lost = Vec::from_iter((3..9).map(|index| index.to_string()));
+    let new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost });
+    submit_update(simulation, &Deployment { new_epoch, ..deployment.clone() }, 0);
+    assert!(simulation.wait_until(120.0, |mesh| {
+        (0..3).all(|device| {
+            mesh.get_agent(NodeId(device)).unwrap().get_answers()[0].round.0 > ROUNDS_PER_MANIFEST
+        })
+    }));
+}
+
+/// The order with the higher rank spreads at each point of the round that decides the other.
+#[test]
+fn every_device_keeps_the_decided_one_of_two_orders_of_one_version() {
+    let mut refusal_count = 0;
+    for outage_s in (1..16).map(|step| f64::from(step) * 0.1) {
+        let mut simulation = start_simulation(&create_small_scenario(6), 1);
+        isolate_nodes(&mut simulation, &[NodeId(5)], outage_s);
+        submit_limit(&mut simulation, 0, 1, 2.0);
+        submit_limit(&mut simulation, 5, 1, 100.0);
+        simulation.run_for(25.0);
+        let is_refused = has_receipt(&simulation, 5, Receipt::Superseded);
+        refusal_count += u32::from(is_refused);
+        let expected = if is_refused { 2.0 } else { 100.0 };
+        for device in 0..6 {
+            let stored = &simulation.get_status(NodeId(device)).unwrap().parameters[0];
+            assert_eq!(get_used_limit(&simulation, device), Some(expected), "outage of {outage_s} s");
+            assert_eq!(stored.value, expected, "outage of {outage_s} s");
+            let verifier = &nexmoor_core::crypto::SoftwareVerifier;
+            assert_eq!(stored.validate(simulation.get_mesh(), verifier), Ok(0), "outage of {outage_s} s");
+        }
+    }
+    assert!(refusal_count > 0);
+}
+
+/// Devices 4 and 5 are cut off after the first order has left them, so only they see the second.
+#[test]
+fn an_order_is_not_refused_while_a_round_can_still_hold_it() {
+    let mut simulation = start_simulation(&create_small_scenario(9), 1);
+    submit_limit(&mut simulation, 4, 1, 100.0);
+    assert!(simulation.wait_until(5.0, |mesh| !mesh.get_status(NodeId(0)).unwrap().parameters.is_empty()));
+    isolate_nodes(&mut simulation, &[NodeId(4), NodeId(5)], 1e6);
+    submit_limit(&mut simulation, 5, 2, 2.0);
+    simulation.run_for(30.0);
+    assert_eq!(get_used_limit(&simulation, 0), Some(100.0));
+    assert!(!has_receipt(&simulation, 4, Receipt::Superseded));
+}
+
+/// Device 2 is cut off with an order that loses, and hears no decision before the others are lost.
+#[test]
+fn an_epoch_prefers_the_decided_one_of_two_orders_of_one_version() {
+    let scenario = create_small_scenario(9);
+    let mut simulation = start_simulation(&scenario, 1);
+    isolate_nodes(&mut simulation, &[NodeId(2)], 40.0);
+    submit_limit(&mut simulation, 2, 1, 100.0);
+    acknowledge_limit(&mut simulation, 0, 1, 2.0);
+    (3..9).for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 1e6));
+    (0..2).for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 1.0));
+    simulation.run_until(70.0);
+    start_recovery(&mut simulation, &scenario.deployment);
+    assert_eq!([0, 1, 2].map(|device| get_used_limit(&simulation, device)), [Some(2.0); 3]);
+}
+
+/// Returns an epoch whose devices hold the limit 10, and were off while 15 was acknowledged.
+fn start_outdated_epoch(outage_s: f64) -> Simulation {
+    let scenario = create_small_scenario(9);
+    let mut simulation = start_simulation(&scenario, 1);
+    acknowledge_limit(&mut simulation, 0, 1, 10.0);
+    (0..3).for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 40.0));
+    let restart_s = simulation.get_time_s() + 40.0;
+    acknowledge_limit(&mut simulation, 4, 2, 15.0);
+    (3..9).for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, outage_s));
+    simulation.run_until(restart_s + 1.0);
+    start_recovery(&mut simulation, &scenario.deployment);
+    simulation
+}
+
+#[test]
+#[should_panic(expected = "the acknowledged limit is lost")]
+fn known_issue_an_epoch_lacks_an_order_that_only_lost_devices_hold() {
+    let simulation = start_outdated_epoch(1e6);
+    assert_eq!(get_used_limit(&simulation, 0), Some(15.0), "the acknowledged limit is lost");
+}
+
+#[test]
+fn an_order_that_only_lost_devices_hold_returns_with_them() {
+    let mut simulation = start_outdated_epoch(200.0);
+    simulation.run_until(400.0);
+    run_fresh_round(&mut simulation, NodeId(0));
+    assert_eq!(get_used_limit(&simulation, 0), Some(15.0));
+}

@@ -1,0 +1,160 @@
+//! An acknowledged order stays in force until a later one replaces it, through the operator's commands.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::harness::{TestAgent, TestMesh};
+
+const CAP_PARAMETER: &str = "\n[[parameter]]\nname = \"cap_m3\"\nminimum = 0\ndefault = 9\n";
+
+/// Runs a command that signs with `plan/{key_name}.key`, and expects a 200.
+#[track_caller]
+fn acknowledge_order(mesh: &TestMesh, agent: &TestAgent, command: &str, key_name: &str) {
+    let options = format!("--key plan/{key_name}.key --timeout-s 60 --agent {}", agent.address);
+    mesh.run_checked(&format!("{command} {options}"), 0, "saved");
+}
+
+async fn start_mesh(mesh: &TestMesh) -> Vec<TestAgent> {
+    let agents = mesh.install_devices();
+    for agent in &agents {
+        agent.submit_moisture(0.25).await;
+    }
+    agents
+}
+
+/// Starts a device that has missed fleet changes, and waits until a round has heard it.
+async fn return_device(mesh: &TestMesh, name: &str, manifest_version: u32) -> TestAgent {
+    let agent = mesh.start_device(&format!("device{name}"));
+    agent.wait_for_status(|status| status.manifest_version == manifest_version && status.is_in_contact).await;
+    agent
+}
+
+#[tokio::test]
+async fn a_quota_of_a_new_epoch_outranks_those_of_the_lost_devices() {
+    let mesh = TestMesh::new(6);
+    let mut agents = start_mesh(&mesh).await;
+    agents[..2].iter_mut().for_each(TestAgent::kill_process);
+    for quota in [12, 15] {
+        acknowledge_order(&mesh, &agents[3], &format!("set-parameter quota_m3={quota}"), "daily");
+    }
+    agents.clear();
+    fs::remove_dir_all(mesh.get_path("device2/data")).unwrap();
+    agents.extend((0..3).map(|name| mesh.start_device(&format!("device{name}"))));
+    mesh.run_checked("plan . --out plan --new-epoch --lost 3 4 5", 0, "New epoch");
+    mesh.update_manifest("plan", &agents, 2).await;
+    let command = "set-parameter quota_m3=2 --parameter-version 1 --key plan/daily.key";
+    let output = mesh.run_command(&format!("{command} --timeout-s 60 --agent {}", agents[0].address));
+    acknowledge_order(&mesh, &agents[0], "suspend 4 5", "daily");
+    if !output.status.success() {
+        acknowledge_order(&mesh, &agents[0], "set-parameter quota_m3=2", "daily");
+    }
+    let returned = return_device(&mesh, "3", 2).await;
+    assert_eq!(returned.wait_for_fresh_answer().await.parameters["quota_m3"], Some(2.0));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("order_version_floor"), "{output:?}");
+}
+
+#[tokio::test]
+async fn the_orders_of_a_removed_parameter_do_not_return_with_a_device() {
+    let mesh = TestMesh::new(4);
+    let workflow = fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
+    let write_workflow = |suffix| fs::write(mesh.get_path("workflow.toml"), format!("{workflow}{suffix}"));
+    write_workflow(CAP_PARAMETER).unwrap();
+    let mut agents = start_mesh(&mesh).await;
+    for cap in [7, 5] {
+        acknowledge_order(&mesh, &agents[3], &format!("set-parameter cap_m3={cap}"), "daily");
+    }
+    agents.truncate(3);
+    for (version, suffix) in [(2, ""), (3, CAP_PARAMETER)] {
+        write_workflow(suffix).unwrap();
+        mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+        mesh.update_manifest("plan", &agents, version).await;
+        agents[0].wait_for_fresh_answer().await;
+    }
+    let returned = return_device(&mesh, "3", 3).await;
+    assert_eq!(returned.wait_for_fresh_answer().await.parameters["cap_m3"], Some(9.0));
+    acknowledge_order(&mesh, &agents[0], "set-parameter cap_m3=1", "daily");
+    assert_eq!(returned.wait_for_fresh_answer().await.parameters["cap_m3"], Some(1.0));
+}
+
+#[tokio::test]
+async fn orders_that_are_acknowledged_during_a_rotation_stay_in_force() {
+    let mesh = TestMesh::new(4);
+    let agents = start_mesh(&mesh).await;
+    let rotation = format!("rotate-key daily plan --agent {}", agents[0].address);
+    for command in ["set-parameter quota_m3=7", "suspend 3"] {
+        acknowledge_order(&mesh, &agents[0], command, "daily");
+    }
+    mesh.run_checked(&rotation, 0, "Retained parameters: quota_m3=7");
+    for command in ["set-parameter quota_m3=2", "suspend 2"] {
+        acknowledge_order(&mesh, &agents[0], command, "archive/1/daily");
+    }
+    for version in [2, 3] {
+        mesh.update_manifest("plan", &agents, version).await;
+        let answer = agents[0].wait_for_fresh_answer().await;
+        assert_eq!((answer.parameters["quota_m3"], json!(answer.suspended)), (Some(2.0), json!([2, 3])));
+        if version == 2 {
+            mesh.run_checked(&rotation, 0, "Retained parameters: quota_m3=2");
+        }
+    }
+    for command in ["set-parameter quota_m3=4", "resume 3"] {
+        acknowledge_order(&mesh, &agents[0], command, "daily");
+    }
+    let answer = agents[1].wait_for_fresh_answer().await;
+    assert_eq!((answer.parameters["quota_m3"], json!(answer.suspended)), (Some(4.0), json!([2])));
+}
+
+#[tokio::test]
+async fn drop_parameters_also_drops_the_orders_of_the_operator_key() {
+    let mesh = TestMesh::new(3);
+    let agents = start_mesh(&mesh).await;
+    for command in ["set-parameter quota_m3=7", "suspend 2"] {
+        acknowledge_order(&mesh, &agents[0], command, "operator");
+    }
+    mesh.run_checked("rotate-key daily plan --drop-parameters", 0, "Retained parameters: none");
+    mesh.update_manifest("plan", &agents, 2).await;
+    let answer = agents[0].wait_for_fresh_answer().await;
+    assert_eq!((answer.parameters["quota_m3"], json!(answer.suspended)), (None, json!([])));
+    acknowledge_order(&mesh, &agents[0], "set-parameter quota_m3=4", "operator");
+    assert_eq!(agents[1].wait_for_fresh_answer().await.parameters["quota_m3"], Some(4.0));
+}
+
+#[tokio::test]
+async fn the_lists_of_a_cut_off_agent_undo_no_acknowledged_suspension() {
+    let mesh = TestMesh::new(6);
+    let mut agents = start_mesh(&mesh).await;
+    agents[0].kill_process();
+    acknowledge_order(&mesh, &agents[3], "suspend 5", "daily");
+    agents.clear();
+    agents.push(mesh.start_device("device0"));
+    let options = format!("--force --no-wait --key plan/daily.key --agent {}", agents[0].address);
+    mesh.run_checked(&format!("suspend 4 {options}"), 0, "not yet acknowledged");
+    let output = mesh.run_command(&format!("suspend 2 {options}"));
+    agents.extend((1..6).map(|name| mesh.start_device(&format!("device{name}"))));
+    assert_eq!(json!(agents[0].wait_for_fresh_answer().await.suspended), json!([5]));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("no round has decided"), "{output:?}");
+    acknowledge_order(&mesh, &agents[0], "suspend 2", "daily");
+    assert_eq!(json!(agents[0].wait_for_fresh_answer().await.suspended), json!([2, 5]));
+}
+
+/// The first command waits at device 0, which is alone. It is paused while the others acknowledge a later quota.
+#[tokio::test]
+async fn a_waiting_command_does_not_overwrite_a_later_acknowledged_quota() {
+    let mesh = TestMesh::new(4);
+    drop(start_mesh(&mesh).await);
+    let agent = mesh.start_device("device0");
+    let key = nexmoor::agent::read_operator_key(&mesh.get_path("plan/daily.key")).unwrap();
+    let client = agent.client.clone().with_acknowledgment_timeout(crate::harness::TIMEOUT);
+    let acknowledge_later_quota = async {
+        agent.wait_for_status(|status| !status.parameters.is_empty()).await;
+        agent.send_signal(rustix::process::Signal::STOP);
+        let others = [1, 2, 3].map(|name| mesh.start_device(&format!("device{name}")));
+        acknowledge_order(&mesh, &others[0], "set-parameter quota_m3=0", "daily");
+        agent.send_signal(rustix::process::Signal::CONT);
+        others
+    };
+    let (result, others) =
+        tokio::join!(client.set_parameter(&key, "quota_m3", 100.0), acknowledge_later_quota);
+    assert_eq!(others[0].wait_for_fresh_answer().await.parameters["quota_m3"], Some(0.0));
+    assert!(matches!(result, Err(nexmoor::agent::ClientError::Refused { status: 409, .. })), "{result:?}");
+}
