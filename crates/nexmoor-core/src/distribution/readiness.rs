@@ -62,10 +62,14 @@ impl Mesh {
 }
 
 impl Readiness {
-    /// A round does not show whether a suspended or excluded device runs. One that `configuration` has kept is taken to.
+    /// A round does not show whether a suspended or excluded device runs. It is taken to if it is still in a site or
+    /// a root, which replace such a member wherever they can.
     pub(crate) fn new(mesh: Arc<Mesh>, configuration: &Configuration, membership: &Membership) -> Self {
+        let sites = configuration.regions.iter().flat_map(|sites| &sites.0);
+        let kept: NodeSet =
+            sites.chain(&configuration.roots).flat_map(|committee| committee.members.clone()).collect();
         let dropped = membership.suspended.iter().chain(membership.excluded.iter());
-        let replaced = dropped.filter(|node| mesh.has_node(*node) && !configuration.has_member(*node));
+        let replaced = dropped.filter(|node| mesh.has_node(*node) && !kept.contains(*node));
         let unavailable = replaced.chain(membership.absent.iter()).collect();
         Self { mesh, council: configuration.council.clone(), unavailable }
     }

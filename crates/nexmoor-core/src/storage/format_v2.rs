@@ -282,7 +282,10 @@ fn convert_member(member: Member, index: &Index, fields: &[String]) -> Option<Me
     Some(MemberState {
         earlier_logs: Vec::from([log]),
         is_founder: is_first_round && member.complete_from.is_none(),
-        complete_from: member.complete_from,
+        // The checkpoint before the first decision has the base round, in which nothing was signed.
+        complete_from: (member.complete_from).map(|round| {
+            if is_first_round && round == index.base_round.get_next() { index.base_round } else { round }
+        }),
         ..MemberState::default()
     })
 }

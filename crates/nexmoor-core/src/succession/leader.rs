@@ -12,14 +12,21 @@ use crate::Instant;
 use crate::agreement::Proposer;
 use crate::crypto::Digest;
 use crate::runtime::{Runtime, Verdict};
+use crate::time::Duration;
 use crate::transport::{Audience, Topic};
 use crate::wire::{
-    DerivationCertificate, DerivationRequest, Item, Justification, Signed, Succession, SuccessionRequest,
+    DerivationCertificate, DerivationPlan, DerivationRequest, Item, Justification, Signed, Succession,
+    SuccessionRequest,
 };
+
+/// The table of each region, and the certificates for all of them.
+type DerivedTables = (Vec<Digest>, Vec<DerivationCertificate>);
 
 pub(super) struct SuccessionLeader {
     pub proposer: Proposer,
     start_time: Instant,
+    /// When the derivations are next taken to have stalled, and the time that they have had.
+    stall: Option<(Instant, Duration)>,
     /// The latest request for each region, by its index.
     requests: BTreeMap<usize, Arc<Signed<DerivationRequest>>>,
     /// The latest verified certificate of each site, by the indexes of its region and itself.
@@ -28,8 +35,8 @@ pub(super) struct SuccessionLeader {
 
 impl SuccessionLeader {
     pub fn new(start_time: Instant) -> Self {
-        let (proposer, requests, derivations) = Default::default();
-        Self { proposer, start_time, requests, derivations }
+        let (proposer, stall, requests, derivations) = Default::default();
+        Self { proposer, start_time, stall, requests, derivations }
     }
 
     pub fn handle_derivation(&mut self, runtime: &Runtime, certificate: &DerivationCertificate) -> Verdict {
@@ -47,24 +54,25 @@ impl SuccessionLeader {
         Verdict::Done
     }
 
-    /// Returns the table of each region and its certificates, once enough sites have stored all of them.
+    /// Returns the derived tables, or the plans whose tables too few sites have stored.
     fn poll_derivations(
         &mut self,
         runtime: &mut Runtime,
         inheritance: &Inheritance,
-    ) -> Option<(Vec<Digest>, Vec<DerivationCertificate>)> {
+    ) -> Result<DerivedTables, Vec<Arc<DerivationPlan>>> {
         let (configuration, plans) = (runtime.get_configuration(), &inheritance.plans);
-        let (mut tables, mut certificates) = (Vec::new(), Vec::new());
+        let (mut tables, mut certificates, mut pending) = (Vec::new(), Vec::new(), Vec::new());
         for (region_index, (plan, sites)) in plans.iter().zip(&configuration.regions).enumerate() {
             let (id, held) =
                 (plan.compute_digest(), self.derivations.range((region_index, 0)..(region_index + 1, 0)));
             if let Some(selected) =
                 select_derivations(sites, id, &Vec::from_iter(held.map(|(_, held)| held.clone())))
             {
-                tables.push(selected.first()?.content.table);
+                tables.extend(selected.first().map(|first| first.content.table));
                 certificates.extend(selected.into_iter().cloned());
                 continue;
             }
+            pending.push(plan.clone());
             if self.requests.get(&region_index).is_none_or(|request| request.content.plan != *plan) {
                 let request = DerivationRequest { proposer: runtime.environment.node, plan: plan.clone() };
                 self.requests.insert(region_index, Arc::new(runtime.environment.sign_value(request)));
@@ -87,14 +95,33 @@ impl SuccessionLeader {
                 }
             }
         }
-        (tables.len() == plans.len()).then_some((tables, certificates))
+        if pending.is_empty() { Ok((tables, certificates)) } else { Err(pending) }
+    }
+
+    /// Returns whether the derivations have timed out once more. The timeout doubles, so slow ones end too.
+    fn poll_stall(&mut self, runtime: &mut Runtime) -> bool {
+        let (now, first_timeout) = (runtime.environment.now, runtime.environment.timing.get_round_timeout());
+        let (deadline, timeout) = *self.stall.get_or_insert((now + first_timeout, first_timeout));
+        let is_stalled = runtime.environment.poll_deadline(deadline);
+        if is_stalled {
+            self.stall = Some((now + timeout * 2, timeout * 2));
+            runtime.environment.request_pass();
+        }
+        is_stalled
     }
 
     /// Makes the succession the candidate, once it is complete and whenever its proposal changes.
-    fn update_candidate(&mut self, runtime: &mut Runtime, collector: &ReportCollector) -> Option<()> {
+    fn update_candidate(&mut self, runtime: &mut Runtime, collector: &mut ReportCollector) -> Option<()> {
         collector.request_reports(runtime);
         let (inheritance, reports) = collector.selection.as_ref()?;
-        let (tables, derivations) = self.poll_derivations(runtime, inheritance)?;
+        let (tables, derivations) = match self.poll_derivations(runtime, inheritance) {
+            Ok(derived) => derived,
+            Err(pending) => {
+                self.poll_stall(runtime)
+                    .then(|| collector.suspect_sole_holders(&runtime.environment.mesh, &pending));
+                return None;
+            }
+        };
         let proposal = Arc::new(build_proposal(runtime, inheritance, tables));
         if self.proposer.get_candidate().is_none_or(|candidate| *candidate.get_proposal() != proposal) {
             let (reports, checkpoint) = (reports.clone(), inheritance.checkpoint.clone());
@@ -109,7 +136,7 @@ impl SuccessionLeader {
     }
 
     /// The first reachable proposer leads, and the others take turns beside it.
-    pub fn advance_succession(&mut self, runtime: &mut Runtime, collector: &ReportCollector) {
+    pub fn advance_succession(&mut self, runtime: &mut Runtime, collector: &mut ReportCollector) {
         let configuration = runtime.get_configuration();
         let proposers = configuration.list_proposers();
         let Some(rank) = runtime.find_rank(&proposers) else { return };

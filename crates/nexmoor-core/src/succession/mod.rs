@@ -7,6 +7,7 @@ mod collector;
 mod derivation;
 mod deriver;
 mod leader;
+mod locks;
 mod proposal;
 mod report;
 mod selection;
@@ -19,6 +20,7 @@ use alloc::vec::Vec;
 use self::collector::ReportCollector;
 use self::deriver::Deriver;
 use self::leader::SuccessionLeader;
+use self::locks::is_lock_void;
 pub(crate) use self::proposal::{REQUIRED_SITE_COUNT, verify_succession};
 use self::report::{build_report, get_next_round};
 pub use self::selection::{Inheritance, ReportSet};
@@ -26,7 +28,7 @@ use crate::NodeId;
 use crate::crypto::Digest;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::{Audience, Publication, Slot, Topic};
-use crate::wire::{Item, RequestBody, SuccessionReply, SuccessionRequest};
+use crate::wire::{Ballot, Certificate, Item, RequestBody, SuccessionReply, SuccessionRequest};
 
 /// Keeps `request` published under `topic` in this pass.
 fn publish_request(
@@ -96,27 +98,40 @@ impl SuccessionRoles {
 
     /// Sends this device's report, once its disk shows that it has left the earlier manifests. An empty disk takes part
     /// in an epoch only by invitation, since it cannot tell whether that epoch has begun long ago.
-    fn send_report(&mut self, runtime: &mut Runtime, recipient: NodeId, is_invitation: bool) -> Verdict {
-        let (environment, member) = (&runtime.environment, runtime.get_member_state());
-        let (report, checkpoints) = build_report(&environment.mesh, environment.node, member);
-        let manifest = environment.mesh.get_manifest();
-        if manifest.is_epoch_pending(report.next_round)
-            && report.complete_from.is_none()
-            && !member.is_invited
-        {
-            if is_invitation {
-                runtime.store.modify_state().member.is_invited = true;
-                self.switch_revision = runtime.store.request_durability();
-            } else if manifest.starts_epoch() {
+    fn send_report(
+        &mut self,
+        runtime: &mut Runtime,
+        recipient: NodeId,
+        is_invitation: bool,
+        ballots: &[Arc<Certificate<Ballot>>],
+    ) -> Verdict {
+        let (mesh, member) = (runtime.environment.mesh.clone(), runtime.get_member_state());
+        let is_lock_void = is_lock_void(&runtime.environment, member, ballots);
+        let (mut report, checkpoints) = build_report(&mesh, runtime.environment.node, member, is_lock_void);
+        if mesh.get_manifest().is_epoch_pending(report.next_round) && report.complete_from.is_none() {
+            let is_invited = member.is_invited || is_invitation;
+            if !is_invited && mesh.get_manifest().starts_epoch() {
                 return Verdict::Deferred;
             }
+            if member.disk_nonce.is_none() || member.is_invited != is_invited {
+                let nonce = u64::from_le_bytes(runtime.environment.generate_random());
+                let member = &mut runtime.store.modify_state().member;
+                (member.is_invited, member.disk_nonce) = (is_invited, member.disk_nonce.or(Some(nonce)));
+                self.switch_revision = runtime.store.request_durability();
+            }
+            report.disk_nonce = runtime.get_member_state().disk_nonce;
         }
         if runtime.store.get_durable_revision() < self.switch_revision {
             runtime.store.request_durability();
             return Verdict::Deferred;
         }
-        let environment = &runtime.environment;
-        let reply = SuccessionReply::Report(Arc::new(environment.sign_value(report)), checkpoints);
+        let ballot = runtime
+            .get_member_state()
+            .earlier_ballot
+            .clone()
+            .filter(|_| report.latest.is_some() && !is_lock_void);
+        let reply =
+            SuccessionReply::Report(Arc::new(runtime.environment.sign_value(report)), checkpoints, ballot);
         runtime.send_reply(recipient, &Item::Succession(reply));
         Verdict::Done
     }
@@ -137,8 +152,8 @@ impl SuccessionRoles {
             _ => return Verdict::Deferred,
         };
         match request {
-            SuccessionRequest::Report { is_invitation } => {
-                return self.send_report(runtime, header.author, *is_invitation);
+            SuccessionRequest::Report { is_invitation, ballots } => {
+                return self.send_report(runtime, header.author, *is_invitation, ballots);
             }
             SuccessionRequest::FetchTable(id) => self.deriver.handle_fetch(runtime, header, *id),
             SuccessionRequest::Derive(plan) => self.deriver.handle_plan(runtime, header, plan, true),
@@ -149,8 +164,8 @@ impl SuccessionRoles {
 
     pub fn handle_reply(&mut self, runtime: &Runtime, reply: &SuccessionReply) -> Verdict {
         match reply {
-            SuccessionReply::Report(report, checkpoints) => {
-                self.collector.handle_report(&runtime.environment, report, checkpoints)
+            SuccessionReply::Report(report, checkpoints, ballot) => {
+                self.collector.handle_report(&runtime.environment, report, checkpoints, ballot.as_ref())
             }
             SuccessionReply::Table(table) => self.deriver.handle_table(table),
             SuccessionReply::Derivation(certificate) => self.leader.handle_derivation(runtime, certificate),
@@ -159,7 +174,7 @@ impl SuccessionRoles {
 
     pub fn advance_roles(&mut self, runtime: &mut Runtime) {
         self.deriver.advance_jobs(runtime);
-        self.leader.advance_succession(runtime, &self.collector);
+        self.leader.advance_succession(runtime, &mut self.collector);
         // The operator's agent collects the reports too, which invites the empty disks and names the missing devices.
         if is_operator_agent(runtime) {
             self.collector.request_reports(runtime);

@@ -11,7 +11,8 @@ use crate::manifest::{Sites, get_log_version};
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::wire::{
-    DerivationCertificate, OperatorValues, Proposal, Report, Signed, Succession, Threshold, UsedCycles,
+    DerivationCertificate, OperatorValues, Proposal, ProposalExtension, Report, Signed, Succession,
+    Threshold, UsedCycles,
 };
 
 /// The sites that must store a table, in a region that has so many.
@@ -96,6 +97,7 @@ pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, table
         configuration_round: mesh.get_base_round(),
         used_cycles: UsedCycles::from_intervals(policy, elapsed).merge_cycles(&checkpoint.used_cycles),
         operator_values: merge_operator_values(runtime, &checkpoint.operator_values),
+        extension: ProposalExtension { empty_disks: inheritance.empty_disks.clone(), ..Default::default() },
         ..Proposal::clone(mesh.get_initial_proposal())
     }
 }

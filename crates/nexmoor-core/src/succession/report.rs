@@ -109,20 +109,22 @@ pub(super) fn get_next_round(member: &MemberState) -> Round {
     member.earlier_logs.iter().filter_map(|log| log.decided_round).max().map_or(Round(0), Round::get_next)
 }
 
-/// Returns the report of `node`, whose disk holds `member`, and the checkpoints that it names.
+/// Returns the report of `node`, whose disk holds `member`, and the checkpoints that it names. With `is_lock_void`, its
+/// latest lock counts only as a prepare vote.
 pub(super) fn build_report(
     mesh: &Mesh,
     node: NodeId,
     member: &MemberState,
+    is_lock_void: bool,
 ) -> (Report, Vec<Arc<Checkpoint>>) {
     let keys = mesh.get_manifest().devices.iter().map(|device| device.get_key_prefix());
     let nodes_by_key: BTreeMap<_, _> = keys.zip(mesh.get_nodes()).collect();
-    let (mut councils, mut checkpoints, mut latest) = (BTreeSet::new(), Vec::new(), None);
+    let (mut councils, mut checkpoints, mut held_ids) = (BTreeSet::new(), Vec::new(), Vec::new());
     for log in &member.earlier_logs {
         let translation = Translation::new(mesh, log, &nodes_by_key);
         councils.extend(log.councils.iter().map(|council| translation.convert_committee(&council.into())));
         let convert_checkpoint = |checkpoint| translation.convert_checkpoint(checkpoint);
-        latest = log.held_checkpoints.last().map(|held| convert_checkpoint(held).compute_id()).or(latest);
+        held_ids.extend(log.held_checkpoints.iter().map(|held| convert_checkpoint(held).compute_id()));
         checkpoints
             .extend(log.held_checkpoints.iter().chain(&log.prepared_checkpoints).map(convert_checkpoint));
     }
@@ -143,7 +145,8 @@ pub(super) fn build_report(
         },
         next_round,
         councils: councils.into_iter().collect(),
-        latest,
+        latest: held_ids.into_iter().nth_back(is_lock_void.into()),
+        disk_nonce: None,
         checkpoints: checkpoints.iter().map(|checkpoint| checkpoint.compute_id()).collect(),
         has_unlogged_state: member.earlier_logs.iter().any(|log| log.has_unlogged_state),
         tables: member.earlier_logs.iter().flat_map(|log| &log.tables).map(describe_table).collect(),

@@ -26,6 +26,8 @@ pub struct Inheritance {
     pub is_complete: bool,
     /// Whether the succession starts an epoch.
     pub starts_epoch: bool,
+    /// The empty disks of the first council that may vote for it.
+    pub empty_disks: Vec<u64>,
     /// The plan of each region.
     pub plans: Vec<Arc<DerivationPlan>>,
 }
@@ -337,7 +339,10 @@ impl<'a> ReportSet<'a> {
         };
         let plans = self.mesh.get_regions().iter().map(plan_region).collect::<Option<_>>()?;
         let is_complete = checkpoint.is_some() || recovery_sources.is_none();
-        Some(Inheritance { checkpoint, is_complete, starts_epoch: self.starts_epoch(), plans })
+        let (starts_epoch, council) = (self.starts_epoch(), &self.mesh.get_first_configuration().council);
+        let voters = self.reports.iter().filter(|report| starts_epoch && council.contains(report.node));
+        let empty_disks = voters.filter_map(|report| report.disk_nonce).collect();
+        Some(Inheritance { checkpoint, is_complete, starts_epoch, empty_disks, plans })
     }
 }
 

@@ -150,6 +150,21 @@ fn one_of_three_endorsers_cannot_forge_a_checkpoint_of_a_larger_council() {
 }
 
 #[test]
+fn members_that_have_left_the_log_at_different_times_vouch_for_its_checkpoint() {
+    // Each decision has replaced one member of the council 0..7, which then left the log. The last council is 7..14.
+    let create_report = |index: u32| {
+        let round = if index < 7 { u64::from(index) + 1 } else { 9 };
+        let councils = vec![create_council(index.min(7)..index.min(7) + 7)];
+        Report { councils, ..create_reports(index..index + 1, &[round], round).remove(0) }
+    };
+    let reports = Vec::from_iter((0..14).map(create_report));
+    let lineage = Lineage { avoided: (7..14).map(NodeId).collect(), ..Lineage::default() };
+    let reports = ReportSet { mesh: &create_ring(14, lineage), reports: reports.iter().collect() };
+    let inheritance = reports.select_inheritance(|(round, _)| Some(create_checkpoint(round.0)));
+    assert_eq!(inheritance.and_then(|inheritance| inheritance.checkpoint), Some(create_checkpoint(9)));
+}
+
+#[test]
 fn one_report_of_a_dissolved_council_starts_no_recovery() {
     let mut forged = create_reports(0..1, &[9], 9);
     forged[0].councils[0].members = NodeSet::default();
@@ -211,6 +226,19 @@ fn a_recovery_takes_the_newest_input_unless_too_many_disks_lack_it() {
     // Of 15 site members, 9 need not have signed a decided table.
     assert_eq!([(1, 0), (1, 9), (4, 11)].map(recover_sequence), [9; 3]);
     assert_eq!([(1, 11), (2, 13)].map(recover_sequence), [5; 2]);
+}
+
+#[test]
+#[should_panic(expected = "a forged input")]
+fn known_issue_a_recovery_takes_an_input_that_only_one_corrupt_report_holds() {
+    let [decided, forged] = [5, 9].map(create_table);
+    let tables = BTreeMap::from([&decided, &forged].map(|table| (table.get_id(), table.clone())));
+    let mut reports = [create_reports(0..2, &[9], 9), create_empty_reports(2..7)].concat();
+    reports[0].tables.push((decided.get_id(), vec![ZoneId::ROOT]));
+    reports[1].tables.push((forged.get_id(), vec![ZoneId::ROOT]));
+    let inheritance = select_inheritance(create_epoch(), &[reports]).unwrap();
+    let table = derive_table(&create_mesh(create_epoch()), &inheritance.plans[0], &tables).unwrap();
+    assert_eq!(table.get_entries()[0].input.as_ref().unwrap().id.sequence, 5, "a forged input");
 }
 
 /// Returns the sequence of device 0's input and whether it is unknown, from replicas that hold `sequences`.

@@ -6,7 +6,9 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Certificate, NodeSet, OperatorValues, Proposal, Signable, Signed, Statement, UsedCycles};
+use super::{
+    Ballot, Certificate, NodeSet, OperatorValues, Proposal, Signable, Signed, Statement, UsedCycles,
+};
 use crate::crypto::Digest;
 use crate::manifest::{Committee, KeyPrefix};
 use crate::table::{Entry, Table};
@@ -127,6 +129,8 @@ pub struct Report {
     pub node: NodeId,
     /// The first round from which the disk has all that the device signed, or `None` if it is empty.
     pub complete_from: Option<Round>,
+    /// A random number that an empty disk has stored for an epoch. A proposal that lists it is younger than that disk.
+    pub disk_nonce: Option<u64>,
     /// The round after the latest decision on the disk.
     pub next_round: Round,
     /// The councils that may decide that round or a later one.
@@ -241,6 +245,8 @@ pub enum SuccessionRequest {
     Report {
         /// Whether the operator has handed the running manifest to the author.
         is_invitation: bool,
+        /// Locks and decisions of an earlier log, of which one may show that the recipient's lock is void.
+        ballots: Vec<Arc<Certificate<Ballot>>>,
     },
     /// Asks any device for the [`CarriedTable`] with this id.
     FetchTable(Digest),
@@ -254,8 +260,8 @@ pub enum SuccessionRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum SuccessionReply {
-    /// A report, and the checkpoints that it names.
-    Report(Arc<Signed<Report>>, Vec<Arc<Checkpoint>>),
+    /// A report, the checkpoints that it names, and the lock or decision of [`Report::latest`].
+    Report(Arc<Signed<Report>>, Vec<Arc<Checkpoint>>, Option<Arc<Certificate<Ballot>>>),
     Table(Arc<EncodedCarriedTable>),
     Derivation(DerivationCertificate),
 }

@@ -108,13 +108,14 @@ fn a_leader_cannot_propose_an_empty_table() {
 #[test]
 fn a_member_cannot_report_a_later_checkpoint_without_inputs() {
     check_firmware(1, |mesh, key, item| {
-        let Item::Succession(SuccessionReply::Report(signed, _)) = item else { return None };
+        let Item::Succession(SuccessionReply::Report(signed, ..)) = item else { return None };
         let checkpoint = Arc::new(Checkpoint { round: Round(1000), ..Checkpoint::default() });
         let id = checkpoint.compute_id();
         let report = Report { latest: Some(id), checkpoints: vec![id], ..signed.content.clone() };
         Some(Item::Succession(SuccessionReply::Report(
             Arc::new(Signed::sign(mesh, key, report)),
             vec![checkpoint],
+            None,
         )))
     });
 }

@@ -1,5 +1,7 @@
 //! Sequences of manifests: plans that never ran, epochs that are superseded, and devices that return.
 
+mod reports;
+
 use std::time::Duration;
 
 use nexmoor_core::distribution::ReadinessError;
@@ -7,6 +9,7 @@ use nexmoor_core::{Mesh, Reason};
 use nexmoor_plan::{NewEpoch, rotate_daily_key};
 
 use super::epochs::{start_epoch, suspend_devices, wipe_disks};
+use super::upgrade::start_upgrade;
 use super::*;
 
 fn crash_devices(simulation: &mut Simulation, devices: Range<u32>, duration_s: f64) {
@@ -206,4 +209,13 @@ fn a_rotation_avoids_the_devices_that_are_down_only_if_its_committees_need_that(
         assert!(mesh.can_start_without(&down.iter().copied().collect()));
         assert_eq!(mesh.get_manifest().lineage.avoided.get_count(), expected_count);
     }
+}
+
+#[test]
+fn a_rotation_keeps_the_former_default_absence_timeout_off() {
+    let (simulation, _) = start_upgrade("0.1.0");
+    let (previous, key) = (simulation.get_mesh().get_manifest(), &simulation.get_plan().operator_key);
+    assert_eq!(previous.workflow.policy.absence_timeout, Some(Duration::from_secs(300)));
+    let rotation = rotate_daily_key(previous, key, None, &[]).unwrap();
+    assert_eq!(rotation.signed_manifest.to_manifest().unwrap().get_absence_timeout(), None);
 }

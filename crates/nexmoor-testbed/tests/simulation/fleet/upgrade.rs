@@ -61,7 +61,7 @@ fn create_simulation(release: &str) -> (Simulation, Deployment) {
     (Simulation::with_plan(&scenario, plan, options).unwrap(), deployment)
 }
 
-fn start_upgrade(release: &str) -> (Simulation, Deployment) {
+pub(super) fn start_upgrade(release: &str) -> (Simulation, Deployment) {
     let (mut simulation, deployment) = create_simulation(release);
     (0..deployment.devices.len() as u32)
         .for_each(|device| simulation.install_state(NodeId(device), Some(read_state(release, device))));

@@ -9,6 +9,11 @@ use crate::schedules::{acknowledge_input, edit_items};
 /// Has one member lock a proposal in the first view. The second view has another proposal, which every other member
 /// prepares. If `is_second_locked`, that member prepares it too, and another one locks it.
 fn check_switch(is_second_locked: bool) {
+    check_views(is_second_locked, false);
+}
+
+/// As [`check_switch`]. If `keeps_first_lock`, the first of those members misses the second view.
+fn check_views(is_second_locked: bool, keeps_first_lock: bool) {
     let scenario = create_small_scenario(7);
     let mut simulation = start_simulation(&scenario, 1);
     let members = simulation.get_mesh().get_first_configuration().list_proposers();
@@ -52,7 +57,7 @@ fn check_switch(is_second_locked: bool) {
     let requests = [
         (&members[1..], RequestBody::Prepare { view: 0, justification: endorse_proposal(&first) }),
         (&members[2..3], RequestBody::Commit(create_lock(0, &first))),
-        (&members[1..], RequestBody::Prepare { view: 7, justification }),
+        (&members[if keeps_first_lock { 3 } else { 1 }..], RequestBody::Prepare { view: 7, justification }),
         (&members[3..3 + usize::from(is_second_locked)], RequestBody::Commit(create_lock(7, &second))),
     ];
     for (targets, body) in requests {
@@ -73,4 +78,9 @@ fn members_vouch_for_a_locked_proposal_after_they_have_prepared_another() {
 #[test]
 fn a_member_reports_no_lock_that_a_later_one_has_superseded() {
     check_switch(true);
+}
+
+#[test]
+fn a_member_that_has_missed_a_later_lock_gives_up_its_own_once_it_is_shown_that_lock() {
+    check_views(true, true);
 }

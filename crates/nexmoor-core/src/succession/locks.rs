@@ -1,0 +1,48 @@
+//! Lets a member of an earlier council learn that its lock is void, although it votes there no more.
+//!
+//! Invariant: a member leaves its lock out of a report only after it has verified a decision or a later lock for another
+//! proposal of that round. By D1, no quorum has then committed its lock's view.
+
+use alloc::sync::Arc;
+
+use crate::crypto::Digest;
+use crate::environment::Environment;
+use crate::storage::{EarlierLog, MemberState};
+use crate::wire::{Ballot, Certificate, Statement};
+
+/// The most ballots that a member verifies for one request: one from each member of a council.
+pub(super) const MAX_BALLOT_COUNT: usize = 16;
+
+/// Returns whether a quorum of the council of `log` has signed `certificate`. A retired signer's key is not known.
+fn verify_ballot(environment: &Environment, log: &EarlierLog, certificate: &Certificate<Ballot>) -> bool {
+    let Certificate { content, signatures } = certificate;
+    let digest = Digest::compute(Ballot::DOMAIN, &(log.index.digest, content));
+    let signers = log.index.council.iter().filter(|(member, prefix)| {
+        let device =
+            environment.mesh.get_manifest().devices.iter().find(|device| device.get_key_prefix() == *prefix);
+        let signature = signatures.iter().find(|(signer, _)| signer == member);
+        device.zip(signature).is_some_and(|(device, (_, signature))| {
+            environment.verifier.verify_signature(&device.signing_key, digest, signature)
+        })
+    });
+    log.councils.first().is_some_and(|council| signers.count() >= council.quorum.into())
+}
+
+/// Returns whether one of `ballots` shows that the latest lock in `member` is void.
+pub(super) fn is_lock_void(
+    environment: &Environment,
+    member: &MemberState,
+    ballots: &[Arc<Certificate<Ballot>>],
+) -> bool {
+    let log = member.earlier_logs.iter().rfind(|log| !log.held_checkpoints.is_empty());
+    let lock = member.earlier_ballot.as_ref().map(|lock| &lock.content).filter(|lock| !lock.is_commit);
+    log.zip(lock).is_some_and(|(log, lock)| {
+        ballots.iter().take(MAX_BALLOT_COUNT).any(|ballot| {
+            let Ballot { is_commit, view, proposal } = &ballot.content;
+            proposal.round == lock.proposal.round
+                && *proposal != lock.proposal
+                && (*is_commit || *view > lock.view)
+                && verify_ballot(environment, log, ballot)
+        })
+    })
+}
