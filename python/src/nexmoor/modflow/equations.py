@@ -4,7 +4,6 @@ import re
 import shutil
 import subprocess
 import sys
-from collections.abc import Iterable
 from dataclasses import dataclass, fields
 from pathlib import Path
 from typing import Any
@@ -70,17 +69,11 @@ def find_cause(directory: Path, process: subprocess.CompletedProcess[str]) -> st
     return " ".join(cause.split())[:MAX_REPORTED_CHARACTERS] or f"the exit code is {process.returncode}"
 
 
-def compute_equations(
-    directory: Path, library: Path, model_name: str, stress_period: int, packages: Iterable[str]
-) -> Equations:
-    """Runs the simulation in `directory` until the first time step of `stress_period` is solved.
-
-    `packages` holds the type and the name of each boundary package, as in `riv:river`.
-    """
-    output_path = directory / "equations.npz"
-    arguments = [library, model_name.upper(), stress_period, output_path, *map(str.upper, packages)]
+def run_worker(script_name: str, directory: Path, library: Path, *arguments: object) -> dict[str, Any]:
+    """Runs a script of this package on the simulation in `directory`, and returns the arrays that it saves."""
+    script_path, output_path = Path(__file__).with_name(script_name), directory / "arrays.npz"
     process = subprocess.run(
-        [sys.executable, "-P", str(Path(__file__).with_name("worker.py")), *map(str, arguments)],
+        [sys.executable, "-P", *map(str, [script_path, library, output_path, *arguments])],
         cwd=directory,
         capture_output=True,
         errors="replace",
@@ -89,10 +82,15 @@ def compute_equations(
     if process.returncode != 0 or not output_path.exists():
         raise ModflowError(f"MODFLOW failed: {find_cause(directory, process)}")
     with numpy.load(output_path) as arrays:
-        # MODFLOW's diagonal is negative, and its right-hand side is the outflow.
-        matrix = -scipy.sparse.csr_array((arrays["values"], arrays["columns"], arrays["row_offsets"]))
-        is_unknown, heads = arrays["is_unknown"], arrays["heads"]
-        matrix.eliminate_zeros()
-        inflows = -arrays["right_hand_side"] - matrix[:, ~is_unknown] @ heads[~is_unknown]
-        vectors = (inflows, *(arrays[field.name] for field in fields(Equations)[2:]))
-        return Equations(matrix[is_unknown][:, is_unknown], *(vector[is_unknown] for vector in vectors))
+        return dict(arrays)
+
+
+def build_equations(arrays: dict[str, Any]) -> Equations:
+    """Converts the arrays that worker.py saves."""
+    # MODFLOW's diagonal is negative, and its right-hand side is the outflow.
+    matrix = -scipy.sparse.csr_array((arrays["values"], arrays["columns"], arrays["row_offsets"]))
+    is_unknown, heads = arrays["is_unknown"], arrays["heads"]
+    matrix.eliminate_zeros()
+    inflows = -arrays["right_hand_side"] - matrix[:, ~is_unknown] @ heads[~is_unknown]
+    vectors = (inflows, *(arrays[field.name] for field in fields(Equations)[2:]))
+    return Equations(matrix[is_unknown][:, is_unknown], *(vector[is_unknown] for vector in vectors))

@@ -1,8 +1,7 @@
 """Runs a simulation in MODFLOW's shared library, and saves the equations of one time step.
 
 This is a process of its own because the library exits on an input error.
-Usage: worker.py LIBRARY MODEL STRESS_PERIOD OUTPUT_PATH [TYPE:NAME...], in the simulation's directory. The last
-arguments are the boundary packages.
+Usage: worker.py LIBRARY OUTPUT_PATH MODEL STRESS_PERIOD, in the simulation's directory.
 """
 
 import itertools
@@ -17,6 +16,8 @@ from xmipy import XmiWrapper
 RESERVED_ITERATION_COUNT = 32
 """The outer iterations that only formulate the equations, after the time step has converged."""
 HEAD_STEP = 1e-5
+BOUNDARY_TYPES = ("WEL", "RIV", "DRN", "EVT", "SFR", "LAK", "UZF")
+"""The packages whose flow is not linear in the head."""
 
 
 def solve_time_step(modflow: XmiWrapper, solution_id: int, stress_period: int) -> None:
@@ -99,9 +100,9 @@ def read_system(modflow: XmiWrapper, model: str, solution: str, heads: Any) -> d
 class Boundary:
     """The entries of one boundary package."""
 
-    def __init__(self, modflow: XmiWrapper, model: str, argument: str) -> None:
-        self.package_type, name = argument.split(":", 1)
-        self._modflow, self._model, self._path = modflow, model, f"{model}/{name}"
+    def __init__(self, modflow: XmiWrapper, model: str, path: str, package_type: str) -> None:
+        self.package_type = package_type
+        self._modflow, self._model, self._path = modflow, model, path
         nodes = modflow.get_value(f"{self._path}/NODELIST")[: self._read_scalar("NBOUND")]
         self._indexes = numpy.flatnonzero(nodes > 0)
         self.rows = nodes[self._indexes] - 1
@@ -141,6 +142,14 @@ class Boundary:
                     yield read("LANDTOP") - read("EXTDP"), 0, read("PET") != 0
 
 
+def list_boundaries(modflow: XmiWrapper, model: str) -> list[Boundary]:
+    """Returns the packages of `BOUNDARY_TYPES`, under the names that MODFLOW has assigned."""
+    variables = (address.rpartition("/") for address in modflow.get_input_var_names())
+    paths = (path for path, _, name in variables if name == "PACKAGE_TYPE" and path.startswith(f"{model}/"))
+    types = {path: modflow.get_value(f"{path}/PACKAGE_TYPE")[0] for path in paths}
+    return [Boundary(modflow, model, path, types[path]) for path in types if types[path] in BOUNDARY_TYPES]
+
+
 def summarize_boundaries(boundaries: list[Boundary], heads: Any) -> dict[str, Any]:
     """Returns the fields of `Equations` that follow from the boundary packages."""
     pumping_rates, conductances = numpy.zeros(len(heads)), numpy.zeros(len(heads))
@@ -164,7 +173,7 @@ def summarize_boundaries(boundaries: list[Boundary], heads: Any) -> dict[str, An
     }
 
 
-def save_equations(library: str, model: str, stress_period: str, output_path: str, *packages: str) -> None:
+def save_equations(library: str, output_path: str, model: str, stress_period: str) -> None:
     modflow = XmiWrapper(library)
     modflow.initialize()
     solution_id = int(modflow.get_value(f"{model}/IDSOLN")[0])
@@ -182,7 +191,7 @@ def save_equations(library: str, model: str, stress_period: str, output_path: st
         bottoms=modflow.get_value(f"{model}/DIS/BOT"),
         is_convertible=modflow.get_value(f"{model}/NPF/ICELLTYPE") != 0,
         has_convertible_storage=storage_types != 0,
-        **summarize_boundaries([Boundary(modflow, model, package) for package in packages], heads),
+        **summarize_boundaries(list_boundaries(modflow, model), heads),
         **read_system(modflow, model, f"SLN_{solution_id}", heads),
     )
 
