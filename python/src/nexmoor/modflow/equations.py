@@ -30,6 +30,12 @@ class Equations:
     """The part of the diagonal that a boundary can lose when it changes state."""
     boundary_ranges: NDArray[numpy.float64]
     """The minimum and the maximum head at which the cell's boundaries keep their state."""
+    has_routed_flow: NDArray[numpy.bool_]
+    """Whether the cell has a boundary of SFR, LAK or UZF, or of a package that uses MVR."""
+    routed_inflows: NDArray[numpy.float64]
+    """The inflow from those boundaries."""
+    routed_slopes: NDArray[numpy.float64]
+    """The derivative of `routed_inflows` with respect to the cell's head, at fixed stages."""
     nodes: NDArray[numpy.int_]
     """The node number of each row, from 0 and ascending."""
     tops: NDArray[numpy.float64]

@@ -15,10 +15,12 @@ from .equations import Equations, find_library
 from .errors import ModflowError
 from .model import FlowModel, Well
 from .valid_range import (
+    PROBE_RISE_M,
     Vector,
     compute_boundary_ranges,
     compute_cell_ranges,
     compute_condensed_changes,
+    compute_stage_ranges,
     intersect_ranges,
 )
 
@@ -98,7 +100,8 @@ def import_model(
     in the cells where devices pump, and otherwise add to it. `condense` keeps only the rows of the wells' cells;
     by default, a model is condensed if it is large and that makes it smaller. `library` is the path of libmf6.
     The heads are valid while no saturated thickness changes by more than the fraction `max_thickness_change`, and no
-    boundary's change of state would move the head of its cell by more than `boundary_tolerance_m`.
+    boundary's change of state would move the head of its cell, nor a change of stage any head, by more than
+    `boundary_tolerance_m`.
     """
     if not 0 < period_s < math.inf:
         raise ModflowError(f"period_s is {period_s}; expected a finite number above 0")
@@ -119,7 +122,8 @@ def import_model(
     check_shares(well_rows)
 
     rows = numpy.arange(len(equations.nodes))
-    is_replaced = numpy.isin(rows, [well.row for well in well_rows if replace_wells and well.share > 0])
+    is_pumped = numpy.isin(rows, [well.row for well in well_rows if well.share > 0])
+    is_replaced = is_pumped & replace_wells
     replaced_pumping_m3 = unit_flow_m3 * equations.pumping_rates * is_replaced
     matrix = unit_flow_m3 / unit_length_m * equations.matrix
     recharge = unit_flow_m3 * equations.inflows + replaced_pumping_m3
@@ -130,6 +134,14 @@ def import_model(
         compute_cell_ranges(equations, has_well, model.get_cells_per_layer(), max_thickness_change),
         compute_boundary_ranges(equations, boundary_tolerance_m / unit_length_m),
     )
+    stage_ranges = compute_stage_ranges(
+        equations,
+        is_pumped,
+        model.compute_equations,
+        PROBE_RISE_M / unit_length_m,
+        boundary_tolerance_m / unit_length_m,
+    )
+    ranges = intersect_ranges(ranges, stage_ranges)
     if condense is None:
         device_count = len({well.device for well in well_rows})
         condense = len(rows) > MAX_ROWS_PER_DEVICE * device_count and len(kept_rows) ** 2 < matrix.nnz

@@ -3,14 +3,20 @@
 A range is a row of two heads in the model's units, and no limit is infinite.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 
 import numpy
+import scipy
 from numpy.typing import NDArray
 
 from .equations import Equations
 
 Vector = NDArray[numpy.float64]
+
+PROBE_RISE_M = 0.1
+"""The largest rise of a head in the run that measures the response of the stages."""
+MIN_RISE_FRACTION = 0.01
+"""The least rise of a routed boundary's cell in that run, relative to the largest, so that no range is a point."""
 
 
 def compute_cell_ranges(
@@ -34,6 +40,36 @@ def compute_boundary_ranges(equations: Equations, tolerance: float) -> Vector:
     """Lets a head pass a change of state until the neglected flow would move it by `tolerance`."""
     other_shares = (1 - equations.boundary_conductances / equations.matrix.diagonal()).clip(0, 1)
     return equations.boundary_ranges + numpy.outer(tolerance * other_shares, [-1, 1])
+
+
+def compute_stage_ranges(
+    equations: Equations,
+    is_pumped: NDArray[numpy.bool_],
+    run_model: Callable[[Mapping[int, float]], Equations],
+    probe_rise: float,
+    tolerance: float,
+) -> Vector:
+    """Limits the heads at routed boundaries, so that their fixed stages move no head by more than `tolerance`.
+
+    `run_model` runs MODFLOW once with added inflows, by node number, that raise the heads by up to `probe_rise`.
+    The error grows with each of those heads, so changes within a multiple of that rise cause at most that multiple of its error.
+    """
+    changes, is_routed = numpy.full(len(equations.heads), numpy.inf), equations.has_routed_flow
+    if is_routed.any() and is_pumped.any():
+        factors = scipy.sparse.linalg.splu(equations.matrix.tocsc())
+        rises = abs(factors.solve(is_pumped.astype(float)))
+        rises += MIN_RISE_FRACTION * (rises[is_routed].max() or 1)
+        rises *= probe_rise / rises.max()
+        probe = run_model(
+            dict(zip(equations.nodes.tolist(), (equations.matrix @ rises).tolist(), strict=True))
+        )
+        _, rows, probe_rows = numpy.intersect1d(equations.nodes, probe.nodes, return_indices=True)
+        modeled_changes = equations.routed_slopes[rows] * (probe.heads[probe_rows] - equations.heads[rows])
+        neglected = numpy.zeros(len(changes))
+        neglected[rows] = probe.routed_inflows[probe_rows] - equations.routed_inflows[rows] - modeled_changes
+        if error := abs(factors.solve(abs(neglected))).max():
+            changes[is_routed] = rises[is_routed] * tolerance / error
+    return equations.heads[:, None] + numpy.outer(changes, [-1, 1])
 
 
 def intersect_ranges(first: Vector, second: Vector) -> Vector:

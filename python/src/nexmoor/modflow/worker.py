@@ -18,6 +18,8 @@ RESERVED_ITERATION_COUNT = 32
 HEAD_STEP = 1e-5
 BOUNDARY_TYPES = ("WEL", "RIV", "DRN", "EVT", "SFR", "LAK", "UZF")
 """The packages whose flow is not linear in the head."""
+ROUTING_TYPES = ("SFR", "LAK", "UZF")
+"""The packages that solve for stages or water contents of their own."""
 
 
 def solve_time_step(modflow: XmiWrapper, solution_id: int, stress_period: int) -> None:
@@ -100,9 +102,10 @@ def read_system(modflow: XmiWrapper, model: str, solution: str, heads: Any) -> d
 class Boundary:
     """The entries of one boundary package."""
 
-    def __init__(self, modflow: XmiWrapper, model: str, path: str, package_type: str) -> None:
-        self.package_type = package_type
+    def __init__(self, modflow: XmiWrapper, model: str, path: str) -> None:
         self._modflow, self._model, self._path = modflow, model, path
+        self.package_type = self._read_scalar("PACKAGE_TYPE")
+        self.is_routed = self.package_type in ROUTING_TYPES or self._read_scalar("IMOVER") != 0
         nodes = modflow.get_value(f"{self._path}/NODELIST")[: self._read_scalar("NBOUND")]
         self._indexes = numpy.flatnonzero(nodes > 0)
         self.rows = nodes[self._indexes] - 1
@@ -143,18 +146,33 @@ class Boundary:
 
 
 def list_boundaries(modflow: XmiWrapper, model: str) -> list[Boundary]:
-    """Returns the packages of `BOUNDARY_TYPES`, under the names that MODFLOW has assigned."""
+    """Returns the model's boundary packages, under the names that MODFLOW has assigned."""
     variables = (address.rpartition("/") for address in modflow.get_input_var_names())
-    paths = (path for path, _, name in variables if name == "PACKAGE_TYPE" and path.startswith(f"{model}/"))
-    types = {path: modflow.get_value(f"{path}/PACKAGE_TYPE")[0] for path in paths}
-    return [Boundary(modflow, model, path, types[path]) for path in types if types[path] in BOUNDARY_TYPES]
+    paths = (path for path, _, name in variables if name == "IMOVER" and path.startswith(f"{model}/"))
+    return [Boundary(modflow, model, path) for path in paths]
+
+
+def summarize_routed_flows(boundaries: list[Boundary], heads: Any) -> dict[str, Any]:
+    """Returns the fields of `Equations` that follow from the packages whose water flows on to other cells."""
+    is_routed, slopes, offsets = (
+        numpy.zeros(len(heads), bool),
+        numpy.zeros(len(heads)),
+        numpy.zeros(len(heads)),
+    )
+    for boundary in (boundary for boundary in boundaries if boundary.is_routed and len(boundary.rows)):
+        is_routed[boundary.rows] = True
+        numpy.add.at(slopes, boundary.rows, boundary.read_entries("HCOF"))
+        numpy.add.at(offsets, boundary.rows, boundary.read_entries("RHS"))
+    return {"has_routed_flow": is_routed, "routed_inflows": slopes * heads - offsets, "routed_slopes": slopes}
 
 
 def summarize_boundaries(boundaries: list[Boundary], heads: Any) -> dict[str, Any]:
     """Returns the fields of `Equations` that follow from the boundary packages."""
     pumping_rates, conductances = numpy.zeros(len(heads)), numpy.zeros(len(heads))
     minimums, maximums = numpy.full(len(heads), -numpy.inf), numpy.full(len(heads), numpy.inf)
-    for boundary in (boundary for boundary in boundaries if len(boundary.rows)):
+    for boundary in boundaries:
+        if boundary.package_type not in BOUNDARY_TYPES or not len(boundary.rows):
+            continue
         rows, own_heads = boundary.rows, heads[boundary.rows]
         numpy.add.at(conductances, rows, abs(boundary.read_entries("HCOF")))
         if boundary.package_type == "WEL":
@@ -182,6 +200,7 @@ def save_equations(library: str, output_path: str, model: str, stress_period: st
     has_all_nodes = modflow.get_value(f"{model}/DIS/NODESUSER")[0] == len(heads)
     has_storage = modflow.get_value(f"{model}/INSTO")[0] and not modflow.get_value(f"{model}/ISS")[0]
     storage_types = modflow.get_value(f"{model}/STO/ICONVERT") if has_storage else numpy.zeros(len(heads))
+    boundaries = list_boundaries(modflow, model)
     numpy.savez(
         output_path,
         nodes=numpy.arange(len(heads)) if has_all_nodes else modflow.get_value(f"{model}/DIS/NODEUSER") - 1,
@@ -191,7 +210,8 @@ def save_equations(library: str, output_path: str, model: str, stress_period: st
         bottoms=modflow.get_value(f"{model}/DIS/BOT"),
         is_convertible=modflow.get_value(f"{model}/NPF/ICELLTYPE") != 0,
         has_convertible_storage=storage_types != 0,
-        **summarize_boundaries(list_boundaries(modflow, model), heads),
+        **summarize_boundaries(boundaries, heads),
+        **summarize_routed_flows(boundaries, heads),
         **read_system(modflow, model, f"SLN_{solution_id}", heads),
     )
 

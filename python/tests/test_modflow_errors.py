@@ -1,0 +1,65 @@
+"""The error of heads that are within their valid ranges."""
+
+import flopy
+import pytest
+from modflow_valley import GRAPH, Valley
+from test_modflow import BOUNDARY_CELLS, import_valley, pytestmark  # noqa: F401
+
+from nexmoor.modflow import import_model
+
+#: The default of `boundary_tolerance_m`.
+TOLERANCE_M = 0.05
+
+
+def add_lake(model, **options):
+    connections = [
+        (0, index, cell, "horizontal", 1e-6, 5, 40, 100, 250) for index, cell in enumerate(BOUNDARY_CELLS)
+    ]
+    packagedata = [(0, 23, len(connections))]
+    flopy.mf6.ModflowGwflak(model, nlakes=1, packagedata=packagedata, connectiondata=connections, **options)
+
+
+def add_drains_into_lake(model):
+    add_lake(model, pname="lake", mover=True)
+    drains = [((0, row, 8), 10.0, 1e-4) for row in range(8, 12)]
+    flopy.mf6.ModflowGwfdrn(model, pname="drains", mover=True, stress_period_data=drains)
+    movers = [("drains", index, "lake", 0, "factor", 1.0) for index in range(len(drains))]
+    packages = [("drains",), ("lake",)]
+    flopy.mf6.ModflowGwfmvr(model, maxmvr=len(movers), maxpackages=2, packages=packages, perioddata=movers)
+
+
+def add_stream(model):
+    reach = (0, BOUNDARY_CELLS[4], 250, 2, 0.001, 13, 1, 1e-5, 0.03, 0, 1, 0)
+    flopy.mf6.ModflowGwfsfr(model, nreaches=1, packagedata=[reach], connectiondata=[[0]])
+
+
+def import_with(add_packages, directory, **options):
+    model = Valley().write_model(directory)
+    add_packages(model)
+    model.simulation.ims.outer_maximum = 1000
+    model.simulation.write_simulation(silent=True)
+    return import_model(directory, Valley().list_wells(model), **options)
+
+
+@pytest.mark.parametrize(
+    ("add_packages", "condense"), [(add_lake, False), (add_lake, True), (add_drains_into_lake, False)]
+)
+def test_heads_are_out_of_range_before_a_change_of_stage_makes_them_wrong(tmp_path, add_packages, condense):
+    aquifer = import_with(add_packages, tmp_path, condense=condense)
+    cases = [dict.fromkeys(GRAPH, volume_m3) for volume_m3 in (0.505, 0.48, 0.54, 0.4, 1)]
+    assert aquifer.is_in_range(cases[0])
+    assert max(aquifer.measure_error_m(case) for case in cases if aquifer.is_in_range(case)) < TOLERANCE_M
+
+
+def test_a_stage_that_hardly_changes_leaves_a_wide_range(tmp_path):
+    aquifer, allocations_m3 = import_with(add_stream, tmp_path), dict.fromkeys(GRAPH, 1.0)
+    assert aquifer.is_in_range(allocations_m3)
+    assert aquifer.measure_error_m(allocations_m3) < TOLERANCE_M
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the mesh solves the tangent of an unconfined model"
+)
+def test_known_issue_an_unconfined_head_in_range_is_within_a_millimeter_of_modflow(tmp_path):
+    aquifer, allocations_m3 = import_valley(Valley(is_confined=False), tmp_path), dict.fromkeys(GRAPH, 1.0)
+    assert not aquifer.is_in_range(allocations_m3) or aquifer.measure_error_m(allocations_m3) < 1e-3
