@@ -5,6 +5,7 @@ mod certificates;
 mod collecting;
 mod committees;
 mod findings;
+mod floods;
 mod forgeries;
 mod hosts;
 mod inputs;

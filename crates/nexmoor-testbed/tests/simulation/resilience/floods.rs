@@ -1,0 +1,130 @@
+//! The rate limit of a link: whom it shuts out, for how long, and what bypasses it.
+
+use std::sync::{Arc, Mutex};
+
+use nexmoor_core::wire::{Envelope, Item, Message};
+use nexmoor_core::{Instant, NodeId, OutboundFilter};
+use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
+use nexmoor_testbed::simulator::Simulation;
+
+use super::{assert_total, create_ring, create_scenario, start_settled_mesh};
+use crate::schedules::{edit_messages, inject_fault};
+
+/// Sends these messages after each message of the device.
+struct AppendingFilter(Vec<Message>);
+
+impl OutboundFilter for AppendingFilter {
+    fn filter_message(&mut self, _: Instant, _: NodeId, message: Message) -> Vec<Message> {
+        [vec![message], self.0.clone()].concat()
+    }
+}
+
+fn append_messages(simulation: &mut Simulation, node: NodeId, messages: Vec<Message>) {
+    simulation.update_agent(node, |agent, _| agent.set_outbound_filter(Box::new(AppendingFilter(messages))));
+}
+
+#[test]
+fn a_device_settles_after_a_fast_crash_loop() {
+    for uptime_s in [0.2, 0.3, 0.5] {
+        let mut simulation = start_settled_mesh(&create_scenario(5, (0..4).map(|node| (node, node + 1))));
+        for index in 1..=100 {
+            inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(4)], 0.05);
+            simulation.run_for(0.05 + uptime_s / 2.0);
+            simulation.submit_input(NodeId(4), &[f64::from(index % 7 + 1)]).unwrap();
+            simulation.run_for(uptime_s / 2.0);
+        }
+        assert_total(&mut simulation, 0..5, 7.0);
+    }
+}
+
+/// Returns a mesh in which device 4 has just ended a flood. The rounds go on without it, since its earlier input counts.
+fn run_short_flood() -> Simulation {
+    let mut simulation = start_settled_mesh(&create_ring(8));
+    let flood = FaultKind::CorruptFirmware(FirmwareMode::InterestFlood { message_count: 20 });
+    inject_fault(&mut simulation, flood, &[NodeId(4)], 10.0);
+    simulation.submit_input(NodeId(4), &[2.0]).unwrap();
+    simulation.run_for(10.1);
+    simulation
+}
+
+#[test]
+fn a_flooder_settles_after_a_restart_with_repaired_firmware() {
+    let mut simulation = run_short_flood();
+    inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(4)], 1.0);
+    simulation.run_for(1.1);
+    simulation.submit_input(NodeId(4), &[3.0]).unwrap();
+    assert_total(&mut simulation, 0..8, 10.0);
+}
+
+#[test]
+#[should_panic(expected = "expected 10")]
+fn known_issue_a_flooder_that_stops_without_a_restart_settles() {
+    let mut simulation = run_short_flood();
+    simulation.submit_input(NodeId(4), &[3.0]).unwrap();
+    assert_total(&mut simulation, 0..8, 10.0);
+}
+
+/// Returns what the honest devices send in 60 s while device 4 adds 20 fetches with `trail` to each of its messages.
+fn measure_fetch_flood(trail: &[u8]) -> u64 {
+    /// The route of an envelope whose only target is its receiver.
+    const NEIGHBOR_ROUTE: u8 = 0x10;
+    let mut simulation = start_settled_mesh(&create_ring(8));
+    let count_bytes = |mesh: &Simulation| {
+        (0..8).filter(|node| *node != 4).map(|node| mesh.get_sent_bytes(NodeId(node), 0)).sum::<u64>()
+    };
+    let fetch = Message::Routed(Envelope {
+        route: vec![NEIGHBOR_ROUTE],
+        trail: trail.into(),
+        failed_links: Vec::new(),
+        is_repetition: true,
+        item: Item::FetchOutcome { held: [None; 2] },
+    });
+    let earlier_bytes = count_bytes(&simulation);
+    append_messages(&mut simulation, NodeId(4), vec![fetch; 20]);
+    simulation.submit_input(NodeId(4), &[2.0]).unwrap();
+    simulation.run_for(30.0);
+    simulation.submit_input(NodeId(0), &[5.0]).unwrap();
+    simulation.run_for(30.0);
+    count_bytes(&simulation) - earlier_bytes
+}
+
+#[test]
+#[should_panic(expected = "a forged trail causes")]
+fn known_issue_a_forged_trail_does_not_multiply_the_traffic_of_a_flood() {
+    let [plain_bytes, forged_bytes] = [&[][..], &[0]].map(measure_fetch_flood);
+    assert!(
+        forged_bytes < 2 * plain_bytes,
+        "a forged trail causes {forged_bytes} bytes, and none {plain_bytes}"
+    );
+}
+
+/// The restart leaves no device with a newer report, so all accept the old ones, which declare device 6 unreachable.
+#[test]
+fn replayed_link_reports_cut_off_no_device() {
+    let mut simulation = start_settled_mesh(&create_ring(12));
+    let (nodes, reports) = (Vec::from_iter((0..12).map(NodeId)), Arc::new(Mutex::new(Vec::new())));
+    let recorded = reports.clone();
+    edit_messages(&mut simulation, nodes.clone(), move |message| {
+        if let Message::LinkReport(report, _) = message
+            && report.content.failed != 0
+        {
+            let (mut recorded, report) =
+                (recorded.lock().unwrap(), Message::LinkReport(report.clone(), Vec::new()));
+            if !recorded.contains(&report) {
+                recorded.push(report);
+            }
+        }
+        true
+    });
+    inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(6)], 40.0);
+    simulation.submit_input(NodeId(0), &[2.0]).unwrap();
+    simulation.run_for(60.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 1.0);
+    simulation.run_for(1.01);
+    let reports = reports.lock().unwrap().clone();
+    assert!(!reports.is_empty());
+    append_messages(&mut simulation, NodeId(0), reports);
+    assert_total(&mut simulation, 1..12, 13.0);
+    simulation.submit_input(NodeId(6), &[3.0]).unwrap();
+    assert_total(&mut simulation, 1..12, 15.0);
+}
