@@ -2,6 +2,7 @@
 //! counts all of them with their stored inputs. The last cycle must count all inputs, and have a binding round.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 
 use nexmoor_core::manifest::WeakNodePolicy;
 use nexmoor_core::robustness::find_robust_nodes;
@@ -29,9 +30,13 @@ pub(super) struct Recovery<'a> {
 
 /// Returns whether an outcome has confirmed a boot of `node` after `time_s`.
 fn is_confirmed_after(simulation: &Simulation, node: NodeId, time_s: f64) -> bool {
+    is_confirmed_within(simulation, node, time_s.next_up()..f64::INFINITY)
+}
+
+fn is_confirmed_within(simulation: &Simulation, node: NodeId, times_s: Range<f64>) -> bool {
     simulation.get_history().iter().any(|event| {
         matches!(event, HistoryEvent::Answer(answer)
-       if answer.node == node && answer.time_s > time_s && answer.reason != Some(Reason::CatchingUp))
+       if answer.node == node && times_s.contains(&answer.time_s) && answer.reason != Some(Reason::CatchingUp))
     })
 }
 
@@ -69,14 +74,17 @@ impl<'a> Recovery<'a> {
         .then_some(Self { case, mesh, simulation, start_s, members, evidence_start_s })
     }
 
-    /// Returns the input that `node` has stored and must still hold. A disk that was lost
-    /// earlier cannot show after a further restart that its input is the latest.
+    /// Returns the input that `node` has stored and must still hold. It may be lost with its disk, or if a replaced
+    /// disk restarts again before an outcome has confirmed its boot.
     fn find_stored_input(&self, node: NodeId) -> Option<&'a InputEvent> {
         let input = self.simulation.get_stored_input(node)?;
-        let mut faults = self.case.scenario.faults.iter().filter(|fault| fault.nodes.contains(&node));
-        let has_disk_loss = faults.clone().any(|fault| fault.kind.is_disk_loss());
-        (!has_disk_loss || !faults.any(|fault| fault.kind.is_kill() && fault.until_s > input.submit_s))
-            .then_some(input)
+        let faults = self.case.scenario.faults.iter().filter(|fault| fault.nodes.contains(&node));
+        let mut kills = faults.clone().filter(|fault| fault.kind.is_kill() && fault.until_s > input.submit_s);
+        let may_lose_input = kills.any(|kill| {
+            let mut losses = faults.clone().filter(|loss| loss.kind.is_disk_loss() && loss.at_s <= kill.at_s);
+            losses.any(|loss| !is_confirmed_within(self.simulation, node, loss.until_s..kill.at_s))
+        });
+        (!may_lose_input).then_some(input)
     }
 
     fn is_last_cycle(&self) -> bool {

@@ -116,11 +116,10 @@ fn assert_mode(seeds: Range<u64>, is_excluded: bool, create: impl Fn(u64) -> (Sc
     }
 }
 
-/// Three modes keep a corrupt device's rows from converging until the round is replaced, or exceed the traffic limit.
-/// They may cost the cycles before the repair, but no right answer.
+/// An item flood exceeds the traffic limit, and may cost the cycles before the repair, but no right answer.
 fn assert_jacobi_mode(mode: FirmwareMode, placement: Placement, is_excluded: bool) {
     let create = |seed| create_scenario_with("jacobi", &mode, placement, seed);
-    if !matches!(mode, Replay { age_s: 1.0 } | HugeVersion | ItemFlood { .. }) {
+    if !matches!(mode, ItemFlood { .. }) {
         return assert_mode(1..2, is_excluded, create);
     }
     for seed in get_seeds(1..2) {
@@ -131,6 +130,13 @@ fn assert_jacobi_mode(mode: FirmwareMode, placement: Placement, is_excluded: boo
             "{report}"
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "Some(Traffic(")]
+fn known_issue_an_item_flood_costs_per_device_jacobi_bounded_traffic() {
+    let mode = ItemFlood { message_count: 5 };
+    assert_mode(1..2, false, |seed| create_scenario_with("jacobi", &mode, Placement::Central, seed));
 }
 
 macro_rules! test_modes {

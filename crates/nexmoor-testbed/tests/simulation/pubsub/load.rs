@@ -10,8 +10,6 @@ const UPDATE_INTERVAL_S: f64 = 1.0 / 5000.0;
 /// Two link delays, and the airtime of one value and its acknowledgment.
 const ROUND_TRIP_S: f64 = 0.07;
 const STALL_S: f64 = 0.3;
-/// The second scheduled round. The first may begin before every device has caught up.
-const ROUND_START_S: f64 = 65.0;
 
 fn publish_for(run: &mut PubsubRun, duration_s: f64) {
     for _ in 0..(duration_s / UPDATE_INTERVAL_S).round() as usize {
@@ -56,27 +54,38 @@ fn a_neighbor_has_the_newest_value_about_one_round_trip_after_a_stall() {
 
 #[test]
 fn a_busy_tag_starves_neither_a_round_nor_another_tag() {
+    assert_no_starvation(1);
+}
+
+#[test]
+fn a_busy_tag_does_not_starve_the_first_round() {
+    assert_no_starvation(0);
+}
+
+/// Runs a busy tag during the scheduled round of `cycle`.
+fn assert_no_starvation(cycle: usize) {
+    let round_start_s = 60.0 * cycle as f64 + 5.0;
     for seed in get_seeds(0..2) {
         let [(idle_round_s, idle_tag_s), (round_s, tag_s)] = [false, true].map(|is_busy| {
             let stall = FaultKind::Stall { duration_ms: STALL_S * 1e3, mean_interval_s: 10.0 };
-            let scenario = create_mesh(24, 0.2).add_readings(1, |index| vec![index.into()]);
+            let scenario = create_mesh(24, 0.2).add_readings(cycle, |index| vec![index.into()]);
             let mut run = PubsubRun::new(&scenario.add_fault(stall, 0..24, 0.0, 1e9), seed);
             (1..24).for_each(|subscriber| run.add_subscription((subscriber, 0, "busy")));
             run.add_subscription((12, 0, "quiet"));
-            run.run_for(ROUND_START_S - 2.0);
+            run.run_for(round_start_s - 2.0);
             let (mut round_s, mut quiet_index) = (None, None);
-            while run.simulation.get_time_s() < ROUND_START_S + 10.0 {
+            while run.simulation.get_time_s() < round_start_s + 10.0 {
                 if is_busy {
                     publish_for(&mut run, 0.01)
                 } else {
                     run.run_for(0.01)
                 }
                 let now_s = run.simulation.get_time_s();
-                if now_s >= ROUND_START_S {
+                if now_s >= round_start_s {
                     quiet_index = quiet_index.or_else(|| run.publish_value(0, "quiet"));
                     let is_settled = (0..24)
                         .all(|node| run.simulation.get_settled_value(NodeId(node), 0) == Some(&[11.5]));
-                    round_s = round_s.or(is_settled.then_some(now_s - ROUND_START_S));
+                    round_s = round_s.or(is_settled.then_some(now_s - round_start_s));
                 }
             }
             let tag_s = run.received[&(12, 0, "quiet")][0].time_s - run.published[quiet_index.unwrap()].0;

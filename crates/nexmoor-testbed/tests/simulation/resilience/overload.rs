@@ -9,9 +9,9 @@ use super::{
 };
 use crate::schedules::{SETTLE_S, inject_fault};
 
-/// In 200 s of a restart loop: the budget's burst of 10 rounds, one more in 10 s, and a third of the default radio's airtime.
-const MAX_ROUND_COUNT: u64 = 30;
-const MAX_SENT_BYTES: u64 = 200 * 18_750 / 3;
+/// In 200 s of a restart loop: one round in 10 s, and a quarter of the default radio's airtime.
+const MAX_ROUND_COUNT: u64 = 20;
+const MAX_SENT_BYTES: u64 = 50 * 18_750;
 
 /// For most of cycle 0, half of all frames are lost, and every device has a waiting client that submits 5 times a second.
 #[test]

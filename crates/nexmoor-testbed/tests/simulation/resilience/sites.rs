@@ -111,11 +111,8 @@ fn a_dead_site_is_replaced_although_all_other_devices_restart() {
         let failed = run.failed.clone();
         run.suspend_nodes(&failed);
         run.assert_total(&[&failed[..], &[run.device]].concat(), 95.0);
-        let is_replaced = run.simulation.wait_until(SETTLE_S, |mesh| {
-            let configuration = mesh.get_status(run.observer).unwrap().configuration;
-            failed.iter().all(|node| !configuration.regions[0].contains(*node))
-        });
-        assert!(is_replaced, "site {index}");
+        let configuration = run.simulation.get_status(run.observer).unwrap().configuration;
+        assert!(failed.iter().all(|node| !configuration.regions[0].contains(*node)), "site {index}");
     }
 }
 
@@ -127,6 +124,20 @@ fn a_region_is_missing_until_one_of_its_sites_returns() {
     run.assert_missing(&run.list_region_nodes());
     run.simulation.run_until(end_s);
     run.assert_total(&[run.device], 101.0);
+}
+
+#[test]
+fn a_resumed_device_is_missing_while_neither_it_nor_its_former_replicas_can_be_reached() {
+    let mut run = Run::start(&[0, 1, 2], FaultKind::Crash, 200.0, 200.0);
+    let (end_s, region, failed) =
+        (run.simulation.get_time_s() + 200.0, run.list_region_nodes(), run.failed.clone());
+    run.suspend_nodes(&region);
+    run.assert_total(&[&region[..], &failed].concat(), 96.0 - region.len() as f64);
+    run.suspend_nodes(&Vec::from_iter(region.iter().copied().filter(|node| *node != run.device)));
+    run.assert_missing(&[run.device]);
+    assert!(run.simulation.get_time_s() < end_s);
+    run.simulation.run_until(end_s);
+    run.assert_total(&region, 101.0 - region.len() as f64);
 }
 
 /// After the resumption, a device is missing until it reports, since the log has lost its input.

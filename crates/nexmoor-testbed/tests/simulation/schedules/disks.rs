@@ -34,6 +34,27 @@ fn a_counted_input_survives_the_loss_of_its_devices_disk() {
     }
 }
 
+/// The leader that collected the input 5 is down while the wiped device reads its input back.
+#[test]
+fn a_counted_input_is_not_replaced_by_the_older_one_that_its_wiped_device_read_back() {
+    for delay_s in [0.2, 0.4, 0.8, 1.2, 1.6, SETTLE_S] {
+        let (mut simulation, members) = start_settled_mesh(&create_scenario());
+        let (leader, device) = (members[0], members[6]);
+        simulation.submit_input(device, &[5.0]).unwrap();
+        let was_counted = simulation.wait_until(delay_s, |mesh| get_total(mesh, leader) == Some(11.0));
+        inject_fault(&mut simulation, FaultKind::Crash, &[leader], 25.0);
+        inject_fault(&mut simulation, FaultKind::WipeDisk, &[device], 1.0);
+        simulation.run_for(35.0);
+        let total = run_fresh_round(&mut simulation, leader);
+        assert!(total == 11.0 || (total == 7.0 && !was_counted), "{total} after {delay_s} s");
+        assert!(was_counted || delay_s < SETTLE_S);
+        for _ in 0..2 {
+            assert_eq!(run_fresh_round(&mut simulation, device), total, "after {delay_s} s");
+        }
+        assert_eq!(simulation.get_status(device).unwrap().input, Some(vec![total - 6.0]));
+    }
+}
+
 /// Stores `value` at `device`, and restarts it at once.
 fn store_and_restart(simulation: &mut Simulation, device: NodeId, value: f64) {
     simulation.submit_input(device, &[value]).unwrap();
