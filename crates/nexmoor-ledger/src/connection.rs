@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use nexmoor_core::manifest::MAX_MANIFEST_BYTES;
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
@@ -84,18 +85,44 @@ fn upgrade_schema(connection: &mut Connection) -> rusqlite::Result<()> {
     transaction.commit()
 }
 
+/// Opens the file at `path` for reading. Release 0.2.0 left its ledgers in WAL mode, which needs a writable directory
+/// unless the file is declared immutable. It is complete without a log.
+fn open_readable_file(path: &Path, lock_timeout: Duration) -> Result<Connection, LedgerError> {
+    path.metadata()?;
+    // A reader also opens for writing where it may, so that it can roll back the transaction of a killed writer.
+    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    connection.busy_timeout(lock_timeout)?;
+    let has_journal = || {
+        ["-wal", "-journal"].iter().any(|suffix| {
+            let mut name = path.as_os_str().to_owned();
+            name.push(suffix);
+            Path::new(&name).metadata().is_ok_and(|metadata| metadata.len() > 0)
+        })
+    };
+    match read_number(&connection, "PRAGMA application_id") {
+        Err(error)
+            if matches!(error.sqlite_error_code(), Some(ErrorCode::CannotOpen | ErrorCode::ReadOnly))
+                && !has_journal() =>
+        {
+            let name = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
+            let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+            Ok(Connection::open_with_flags(format!("file:{name}?immutable=1"), flags)?)
+        }
+        result => Ok(result.map(|_| connection)?),
+    }
+}
+
 /// Opens the ledger at `path`. A statement waits up to `lock_timeout` for another program's lock.
 pub(crate) fn open_connection(
     path: &Path,
     is_writable: bool,
     lock_timeout: Duration,
 ) -> Result<Connection, LedgerError> {
-    if !is_writable {
-        path.metadata()?;
-    }
-    // A reader also opens for writing where it may, so that it can roll back the transaction of a killed writer.
-    let create_flag = if is_writable { OpenFlags::SQLITE_OPEN_CREATE } else { OpenFlags::empty() };
-    let mut connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE | create_flag)?;
+    let mut connection = if is_writable {
+        Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE)?
+    } else {
+        open_readable_file(path, lock_timeout)?
+    };
     connection.busy_timeout(lock_timeout)?;
     connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES as i32)?;
     connection.pragma_update(None, "hard_heap_limit", MAX_HEAP_BYTES)?;

@@ -71,7 +71,10 @@ pub fn parse_time(text: &str) -> Result<f64, &'static str> {
     let time = ["", ":00", " 00:00:00"]
         .iter()
         .find_map(|suffix| humantime::parse_rfc3339_weak(&format!("{text}{suffix}")).ok());
-    time.and_then(|time| Some(time.duration_since(UNIX_EPOCH).ok()?.as_secs_f64()))
+    // After a fraction of a second, the parser skips an offset.
+    let is_utc = text.split_once('+').is_none_or(|(_, offset)| offset == "00:00");
+    time.filter(|_| is_utc)
+        .and_then(|time| Some(time.duration_since(UNIX_EPOCH).ok()?.as_secs_f64()))
         .ok_or("expected a UTC date or time, such as 2027-06-01 or 2027-06-01T14:30:00Z")
 }
 
@@ -179,8 +182,19 @@ pub fn export_csv(
 ) -> Result<Vec<Gap>, LedgerError> {
     let (cycles, gaps) = list_cycles_and_gaps(ledger, registry, &options.interval_s)?;
     let (mut columns, mut has_match) = (Vec::new(), false);
-    for version in BTreeSet::from_iter(cycles.iter().map(|cycle| cycle.manifest_version)) {
-        let mesh = ledger.read_manifest(version)?.mesh.clone();
+    // Gaps alone take their columns from the cycles around them.
+    let mut neighbors = Vec::new();
+    if let Some(gap) = gaps.first().filter(|_| cycles.is_empty()) {
+        neighbors.extend(
+            ledger.find_cycle(gap.start_unix_s)?.into_iter().chain(ledger.find_next_cycle(gap.start_unix_s)?),
+        );
+    }
+    let mut digests = BTreeSet::new();
+    for row in cycles.iter().chain(&neighbors) {
+        let mesh = ledger.read_cycle_manifest(row)?.mesh.clone();
+        if !digests.insert(mesh.get_digest()) {
+            continue;
+        }
         has_match |=
             mesh.get_manifest().devices.iter().any(|device| options.is_selected(&device.name, &device.group));
         let mut added = list_columns(&mesh.get_manifest().workflow, options.grouping);
@@ -190,7 +204,7 @@ pub fn export_csv(
     if !has_match {
         let name = options.device.as_ref().map(|name| format!(" named {name:?}")).unwrap_or_default();
         let farm = options.farm.as_ref().map(|name| format!(" in a farm named {name:?}")).unwrap_or_default();
-        let subject = if cycles.is_empty() { "cycle".into() } else { format!("device{name}{farm}") };
+        let subject = if columns.is_empty() { "cycle".into() } else { format!("device{name}{farm}") };
         return Err(LedgerError::Invalid(format!("the ledger has no {subject} in the requested interval")));
     }
     output.write_all(if options.is_plain { "" } else { "\u{feff}" }.as_bytes())?;
@@ -201,11 +215,11 @@ pub fn export_csv(
         .chain(GAP_COLUMNS.map(String::from));
     write_line(&mut writer, header.map(Value::Text), options.is_plain)?;
     let mut unwritten_gaps = gaps.iter().peekable();
-    for CycleRow { cycle, manifest_version, start_unix_s, .. } in cycles {
+    for row @ &CycleRow { cycle, start_unix_s, .. } in &cycles {
         while let Some(gap) = unwritten_gaps.next_if(|gap| gap.start_unix_s < start_unix_s) {
             write_gap(&mut writer, gap, columns.len())?;
         }
-        let mesh = ledger.read_manifest(manifest_version)?.mesh.clone();
+        let mesh = ledger.read_cycle_manifest(row)?.mesh.clone();
         let workflow = &mesh.get_manifest().workflow;
         let ((row, mut devices), own_columns) =
             (ledger.read_cycle(workflow, cycle)?, list_columns(workflow, options.grouping));

@@ -1,13 +1,19 @@
 //! Fetches one part: asks its holders in turn until a copy verifies, and pauses ever longer between passes.
 
+use std::ops::Range;
+
 use nexmoor_core::archive::PartStatus;
 use nexmoor_core::wire::PartKey;
-use nexmoor_core::{Mesh, NodeId};
 
 use crate::{ArchiveSource, LedgerError};
 
 /// The pause after a pass over all holders starts at 2 s, and doubles this many times.
 const MAX_DOUBLING_COUNT: u32 = 8;
+
+/// Returns the pause in seconds after the pass with `pass_index`.
+pub(crate) fn compute_pause_s(pass_index: usize) -> f64 {
+    f64::from(2 << pass_index.min(MAX_DOUBLING_COUNT as usize))
+}
 
 pub(crate) struct PartFetch {
     pub key: PartKey,
@@ -16,7 +22,8 @@ pub(crate) struct PartFetch {
     /// The agent's own device, until it has given a copy. Asking it costs no airtime, so every poll does.
     local_holder: Option<String>,
     pub failure_count: usize,
-    retry_unix_s: f64,
+    /// The Unix times between which no holder is asked. A clock that is set back ends the pause.
+    pause_s: Range<f64>,
     /// Why the latest copy was refused.
     last_error: Option<String>,
     /// The longest valid copy that lacks a stage's result or its time. It is used if no holder has a complete one.
@@ -24,11 +31,9 @@ pub(crate) struct PartFetch {
 }
 
 impl PartFetch {
-    pub fn new(key: PartKey, mesh: &Mesh, holders: impl IntoIterator<Item = NodeId>, agent: &str) -> Self {
+    pub fn new<'a>(key: PartKey, holders: impl IntoIterator<Item = &'a str>, agent: &str) -> Self {
         let mut names = Vec::new();
-        for name in
-            holders.into_iter().map(|node| mesh.get_manifest().devices[node.to_index()].name.to_string())
-        {
+        for name in holders.into_iter().map(String::from) {
             if !names.contains(&name) {
                 names.push(name);
             }
@@ -38,7 +43,7 @@ impl PartFetch {
             local_holder: Some(agent.to_string()).filter(|agent| names.contains(agent)),
             holders: names,
             failure_count: 0,
-            retry_unix_s: 0.0,
+            pause_s: 0.0..0.0,
             last_error: None,
             unfinished_copy: None,
         }
@@ -50,8 +55,13 @@ impl PartFetch {
         self.holders.rotate_left(first_index);
     }
 
+    /// Returns whether `name` is among the holders.
+    pub fn has_holder(&self, name: &str) -> bool {
+        self.holders.iter().any(|holder| holder == name)
+    }
+
     pub fn is_due(&self, unix_s: f64) -> bool {
-        self.retry_unix_s <= unix_s
+        !self.pause_s.contains(&unix_s)
     }
 
     /// Returns why the part is not there, once every holder has failed twice.
@@ -112,9 +122,7 @@ impl PartFetch {
         }
         self.failure_count += 1;
         if self.failure_count.is_multiple_of(self.holders.len()) && self.unfinished_copy.is_none() {
-            let doubling_count =
-                (self.failure_count / self.holders.len() - 1).min(MAX_DOUBLING_COUNT as usize);
-            self.retry_unix_s = unix_s + f64::from(2 << doubling_count);
+            self.pause_s = unix_s..unix_s + compute_pause_s(self.failure_count / self.holders.len() - 1);
         }
         Ok(None)
     }

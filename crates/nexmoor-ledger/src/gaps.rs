@@ -1,12 +1,14 @@
 //! Finds the cycles that a ledger lacks, and proves for which of them the mesh had no binding round.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nexmoor_core::Mesh;
+use nexmoor_core::archive::CertifiedRound;
 use nexmoor_core::stage::Registry;
 use nexmoor_core::wire::UsedCycles;
+use nexmoor_core::{Mesh, Round};
 use serde::Serialize;
 
 use crate::export::MAX_UNIX_S;
@@ -45,6 +47,88 @@ struct Span<'a> {
     mesh: Arc<Mesh>,
 }
 
+/// The recorded rounds in the order of the log, which differs from that of their cycles once the clocks were set back.
+struct RoundLog<'a> {
+    ledger: &'a mut Ledger,
+    registry: &'a Registry,
+    /// Ascending by round.
+    rows: Vec<CycleRow>,
+    /// By index in `rows`: the certificates that have been read, or `None` for invalid ones.
+    rounds: HashMap<usize, Option<Arc<LogEntry>>>,
+}
+
+/// The fields of a [`CertifiedRound`] that a proof needs.
+struct LogEntry {
+    round: Round,
+    previous_binding_cycle: Option<u64>,
+    used_cycles: UsedCycles,
+}
+
+impl RoundLog<'_> {
+    fn read_round(&mut self, index: usize) -> Option<Arc<LogEntry>> {
+        let read_certificates = || {
+            let (_, replay) = self.ledger.start_replay(self.registry, self.rows[index].cycle).ok()?;
+            let CertifiedRound { round, previous_binding_cycle, used_cycles, .. } =
+                replay.get_round().clone();
+            Some(Arc::new(LogEntry { round, previous_binding_cycle, used_cycles }))
+        };
+        self.rounds.entry(index).or_insert_with(read_certificates).clone()
+    }
+
+    /// Returns the start of the latest round's cycle, if that round knows of the one of `last`, which began last.
+    fn find_end_s(&mut self, last: &CycleRow) -> Option<f64> {
+        let index = self.rows.len().checked_sub(1)?;
+        self.read_round(index)?.used_cycles.contains(last.cycle).then(|| self.rows[index].start_unix_s)
+    }
+
+    /// Returns the indexes of the rows under the manifest of `next`, unless a later manifest has run at an earlier time.
+    fn find_manifest_rows(&self, next: &CycleRow) -> Option<Range<usize>> {
+        let [start, end] = [false, true].map(|is_included| {
+            self.rows.partition_point(|row| {
+                row.manifest_version < next.manifest_version
+                    || (is_included && row.manifest_version == next.manifest_version)
+            })
+        });
+        self.rows[end..].iter().all(|row| row.start_unix_s > next.start_unix_s).then_some(start..end)
+    }
+
+    /// Returns `Some` if no round up to the last of `indexes` has bound `cycle`, and that round's cycle is a later one.
+    /// `previous` is the recorded cycle before it.
+    fn prove_roundless(
+        &mut self,
+        cycle: u64,
+        indexes: &Range<usize>,
+        previous: Option<&CycleRow>,
+    ) -> Option<()> {
+        (cycle < self.rows[indexes.clone()].last()?.cycle).then_some(())?;
+        // The lists only grow. `end` becomes the first round whose list has the cycle, and is none in the common case.
+        let (mut start, mut end, mut index) = (indexes.start, indexes.end, indexes.end - 1);
+        while start < end {
+            if self.read_round(index)?.used_cycles.contains(cycle) {
+                end = index
+            } else {
+                start = index + 1
+            }
+            index = start + (end - start) / 2;
+        }
+        let witness_index = end.checked_sub(1).filter(|index| indexes.contains(index))?;
+        let witness = self.read_round(witness_index)?;
+        // A list has few ranges, and absorbs gaps. So the witness counts if no unrecorded binding round follows it.
+        if end < indexes.end {
+            let next = self.read_round(end)?;
+            (witness.round.get_next() == next.round
+                || next.previous_binding_cycle == Some(self.rows[witness_index].cycle))
+            .then_some(())?;
+        }
+        // A list that lacks the previous cycle began under a later manifest.
+        previous
+            .map_or(self.rows[witness_index].manifest_version == 1, |row| {
+                witness.used_cycles.contains(row.cycle)
+            })
+            .then_some(())
+    }
+}
+
 fn convert_time(unix_s: f64) -> Duration {
     Duration::try_from_secs_f64(unix_s.max(0.0)).unwrap_or(Duration::MAX)
 }
@@ -57,7 +141,7 @@ fn find_first_cycle(mesh: &Mesh, unix_s: f64) -> u64 {
 impl<'a> Span<'a> {
     fn new(ledger: &mut Ledger, neighbors: [Option<&'a CycleRow>; 2]) -> Result<Option<Self>, LedgerError> {
         let mut read_mesh =
-            |row: &CycleRow| ledger.read_manifest(row.manifest_version).map(|manifest| manifest.mesh.clone());
+            |row: &CycleRow| ledger.read_cycle_manifest(row).map(|manifest| manifest.mesh.clone());
         let (mesh, cycles) = match neighbors {
             [None, None] => return Ok(None),
             [None, Some(next)] => (read_mesh(next)?, 0..next.cycle),
@@ -87,26 +171,7 @@ impl<'a> Span<'a> {
         first.max(self.cycles.start)..end.min(self.cycles.end)
     }
 
-    /// Returns a superset of the span's cycles that had a binding round, if the certificates give one.
-    fn read_used_cycles(&self, ledger: &mut Ledger, registry: &Registry) -> Option<UsedCycles> {
-        let mut read_round =
-            |row: &CycleRow| Some(ledger.start_replay(registry, row.cycle).ok()?.1.get_round().clone());
-        let next = read_round(self.neighbors[1]?)?;
-        let Some(previous) = self.neighbors[0] else {
-            return (self.neighbors[1]?.manifest_version == 1).then_some(next.used_cycles);
-        };
-        let earlier = read_round(previous)?;
-        // A list has few ranges, and may have absorbed this gap. So the earlier list counts if no binding round lies between.
-        if earlier.round.get_next() == next.round
-            || (earlier.round < next.round && next.previous_binding_cycle == Some(previous.cycle))
-        {
-            return Some(earlier.used_cycles);
-        }
-        // A list that lacks the previous cycle began under a later manifest, or before the clocks were set back.
-        (earlier.round < next.round && next.used_cycles.contains(previous.cycle)).then_some(next.used_cycles)
-    }
-
-    fn list_gaps(&self, ledger: &mut Ledger, registry: &Registry, interval_s: &Range<f64>) -> Vec<Gap> {
+    fn list_gaps(&self, log: &mut RoundLog<'_>, interval_s: &Range<f64>) -> Vec<Gap> {
         let cycles = self.select_cycles(interval_s);
         if cycles.is_empty() {
             return Vec::new();
@@ -116,12 +181,16 @@ impl<'a> Span<'a> {
             Gap { cycles, start_unix_s, state }
         };
         let is_short = cycles.end - cycles.start <= MAX_EXAMINED_CYCLE_COUNT;
-        let Some(used_cycles) = self.read_used_cycles(ledger, registry).filter(|_| is_short) else {
+        // The lists of the next round number the cycles by its own schedule.
+        let has_same_numbers = |next: &&CycleRow| self.mesh.get_manifest().version == next.manifest_version;
+        let next = self.neighbors[1].filter(|next| is_short && has_same_numbers(next));
+        let Some(indexes) = next.and_then(|next| log.find_manifest_rows(next)) else {
             return vec![build_gap(cycles, GapState::NotRecorded)];
         };
         let mut gaps = Vec::<Gap>::new();
         for cycle in cycles {
-            let state = if used_cycles.contains(cycle) { GapState::NotRecorded } else { GapState::NoRound };
+            let proof = log.prove_roundless(cycle, &indexes, self.neighbors[0]);
+            let state = proof.map_or(GapState::NotRecorded, |()| GapState::NoRound);
             match gaps.last_mut().filter(|gap| gap.state == state) {
                 Some(gap) => gap.cycles.end += 1,
                 None => gaps.push(build_gap(cycle..cycle + 1, state)),
@@ -132,20 +201,27 @@ impl<'a> Span<'a> {
 }
 
 /// Returns the gaps that began in `interval_s`, oldest first, around `rows`, which are ordered by time. A bound of
-/// 0 or `f64::MAX` stands for the first or the last row.
+/// 0 or `f64::MAX` stands for the first row, or the one with the latest round.
 pub(crate) fn list_gaps(
     ledger: &mut Ledger,
     registry: &Registry,
     rows: &[CycleRow],
     interval_s: &Range<f64>,
 ) -> Result<Vec<Gap>, LedgerError> {
-    let mut gaps = Vec::new();
+    let mut spans = Vec::new();
     for index in usize::from(interval_s.start <= 0.0)..rows.len() + usize::from(interval_s.end < f64::MAX) {
         let neighbors = [index.checked_sub(1).map(|previous| &rows[previous]), rows.get(index)];
-        if let Some(span) = Span::new(ledger, neighbors)? {
-            gaps.extend(span.list_gaps(ledger, registry, interval_s));
-        }
+        spans.extend(Span::new(ledger, neighbors)?.filter(|span| !span.select_cycles(interval_s).is_empty()));
     }
+    if spans.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut log =
+        RoundLog { rows: ledger.list_cycles(0.0..f64::MAX)?, ledger, registry, rounds: HashMap::new() };
+    log.rows.sort_by_key(|row| (row.manifest_version, row.round));
+    let open_end_s = (interval_s.end == f64::MAX).then(|| log.find_end_s(rows.last()?)).flatten();
+    let interval_s = interval_s.start..open_end_s.unwrap_or(interval_s.end);
+    let gaps = spans.iter().flat_map(|span| span.list_gaps(&mut log, &interval_s)).collect();
     Ok(gaps)
 }
 

@@ -20,12 +20,15 @@ use crate::{CycleRow, DeviceRow, LedgerError, LedgerManifest};
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CACHED_MANIFEST_COUNT: usize = 2;
+/// A rollback issues a version again. The column `version` of each further manifest with that version is this much higher.
+const VERSION_KEY_STEP: u64 = 1 << 32;
 /// The most memory for the rows of one cycle in one table.
 const MAX_CYCLE_BYTES: usize = 128 << 20;
 
 /// The archived parts from which a cycle's rows are recomputed.
 pub(crate) struct Evidence {
     pub certificates: Vec<u8>,
+    /// The receipts are stored as the region [`PartKey::RECEIPT_REGION`](nexmoor_core::wire::PartKey::RECEIPT_REGION).
     pub regions: Vec<(ZoneId, Vec<u8>)>,
 }
 
@@ -40,7 +43,8 @@ pub(crate) struct CycleRecord {
 /// An open ledger. Several processes may read and write one file. It holds no lock between calls.
 pub struct Ledger {
     connection: Connection,
-    manifests: BTreeMap<u32, Arc<LedgerManifest>>,
+    /// By the column `version`.
+    manifests: BTreeMap<u64, Arc<LedgerManifest>>,
 }
 
 /// Inserts `rows` into `table`, after adding the `columns` that it lacks.
@@ -85,10 +89,9 @@ impl Ledger {
     /// Switches to the file that is at `path` now, for reading. It keeps the decoded manifests that this file holds too.
     pub fn reopen_for_reading(&mut self, path: &Path, lock_timeout: Duration) -> Result<(), LedgerError> {
         let mut ledger = Self::open(path, false, lock_timeout)?;
-        for (version, manifest) in &self.manifests {
-            if ledger.compare_manifest(manifest)? == Some(true) {
-                ledger.manifests.insert(*version, manifest.clone());
-            }
+        for manifest in self.manifests.values() {
+            let key = ledger.find_manifest_key(manifest)?;
+            ledger.manifests.extend(key.map(|key| (key, manifest.clone())));
         }
         *self = ledger;
         Ok(())
@@ -121,6 +124,11 @@ impl Ledger {
         rows.collect()
     }
 
+    /// Returns the names of the columns of `query`.
+    pub(crate) fn list_column_names(&self, query: &str) -> Result<Vec<String>, LedgerError> {
+        Ok(self.connection.prepare(query)?.column_names().into_iter().map(String::from).collect())
+    }
+
     /// Returns the first fault in the file's pages and indexes.
     pub(crate) fn find_damage(&self) -> Result<Option<String>, LedgerError> {
         match self.query_rows("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0)) {
@@ -140,19 +148,24 @@ impl Ledger {
         })
     }
 
-    /// Returns whether the stored manifest with the version of `manifest` equals it, if there is one.
-    fn compare_manifest(&self, manifest: &LedgerManifest) -> Result<Option<bool>, LedgerError> {
-        let parameters = (manifest.signed.get_bytes(), manifest.get_version());
-        Ok(self
-            .query_rows("SELECT content IS ? FROM manifests WHERE version = ?", parameters, |row| row.get(0))?
-            .pop())
+    /// Returns the column `version` of each stored manifest with `version`, oldest first.
+    fn list_manifest_keys(&self, version: u32) -> Result<Vec<u64>, LedgerError> {
+        let query = "SELECT version FROM manifests WHERE version % ? = ? ORDER BY version";
+        self.query_rows(query, (VERSION_KEY_STEP, version), |row| row.get(0))
+    }
+
+    /// Returns the column `version` of `manifest`, if that is stored.
+    pub(crate) fn find_manifest_key(&self, manifest: &LedgerManifest) -> Result<Option<u64>, LedgerError> {
+        let query = "SELECT version FROM manifests WHERE version % ? = ? AND content IS ?";
+        let parameters = (VERSION_KEY_STEP, manifest.get_version(), manifest.signed.get_bytes());
+        Ok(self.query_rows(query, parameters, |row| row.get(0))?.pop())
     }
 
     /// Stores `manifest`, without a write lock if it is there. The first one ties the ledger to its mesh.
     pub(crate) fn insert_manifest(&mut self, manifest: &LedgerManifest) -> Result<(), LedgerError> {
         let (version, recovery_key) =
             (manifest.get_version(), manifest.mesh.get_manifest().get_recovery_key());
-        if self.compare_manifest(manifest)? == Some(true) {
+        if self.find_manifest_key(manifest)?.is_some() {
             return Ok(());
         }
         self.connection
@@ -160,23 +173,48 @@ impl Ledger {
         if self.read_recovery_key()? != recovery_key {
             return Err(LedgerError::OtherMesh("agent"));
         }
+        // One statement, so that two recorders store it once.
         self.connection.execute(
-            "INSERT OR IGNORE INTO manifests VALUES (?, ?)",
-            (version, manifest.signed.get_bytes()),
+            "INSERT INTO manifests SELECT ?1 + ?2 * (SELECT count(*) FROM manifests WHERE version % ?2 = ?1), ?3
+            WHERE NOT EXISTS (SELECT * FROM manifests WHERE version % ?2 = ?1 AND content IS ?3)",
+            (version, VERSION_KEY_STEP, manifest.signed.get_bytes()),
         )?;
-        if self.read_manifest(version)?.mesh.get_digest() != manifest.mesh.get_digest() {
-            return Err(LedgerError::ManifestConflict(version, "agent"));
-        }
         Ok(())
     }
 
-    /// Returns the stored manifest with `version`, verified against the ledger's recovery key.
+    /// Returns the stored manifests with `version`, oldest first and verified against the ledger's recovery key.
+    pub fn list_manifests(&mut self, version: u32) -> Result<Vec<Arc<LedgerManifest>>, LedgerError> {
+        self.list_manifest_keys(version)?.into_iter().map(|key| self.decode_manifest(key, version)).collect()
+    }
+
+    /// Returns the last of [`Self::list_manifests`].
     pub fn read_manifest(&mut self, version: u32) -> Result<Arc<LedgerManifest>, LedgerError> {
-        if let Some(manifest) = self.manifests.get(&version) {
+        self.list_manifests(version)?.pop().ok_or(LedgerError::UnknownManifest(version))
+    }
+
+    /// Returns the manifest with `version` under which `cycle` ran. The certificates decide among several.
+    fn select_manifest(&mut self, version: u32, cycle: u64) -> Result<Arc<LedgerManifest>, LedgerError> {
+        let mut manifests = self.list_manifests(version)?;
+        let last = manifests.pop().ok_or(LedgerError::UnknownManifest(version))?;
+        for manifest in manifests {
+            if manifest.verify_certificates(&self.read_certificate_bytes(cycle)?).is_ok() {
+                return Ok(manifest);
+            }
+        }
+        Ok(last)
+    }
+
+    /// Returns the manifest of the cycle of `row`.
+    pub fn read_cycle_manifest(&mut self, row: &CycleRow) -> Result<Arc<LedgerManifest>, LedgerError> {
+        self.select_manifest(row.manifest_version, row.cycle)
+    }
+
+    fn decode_manifest(&mut self, key: u64, version: u32) -> Result<Arc<LedgerManifest>, LedgerError> {
+        if let Some(manifest) = self.manifests.get(&key) {
             return Ok(manifest.clone());
         }
         let bytes = self
-            .query_rows("SELECT content FROM manifests WHERE version = ?", [version], |row| row.get(0))?
+            .query_rows("SELECT content FROM manifests WHERE version = ?", [key], |row| row.get(0))?
             .pop();
         let manifest = LedgerManifest::decode(
             bytes.ok_or(LedgerError::UnknownManifest(version))?,
@@ -188,7 +226,7 @@ impl Ledger {
         if self.manifests.len() >= MAX_CACHED_MANIFEST_COUNT {
             self.manifests.pop_first();
         }
-        Ok(self.manifests.entry(version).or_insert(Arc::new(manifest)).clone())
+        Ok(self.manifests.entry(key).or_insert(Arc::new(manifest)).clone())
     }
 
     /// Returns the rows of `cycles` that `clause` selects, without their parameters.
@@ -211,6 +249,11 @@ impl Ledger {
     /// Returns the latest cycle that began no later than `unix_s`, without its parameters.
     pub fn find_cycle(&self, unix_s: f64) -> Result<Option<CycleRow>, LedgerError> {
         Ok(self.select_cycles("start_unix_s <= ? ORDER BY start_unix_s DESC LIMIT 1", [unix_s])?.pop())
+    }
+
+    /// Returns the cycle with the highest round, without its parameters. After the clocks were set back, others begin later.
+    pub fn find_latest_cycle(&self) -> Result<Option<CycleRow>, LedgerError> {
+        Ok(self.select_cycles("true ORDER BY round DESC LIMIT 1", [])?.pop())
     }
 
     /// Returns the stored cycles from `first_cycle` on, with their rounds.
@@ -245,12 +288,18 @@ impl Ledger {
         self.query_cycle_rows(query, cycle, |row| read_variant(row, 0))
     }
 
-    fn read_certificates(&mut self, cycle: u64) -> Result<(Arc<LedgerManifest>, Vec<u8>), LedgerError> {
-        let certificates: Vec<u8> = self
-            .query_cycle_rows("SELECT content FROM certificates WHERE cycle = ?", cycle, |row| row.get(0))?
+    fn read_certificate_bytes(&self, cycle: u64) -> Result<Vec<u8>, LedgerError> {
+        self.query_cycle_rows("SELECT content FROM certificates WHERE cycle = ?", cycle, |row| row.get(0))?
             .pop()
-            .ok_or_else(|| LedgerError::Invalid("the cycle has rows but no certificates".into()))?;
-        Ok((self.read_manifest(read_manifest_version(&certificates)?)?, certificates))
+            .ok_or_else(|| LedgerError::Invalid("the cycle has rows but no certificates".into()))
+    }
+
+    pub(crate) fn read_certificates(
+        &mut self,
+        cycle: u64,
+    ) -> Result<(Arc<LedgerManifest>, Vec<u8>), LedgerError> {
+        let certificates = self.read_certificate_bytes(cycle)?;
+        Ok((self.select_manifest(read_manifest_version(&certificates)?, cycle)?, certificates))
     }
 
     /// Verifies the certificates of `cycle`, and returns them with their manifest.
@@ -264,7 +313,7 @@ impl Ledger {
     }
 
     pub(crate) fn read_regions(&self, cycle: u64) -> Result<Vec<(ZoneId, Vec<u8>)>, LedgerError> {
-        let query = "SELECT region, content FROM regions WHERE cycle = ?";
+        let query = "SELECT region, content FROM regions WHERE cycle = ? ORDER BY region";
         self.query_cycle_rows(query, cycle, |row| Ok((ZoneId(row.get(0)?), row.get(1)?)))
     }
 

@@ -9,9 +9,11 @@ mod format1;
 mod gaps;
 mod ledger;
 mod manifest;
+mod receipts;
 mod record;
 mod recorder;
 mod rows;
+mod schema;
 mod source;
 mod spreadsheet;
 mod totals;
@@ -29,6 +31,7 @@ pub use self::recorder::{POLL_INTERVAL, Recorder, RecorderEvent};
 pub use self::source::{AgentSource, ArchiveSource};
 pub use self::totals::{find_allocation_stage, is_input_stale};
 pub use self::verification::{Verification, verify_ledger};
+pub use self::writer::list_pending_cycles;
 
 /// Why a ledger cannot be recorded or read.
 #[derive(Debug, thiserror::Error)]
@@ -38,8 +41,6 @@ pub enum LedgerError {
     Open { path: PathBuf, cause: String },
     #[error("the ledger belongs to another mesh than the {0}")]
     OtherMesh(&'static str),
-    #[error("the ledger holds another manifest with version {0} than the {1}")]
-    ManifestConflict(u32, &'static str),
     #[error("the ledger does not hold manifest version {0}")]
     UnknownManifest(u32),
     #[error("{0}")]

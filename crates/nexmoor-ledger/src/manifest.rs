@@ -3,12 +3,20 @@
 use std::sync::{Arc, OnceLock};
 
 use nexmoor_core::Mesh;
-use nexmoor_core::archive::{ReplayError, RoundReplay, verify_certificates};
+use nexmoor_core::archive::{CertifiedRound, RegionReader, ReplayError, RoundReplay, verify_certificates};
 use nexmoor_core::crypto::PublicKey;
 use nexmoor_core::manifest::{ManifestError, SignedManifest};
 use nexmoor_core::stage::{Algorithm, Registry};
 
 use crate::{LedgerError, find_allocation_stage, format1};
+
+/// The first format of parts whose devices give receipts.
+const RECEIPT_FORMAT_VERSION: u8 = 3;
+
+/// Returns whether the rows of the round with `certificates` follow from receipts and accusations too.
+pub(crate) fn has_receipts(certificates: &[u8]) -> bool {
+    certificates.first() >= Some(&RECEIPT_FORMAT_VERSION)
+}
 
 /// One verified manifest.
 pub struct LedgerManifest {
@@ -34,6 +42,17 @@ impl LedgerManifest {
         self.mesh.get_manifest().version
     }
 
+    /// Verifies the signatures in `certificates`, which cover the manifest's digest.
+    pub(crate) fn verify_certificates(
+        &self,
+        certificates: &[u8],
+    ) -> Result<(CertifiedRound, Box<dyn RegionReader>), ReplayError> {
+        match certificates.first() {
+            Some(&format1::FORMAT_VERSION) => format1::verify_certificates(&self.mesh, certificates),
+            _ => verify_certificates(&self.mesh, certificates),
+        }
+    }
+
     /// Verifies that `certificates` are those of the binding round of `cycle`.
     pub(crate) fn start_replay(
         &self,
@@ -43,17 +62,26 @@ impl LedgerManifest {
     ) -> Result<RoundReplay, LedgerError> {
         let stages = self.stages.get().cloned().map_or_else(|| registry.build_stages(&self.mesh), Ok)?;
         let stages = self.stages.get_or_init(|| stages).clone();
-        let (round, reader) = match certificates.first() {
-            Some(&format1::FORMAT_VERSION) => format1::verify_certificates(&self.mesh, certificates)?,
-            _ => verify_certificates(&self.mesh, certificates)?,
-        };
+        let (round, reader) = self.verify_certificates(certificates)?;
         let replay = RoundReplay::new(self.mesh.clone(), stages, round, reader)?;
         if replay.get_round().binding_cycle != Some(cycle) {
             return Err(LedgerError::Invalid("the certificates belong to another cycle".into()));
         }
+        // The first byte is not signed. No release without receipts can run a manifest with a placement version.
+        if !has_receipts(certificates) && self.mesh.get_manifest().lineage.placement_version > 0 {
+            return Err(ReplayError::UnsupportedFormat(certificates[0]).into());
+        }
         // Nothing certifies that a round was replaced. So a copy that omits conclusions must not hide the allocation.
-        let required_index = find_allocation_stage(&self.mesh.get_manifest().workflow).unwrap_or(0);
-        if replay.find_unfinished_stage().is_some_and(|stage_index| stage_index <= required_index) {
+        let workflow = &self.mesh.get_manifest().workflow;
+        let has_result = |index: usize| !replay.is_stage_unfinished(index);
+        let is_sufficient = match find_allocation_stage(workflow) {
+            // Earlier releases did not recognize an allocation with a custom cost.
+            Some(index) if has_receipts(certificates) || workflow.stages[index].processor == "allocation" => {
+                has_result(index)
+            }
+            _ => (0..workflow.stages.len()).any(has_result),
+        };
+        if !is_sufficient {
             return Err(ReplayError::InvalidCertificate("result").into());
         }
         Ok(replay)

@@ -1,10 +1,14 @@
 //! Derives a cycle's rows from its verified round. Recording and verification share this code.
 
+use std::collections::BTreeMap;
+
 use nexmoor_core::archive::{DeviceResult, ReplayError, RoundReplay};
 use nexmoor_core::manifest::WeakNodePolicy;
 use nexmoor_core::robustness::find_robust_nodes;
 use nexmoor_core::{Mesh, NodeId, Reason};
 use serde::{Deserialize, Serialize};
+
+use crate::receipts::{OfferState, Receipts};
 
 /// One binding round.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -35,7 +39,7 @@ pub enum DeviceState {
     Settled,
     /// It was present, but may not act on some stage.
     Partial,
-    /// It was silent. Its last input counts.
+    /// It was silent in the round, or no device of its region has given a receipt. Its last input counts.
     Absent,
     /// Its input was dropped by the operator or by `absence_timeout`.
     Suspended,
@@ -84,10 +88,14 @@ impl DeviceRow {
         self.values.get(stage_index)?.as_ref()?.first().copied()
     }
 
-    /// Returns whether the device was present, and the weak-node policy lets it act on its values.
+    /// Returns whether the device was present, got its values within the cycle, and may act on them under the weak-node
+    /// policy.
     pub fn can_act(&self) -> bool {
         matches!(self.state, DeviceState::Settled | DeviceState::Partial)
-            && !matches!(self.reason, Some(Reason::CorruptNeighbor | Reason::WeakTopology))
+            && !matches!(
+                self.reason,
+                Some(Reason::CorruptNeighbor | Reason::WeakTopology | Reason::RoundOverdue)
+            )
     }
 }
 
@@ -107,11 +115,30 @@ pub fn list_weaknesses(mesh: &Mesh, excluded: &[NodeId], suspended: &[NodeId]) -
     reasons
 }
 
-/// Recomputes `replay`, which holds every region of `mesh`.
+/// Replaces the weakness of each device that accuses a neighbor, which that device treats like an excluded one.
+fn apply_accusations(
+    mesh: &Mesh,
+    replay: &RoundReplay,
+    [excluded, suspended]: [&[NodeId]; 2],
+    weaknesses: &mut [Option<Reason>],
+) {
+    let mut weaknesses_by_accused = BTreeMap::new();
+    for (node, accused) in replay.list_accusations() {
+        let accused = Vec::from_iter(
+            accused.iter().copied().filter(|other| !excluded.contains(other) && !suspended.contains(other)),
+        );
+        let own_weaknesses = (weaknesses_by_accused.entry(accused))
+            .or_insert_with_key(|accused| list_weaknesses(mesh, &[excluded, accused].concat(), suspended));
+        weaknesses[node.to_index()] = own_weaknesses[node.to_index()];
+    }
+}
+
+/// Recomputes `replay`, which holds every region of `mesh`. Without `receipts`, it derives the rows as release 0.3.0 did.
 pub(crate) fn compute_rows(
     mesh: &Mesh,
     cycle: u64,
     replay: RoundReplay,
+    receipts: Option<&Receipts>,
 ) -> Result<(CycleRow, Vec<DeviceRow>), ReplayError> {
     let (round, policy) = (replay.get_round().clone(), mesh.get_policy());
     let window_end = policy.get_window_end(cycle);
@@ -126,15 +153,18 @@ pub(crate) fn compute_rows(
             .map(|time| time.saturating_sub(window_end).as_millis() as f64 / 1e3),
         parameters: replay.get_parameters().to_vec(),
     };
-    let weaknesses = list_weaknesses(
-        mesh,
-        &Vec::from_iter(round.excluded.iter()),
-        &Vec::from_iter(round.suspended.iter()),
-    );
+    let [excluded, suspended] = [&round.excluded, &round.suspended].map(|nodes| Vec::from_iter(nodes.iter()));
+    let (mut weaknesses, mut offers) = (list_weaknesses(mesh, &excluded, &suspended), BTreeMap::new());
+    if let Some(receipts) = receipts {
+        apply_accusations(mesh, &replay, [&excluded, &suspended], &mut weaknesses);
+        offers = receipts.list_states(mesh, &round);
+    }
     let build_row = |(node, DeviceResult { input, is_counted, values }): (NodeId, DeviceResult)| {
         let is_excluded = round.excluded.contains(node);
         let stage_reason = values.iter().find_map(|value| value.as_ref().err().copied());
-        let reason = weaknesses[node.to_index()].filter(|_| !is_excluded).or(stage_reason);
+        let offer = offers.get(&node).copied();
+        let overdue = (offer == Some(OfferState::Denied)).then_some(Reason::RoundOverdue);
+        let reason = overdue.or(weaknesses[node.to_index()].filter(|_| !is_excluded)).or(stage_reason);
         let device = &mesh.get_manifest().devices[node.to_index()];
         let get_field =
             |index: usize| input.as_ref()?.0.get(index).copied().filter(|value| value.is_finite());
@@ -144,7 +174,7 @@ pub(crate) fn compute_rows(
             state: match reason {
                 _ if is_excluded => DeviceState::Excluded,
                 _ if round.suspended.contains(node) => DeviceState::Suspended,
-                _ if round.absent.contains(node) => DeviceState::Absent,
+                _ if round.absent.contains(node) || offer == Some(OfferState::Unknown) => DeviceState::Absent,
                 Some(_) => DeviceState::Partial,
                 None => DeviceState::Settled,
             },

@@ -13,12 +13,14 @@ use nexmoor_core::archive::{
     CertifiedRound, MAX_DOWNLOAD_COUNT, RETENTION_TIME, RoundReplay, read_manifest_version,
 };
 use nexmoor_core::stage::Registry;
-use nexmoor_core::wire::PartKey;
-use nexmoor_core::{Mesh, ZoneId};
+use nexmoor_core::wire::{PartKey, UsedCycles};
+use nexmoor_core::{Mesh, NodeId, ZoneId};
 use serde::Serialize;
 
 use crate::fetch::PartFetch;
 use crate::ledger::{CycleRecord, Evidence};
+use crate::manifest::has_receipts;
+use crate::receipts::{ReceiptFetch, Receipts};
 use crate::record::compute_rows;
 use crate::writer::LedgerWriter;
 use crate::{ArchiveSource, CycleRow, LedgerError, LedgerManifest, format1};
@@ -43,6 +45,9 @@ pub enum RecorderEvent {
     FileUnavailable { cause: String },
     /// The file has lost cycles, since it was deleted, moved or overwritten. The recorder fetches the recent ones again.
     FileReplaced,
+    /// The agent runs another manifest than the one with the same version that the ledger holds, as after a rollback.
+    #[allow(missing_docs)]
+    VersionReissued { version: u32 },
 }
 
 /// A cycle whose certificates have been verified.
@@ -50,12 +55,18 @@ struct RegionFetches {
     manifest: Arc<LedgerManifest>,
     replay: RoundReplay,
     evidence: Evidence,
+    /// `None` if the devices run a release without receipts.
+    receipts: Option<Receipts>,
+    /// The regions that `receipts` do not decide yet.
+    receipt_fetches: Vec<ReceiptFetch>,
 }
 
 struct CycleFetch {
     /// The certificates, and after those the regions that have not arrived.
     parts: Vec<PartFetch>,
     verified: Option<Box<RegionFetches>>,
+    /// Whether the cycle was known to have a round when the fetch began.
+    has_known_round: bool,
     is_delay_reported: bool,
 }
 
@@ -66,6 +77,8 @@ pub struct Recorder {
     manifest: Option<Arc<LedgerManifest>>,
     /// The latest round that has been verified under the agent's manifest.
     latest_round: Option<CertifiedRound>,
+    /// The holders of the agent's region in the latest round that was verified under an earlier manifest.
+    former_holders: Vec<String>,
     /// The oldest cycle that the sites may hold.
     first_cycle: u64,
     /// The one cycle for which a holder is being asked although no certificate shows that it had a round.
@@ -78,6 +91,10 @@ pub struct Recorder {
     roundless_cycles: BTreeSet<u64>,
     /// For the cycle of each verified round: the cycle of the binding round before it.
     previous_cycles: BTreeMap<u64, u64>,
+    /// For the cycle of each verified round: its list of used cycles.
+    used_cycles: BTreeMap<u64, UsedCycles>,
+    /// The cycles that a verified round binds, or names as that of the binding round before it.
+    bound_cycles: BTreeSet<u64>,
     fetches: BTreeMap<u64, CycleFetch>,
     events: VecDeque<RecorderEvent>,
 }
@@ -88,6 +105,21 @@ fn find_agent_region(mesh: &Mesh, report: &ArchiveReport) -> ZoneId {
     mesh.get_node_region(node.unwrap_or_default())
 }
 
+fn list_names(mesh: &Mesh, nodes: impl IntoIterator<Item = NodeId>) -> impl Iterator<Item = &str> {
+    nodes.into_iter().map(|node| mesh.get_manifest().devices[node.to_index()].name.as_str())
+}
+
+/// Returns the cycles that the sites may hold: those up to the finished one by the agent's clock, and, since that may be
+/// wrong, those up to the latest binding one. A round in the next cycle by that clock is still running.
+fn list_retained_cycles(mesh: &Mesh, report: &ArchiveReport) -> BTreeSet<u64> {
+    let policy = mesh.get_policy();
+    let latest_cycle =
+        report.latest_binding_cycle.filter(|cycle| *cycle != report.finished_cycle.saturating_add(1));
+    let list_cycles =
+        |last: u64| policy.locate_cycle(policy.get_cycle_start(last).saturating_sub(RETENTION_TIME)).0..=last;
+    latest_cycle.into_iter().chain([report.finished_cycle]).flat_map(list_cycles).collect()
+}
+
 impl Recorder {
     /// Returns a recorder that writes to the ledger at `path`, and creates that if there is none.
     pub fn open(path: &Path) -> Result<Self, LedgerError> {
@@ -95,12 +127,15 @@ impl Recorder {
             writer: LedgerWriter::open(path)?,
             manifest: None,
             latest_round: None,
+            former_holders: Vec::new(),
             first_cycle: 0,
             probed_cycle: None,
             has_probe_failed: false,
             probe_failure_count: 0,
             roundless_cycles: BTreeSet::new(),
             previous_cycles: BTreeMap::new(),
+            used_cycles: BTreeMap::new(),
+            bound_cycles: BTreeSet::new(),
             fetches: BTreeMap::new(),
             events: VecDeque::new(),
         })
@@ -118,66 +153,83 @@ impl Recorder {
                 let manifest =
                     Arc::new(LedgerManifest::decode(source.read_manifest()?, &report.recovery_key)?);
                 self.writer.cache_manifest(manifest.clone());
-                self.latest_round = None;
+                if let Some((former, latest)) = self.manifest.as_ref().zip(self.latest_round.take()) {
+                    let holders =
+                        latest.holders.get(&find_agent_region(&former.mesh, &report)).into_iter().flatten();
+                    self.former_holders =
+                        list_names(&former.mesh, holders.copied()).map(String::from).collect();
+                }
                 self.manifest.insert(manifest).clone()
             }
         };
-        // After the clocks were set back, cycles before the latest round's may still get a round.
-        let current_cycle = Some(report.finished_cycle.saturating_add(1));
-        if self.latest_round.take_if(|latest| latest.binding_cycle > current_cycle).is_some() {
-            self.roundless_cycles.clear();
-            self.previous_cycles.clear();
-        }
-        let policy = manifest.mesh.get_policy();
-        let retention_start = policy.get_cycle_start(report.finished_cycle).saturating_sub(RETENTION_TIME);
-        self.first_cycle = policy.locate_cycle(retention_start).0;
+        self.first_cycle = list_retained_cycles(&manifest.mesh, &report).first().copied().unwrap_or_default();
+        self.used_cycles = self.used_cycles.split_off(&self.first_cycle);
+        self.bound_cycles = self.bound_cycles.split_off(&self.first_cycle);
         self.roundless_cycles = self.roundless_cycles.split_off(&self.first_cycle);
         self.previous_cycles = self.previous_cycles.split_off(&self.first_cycle);
         Ok((report, manifest.mesh.clone()))
     }
 
     fn synchronize_file(&mut self) -> Result<(), LedgerError> {
-        let Some(manifest) = &self.manifest else { return Ok(()) };
-        self.writer.synchronize_file(manifest, self.first_cycle, &mut self.events)
+        self.writer.synchronize_file(self.manifest.as_deref(), self.first_cycle, &mut self.events)
     }
 
     /// Every site member holds the certificates, so those of the agent's region are asked first.
     fn create_fetch(&self, mesh: &Mesh, report: &ArchiveReport, cycle: u64) -> CycleFetch {
         let (planned, region) = (mesh.get_first_configuration(), find_agent_region(mesh, report));
-        let holders =
-            (self.latest_round.iter().filter_map(|latest| latest.holders.get(&region)).flatten().copied())
-                .chain(planned.get_sites(mesh, region).list_members())
-                .chain(planned.regions.iter().map(|sites| sites.0[0].members[0]));
-        let mut certificates =
-            PartFetch::new(PartKey { cycle, region: None }, mesh, holders, &report.device.0);
+        let verified =
+            self.latest_round.iter().filter_map(|latest| latest.holders.get(&region)).flatten().copied();
+        let planned = (planned.get_sites(mesh, region).list_members().into_iter())
+            .chain(planned.regions.iter().map(|sites| sites.0[0].members[0]));
+        let holders = (list_names(mesh, verified).chain(report.holders.iter().map(|name| name.0.as_str())))
+            .chain(list_names(mesh, planned))
+            .chain(self.former_holders.iter().map(String::as_str));
+        let mut certificates = PartFetch::new(PartKey { cycle, region: None }, holders, &report.device.0);
         certificates.rotate_holders(self.probe_failure_count);
-        CycleFetch { parts: vec![certificates], verified: None, is_delay_reported: false }
+        let has_known_round = self.has_known_round(cycle, report);
+        CycleFetch { parts: vec![certificates], verified: None, has_known_round, is_delay_reported: false }
+    }
+
+    /// Returns whether `fetch` began before the agent learned of its cycle's round or of a holder, and has had no success.
+    fn is_outdated(&self, fetch: &CycleFetch, report: &ArchiveReport) -> bool {
+        let Some(part) = fetch.parts.first().filter(|_| fetch.verified.is_none()) else { return false };
+        !part.is_due(report.mesh_unix_s)
+            && ((!fetch.has_known_round && self.has_known_round(part.key.cycle, report))
+                || report.holders.iter().any(|name| !part.has_holder(&name.0)))
+    }
+
+    /// Returns the list of used cycles of the earliest round from which every binding round up to the latest is verified.
+    /// A cycle that it lacks has had no binding round unless one of those names it.
+    fn find_earliest_used_cycles(&self) -> Option<&UsedCycles> {
+        let find_previous = |cycle: &u64| self.previous_cycles.get(cycle).copied();
+        let cycles = std::iter::successors(self.latest_round.as_ref()?.binding_cycle, find_previous);
+        cycles.take(self.used_cycles.len()).map_while(|cycle| self.used_cycles.get(&cycle)).last()
     }
 
     /// Returns the cycles, ascending, that the sites may hold and the ledger lacks. It reports those among the
     /// saved ones that had no binding round.
-    fn poll_missing_cycles(&mut self, report: &ArchiveReport) -> Vec<u64> {
+    fn poll_missing_cycles(&mut self, mesh: &Mesh, report: &ArchiveReport) -> Vec<u64> {
         let (saved, mut missing) = (self.writer.list_saved_cycles(), Vec::new());
+        let (used_cycles, latest_cycle) = (
+            self.find_earliest_used_cycles().cloned(),
+            self.latest_round.as_ref().and_then(|latest| latest.binding_cycle),
+        );
+        // Either the agent's clock is behind, or all were set back, and the cycles before the latest may still get a round.
+        let is_latest_ahead = latest_cycle > Some(report.finished_cycle.saturating_add(1));
+        let mut cycles = list_retained_cycles(mesh, report);
+        cycles.extend(self.previous_cycles.values().filter(|cycle| **cycle > report.finished_cycle));
         // A decision lists the cycles that have had a binding round, but only those under its own manifest.
         let mut is_under_manifest = report.manifest_version == 1;
-        for cycle in self.first_cycle..=report.finished_cycle {
-            let is_unlisted = self.latest_round.as_ref().is_some_and(|latest| {
-                is_under_manifest |= latest.used_cycles.contains(cycle);
-                is_under_manifest && !latest.used_cycles.contains(cycle) && Some(cycle) < latest.binding_cycle
-            });
-            if saved.contains_key(&cycle) || self.roundless_cycles.contains(&cycle) {
+        for cycle in cycles {
+            let is_used = used_cycles.as_ref().is_none_or(|used_cycles| used_cycles.contains(cycle));
+            is_under_manifest |= is_used && used_cycles.is_some();
+            let has_round = self.has_known_round(cycle, report);
+            if saved.contains_key(&cycle) || (self.roundless_cycles.contains(&cycle) && !has_round) {
                 continue;
             }
-            let (previous, next) = (saved.range(..cycle).next_back(), saved.range(cycle..).next());
-            let is_between_consecutive_rounds = matches!(
-                (previous, next),
-                (Some((_, Some(round))), Some((_, Some(next_round)))) if round + 1 == *next_round
-            );
-            let is_skipped = (self.previous_cycles.range(cycle + 1..).next())
-                .is_some_and(|(_, previous_cycle)| *previous_cycle < cycle);
-            if !is_unlisted && !is_between_consecutive_rounds && !is_skipped {
+            if has_round || is_used || !is_under_manifest || Some(cycle) >= latest_cycle {
                 missing.push(cycle);
-            } else if previous.is_some() {
+            } else if !is_latest_ahead && saved.range(..cycle).next().is_some() {
                 self.roundless_cycles.insert(cycle);
                 match self.events.back_mut() {
                     Some(RecorderEvent::NoRound { last_cycle, .. }) if *last_cycle + 1 == cycle => {
@@ -222,31 +274,37 @@ impl Recorder {
         let round = replay.get_round();
         self.previous_cycles
             .extend(round.previous_binding_cycle.map(|previous_cycle| (cycle, previous_cycle)));
+        self.used_cycles.insert(cycle, round.used_cycles.clone());
+        self.bound_cycles.extend(round.previous_binding_cycle.into_iter().chain([cycle]));
         if manifest.get_version() == report.manifest_version
             && self.latest_round.as_ref().is_none_or(|latest| latest.round < round.round)
         {
+            // After the clocks were set back, the cycles from this one on may still get a round.
+            self.roundless_cycles.split_off(&cycle);
             self.latest_round = Some(round.clone());
         }
         let create_fetch = |(region, holders): (&ZoneId, &Vec<_>)| {
             PartFetch::new(
                 PartKey { cycle, region: Some(*region) },
-                &manifest.mesh,
-                holders.iter().copied(),
+                list_names(&manifest.mesh, holders.iter().copied()),
                 &report.device.0,
             )
         };
         fetch.parts = round.holders.iter().map(create_fetch).collect();
+        let receipts = has_receipts(&certificates).then(Receipts::default);
+        let regions = round.holders.keys().filter(|_| receipts.is_some());
+        let receipt_fetches = regions
+            .map(|region| ReceiptFetch::new(&manifest.mesh, round, *region, &report.device.0))
+            .collect();
         let evidence = Evidence { certificates, regions: Vec::new() };
-        fetch.verified = Some(Box::new(RegionFetches { manifest, replay, evidence }));
+        fetch.verified =
+            Some(Box::new(RegionFetches { manifest, replay, evidence, receipts, receipt_fetches }));
         Ok(())
     }
 
-    /// Returns whether a certificate shows that `cycle` had a binding round.
-    fn has_known_round(&self, cycle: u64) -> bool {
-        self.previous_cycles
-            .range(cycle..)
-            .next()
-            .is_some_and(|(next, previous)| cycle == *next || cycle == *previous)
+    /// Returns whether a certificate, here or at the agent, shows that `cycle` had a binding round.
+    fn has_known_round(&self, cycle: u64, report: &ArchiveReport) -> bool {
+        self.bound_cycles.contains(&cycle) || report.latest_binding_cycle == Some(cycle)
     }
 
     /// Polls up to `poll_budget` parts of a cycle, and subtracts their number from it.
@@ -257,14 +315,16 @@ impl Recorder {
         fetch: &mut CycleFetch,
         poll_budget: &mut usize,
     ) -> Result<(), LedgerError> {
-        let Some(RegionFetches { replay, evidence, .. }) = fetch.verified.as_deref_mut() else {
+        let Some(RegionFetches { manifest, replay, evidence, receipts, receipt_fetches }) =
+            fetch.verified.as_deref_mut()
+        else {
             if *poll_budget == 0 || !fetch.parts[0].is_due(report.mesh_unix_s) {
                 return Ok(());
             }
             *poll_budget -= 1;
             let (cycle, failure_count) = (fetch.parts[0].key.cycle, fetch.parts[0].failure_count);
             // If each new cycle displaced the probed one, a fetch that takes longer than the period would never end.
-            let is_known = self.has_known_round(cycle);
+            let is_known = self.has_known_round(cycle, report);
             let is_probed = !is_known && *self.probed_cycle.get_or_insert(cycle) == cycle;
             self.poll_certificates((source, registry), report, fetch, is_known || is_probed)?;
             let has_failed = fetch.parts[0].failure_count > failure_count;
@@ -293,12 +353,30 @@ impl Recorder {
                 fetch.parts.remove(index);
             }
         }
+        let (Some(receipts), round) = (receipts, replay.get_round()) else { return Ok(()) };
+        let has_ended = report.latest_binding_cycle != round.binding_cycle
+            || Some(report.finished_cycle) > round.binding_cycle;
+        for index in (0..receipt_fetches.len()).rev() {
+            let receipt_fetch = &mut receipt_fetches[index];
+            if *poll_budget > 0 && receipt_fetch.is_due(report.mesh_unix_s) {
+                *poll_budget -= 1;
+                if receipt_fetch.poll_receipt(
+                    source,
+                    (&manifest.mesh, round),
+                    (report.mesh_unix_s, has_ended),
+                    receipts,
+                )? {
+                    receipt_fetches.remove(index);
+                }
+            }
+        }
         Ok(())
     }
 
     /// Returns the event for a cycle that is known to have a round, the first time that one of its parts has failed.
     fn report_delay(&self, cycle: u64, fetch: &mut CycleFetch) -> Option<RecorderEvent> {
         let has_round = fetch.verified.is_some()
+            || fetch.has_known_round
             || self.latest_round.as_ref().is_some_and(|latest| latest.used_cycles.contains(cycle));
         let cause = fetch
             .parts
@@ -312,7 +390,11 @@ impl Recorder {
     /// Returns a key that is highest for the cycle to poll first. Among the cycles after the latest known round, each gets
     /// one holder's answer before any gets another, since they may all lack a round.
     fn rank_cycle(&self, cycle: u64, report: &ArchiveReport) -> impl Ord + use<> {
-        let failure_count = self.fetches.get(&cycle).map_or(0, |fetch| fetch.parts[0].failure_count);
+        let failure_count = self
+            .fetches
+            .get(&cycle)
+            .and_then(|fetch| fetch.parts.first())
+            .map_or(0, |part| part.failure_count);
         let is_urgent =
             self.probed_cycle == Some(cycle) || (report.finished_cycle == cycle && failure_count == 0);
         let is_after_latest =
@@ -320,7 +402,7 @@ impl Recorder {
         (
             report.latest_binding_cycle == Some(cycle),
             is_urgent,
-            self.has_known_round(cycle),
+            self.has_known_round(cycle, report),
             is_after_latest.then_some(Reverse(failure_count)),
         )
     }
@@ -332,7 +414,7 @@ impl Recorder {
         report: &ArchiveReport,
         agent_mesh: &Mesh,
     ) -> Result<(), LedgerError> {
-        let mut cycles = self.poll_missing_cycles(report);
+        let mut cycles = self.poll_missing_cycles(agent_mesh, report);
         self.fetches.retain(|cycle, _| cycles.binary_search(cycle).is_ok());
         let has_probe_failed = std::mem::take(&mut self.has_probe_failed);
         self.probed_cycle.take_if(|cycle| has_probe_failed || !self.fetches.contains_key(cycle));
@@ -340,12 +422,21 @@ impl Recorder {
         // Half of the agent's downloads stay free for another observer.
         let mut poll_budget = MAX_DOWNLOAD_COUNT / 2;
         while let Some(cycle) = cycles.pop().filter(|_| poll_budget > 0 && self.writer.has_capacity()) {
-            let mut fetch =
-                self.fetches.remove(&cycle).unwrap_or_else(|| self.create_fetch(agent_mesh, report, cycle));
+            let mut fetch = self
+                .fetches
+                .remove(&cycle)
+                .filter(|fetch| !self.is_outdated(fetch, report))
+                .unwrap_or_else(|| self.create_fetch(agent_mesh, report, cycle));
             let result = self.poll_parts((source, registry), report, &mut fetch, &mut poll_budget);
-            if let Some(verified) = fetch.verified.take_if(|_| fetch.parts.is_empty()) {
-                let RegionFetches { manifest, replay, evidence } = *verified;
-                let (row, devices) = compute_rows(&manifest.mesh, cycle, replay)?;
+            if let Some(verified) = fetch
+                .verified
+                .take_if(|verified| fetch.parts.is_empty() && verified.receipt_fetches.is_empty())
+            {
+                let RegionFetches { manifest, replay, mut evidence, receipts, .. } = *verified;
+                let (row, devices) = compute_rows(&manifest.mesh, cycle, replay, receipts.as_ref())?;
+                evidence
+                    .regions
+                    .extend(receipts.map(|receipts| (PartKey::RECEIPT_REGION, receipts.encode_receipts())));
                 self.writer.enqueue_cycle(CycleRecord { manifest, row, devices, evidence });
                 return self.synchronize_file();
             }
@@ -355,6 +446,11 @@ impl Recorder {
             result?;
         }
         Ok(())
+    }
+
+    /// Returns the next event without polling, for a caller whose [`Self::advance_recording`] has failed.
+    pub fn take_event(&mut self) -> Option<RecorderEvent> {
+        self.events.pop_front()
     }
 
     /// Polls the file and the agent once, and returns the next event if there is one. After [`LedgerError::Agent`], a

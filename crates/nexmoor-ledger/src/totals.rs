@@ -5,9 +5,11 @@ use nexmoor_core::manifest::{Policy, Workflow};
 
 use crate::{DeviceRow, InputState};
 
-/// Returns the index of the first stage that shares out a quota.
+/// Returns the index of the first stage that shares out a quota. One with a custom cost has its own processor's name.
 pub fn find_allocation_stage(workflow: &Workflow) -> Option<usize> {
-    workflow.stages.iter().position(|stage| stage.processor == "allocation")
+    let stages = &workflow.stages;
+    (stages.iter().position(|stage| stage.processor == "allocation"))
+        .or_else(|| stages.iter().position(|stage| stage.settings.contains_key("quota")))
 }
 
 /// Returns whether an input that is `age_s` seconds old is stale.

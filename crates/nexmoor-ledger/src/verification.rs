@@ -5,11 +5,15 @@ use std::ops::Range;
 
 use nexmoor_core::manifest::ManifestError;
 use nexmoor_core::stage::Registry;
+use nexmoor_core::wire::{PartKey, UsedCycles};
 use rusqlite::types::Value;
 use serde::Serialize;
 
 use crate::gaps::list_gaps;
+use crate::manifest::has_receipts;
+use crate::receipts::{OfferState, Receipts};
 use crate::record::compute_rows;
+use crate::schema::find_schema_fault;
 use crate::{CycleRow, DeviceRow, GapState, Ledger, LedgerError, LedgerManifest};
 
 /// A failure may quote a stored value of any length.
@@ -28,6 +32,10 @@ pub struct Verification {
     pub gaps_without_round: Vec<[u64; 2]>,
     /// The valid cycles that lack the result of a stage after the allocation, as when the next round replaced them.
     pub unfinished_cycles: Vec<u64>,
+    /// The valid cycles in which devices state that the result did not reach them before the cycle's end.
+    pub late_cycles: Vec<u64>,
+    /// The valid cycles of the interval in which no receipt shows whether the result reached some region.
+    pub unconfirmed_cycles: Vec<u64>,
     /// The Unix times at which the first and the last valid cycle began.
     pub interval_unix_s: Option<[f64; 2]>,
     /// The first fault in the file's structure, as in a copy that was made during a write.
@@ -52,8 +60,8 @@ fn compare_rows(
     columns: &[String],
     expected_rows: &[(String, Vec<Value>)],
 ) -> Result<(), LedgerError> {
-    let names: Vec<String> =
-        ledger.query_rows("SELECT name FROM pragma_table_xinfo(?)", [table], |row| row.get(0))?;
+    let query = format!("SELECT * FROM {table} WHERE cycle = ? ORDER BY {order}");
+    let names = ledger.list_column_names(&query)?;
     if let Some(column) =
         columns.iter().find(|column| !names.iter().any(|name| name.eq_ignore_ascii_case(column)))
     {
@@ -62,7 +70,6 @@ fn compare_rows(
     let indexes = Vec::from_iter(
         names.iter().map(|name| columns.iter().position(|column| column.eq_ignore_ascii_case(name))),
     );
-    let query = format!("SELECT * FROM {table} WHERE cycle = ? ORDER BY {order}");
     let rows: Vec<Vec<Value>> = ledger
         .query_cycle_rows(&query, cycle, |row| (0..names.len()).map(|index| row.get(index)).collect())?;
     if rows.len() != expected_rows.len() {
@@ -87,25 +94,70 @@ fn compare_rows(
     Ok(())
 }
 
-/// Returns the row of `cycle`, if all its rows are right, and whether every stage has its result.
+/// A cycle whose rows follow from its certificates.
+struct VerifiedCycle {
+    row: CycleRow,
+    /// [`Manifest::get_generation`](nexmoor_core::Manifest::get_generation).
+    generation: u32,
+    used_cycles: UsedCycles,
+    has_receipts: bool,
+    is_complete: bool,
+    /// Whether some device has the state [`OfferState::Denied`], and [`OfferState::Unknown`].
+    is_late: bool,
+    is_unconfirmed: bool,
+}
+
+/// Returns the cycles that contradict the others of `cycles`, which ascend by round, each with the cause.
+fn list_misplaced_cycles(cycles: &[VerifiedCycle]) -> Vec<(u64, String)> {
+    let first_with_receipts = cycles.iter().find(|cycle| cycle.has_receipts);
+    let first_of_generations = Vec::from_iter(
+        cycles.chunk_by(|left, right| left.generation == right.generation).map(|chunk| &chunk[0]),
+    );
+    let find_cause = |VerifiedCycle { row, generation, has_receipts, .. }: &VerifiedCycle| {
+        // A cycle that was bound while the clocks were ahead is in the list of every later round.
+        let is_contradicted = |first: &&&VerifiedCycle| {
+            first.generation > *generation
+                && first.row.start_unix_s < row.start_unix_s
+                && !first.used_cycles.contains(row.cycle)
+        };
+        if let Some(first) = first_of_generations.iter().find(is_contradicted) {
+            return Some(format!("its operator key had been replaced by cycle {}", first.row.cycle));
+        }
+        let is_earlier =
+            |first: &&VerifiedCycle| first.row.round < row.round && first.row.start_unix_s < row.start_unix_s;
+        let first = first_with_receipts.filter(|first| !has_receipts && is_earlier(first))?;
+        Some(format!("it has the format of a release that had been replaced by cycle {}", first.row.cycle))
+    };
+    cycles.iter().filter_map(|cycle| Some((cycle.row.cycle, find_cause(cycle)?))).collect()
+}
+
+/// Returns `cycle`, if all its rows are right.
 fn verify_cycle(
     ledger: &mut Ledger,
     registry: &Registry,
     trusted: &LedgerManifest,
     cycle: u64,
-) -> Result<(CycleRow, bool), LedgerError> {
-    let (manifest, mut replay) = ledger.start_replay(registry, cycle)?;
-    if manifest.get_version() == trusted.get_version()
-        && manifest.mesh.get_digest() != trusted.mesh.get_digest()
-    {
-        return Err(LedgerError::ManifestConflict(trusted.get_version(), "given one"));
+) -> Result<VerifiedCycle, LedgerError> {
+    let (manifest, certificates) = ledger.read_certificates(cycle)?;
+    let mut replay = manifest.start_replay(registry, cycle, &certificates)?;
+    let [stored, given] = [&*manifest, trusted].map(|manifest| manifest.mesh.get_manifest());
+    if stored.get_generation() < given.get_generation() && !given.descends_from(stored) {
+        return Err(LedgerError::Invalid(format!(
+            "its manifest, version {}, was signed with a former operator key and is no ancestor of the given one",
+            stored.version
+        )));
     }
+    let (round, mut receipts) =
+        (replay.get_round().clone(), has_receipts(&certificates).then(Receipts::default));
     for (region, content) in ledger.read_regions(cycle)? {
-        replay.insert_region(region, &content)?;
+        match receipts.as_mut().filter(|_| region == PartKey::RECEIPT_REGION) {
+            Some(receipts) => *receipts = Receipts::decode_receipts(&manifest.mesh, &round, &content)?,
+            None => _ = replay.insert_region(region, &content)?,
+        }
     }
     let workflow = &manifest.mesh.get_manifest().workflow;
     let is_complete = replay.find_unfinished_stage().is_none();
-    let (row, devices) = compute_rows(&manifest.mesh, cycle, replay)?;
+    let (row, devices) = compute_rows(&manifest.mesh, cycle, replay, receipts.as_ref())?;
     compare_rows(
         ledger,
         ("cycles", "cycle"),
@@ -124,7 +176,19 @@ fn verify_cycle(
         &DeviceRow::list_columns(workflow),
         &Vec::from_iter(device_rows),
     )?;
-    Ok((row, is_complete))
+    let offers =
+        receipts.as_ref().map(|receipts| receipts.list_states(&manifest.mesh, &round)).unwrap_or_default();
+    let [is_late, is_unconfirmed] =
+        [OfferState::Denied, OfferState::Unknown].map(|state| offers.values().any(|offer| *offer == state));
+    Ok(VerifiedCycle {
+        row,
+        generation: stored.get_generation(),
+        used_cycles: round.used_cycles,
+        has_receipts: receipts.is_some(),
+        is_complete,
+        is_late,
+        is_unconfirmed,
+    })
 }
 
 /// Verifies `ledger` against `manifest_bytes`, which are any signed manifest of the mesh, from a trusted copy.
@@ -145,14 +209,12 @@ pub fn verify_ledger(
     let query = ["cycles", "devices", "certificates", "regions"]
         .map(|table| format!("SELECT cycle FROM {table}"))
         .join(" UNION ");
-    let (mut verification, mut rows) =
-        (Verification { damage: ledger.find_damage()?, ..Verification::default() }, Vec::new());
+    let damage =
+        ledger.find_damage()?.map_or_else(|| find_schema_fault(ledger), |damage| Ok(Some(damage)))?;
+    let (mut verification, mut cycles) = (Verification { damage, ..Verification::default() }, Vec::new());
     for cycle in ledger.query_rows(&format!("{query} ORDER BY cycle"), [], |row| row.get(0))? {
         match verify_cycle(ledger, registry, &trusted, cycle) {
-            Ok((row, is_complete)) => {
-                verification.unfinished_cycles.extend((!is_complete).then_some(cycle));
-                rows.push(row);
-            }
+            Ok(verified) => cycles.push(verified),
             Err(error @ (LedgerError::Setting(_) | LedgerError::Locked)) => return Err(error),
             Err(error) => {
                 verification
@@ -161,7 +223,17 @@ pub fn verify_ledger(
             }
         }
     }
-    rows.sort_by(|left, right| left.start_unix_s.total_cmp(&right.start_unix_s));
+    cycles.sort_by_key(|cycle| cycle.row.round);
+    verification.failures.extend(list_misplaced_cycles(&cycles));
+    cycles.retain(|cycle| !verification.failures.contains_key(&cycle.row.cycle));
+    cycles.sort_by(|left, right| left.row.start_unix_s.total_cmp(&right.row.start_unix_s));
+    for VerifiedCycle { row, is_complete, is_late, is_unconfirmed, .. } in &cycles {
+        verification.unfinished_cycles.extend((!is_complete).then_some(row.cycle));
+        verification.late_cycles.extend(is_late.then_some(row.cycle));
+        let is_selected = interval_s.contains(&row.start_unix_s);
+        verification.unconfirmed_cycles.extend((*is_unconfirmed && is_selected).then_some(row.cycle));
+    }
+    let rows = Vec::from_iter(cycles.into_iter().map(|cycle| cycle.row));
     verification.valid_cycle_count = rows.len();
     verification.interval_unix_s =
         rows.first().zip(rows.last()).map(|(first, last)| [first.start_unix_s, last.start_unix_s]);

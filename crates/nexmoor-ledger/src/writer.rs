@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,14 +29,36 @@ pub(crate) struct LedgerWriter {
     rounds: BTreeMap<u64, Option<u64>>,
     /// A cycle that is on no disk yet.
     unsaved_cycle: Option<CycleRecord>,
-    /// The latest failure that has been reported.
-    failure: Option<String>,
+    /// The ledger's latest failure that has been reported, and whether the pending directory failed too.
+    failure: Option<(String, bool)>,
     retry_countdown: u32,
 }
 
 /// Returns whether `error` shows that the file is the ledger of another mesh, which no retry changes.
 fn is_foreign(error: &LedgerError) -> bool {
-    matches!(error, LedgerError::OtherMesh(_) | LedgerError::ManifestConflict(..))
+    matches!(error, LedgerError::OtherMesh(_))
+}
+
+fn get_pending_directory(path: &Path) -> PathBuf {
+    path.with_added_extension("pending")
+}
+
+fn get_cycle_path(directory: &Path, cycle: u64) -> PathBuf {
+    directory.join(format!("{cycle}.sqlite"))
+}
+
+fn list_cycle_files(directory: &Path) -> impl Iterator<Item = u64> + use<> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.strip_suffix(".sqlite")?.parse().ok())
+}
+
+/// Returns the cycles that began at a Unix time in `interval_s`, and wait to be moved into the ledger at `path`.
+pub fn list_pending_cycles(path: &Path, interval_s: &Range<f64>) -> Vec<u64> {
+    let directory = get_pending_directory(path);
+    // A recorder may be moving the file, or will reject it.
+    let read_rows =
+        |cycle| Ledger::open_for_reading(&get_cycle_path(&directory, cycle))?.list_cycles(interval_s.clone());
+    list_cycle_files(&directory).flat_map(read_rows).flatten().map(|row| row.cycle).collect()
 }
 
 impl LedgerWriter {
@@ -48,7 +71,7 @@ impl LedgerWriter {
         }
         Ok(Self {
             path: path.into(),
-            pending_directory: path.with_added_extension("pending"),
+            pending_directory: get_pending_directory(path),
             manifests: BTreeMap::new(),
             rounds: BTreeMap::new(),
             unsaved_cycle: None,
@@ -76,12 +99,11 @@ impl LedgerWriter {
     }
 
     fn get_pending_path(&self, cycle: u64) -> PathBuf {
-        self.pending_directory.join(format!("{cycle}.sqlite"))
+        get_cycle_path(&self.pending_directory, cycle)
     }
 
     fn list_pending_cycles(&self) -> impl Iterator<Item = u64> {
-        let entries = fs::read_dir(&self.pending_directory).into_iter().flatten().flatten();
-        entries.filter_map(|entry| entry.file_name().to_str()?.strip_suffix(".sqlite")?.parse().ok())
+        list_cycle_files(&self.pending_directory)
     }
 
     /// Returns the recent cycles that are on disk, with their rounds where those are known.
@@ -140,12 +162,21 @@ impl LedgerWriter {
 
     fn update_file(
         &mut self,
-        manifest: &LedgerManifest,
+        manifest: Option<&LedgerManifest>,
         first_cycle: u64,
         events: &mut VecDeque<RecorderEvent>,
     ) -> Result<(), LedgerError> {
         let (has_file, mut ledger) = (self.path.exists(), Ledger::open(&self.path, true, LOCK_TIMEOUT)?);
-        ledger.insert_manifest(manifest)?;
+        if let Some(manifest) = manifest
+            && ledger.find_manifest_key(manifest)?.is_none()
+        {
+            ledger.insert_manifest(manifest)?;
+            let version = manifest.get_version();
+            events.extend(
+                (ledger.list_manifests(version)?.len() > 1)
+                    .then_some(RecorderEvent::VersionReissued { version }),
+            );
+        }
         let previous_rounds = std::mem::replace(&mut self.rounds, ledger.list_rounds(first_cycle)?);
         if !has_file
             || previous_rounds.range(first_cycle..).any(|(cycle, _)| !self.rounds.contains_key(cycle))
@@ -171,10 +202,13 @@ impl LedgerWriter {
     /// only if the file belongs to another mesh.
     pub fn synchronize_file(
         &mut self,
-        manifest: &LedgerManifest,
+        manifest: Option<&LedgerManifest>,
         first_cycle: u64,
         events: &mut VecDeque<RecorderEvent>,
     ) -> Result<(), LedgerError> {
+        if manifest.is_none() && self.list_pending_cycles().next().is_none() {
+            return Ok(());
+        }
         if self.retry_countdown > 0 {
             self.retry_countdown -= 1;
             return Ok(());
@@ -188,7 +222,8 @@ impl LedgerWriter {
             Err(error) => error.to_string(),
         };
         self.retry_countdown = RETRY_CALL_COUNT;
-        let directory = self.pending_directory.display();
+        // An error of the pending directory names a random file, so its text is not compared.
+        let (directory, ledger_cause) = (self.pending_directory.display(), cause.clone());
         match self.unsaved_cycle.as_ref().map_or(Ok(()), |record| self.write_pending_cycle(record)) {
             Ok(()) => {
                 cause += &format!("; new cycles wait in {directory}");
@@ -198,7 +233,8 @@ impl LedgerWriter {
                 cause += &format!("; {directory} cannot be written either, so recording pauses: {error}")
             }
         }
-        if self.failure.replace(cause.clone()).as_ref() != Some(&cause) {
+        let failure = (ledger_cause, self.unsaved_cycle.is_some());
+        if self.failure.replace(failure.clone()) != Some(failure) {
             events.push_back(RecorderEvent::FileUnavailable { cause });
         }
         Ok(())

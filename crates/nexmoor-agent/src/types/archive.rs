@@ -1,5 +1,7 @@
 //! What a recorder reads from an agent.
 
+use std::collections::HashSet;
+
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use nexmoor_core::archive::PartStatus;
@@ -29,12 +31,18 @@ pub struct ArchiveReport {
     pub finished_cycle: u64,
     /// The latest cycle that is known at this device to have had a binding round. Earlier releases do not send it.
     pub latest_binding_cycle: Option<u64>,
+    /// The current and the recent site members of this device's region. Earlier releases do not send them.
+    #[serde(default)]
+    pub holders: Vec<DeviceName>,
 }
 
 impl ArchiveReport {
     /// Returns the report of `agent` at `now`.
     pub fn from_agent(agent: &Agent, now: Instant) -> Self {
         let manifest = agent.get_mesh().get_manifest();
+        let mut holders = agent.list_archive_holders();
+        let mut listed = HashSet::new();
+        holders.retain(|node| listed.insert(*node));
         Self {
             device: DeviceName::from_node(agent.get_mesh(), agent.get_node()),
             manifest_version: manifest.version,
@@ -43,6 +51,7 @@ impl ArchiveReport {
             mesh_unix_s: agent.get_mesh_time(now).as_secs_f64(),
             finished_cycle: agent.get_finished_cycle(now),
             latest_binding_cycle: agent.get_latest_binding_cycle(),
+            holders: holders.into_iter().map(|node| DeviceName::from_node(agent.get_mesh(), node)).collect(),
         }
     }
 

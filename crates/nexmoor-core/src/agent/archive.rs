@@ -1,6 +1,7 @@
 //! The agent's calls for an observer that records binding rounds.
 
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use super::Agent;
 use crate::archive::PartStatus;
@@ -9,10 +10,23 @@ use crate::time::Duration;
 use crate::wire::PartKey;
 use crate::{Instant, NodeId};
 
+/// The configurations whose sites an observer asks for a cycle.
+const MAX_HOLDER_CONFIGURATION_COUNT: usize = 8;
+
 impl Agent {
-    /// Returns the size of the past rounds that this device keeps as a site member.
+    /// Returns the size of the past rounds that this device keeps as a site member, and of its own offers.
     pub fn count_archive_bytes(&self) -> usize {
         self.protocol.archive.count_bytes()
+    }
+
+    /// Returns the site members of this device's region in the latest configurations, newest first and with repetitions.
+    pub fn list_archive_holders(&self) -> Vec<NodeId> {
+        let (mesh, region) = (self.get_mesh(), self.get_mesh().get_node_region(self.get_node()));
+        let configurations = self.protocol.runtime.get_chain().list_configurations(mesh);
+        let mut sites =
+            Vec::from_iter(configurations.map(|(_, configuration)| configuration.get_sites(mesh, region)));
+        sites.dedup();
+        sites.iter().take(MAX_HOLDER_CONFIGURATION_COUNT).flat_map(|sites| sites.list_members()).collect()
     }
 
     /// Fetches a part from the archive of `holder`, for as long as this is called at least every few seconds.
@@ -21,7 +35,7 @@ impl Agent {
             return PartStatus::Unavailable;
         }
         if holder == self.get_node() {
-            let part = self.protocol.archive.find_part(key);
+            let part = self.protocol.archive.find_part(&self.protocol.runtime.environment, key);
             return part.map_or(PartStatus::Unavailable, |bytes| PartStatus::Complete(bytes.into()));
         }
         self.run_protocol(now, |agent| {

@@ -51,6 +51,9 @@ pub(crate) struct Downloads {
 
 /// Returns how many chunks are requested before any has arrived, which saves a round trip.
 fn estimate_chunk_count(mesh: &Mesh, key: PartKey) -> u16 {
+    if key.region == Some(PartKey::RECEIPT_REGION) {
+        return 1;
+    }
     let region = key.region.filter(|region| mesh.has_zone(*region));
     region
         .map_or(CERTIFICATE_BYTES, |region| mesh.get_zone_nodes(region).len() * RECORD_BYTES)
@@ -94,7 +97,14 @@ impl Downloads {
                 self.downloads.remove(&(key, holder));
                 PartStatus::Unavailable
             }
-            Some(chunks) => PartStatus::Complete(chunks.concat()),
+            Some(chunks) => {
+                let bytes = chunks.concat();
+                // A receipt changes until its cycle ends, so the next poll fetches it again.
+                if key.region == Some(PartKey::RECEIPT_REGION) {
+                    self.downloads.remove(&(key, holder));
+                }
+                PartStatus::Complete(bytes)
+            }
         }
     }
 

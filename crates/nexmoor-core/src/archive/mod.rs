@@ -1,14 +1,14 @@
-//! Keeps the recent binding rounds at the regions' sites, and fetches them for an observer.
+//! Keeps the recent binding rounds at the regions' sites and each device's offers, and fetches them for an observer.
 //!
 //! Invariant: no round depends on this layer, and it sends nothing until an observer asks.
 
 mod download;
-
+mod offers;
 mod store;
 
 pub(crate) use self::download::Downloads;
 pub use self::download::PartStatus;
-
+pub use self::offers::{Coverage, Offer, OfferReceipt};
 pub(crate) use self::store::Archive;
 use crate::Mesh;
 use crate::manifest::Medium;

@@ -77,7 +77,7 @@ impl Manifest {
 
     /// Returns whether this manifest has every revocation of `earlier`. That is assumed if `earlier` precedes the
     /// history, since a device may have been off since then.
-    fn descends_from(&self, earlier: &Self) -> bool {
+    pub fn descends_from(&self, earlier: &Self) -> bool {
         let (history, id) = (&self.lineage.key_history, earlier.compute_state_id());
         let first_version = if history.first_version == 0 { self.version } else { history.first_version };
         (earlier.lineage.key_history.first_version == 0 && earlier.version < first_version)

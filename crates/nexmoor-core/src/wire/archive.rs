@@ -15,6 +15,11 @@ pub struct PartKey {
     pub region: Option<ZoneId>,
 }
 
+impl PartKey {
+    /// The `region` that names the asked device's own [`OfferReceipt`](crate::archive::OfferReceipt). No zone has this id.
+    pub const RECEIPT_REGION: ZoneId = ZoneId(u32::MAX);
+}
+
 /// A slice of one part.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Chunk {

@@ -44,7 +44,7 @@ fn advance_recorder(
     let row = match recorder.advance_recording(source, registry) {
         Ok(Some(RecorderEvent::Recorded(row))) => row,
         // Another mesh has been started at the agent's address.
-        Err(LedgerError::OtherMesh(_) | LedgerError::ManifestConflict(..)) => {
+        Ok(Some(RecorderEvent::VersionReissued { .. })) | Err(LedgerError::OtherMesh(_)) => {
             std::fs::remove_file(path)?;
             *recorder = Recorder::open(path)?;
             return Ok(());
@@ -173,12 +173,9 @@ impl AttachedAgent {
             return Err(DashboardError::Unavailable(format!("The figures cannot be fetched: {error}.")));
         }
         let mut reader = self.reader.lock().unwrap_or_else(PoisonError::into_inner);
-        let layout = reader
-            .reopen_file()
-            .and_then(|()| reader.read_layout(status.manifest_version, Some(&status.device.0)));
-        let layout = match layout {
-            Ok(layout) if archive.has_manifest(&layout.mesh) => layout,
-            Ok(_) | Err(LedgerError::UnknownManifest(_) | LedgerError::Open { .. }) => {
+        let layout = match reader.reopen_file().and_then(|()| reader.find_agent_layout(&archive)) {
+            Ok(Some(layout)) => layout,
+            Ok(None) | Err(LedgerError::Open { .. }) => {
                 return Err(DashboardError::Unavailable("The map is being loaded from the agent.".into()));
             }
             Err(error) => return Err(error.into()),

@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use nexmoor_core::Reason;
+use nexmoor_agent::types::ArchiveReport;
 use nexmoor_core::stage::Registry;
+use nexmoor_core::{Mesh, Reason};
 use nexmoor_ledger::{
     CycleRow, DeviceRow, DeviceState, GapState, InputState, Ledger, LedgerError, find_allocation_stage,
     list_cycles_and_gaps,
@@ -88,21 +89,32 @@ impl LedgerReader {
         self.ledger.reopen_for_reading(&self.path, LOCK_TIMEOUT)
     }
 
-    /// Returns the layout of the manifest with `version`, seen from the device named `observer` if there is one.
-    pub fn read_layout(&mut self, version: u32, observer: Option<&str>) -> Result<Arc<Layout>, LedgerError> {
+    /// Returns the layout of the manifest that the agent of `report` runs, once that is stored.
+    pub fn find_agent_layout(&mut self, report: &ArchiveReport) -> Result<Option<Arc<Layout>>, LedgerError> {
+        let manifests = self.ledger.list_manifests(report.manifest_version)?;
+        let manifest = manifests.iter().find(|manifest| report.has_manifest(&manifest.mesh));
+        Ok(manifest.map(|manifest| self.build_layout(manifest.mesh.clone(), Some(&report.device.0))))
+    }
+
+    fn read_layout(&mut self, row: &CycleRow) -> Result<Arc<Layout>, LedgerError> {
+        let mesh = self.ledger.read_cycle_manifest(row)?.mesh.clone();
+        Ok(self.build_layout(mesh, None))
+    }
+
+    /// Returns the layout of `mesh`, seen from the device named `observer` if there is one.
+    fn build_layout(&mut self, mesh: Arc<Mesh>, observer: Option<&str>) -> Arc<Layout> {
         let title = observer.map_or("Ledger".into(), |name| format!("Through device {name}"));
-        let mesh = self.ledger.read_manifest(version)?.mesh.clone();
         if let Some(layout) = self
             .layout
             .clone()
             .filter(|layout| layout.mesh.get_digest() == mesh.get_digest() && layout.title == title)
         {
-            return Ok(layout);
+            return layout;
         }
         let mut layout = Layout::new(mesh, &title);
         layout.observer = observer.and_then(|name| layout.index.get_node(name));
         (self.cached_cycle, self.cached_failures) = Default::default();
-        Ok(self.layout.insert(Arc::new(layout)).clone())
+        self.layout.insert(Arc::new(layout)).clone()
     }
 
     /// Returns the figures of `cycle`, without the detail of a failure.
@@ -163,10 +175,11 @@ impl LedgerReader {
         time_s: f64,
         first_cycle: u64,
     ) -> Result<Observation, LedgerError> {
-        let is_shown = |row: &CycleRow| {
-            row.manifest_version == layout.mesh.get_manifest().version && row.cycle >= first_cycle
-        };
-        let mut observation = match self.ledger.find_cycle(time_s)?.filter(is_shown) {
+        let row = self.ledger.find_cycle(time_s)?.filter(|row| row.cycle >= first_cycle);
+        let manifest = row.as_ref().map(|row| self.ledger.read_cycle_manifest(row)).transpose()?;
+        let is_shown =
+            manifest.is_some_and(|manifest| manifest.mesh.get_digest() == layout.mesh.get_digest());
+        let mut observation = match row.filter(|_| is_shown) {
             Some(row) => self.read_cycle(layout, row)?,
             None => Observation {
                 devices: vec![DeviceObservation::default(); layout.mesh.get_node_count()],
@@ -209,7 +222,7 @@ impl LedgerReader {
             (first.start_unix_s, last.start_unix_s, get_unix_time().max(last.start_unix_s));
         let time_s = time_s.unwrap_or(end_s).max(first_s).min(end_s) + TIME_TOLERANCE_S;
         let row = self.ledger.find_cycle(time_s)?.unwrap_or(last);
-        let layout = self.read_layout(row.manifest_version, None)?;
+        let layout = self.read_layout(&row)?;
         let [(cycle, _), (latest_cycle, _)] =
             [time_s, end_s + TIME_TOLERANCE_S].map(|time_s| locate_cycle(&layout, time_s));
         // The current cycle cannot be in the ledger until its round has ended. The previous one is shown meanwhile.
@@ -232,7 +245,7 @@ impl LedgerReader {
         // Cycles that have not ended are not missing.
         let end_s = match self.ledger.find_cycle(f64::MAX)? {
             Some(last) => {
-                let layout = self.read_layout(last.manifest_version, None)?;
+                let layout = self.read_layout(&last)?;
                 let cycle = locate_cycle(&layout, get_unix_time()).0.max(last.cycle + 1);
                 layout.mesh.get_policy().get_cycle_start(cycle).as_secs_f64()
             }
@@ -251,7 +264,7 @@ impl LedgerReader {
                 report.add_gap(gap.start_unix_s, gap.cycles.end - gap.cycles.start, outcome);
             }
             if let Some(row) = row {
-                let layout = self.read_layout(row.manifest_version, None)?;
+                let layout = self.read_layout(row)?;
                 let Observation { failure, delivery, .. } = self.read_figures(&layout, row.cycle)?;
                 let result = CycleResult { duration_s: row.duration_s, pending_count: 0, failure };
                 report.add_cycle(&layout, (row.cycle, false), &result, delivery.as_ref());

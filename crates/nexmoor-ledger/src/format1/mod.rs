@@ -220,6 +220,12 @@ impl RegionReader for TableDigests {
             records::read_inputs(mesh, mesh.get_zone_nodes(region), &table, prefix, read_s)
         };
         let inputs = read_inputs().ok_or(ReplayError::InvalidRegion(region))?;
-        Ok(RegionContent { finished_unix_ms, inputs, region_details, upper_details })
+        Ok(RegionContent {
+            finished_unix_ms,
+            inputs,
+            accusations: BTreeMap::new(),
+            region_details,
+            upper_details,
+        })
     }
 }

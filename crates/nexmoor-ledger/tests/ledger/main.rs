@@ -1,8 +1,13 @@
 //! Records simulated meshes, and compares the ledger with what their devices reported.
 
+mod clocks;
+mod files;
 mod fleet;
+mod forgeries;
 mod format1;
 mod gaps;
+mod holders;
+mod offers;
 mod reading;
 mod recording;
 mod sharing;

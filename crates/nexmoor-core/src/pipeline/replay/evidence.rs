@@ -83,6 +83,8 @@ pub struct RegionContent {
     pub finished_unix_ms: u64,
     /// From the verified table: each input, and its age in seconds when the round fixed it.
     pub inputs: BTreeMap<NodeId, (Vec<f64>, u64)>,
+    /// From the verified table: the neighbors that each device accuses of corrupt data, if any. Part format 1 omits them.
+    pub accusations: BTreeMap<NodeId, Vec<NodeId>>,
     /// What each iteration yielded for the region's zones, which cannot be recomputed.
     pub region_details: Vec<BTreeMap<ZoneId, Arc<Payload>>>,
     /// What the iterations yielded for the zones above the region.

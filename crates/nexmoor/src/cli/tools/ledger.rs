@@ -1,15 +1,16 @@
 //! `nexmoor record`, `export` and `verify`: the ledger of binding rounds.
 
 use std::fmt::Write as _;
+use std::io::Write as _;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::Context as _;
 use nexmoor_agent::ClientError;
 use nexmoor_ledger::{
     AgentSource, ExportOptions, GapState, Grouping, Ledger, LedgerError, POLL_INTERVAL, Recorder,
-    RecorderEvent, Verification, export_csv, format_time, parse_time,
+    RecorderEvent, Verification, export_csv, format_time, list_pending_cycles, parse_time,
 };
 
 use super::connection::ConnectionArguments;
@@ -45,6 +46,11 @@ fn format_event(event: &RecorderEvent) -> String {
             format_roundless_cycles([*first_cycle, *last_cycle])
         }
         RecorderEvent::FileUnavailable { cause } => format!("warning: {cause}"),
+        RecorderEvent::VersionReissued { version } => {
+            format!(
+                "warning: the agent runs a second manifest with version {version}, as after a rollback; the ledger keeps both"
+            )
+        }
         RecorderEvent::FileReplaced => {
             "warning: the ledger was deleted, moved or overwritten; recording continues \
             under the same name, from the oldest cycle that the sites hold"
@@ -53,27 +59,38 @@ fn format_event(event: &RecorderEvent) -> String {
     }
 }
 
+/// Prints a line to standard error. The log may be on a full disk, which must not end the recording.
+fn print_notice(text: &str) {
+    let _ = writeln!(io::stderr(), "{text}");
+}
+
 pub(super) fn record_rounds(arguments: RecordArguments, context: &Context) -> anyhow::Result<Outcome> {
     let mut source = AgentSource::new(arguments.connection.build_client()?)?;
     let mut recorder = Recorder::open(&arguments.ledger)?;
     let (interruption, mut is_agent_down) = (Interruption::register_handlers()?, false);
-    eprintln!("recording to {}; press Ctrl-C to stop", arguments.ledger.display());
+    print_notice(&format!("recording to {}; press Ctrl-C to stop", arguments.ledger.display()));
     while !interruption.is_requested() {
-        match recorder.advance_recording(&mut source, &context.registry) {
+        let event = match recorder.advance_recording(&mut source, &context.registry) {
             Ok(event) => {
                 if std::mem::take(&mut is_agent_down) {
-                    eprintln!("the agent replies again");
+                    print_notice("the agent replies again");
                 }
-                event.iter().try_for_each(|event| context.print_result(event, || format_event(event)))?;
+                event
             }
             Err(LedgerError::Agent(
                 error @ (ClientError::NoReply { .. } | ClientError::Refused { status: 429 | 500.., .. }),
             )) => {
                 if !std::mem::replace(&mut is_agent_down, true) {
-                    eprintln!("warning: {error}; retrying");
+                    print_notice(&format!("warning: {error}; retrying"));
                 }
+                recorder.take_event()
             }
             Err(error) => return Err(error.into()),
+        };
+        if let Some(Err(error)) = event.map(|event| context.print_result(&event, || format_event(&event)))
+            && error.kind() == io::ErrorKind::BrokenPipe
+        {
+            return Err(error.into());
         }
         std::thread::sleep(POLL_INTERVAL);
     }
@@ -103,6 +120,17 @@ impl IntervalArguments {
         anyhow::ensure!(!interval_s.is_empty(), "--from must be earlier than --before");
         Ok(interval_s)
     }
+}
+
+/// Warns of the cycles in `interval_s` that wait to be moved into `ledger`, and returns whether there are any.
+fn report_pending_cycles(ledger: &Path, interval_s: &Range<f64>) -> bool {
+    let (cycle_count, path) = (list_pending_cycles(ledger, interval_s).len(), ledger.display());
+    if cycle_count > 0 {
+        eprintln!(
+            "the ledger is incomplete: {cycle_count} cycles wait in {path}.pending; `nexmoor record {path}` moves them in"
+        );
+    }
+    cycle_count > 0
 }
 
 #[derive(clap::Args)]
@@ -145,7 +173,10 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
         result => result?,
     };
     let unrecorded = Vec::from_iter(gaps.iter().filter(|gap| gap.state == GapState::NotRecorded));
-    let Some(first) = unrecorded.first() else { return Ok(Outcome::Success) };
+    let has_pending_cycles = report_pending_cycles(&arguments.ledger, &options.interval_s);
+    let Some(first) = unrecorded.first() else {
+        return Ok(if has_pending_cycles { Outcome::Unmet } else { Outcome::Success });
+    };
     eprintln!(
         "the export is incomplete: the ledger lacks {} of its cycles, the first at {}; see the column gap_state",
         unrecorded.iter().map(|gap| gap.cycles.end - gap.cycles.start).sum::<u64>(),
@@ -172,6 +203,8 @@ fn format_verification(verification: &Verification) -> String {
         gaps,
         gaps_without_round,
         unfinished_cycles,
+        late_cycles,
+        unconfirmed_cycles,
         interval_unix_s,
         damage,
     } = verification;
@@ -198,6 +231,19 @@ fn format_verification(verification: &Verification) -> String {
             "cycle {cycle} lacks a later stage's result, as when the next round has replaced it"
         );
     }
+    for cycle in late_cycles.iter().take(MAX_LISTED_COUNT) {
+        let _ = writeln!(
+            text,
+            "cycle {cycle} ended before some devices had its result, so their water was not released"
+        );
+    }
+    for cycle in unconfirmed_cycles.iter().take(MAX_LISTED_COUNT) {
+        let _ = writeln!(
+            text,
+            "cycle {cycle} lacks the receipts of a region, whose devices count as absent; they were unreachable or had \
+             restarted, or the receipts were deleted"
+        );
+    }
     if let Some([first, last]) = interval_unix_s.map(|bounds| bounds.map(format_time)) {
         let _ = writeln!(text, "the first valid cycle began at {first}, and the last at {last}");
     }
@@ -221,8 +267,11 @@ pub(super) fn verify_ledger(arguments: VerifyArguments, context: &Context) -> an
     )?;
     spinner.finish_and_clear();
     context.print_result(&verification, || format_verification(&verification))?;
-    let is_valid =
-        verification.failures.is_empty() && verification.gaps.is_empty() && verification.damage.is_none();
+    let is_valid = !report_pending_cycles(&arguments.ledger, &arguments.interval.get_interval()?)
+        && verification.unconfirmed_cycles.is_empty()
+        && verification.failures.is_empty()
+        && verification.gaps.is_empty()
+        && verification.damage.is_none();
     anyhow::ensure!(!is_valid || verification.valid_cycle_count > 0, "the ledger holds no cycle");
     Ok(if is_valid { Outcome::Success } else { Outcome::Unmet })
 }
