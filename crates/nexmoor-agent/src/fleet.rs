@@ -1,10 +1,11 @@
 //! The manifest in the data directory, and the switch to a newer one.
 //!
-//! A manifest is stored only if its stages build, and runs only once it is durable, so a restart never falls back
+//! A manifest is stored only if its stages build and its address binds, and runs only once it is durable, so a restart never falls back
 //! behind the mesh and never meets a manifest that it cannot run. The directory holds at most two manifests.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -21,10 +22,11 @@ use tracing::{error, info};
 use crate::driver::Driver;
 use crate::server::bind_links;
 use crate::types::{ManifestOptions, UpdateReport};
+use crate::udp::check_new_address;
 use crate::verifier::SIGNATURE_CACHE_ENTRY_COUNT;
 use crate::{
-    AgentOptions, CachingVerifier, DeviceDirectory, DeviceIdentity, DeviceName, FileError, ServerError,
-    generate_secret,
+    AgentOptions, CachingVerifier, DeviceDirectory, DeviceIdentity, DeviceName, FileError, Hooks, NoHooks,
+    ServerError, generate_secret,
 };
 
 /// The wait before a failed write of a received manifest is repeated.
@@ -122,6 +124,8 @@ pub(crate) struct Fleet {
     /// The data directory, whose manifest has the same name and format as that of the device directory.
     directory: DeviceDirectory,
     udp_address: Option<String>,
+    /// The bound address, if it is the one in the manifest.
+    pub bound_address: Option<SocketAddr>,
     /// Holds at most one task, so that an older manifest never overwrites a newer one.
     writes: JoinSet<StoreOutcome>,
     stored: Option<RunnableManifest>,
@@ -142,6 +146,28 @@ fn write_manifest(directory: &DeviceDirectory, signed: &SignedManifest) -> io::R
     write_file().inspect_err(|_| drop(fs::remove_file(&temporary_path)))
 }
 
+/// Refuses a `mesh` that gives the device with `key` another address than `running`, unless it can bind that. A device
+/// that had stored it would exit, and so never get the corrected plan.
+fn check_address(
+    mesh: &Mesh,
+    running: &Mesh,
+    key: &PublicKey,
+    bound_address: SocketAddr,
+) -> Result<(), ServerError> {
+    let Some(node) = mesh.find_node(key) else { return Ok(()) };
+    let address = NoHooks
+        .get_address(mesh, node)
+        .ok_or_else(|| ServerError::MissingAddress(DeviceName::from_node(mesh, node).0))?;
+    if running.find_node(key).and_then(|node| NoHooks.get_address(running, node)).as_ref() == Some(&address) {
+        return Ok(());
+    }
+    check_new_address(&address, bound_address).map_err(|cause| ServerError::Bind {
+        socket: "UDP socket",
+        address,
+        cause,
+    })
+}
+
 impl Fleet {
     pub fn new(options: &AgentOptions, identity: DeviceIdentity, registry: &Registry) -> Self {
         Self {
@@ -149,6 +175,7 @@ impl Fleet {
             registry: registry.clone(),
             directory: DeviceDirectory::new(&options.data_directory),
             udp_address: options.udp_address.clone(),
+            bound_address: None,
             writes: JoinSet::new(),
             stored: None,
             failure: None,
@@ -229,10 +256,13 @@ impl Fleet {
     ) {
         let (registry, directory, input) = (self.registry.clone(), self.directory.clone(), signed.clone());
         let newest = self.stored.as_ref().map_or(running, |stored| &stored.mesh).clone();
+        let key = self.identity.keys.to_signing_key().verifying_key().to_bytes();
+        let (running, bound_address) = (running.clone(), self.bound_address);
         let store_manifest = move || {
             let manifest = RunnableManifest::build(input, &registry)?;
             manifest.mesh.get_manifest().check_descent(newest.get_manifest())?;
             check.map(|check| check.check_mesh(&manifest.mesh, &newest)).transpose()?;
+            bound_address.map(|bound| check_address(&manifest.mesh, &running, &key, bound)).transpose()?;
             write_manifest(&directory, &manifest.signed)?;
             Ok(manifest)
         };
@@ -310,7 +340,7 @@ impl Driver {
                 if matches!(cause, StoreError::Diverged(_)) {
                     self.agent.refuse_manifest(self.get_now(), signed.get_header());
                 }
-                if matches!(cause, StoreError::Write(_))
+                if matches!(cause, StoreError::Write(_) | StoreError::Invalid(ServerError::Bind { .. }))
                     && self.agent.check_manifest(signed.get_header()).is_ok()
                 {
                     self.fleet.start_write(self.agent.get_mesh(), signed, None, None, RETRY_INTERVAL);
@@ -331,6 +361,7 @@ impl Driver {
             // The new address may overlap the old one, so the old socket is closed first.
             self.links.close_socket();
             self.links = bind_links(None, &*self.hooks, &mesh, node)?;
+            self.fleet.bound_address = self.fleet.bound_address.and(Some(self.links.get_local_address()));
         }
         self.agent.activate_manifest(config, self.get_now(), self.hooks.get_unix_time())?;
         self.hooks.configure_agent(&mut self.agent, &mesh, node);

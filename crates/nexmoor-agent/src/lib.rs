@@ -24,6 +24,10 @@ pub mod types;
 mod udp;
 mod verifier;
 
+pub use nexmoor_core::archive::PartStatus;
+pub use nexmoor_core::pubsub::{SubscriptionState, TagValue};
+pub use nexmoor_core::wire::PartKey;
+
 pub use self::api::{DEFAULT_API_ADDRESS, build_openapi_document, guard_page_routes};
 pub use self::client::{Client, ClientError};
 pub use self::device_directory::{

@@ -102,8 +102,8 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
         add_problem(
             "update_failed",
             format!("The device cannot switch to manifest version {version}: {error}."),
-            "Make the data directory writable, or install a release that has the workflow's processors. If the plan is \
-             at fault, submit a corrected one with a higher version.",
+            "Make the data directory writable, give the device its new address, or install a release that has the \
+             workflow's processors. If the plan is at fault, submit a corrected one with a higher version.",
         );
     }
     // A wiped council member is out of contact for as long as the log stalls, whatever its radio does.

@@ -24,7 +24,7 @@ use crate::fleet::Fleet;
 use crate::handle::AgentHandle;
 use crate::storage::{Store, Writer};
 use crate::udp::UdpLinks;
-use crate::{DEFAULT_API_ADDRESS, DeviceDirectory, DeviceName, FileError, Hooks};
+use crate::{DEFAULT_API_ADDRESS, DeviceDirectory, DeviceName, FileError, Hooks, NoHooks};
 
 /// How long requests in progress, and then the last write, may delay a shutdown.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -128,12 +128,16 @@ impl AgentServer {
         let tokens =
             FirstStartTokens::find([options.device_directory.get_path(), &options.data_directory], &identity);
         let is_first_start = !tokens.is_empty() && !recovery.has_completed_write;
-        let fleet = Fleet::new(&options, identity, registry);
+        let mut fleet = Fleet::new(&options, identity, registry);
         let (newest, manifest_damage) = fleet.read_newest_manifest(&options.device_directory)?;
         let config =
             AgentConfig { stored_state: recovery.state, is_first_start, ..fleet.build_config(newest)? };
         let (mesh, node) = (config.mesh.clone(), config.node);
         let links = bind_links(options.udp_address.clone(), &hooks, &mesh, node)?;
+        if options.udp_address.is_none() && hooks.get_address(&mesh, node) == NoHooks.get_address(&mesh, node)
+        {
+            fleet.bound_address = Some(links.get_local_address());
+        }
         let listener = api::bind_listener(options.api_address).map_err(|cause| ServerError::Bind {
             socket: "HTTP API",
             address: options.api_address.to_string(),

@@ -98,6 +98,18 @@ fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     Ok(socket)
 }
 
+/// Checks that a process which has bound `current_address` can bind `address` once it has released that.
+pub(crate) fn check_new_address(address: &str, current_address: SocketAddr) -> io::Result<()> {
+    let mut address = get_bind_address(address)?;
+    let may_overlap = address.ip() == current_address.ip()
+        || address.ip().is_unspecified()
+        || current_address.ip().is_unspecified();
+    if may_overlap && address.port() == current_address.port() {
+        address.set_port(0);
+    }
+    bind_socket(address).map(drop)
+}
+
 impl UdpLinks {
     pub fn bind(address: &str) -> io::Result<Self> {
         let socket = bind_socket(get_bind_address(address)?)?;

@@ -59,11 +59,20 @@ class Deployment:
         cls,
         graph: "networkx.Graph[Any]",
         aquifer: Any,
-        recharge: Iterable[float],
+        recharge: Iterable[float] | Mapping[Any, float],
         *,
         settings: Mapping[str, str | float] | None = None,
     ) -> Self:
-        """Uses the built-in workflow, whose last stage solves aquifer * head = recharge - allocation."""
+        """Uses the built-in workflow, whose last stage solves aquifer * head = recharge - allocation.
+
+        `recharge` is a mapping by node, or has the order of the nodes.
+        """
+        if isinstance(recharge, Mapping):
+            if missing := [node for node in graph if node not in recharge]:
+                raise ValueError(f"recharge has no value for node {missing[0]!r}")
+            if unknown := [node for node in recharge if node not in graph]:
+                raise ValueError(f"recharge has a value for {unknown[0]!r}, which is no node of the graph")
+            recharge = [recharge[node] for node in graph]
         values = list(recharge)
         if len(values) != len(graph):
             raise ValueError(f"recharge has {len(values)} values; the graph has {len(graph)} nodes")

@@ -1,6 +1,7 @@
 //! Tests of `nexmoor agent` and its clients, on real processes, sockets and disks.
 
 mod access;
+mod addresses;
 mod answers;
 mod arrival_time;
 mod commands;

@@ -158,3 +158,39 @@ async fn a_waiting_command_does_not_overwrite_a_later_acknowledged_quota() {
     assert_eq!(others[0].wait_for_fresh_answer().await.parameters["quota_m3"], Some(0.0));
     assert!(matches!(result, Err(nexmoor::agent::ClientError::Refused { status: 409, .. })), "{result:?}");
 }
+
+#[tokio::test]
+async fn an_agent_that_missed_a_fleet_change_does_not_resume_an_added_device() {
+    let mesh = TestMesh::new(6);
+    let mut agents = start_mesh(&mesh).await;
+    agents.truncate(5);
+    let first_address = mesh.plan.mesh.get_manifest().devices[0].address.as_deref().unwrap();
+    let socket = std::net::UdpSocket::bind((first_address.split_once(':').unwrap().0, 0)).unwrap();
+    for (name, rows) in [
+        ("nodes.csv", format!("6,{}\n", socket.local_addr().unwrap())),
+        ("links.csv", "6,0,0,1\n6,1,0,1\n".into()),
+    ] {
+        fs::write(mesh.get_path(name), fs::read_to_string(mesh.get_path(name)).unwrap() + &rows).unwrap();
+    }
+    drop(socket);
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    agents.push(mesh.install_device("6", "device6"));
+    mesh.update_manifest("plan", &agents, 2).await;
+    acknowledge_order(&mesh, &agents[0], "suspend 6", "daily");
+    // The neighbors of device 5 are paused until the command has read its status.
+    [0, 4].into_iter().for_each(|index| agents[index].send_signal(rustix::process::Signal::STOP));
+    let returned = mesh.start_device("device5");
+    let command = format!("suspend 3 --key plan/daily.key --timeout-s 60 --agent {}", returned.address);
+    let output = std::thread::scope(|scope| {
+        let thread = scope.spawn(|| mesh.run_command(&command));
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        [0, 4].into_iter().for_each(|index| agents[index].send_signal(rustix::process::Signal::CONT));
+        thread.join().unwrap()
+    });
+    // On a slow machine, the agent may still be catching up when the command stops waiting.
+    if String::from_utf8_lossy(&output.stderr).contains("out of contact") {
+        returned.wait_for_status(|status| status.is_in_contact).await;
+        acknowledge_order(&mesh, &returned, "suspend 3", "daily");
+    }
+    assert_eq!(json!(agents[0].wait_for_fresh_answer().await.suspended), json!([3, 6]), "{output:?}");
+}

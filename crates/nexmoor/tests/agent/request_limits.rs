@@ -104,3 +104,15 @@ async fn an_upload_with_a_replayed_header_is_not_buffered() {
         assert!(final_kib < initial_kib + 4096, "VmHWM rose from {initial_kib} to {final_kib} KiB");
     }
 }
+
+#[tokio::test]
+async fn the_types_of_the_client_are_exported_with_it() {
+    use nexmoor::agent::{PartKey, PartStatus, TagValue};
+    let mesh = TestMesh::new(1);
+    let agent = mesh.start_agent(0);
+    let value = TagValue { is_json: true, bytes: b"1"[..].into() };
+    assert_eq!(agent.client.publish_value("level", &value).await.unwrap().tag, "level");
+    let result: Result<PartStatus, _> =
+        agent.client.poll_archive_part("9", PartKey { cycle: 0, region: None }).await;
+    assert!(matches!(result, Err(ClientError::Refused { status: 404, .. })));
+}

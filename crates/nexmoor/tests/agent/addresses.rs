@@ -1,0 +1,30 @@
+//! A plan that gives a device an address which it cannot bind.
+
+use std::fs;
+use std::net::UdpSocket;
+
+use crate::harness::{TestMesh, assert_settled, has_problem};
+
+#[tokio::test]
+async fn a_device_that_cannot_bind_its_new_address_gets_the_corrected_plan() {
+    let mesh = TestMesh::new(4);
+    let mut agents = mesh.install_devices();
+    agents[3].submit_moisture(0.25).await;
+    let (nodes, occupied) =
+        (fs::read_to_string(mesh.get_path("nodes.csv")).unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let address = mesh.plan.mesh.get_manifest().devices[3].address.as_deref().unwrap();
+    let wrong_nodes =
+        nodes.replace(&format!("3,{address}"), &format!("3,{}", occupied.local_addr().unwrap()));
+    fs::write(mesh.get_path("nodes.csv"), wrong_nodes).unwrap();
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.run_checked(&format!("update-manifest plan --agent {}", agents[3].address), 1, "cannot bind");
+    mesh.update_manifest("plan", &agents[..3], 2).await;
+    agents[3].wait_for_status(|status| has_problem(status, "update_failed")).await;
+    agents[3].kill_process();
+    agents[3] = mesh.start_device("device3");
+
+    fs::write(mesh.get_path("nodes.csv"), nodes).unwrap();
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 3).await;
+    assert_settled(&agents[3].wait_for_fresh_answer().await, 0.25, 1);
+}
