@@ -1,8 +1,8 @@
 //! Keeps the mesh time, which the schedule follows, the same at all devices.
 //!
 //! It is the median of the neighborhood's wall clocks, which costs no traffic. Adjacent devices can share one error, so a
-//! device that finds a disagreement polls a reference: a committee member polls the council, and any other device its
-//! collecting site. A corrected device disagrees with its other neighbors, so the correction spreads.
+//! device that finds a disagreement polls a reference: a committee member polls a fixed sample of the mesh, and any other
+//! device its collecting site. A corrected device disagrees with its other neighbors, so the correction spreads.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -14,10 +14,12 @@ use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::time::Duration;
 use crate::transport::{Audience, Publication, Topic};
 use crate::wire::RequestBody;
-use crate::{Instant, NodeId};
+use crate::{Instant, Mesh, NodeId, ZoneId};
 
 /// A smaller difference between two clocks is within the error of measuring it.
 pub(crate) const CLOCK_TOLERANCE_US: u64 = 1_000_000;
+/// The number of devices whose clocks are the reference.
+const SAMPLE_SIZE: usize = 16;
 /// A monotonic clock with an error of 100 ppm drifts by a third of the tolerance in this time.
 const REFERENCE_LIFETIME: Duration = Duration::from_secs(3600);
 /// The interval between polls that correct nothing doubles up to this many times.
@@ -45,6 +47,14 @@ pub(crate) fn estimate_offset_us(
         true => expected_us,
         false => lowest_us + width_us.min(CLOCK_TOLERANCE_US as i64) / 2,
     })
+}
+
+/// Returns devices that are spread evenly over the zones, so that no area has more than its share. The council would not
+/// do, since it is near the root.
+fn select_sample(mesh: &Mesh) -> Committee {
+    let nodes = mesh.get_zone_nodes(ZoneId::ROOT);
+    let count = SAMPLE_SIZE.min(nodes.len());
+    Committee::new((0..count).map(|index| nodes[(2 * index + 1) * nodes.len() / (2 * count)]).collect())
 }
 
 fn send_reading(runtime: &mut Runtime, header: &RequestHeader, time: Duration) {
@@ -129,19 +139,18 @@ impl Clock {
         (offset_us.abs_diff(self.local_offset_us) > CLOCK_TOLERANCE_US).then_some(offset_us)
     }
 
-    /// Answers a poll. A site member may share the error of the device that asks, so it first polls the council, unless
+    /// Answers a poll. A site member may share the error of the device that asks, so it first polls the sample, unless
     /// it has done so within its backoff.
     pub fn handle_poll(&self, runtime: &mut Runtime, header: &RequestHeader, is_for_site: bool) -> Verdict {
-        let (council_size, environment) =
-            (runtime.get_configuration().council.members.len(), &mut runtime.environment);
+        let environment = &mut runtime.environment;
         if is_for_site && (self.reference.is_none() || self.backoff.0 <= environment.now) {
             environment.request_clock_poll();
             return Verdict::Deferred;
         }
-        // A council member speaks for its neighborhood, unless each neighbor has a seat of its own.
+        // A device of the sample speaks for its neighborhood, unless each neighbor is in the sample too.
         let time = match () {
             _ if is_for_site => environment.get_mesh_time(),
-            _ if council_size == environment.mesh.get_node_count() => environment.get_wall_clock(),
+            _ if environment.mesh.get_node_count() <= SAMPLE_SIZE => environment.get_wall_clock(),
             _ => Duration::from_micros(environment.now.0.saturating_add_signed(self.local_offset_us)),
         };
         send_reading(runtime, header, time);
@@ -213,13 +222,13 @@ impl Clock {
         self.nonce = Digest(environment.generate_random());
         self.poll = Some(Poll {
             start: environment.now,
-            committee: site.unwrap_or(&configuration.council).clone(),
+            committee: site.cloned().unwrap_or_else(|| select_sample(&environment.mesh)),
             is_for_site: site.is_some(),
             offsets_us: BTreeMap::new(),
         });
     }
 
-    /// Returns the offset that decides between two halves of the council: that of the latest round's time, which all
+    /// Returns the offset that decides between two halves of the sample: that of the latest round's time, which all
     /// members share, or without one the later half, since an unset clock is behind.
     fn find_tie_breaker_us(runtime: &Runtime) -> i64 {
         runtime.get_latest_proposal().get_header().map_or(i64::MAX, |header| {

@@ -115,6 +115,8 @@ fn a_site_signs_no_summary_with_a_false_time() {
         false
     });
     let injector = Injector::install_filter(&mut simulation, corrupt);
+    acknowledge_input(&mut simulation, NodeId(0), 2.0);
+    simulation.run_for(1.5);
     let find_summary = |item: &Item| match item {
         Item::Summary(summary, _) => Some(summary.content.clone()),
         _ => None,

@@ -50,7 +50,18 @@ fn wrong_clocks_around_the_first_proposer_cost_no_acknowledgment_and_no_cycle() 
 }
 
 #[test]
-fn a_corner_of_wrong_clocks_and_a_right_clock_inside_it_follow_the_council() {
+fn wrong_clocks_around_most_of_the_council_are_still_a_minority() {
+    let mut simulation = start_settled_mesh(&create_grid(12));
+    let nodes = list_nearest_devices(&simulation, get_first_proposer(&simulation), 48);
+    let council = &simulation.get_mesh().get_first_configuration().council;
+    assert!(nodes.iter().filter(|node| council.contains(**node)).count() > 8, "{council:?}");
+    step_clocks(&mut simulation, &nodes, 3600.0);
+    assert_binding_cycles(&mut simulation, 2..3);
+    assert_mesh_time(&mut simulation, 0.0);
+}
+
+#[test]
+fn a_corner_of_wrong_clocks_and_a_right_clock_inside_it_follow_the_majority() {
     let mut simulation = start_settled_mesh(&create_grid(10));
     let corner = list_nearest_devices(&simulation, NodeId(0), 21);
     step_clocks(&mut simulation, &corner[1..], 7200.0);
@@ -59,7 +70,7 @@ fn a_corner_of_wrong_clocks_and_a_right_clock_inside_it_follow_the_council() {
 }
 
 #[test]
-fn a_leaf_with_a_wrong_clock_follows_the_council_until_its_clock_is_right_again() {
+fn a_leaf_with_a_wrong_clock_follows_the_majority_until_its_clock_is_right_again() {
     let links = (0..6).map(|node| (node, (node + 1) % 6)).chain([(0, 6)]);
     let mut simulation = start_settled_mesh(&create_scenario(7, links).add_readings(0, |_| vec![1.0]));
     for offset_s in [7200.0, -7200.0] {
