@@ -68,20 +68,25 @@ impl<V: PartialEq> Voter<V> {
     }
 }
 
-/// What a member's disk shows about the votes that the member may have cast before.
+/// What a member's disk and the other devices show about the votes that the member may have cast before.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct DiskHistory {
     /// Whether the disk was marked as the device's first.
     pub is_founder: bool,
     /// The disk has every vote of the member in this round and later ones.
     pub complete_from: Option<crate::Round>,
+    /// Whether the latest decision lists the member as one that the log has never heard. Otherwise a mark may be a copy.
+    pub is_unstarted: bool,
+    /// Whether every quorum holds another member whose disk is complete, and so remembers for this one.
+    pub is_remembered: bool,
 }
 
 impl DiskHistory {
-    /// Returns whether the member may vote in `round`, whose predecessor's decision it holds. Where no member can be
-    /// spared, the others remember for it. No number of empty disks may decide `first_round` again.
-    pub fn allows_vote(self, round: crate::Round, first_round: crate::Round, spare_count: usize) -> bool {
+    /// Returns whether the member may vote in `round`, whose predecessor's decision it holds. No number of empty disks may
+    /// decide `first_round` again.
+    pub fn allows_vote(self, round: crate::Round, first_round: crate::Round) -> bool {
         self.complete_from.is_some_and(|complete_from| complete_from <= round)
-            || if round == first_round { self.is_founder } else { round > first_round && spare_count == 0 }
+            || (round == first_round && self.is_founder)
+            || (round > first_round && (self.is_remembered || (self.is_founder && self.is_unstarted)))
     }
 }

@@ -24,6 +24,12 @@ enum DiskFault {
     Empty,
     /// The oldest copy, on which the member votes as if it had signed nothing.
     Rollback,
+    /// An empty disk with a copy of the first-start token. A neighbor hands it the decision that the lost disk held.
+    CopiedToken,
+    /// Weakens F1: as `CopiedToken`, and a token allows a vote in any round.
+    CopiedTokenInAnyRound,
+    /// Weakens the abstention: any other member remembers for an empty one, even if it is empty too.
+    EmptyRememberedByAny,
     /// Weakens F1: an empty disk counts as the device's first.
     EmptyAsFounder,
     /// Weakens the abstention: a round that was decided before the loss confirms the empty disk.
@@ -34,6 +40,8 @@ enum DiskFault {
 struct Council {
     committee: Committee,
     corrupt_count: usize,
+    /// The members that first start after round 0 is decided.
+    late_count: usize,
     disk_fault: DiskFault,
     /// The most members that lose their disks.
     disk_fault_count: usize,
@@ -50,6 +58,10 @@ struct Member {
     /// Whether round 0 can hold the member's boot, which it cannot if it was decided before that boot.
     is_confirmable: bool,
     has_lost_disk: bool,
+    /// Whether the decision of round 0 lists it as unstarted.
+    is_late: bool,
+    /// Whether the others have told this disk that theirs are complete. They may have lost them since.
+    is_remembered: bool,
     /// What it has sent, which outlives its disk.
     prepares: Votes,
     commits: Votes,
@@ -75,11 +87,22 @@ enum Action {
 impl Council {
     fn new(member_count: u32, corrupt_count: usize, view_counts: &'static [usize]) -> Self {
         let committee = Committee::new((0..member_count).map(NodeId).collect());
-        Self { committee, corrupt_count, disk_fault: DiskFault::Empty, disk_fault_count: 0, view_counts }
+        Self {
+            committee,
+            corrupt_count,
+            late_count: 0,
+            disk_fault: DiskFault::Empty,
+            disk_fault_count: 0,
+            view_counts,
+        }
     }
 
     fn add_disk_faults(self, disk_fault: DiskFault, disk_fault_count: usize) -> Self {
         Self { disk_fault, disk_fault_count, ..self }
+    }
+
+    fn copies_tokens(&self) -> bool {
+        matches!(self.disk_fault, DiskFault::CopiedToken | DiskFault::CopiedTokenInAnyRound)
     }
 
     fn is_quorum(&self, state: &State, has_signed: impl Fn(&Member) -> bool) -> bool {
@@ -104,7 +127,10 @@ impl Council {
         let (round, mut actions) = (member.get_round(), Vec::new());
         let lost_count = state.iter().filter(|other| other.has_lost_disk).count();
         actions.extend(
-            (!member.has_lost_disk && lost_count < self.disk_fault_count).then_some(Action::LoseDisk),
+            (!member.has_lost_disk
+                && lost_count < self.disk_fault_count
+                && (round > 0 || !self.copies_tokens()))
+            .then_some(Action::LoseDisk),
         );
         if round + 1 < self.view_counts.len() {
             actions.extend(
@@ -113,7 +139,13 @@ impl Council {
                     .map(Action::ReceiveDecision),
             );
         }
-        if !member.disk.allows_vote(Round(round as u64), Round(0), self.committee.get_spare_count()) {
+        let disk = DiskHistory {
+            is_unstarted: member.is_late || self.disk_fault == DiskFault::CopiedTokenInAnyRound,
+            is_remembered: self.committee.get_spare_count() == 0
+                && (member.is_remembered || self.disk_fault == DiskFault::EmptyRememberedByAny),
+            ..member.disk
+        };
+        if (member.is_late && round == 0) || !disk.allows_vote(Round(round as u64), Round(0)) {
             return actions;
         }
         for (view, proposal) in (0..self.view_counts[round]).flat_map(|view| [(view, 0), (view, 1)]) {
@@ -138,9 +170,11 @@ impl Model for Council {
     type Action = (usize, Action);
 
     fn init_states(&self) -> Vec<State> {
-        let disk = DiskHistory { is_founder: true, complete_from: None };
+        let disk = DiskHistory { is_founder: true, ..DiskHistory::default() };
         let founder = Member { disk, is_confirmable: true, ..Member::default() };
-        vec![vec![founder; self.committee.members.len() - self.corrupt_count]]
+        let late = Member { is_late: true, is_confirmable: false, ..founder.clone() };
+        let early_count = self.committee.members.len() - self.corrupt_count - self.late_count;
+        vec![[vec![founder; early_count], vec![late; self.late_count]].concat()]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
@@ -165,13 +199,25 @@ impl Model for Council {
                 (member.decision, member.voter) = (Some(proposal), Voter::default());
                 member.disk.complete_from = member.is_confirmable.then_some(Round(1));
             }
+            Action::LoseDisk if self.copies_tokens() => {
+                member.disk = DiskHistory { is_founder: true, ..DiskHistory::default() };
+                (member.voter, member.has_lost_disk) = (Voter::default(), true);
+            }
             Action::LoseDisk => {
+                member.is_remembered = false;
                 let is_founder = matches!(self.disk_fault, DiskFault::Rollback | DiskFault::EmptyAsFounder);
-                member.disk = DiskHistory { is_founder, complete_from: None };
+                member.disk = DiskHistory { is_founder, ..DiskHistory::default() };
                 member.is_confirmable =
                     matches!(self.disk_fault, DiskFault::Rollback | DiskFault::EmptyWithStaleConfirmation)
                         || !(0..2).any(|proposal| self.is_decided(state, 0, proposal));
                 (member.decision, member.voter, member.has_lost_disk) = (None, Voter::default(), true);
+            }
+        }
+        if self.committee.get_spare_count() == 0 {
+            let is_complete = |member: &Member| member.disk.complete_from.is_some();
+            let incomplete_count = next.iter().filter(|member| !is_complete(member)).count();
+            for member in next.iter_mut().filter(|member| member.has_lost_disk && !is_complete(member)) {
+                member.is_remembered |= incomplete_count == 1;
             }
         }
         next.sort_by_cached_key(|member| compute_hash(member));
@@ -191,7 +237,12 @@ impl Model for Council {
                 model.is_decided(state, model.view_counts.len() - 1, 0)
             }),
         ];
-        if self.disk_fault_count > 0 && self.view_counts.len() > 1 {
+        if self.late_count > 0 {
+            properties.push(Property::<Self>::sometimes("a late member votes", |_, state| {
+                state.iter().any(|member| member.is_late && member.voter.has_voted())
+            }));
+        }
+        if self.disk_fault_count > 0 && self.view_counts.len() > 1 && !self.copies_tokens() {
             properties
                 .push(Property::<Self>::sometimes("a member votes again after a lost disk", |_, state| {
                     state.iter().any(|member| member.has_lost_disk && member.voter.has_voted())
@@ -226,6 +277,30 @@ fn two_rounds_have_one_decision_each_if_every_disk_is_emptied() {
 fn one_of_two_members_remembers_for_an_empty_one() {
     assert_invariants(Council::new(2, 0, &[2, 2]).add_disk_faults(DiskFault::Empty, 1));
     assert_invariants(Council::new(2, 0, &[2]).add_disk_faults(DiskFault::Empty, 2));
+}
+
+#[test]
+fn two_rounds_have_one_decision_each_if_both_of_two_disks_are_emptied() {
+    assert_invariants(Council::new(2, 0, &[2, 2]).add_disk_faults(DiskFault::Empty, 2));
+}
+
+#[test]
+fn the_checker_finds_two_decisions_if_an_empty_disk_remembers_for_another() {
+    let council = Council::new(2, 0, &[1, 1]).add_disk_faults(DiskFault::EmptyRememberedByAny, 2);
+    assert_counterexample(council, ONE_DECISION);
+}
+
+#[test]
+fn a_late_member_votes_beside_a_corrupt_one_or_beside_copies_of_every_token() {
+    assert_invariants(Council { late_count: 1, ..Council::new(4, 1, &[1, 2]) });
+    let council = Council { late_count: 1, ..Council::new(4, 0, &[1, 2]) };
+    assert_invariants(council.add_disk_faults(DiskFault::CopiedToken, 4));
+}
+
+#[test]
+fn the_checker_finds_two_decisions_if_a_token_allows_a_vote_in_any_round() {
+    let council = Council { late_count: 1, ..Council::new(4, 0, &[1, 1]) };
+    assert_counterexample(council.add_disk_faults(DiskFault::CopiedTokenInAnyRound, 4), ONE_DECISION);
 }
 
 #[test]

@@ -337,7 +337,7 @@ impl Model for Change {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let disk = DiskHistory { is_founder: false, complete_from: Some(Round(0)) };
+        let disk = DiskHistory { complete_from: Some(Round(0)), ..DiskHistory::default() };
         let member = Member { decision: Some(FIRST_DECISION), disk, ..Member::default() };
         let (members, decisions) =
             (vec![member; self.device_count - self.corrupt_count], vec![FIRST_DECISION]);
@@ -351,7 +351,8 @@ impl Model for Change {
         for (index, member) in state.members.iter().enumerate() {
             if member.decision == Some(previous)
                 && council.contains(self.get_node(index))
-                && member.disk.allows_vote(Round(state.round as u64), Round(0), council.get_spare_count())
+                && (DiskHistory { is_remembered: council.get_spare_count() == 0, ..member.disk })
+                    .allows_vote(Round(state.round as u64), Round(0))
             {
                 actions.extend((0..2).flat_map(|proposal| {
                     [Action::Prepare(index, proposal), Action::Commit(index, proposal)]

@@ -1,6 +1,7 @@
 //! Wrong clocks, and steps of all clocks. Cycles last 60 s, their input window 5 s, and every input starts at 1.
 
 mod expiry;
+mod first_starts;
 mod mesh_time;
 mod schedule;
 

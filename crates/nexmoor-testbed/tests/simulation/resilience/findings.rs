@@ -157,8 +157,7 @@ fn a_needed_member_with_an_empty_disk_gets_the_whole_decision() {
 }
 
 #[test]
-#[should_panic(expected = "the mesh is unsettled after 5 s")]
-fn known_issue_a_needed_member_with_an_empty_disk_settles_within_five_seconds() {
+fn a_needed_member_with_an_empty_disk_settles_within_five_seconds() {
     assert_wiped_member_settles(5.0);
 }
 
