@@ -43,7 +43,7 @@ impl OutboundFilter for Injector {
         {
             *self.stamp.lock().unwrap() = Some(record.content.stamp);
         }
-        let Message::Order(_) = message else { return vec![message] };
+        let (Message::Order(_) | Message::DecidedOrder(_)) = message else { return vec![message] };
         let wrap_item = |(_, item)| {
             let (route, trail, failed_links) = (vec![DIRECT_ROUTE], Vec::new(), Vec::new());
             Message::Routed(Envelope { route, trail, failed_links, is_repetition: false, item })
