@@ -153,14 +153,16 @@ fn proves_many_cycles_without_a_round_between_extra_rounds() {
 #[test]
 fn a_late_decision_for_the_previous_cycle_leaves_the_current_one_its_binding_round() {
     let mut late_count = 0;
-    for pause_s in (0..40).map(|index| 2.4 + 0.01 * f64::from(index)) {
-        let scenario = build_short_scenario(4, 1, 60.0).add_fault(FaultKind::Pause, 0..4, pause_s, 90.0);
+    let pauses_s = (0..120).map(|index| 2.4 + 0.01 * f64::from(index));
+    for (pause_s, cycle_count) in pauses_s.flat_map(|pause_s| [(pause_s, 1), (pause_s, 2)]) {
+        let scenario =
+            build_short_scenario(4, cycle_count, 60.0).add_fault(FaultKind::Pause, 0..4, pause_s, 90.0);
         let mut simulation = Simulation::new(&scenario, 1).unwrap();
         simulation.run_until(119.0);
         let answers = simulation.get_agent(NodeId(0)).unwrap().get_binding_answers();
         let cycle = answers.first().and_then(|answer| answer.binding_cycle);
         assert_eq!(cycle, Some(simulation.get_first_cycle() + 1), "pause at {pause_s} s");
-        late_count += usize::from(simulation.get_history().iter().any(|event| {
+        late_count += usize::from(cycle_count == 2 && simulation.get_history().iter().any(|event| {
             matches!(event, HistoryEvent::Answer(answer) if answer.binding_cycle == Some(0) && answer.time_s > 90.0)
         }));
     }
