@@ -23,6 +23,8 @@ pub struct Driver {
     /// The probability that a pending publication is delivered in one step of the iteration.
     pub delivery_probability: f64,
     pub max_sweep_count: usize,
+    /// The cycle of the round.
+    pub cycle: Option<u64>,
     /// Whether the hosts that units have moved to are tampered with too.
     pub corrupts_moved_units: bool,
     commits: BTreeMap<ZoneId, Payload>,
@@ -56,6 +58,7 @@ impl Driver {
             algorithm: factory.build(&mesh, &spec)?,
             delivery_probability: 0.3,
             max_sweep_count: 8,
+            cycle: None,
             corrupts_moved_units: false,
             commits: BTreeMap::new(),
             saved_states: BTreeMap::new(),
@@ -70,7 +73,7 @@ impl Driver {
     }
 
     fn get_context(&self) -> Context<'_> {
-        Context { mesh: &self.mesh, parameters: &[], contributor_count: 1, inactive: &[], cycle: None }
+        Context { mesh: &self.mesh, parameters: &[], contributor_count: 1, inactive: &[], cycle: self.cycle }
     }
 
     fn get_member(&self, node: NodeId) -> Member<'_> {

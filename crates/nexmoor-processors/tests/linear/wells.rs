@@ -111,3 +111,14 @@ fn a_large_source_does_not_raise_the_floor_of_the_relative_error() {
         assert!(estimate.relative_error >= estimate.absolute_error / 1e-3, "{estimate:?}");
     }
 }
+
+/// A manifest for a new period applies while the cycles still have the former length.
+#[test]
+fn the_volume_of_a_cycle_is_converted_to_the_period_of_the_system() {
+    let problem = build_identity(&[0, 1, 2, 3], "direct");
+    let period_s = nexmoor_core::manifest::Setting::Number(4.0 * problem.period.as_secs_f64());
+    let mut driver = Driver::new(problem.with_setting("period_s", period_s)).unwrap();
+    driver.cycle = Some(7);
+    let estimate = &driver.run_round(&keep_payload).unwrap()[&NodeId(0)];
+    assert!((estimate.values[0] - 8.0).abs() <= 1e-5, "{estimate:?}");
+}
