@@ -13,7 +13,7 @@ unit, and ours are per cycle. Each mistake gives a settled, wrong head.
 | Divide the budget file's flows by head differences | Undefined wherever two heads are equal. Not built. |
 | Read the matrix and right-hand side from `libmf6` | Chosen. DISV, XT3D, storage and Newton needed no code of their own. |
 
-flopy loads the model, locates the wells and writes a temporary copy. The library runs in a child process, since it exits on an input error. We expected its
+The model runs as a [copy of its own files](bug-modflow_period_dropped.md), and flopy locates the wells. The library runs in a child process, since it exits on an input error. We expected its
 message on standard output and got an empty error; it is in `mfsim.stdout`. One more outer iteration after convergence formulates the equations at the solution.
 
 The model's own pumping is the point of linearization. Its wells are subtracted from the right-hand side afterwards, instead of being removed before the run,
