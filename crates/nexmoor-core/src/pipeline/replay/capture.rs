@@ -62,17 +62,15 @@ fn collect_details(mesh: &Mesh, computation: &Computation, region: ZoneId) -> Op
 }
 
 impl CapturedRound {
-    /// Returns `None` unless `computation` holds the decision that first named its basis.
+    /// Returns `None` unless `computation` holds the decision that first named its basis, and the chain holds its proof.
     fn new(runtime: &Runtime, computation: &Computation) -> Option<Self> {
         let round = computation.basis.header.round;
         let decision =
             computation.decision.clone().filter(|decision| decision.content.proposal.round == round)?;
-        let configurations = runtime.get_chain().list_configuration_decisions();
+        let configuration_round = computation.basis.header.configuration_round;
         let certificates = CertificatePart {
             manifest_version: runtime.environment.mesh.get_manifest().version,
-            configurations: configurations
-                .filter(|decision| decision.content.proposal.round < round)
-                .collect(),
+            configurations: runtime.get_chain().list_proof(&runtime.environment.mesh, configuration_round)?,
             decision,
             conclusions: Vec::new(),
         };

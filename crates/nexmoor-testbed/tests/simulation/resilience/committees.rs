@@ -1,5 +1,6 @@
 //! The permanent loss of a whole committee or farm, in the middle of a round.
 
+mod chain;
 mod repair;
 mod survivors;
 

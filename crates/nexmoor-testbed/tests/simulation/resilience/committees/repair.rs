@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use nexmoor_core::input::SignedSuspension;
 use nexmoor_core::manifest::Configuration;
-use nexmoor_core::wire::Threshold;
+use nexmoor_core::wire::{Item, RequestBody, Threshold};
 use nexmoor_core::{Mesh, NodeId};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
@@ -13,7 +14,7 @@ use nexmoor_testbed::simulator::Simulation;
 
 use super::survivors::find_survivors;
 use crate::resilience::{generate_with, has_binding_answers};
-use crate::schedules::inject_fault;
+use crate::schedules::{drop_items, inject_fault};
 
 /// A running mesh with permanent faults.
 pub(super) struct Run {
@@ -67,6 +68,17 @@ impl Run {
     pub fn kill_nodes(&mut self, nodes: &[NodeId]) {
         inject_fault(&mut self.simulation, FaultKind::Crash, nodes, Fault::NEVER_S);
         self.dead.extend(nodes);
+    }
+
+    /// Replaces the list of suspended devices.
+    pub fn suspend_nodes(&mut self, nodes: &[NodeId]) {
+        let names =
+            nodes.iter().map(|node| self.mesh.get_manifest().devices[node.to_index()].name.to_string());
+        let version = self.simulation.get_time_s() as u64;
+        let suspension =
+            SignedSuspension::sign(&self.simulation.get_plan().operator_key, version, names.collect());
+        let entry = *self.list_survivors().first().unwrap();
+        self.simulation.update_agent(entry, |agent, now| agent.submit_suspension(now, suspension).unwrap());
     }
 
     pub fn list_survivors(&self) -> BTreeSet<NodeId> {
@@ -186,8 +198,8 @@ fn a_suspension_yields_only_sites_that_can_sign() {
         links.iter_mut().for_each(|link| (link.loss, link.delay_ms) = (0.0, 1.0));
         for farm in list_farms(&crate::support::build_mesh(&scenario)) {
             let mut run = Run::start(&scenario);
-            inject_fault(&mut run.simulation, FaultKind::Suspend, &farm, 120.0);
-            for _ in 0..4 {
+            for nodes in [&farm[..], &farm, &[], &[]] {
+                run.suspend_nodes(nodes);
                 run.run_cycles(1);
                 let configuration = run.get_configuration();
                 let site_count = count_signing_sites(&run.mesh, &configuration, &run.list_survivors());
@@ -216,4 +228,28 @@ fn a_root_that_cannot_sign_is_repaired_although_its_first_member_runs() {
     run.kill_nodes(&run.get_configuration().roots[0].members[2..7]);
     run.run_cycles(3);
     run.assert_steady_committees(2);
+}
+
+/// The records of `hidden` never arrive, as under a corrupt collecting leader, and the first proposer probes nobody.
+#[test]
+fn a_leader_that_hides_devices_neither_evicts_them_nor_chooses_a_successor() {
+    let run_with_hidden = |hidden: &[NodeId]| {
+        let mut run = Run::start(&generate_mesh(Topology::Dense, 40, 1, 60.0));
+        let configuration = run.get_configuration();
+        let (proposer, hidden) = (configuration.list_proposers()[0], hidden.to_vec());
+        drop_items(&mut run.simulation, move |item| match item {
+            Item::Record { record, .. } => hidden.contains(&record.content.node),
+            Item::Request(signed) => {
+                !hidden.is_empty()
+                    && signed.content.author == proposer
+                    && signed.content.body == RequestBody::Probe
+            }
+            _ => false,
+        });
+        run.kill_nodes(&configuration.council.members[15..]);
+        run.run_cycles(3);
+        run.get_configuration().council.clone()
+    };
+    let expected = run_with_hidden(&[]);
+    assert_eq!(run_with_hidden(&expected.members[12..]), expected);
 }

@@ -1,0 +1,66 @@
+//! Takes over a neighbor's proof of the configuration, if this device's own is too long or does not lead to it.
+//!
+//! Devices may have dropped different decisions. So the neighbor's proof is fetched from the manifest on, one decision
+//! for each hello, and is verified by itself.
+
+use alloc::sync::Arc;
+
+use crate::Round;
+use crate::agreement::{Chain, MAX_PROOF_LENGTH};
+use crate::runtime::Runtime;
+use crate::wire::{Ballot, Certificate, Hello};
+
+fn request_hello(runtime: &mut Runtime, index: usize) {
+    runtime.transport.forwarder.neighbors.request_challenge(index, runtime.environment.now);
+    runtime.environment.request_pass();
+}
+
+/// Returns the round after which this device asks the neighbor at `index` for a configuration.
+pub(super) fn get_requested_round(runtime: &Runtime, index: usize) -> Round {
+    let chain = runtime.fetched_proofs.get(&index).unwrap_or(runtime.get_chain());
+    chain.get_latest_proposal(&runtime.environment.mesh).configuration_round
+}
+
+/// Starts to fetch the proof of the neighbor at `index` if its `hello` states a shorter one that is as recent.
+pub(super) fn compare_proofs(runtime: &mut Runtime, index: usize, hello: &Hello) {
+    let length = runtime.get_chain().get_proof_length(&runtime.environment.mesh);
+    if length > MAX_PROOF_LENGTH
+        && (hello.proof_length as usize) < length
+        && hello.configuration_round >= runtime.get_latest_proposal().configuration_round
+        && !runtime.fetched_proofs.contains_key(&index)
+    {
+        runtime.fetched_proofs.insert(index, Chain::default());
+        request_hello(runtime, index);
+    }
+}
+
+/// Stores `chain`, which has a shorter or a later proof, and tells the neighbors.
+pub(in crate::protocol) fn adopt_chain(runtime: &mut Runtime, chain: Chain) {
+    runtime.store.modify_state().member.chain = chain;
+    runtime.fetched_proofs.clear();
+    for index in 0..runtime.environment.mesh.get_neighbors(runtime.environment.node).len() {
+        request_hello(runtime, index);
+    }
+}
+
+/// Adds a decision of the neighbor at `index` to the proof that is being fetched from it, if it follows. Returns `None` otherwise.
+pub(super) fn extend_proof(
+    runtime: &mut Runtime,
+    index: usize,
+    certificate: &Arc<Certificate<Ballot>>,
+) -> Option<()> {
+    let (mesh, proposal) = (runtime.environment.mesh.clone(), &certificate.content.proposal);
+    let proof = runtime.fetched_proofs.get_mut(&index)?;
+    (proposal.configuration.is_some() && proposal.round > proof.get_latest_proposal(&mesh).round)
+        .then_some(())?;
+    let (decision, council) = proof.verify_decision(&runtime.environment, certificate)?;
+    proof.insert_decision(&mesh, &decision, council);
+    if proposal.round < runtime.get_latest_proposal().configuration_round {
+        request_hello(runtime, index);
+    } else if let Some(chain) =
+        runtime.fetched_proofs.remove(&index).and_then(|proof| runtime.get_chain().merge_links(&mesh, proof))
+    {
+        adopt_chain(runtime, chain);
+    }
+    Some(())
+}
