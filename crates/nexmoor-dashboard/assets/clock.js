@@ -21,8 +21,7 @@ export class Clock {
     const date = getElement("date");
     date.hidden = mesh.is_replay;
     getElement("time-text").hidden = !mesh.is_replay;
-    date.onchange = () =>
-      date.value && this.setTime(Math.max(parseInputTime(date), Number(this.#slider.min)));
+    date.onchange = () => date.value && this.setTime(Math.max(parseInputTime(date), 0));
     getElement("play").onclick = () => {
       if (this.timeS === null) this.setTime(Number(this.#slider.min));
       this.#setPlaying(this.#playedAtMs === null);
@@ -49,8 +48,9 @@ export class Clock {
     this.#setPlaying(this.timeS !== null);
   }
 
-  saveTime() {
-    sessionStorage.setItem("time_s", JSON.stringify(this.timeS));
+  /** Keeps the time shown across a reload, and moves it to `firstTimeS` if it is earlier. */
+  saveTime(firstTimeS) {
+    sessionStorage.setItem("time_s", JSON.stringify(this.timeS === null ? null : Math.max(this.timeS, firstTimeS)));
   }
 
   renderSnapshot({ interval_s, time_s }) {

@@ -136,7 +136,7 @@ async function sendCommand(path, body, confirmation) {
 function renderView(snapshot, detail) {
   // Node indexes are valid for one layout only. A ledger's slider passes from one to the next.
   if (snapshot.layout_id !== mesh.id) {
-    if (!mesh.is_replay) clock.saveTime();
+    if (!mesh.is_replay) clock.saveTime(snapshot.interval_s?.[0] ?? 0);
     return location.reload();
   }
   Object.assign(state, { snapshot, detail, receivedAtS: Date.now() / 1000 });

@@ -73,6 +73,7 @@ export class Report {
       sumValues(cycles, (cycle) => cycle.water?.[key] ?? 0),
     );
     const missingCount = sumValues(cycles, (cycle) => (cycle.outcome === "unknown" ? cycle.cycle_count : 0));
+    const isRunning = cycles.some((cycle) => cycle.outcome === "running" && cycle.water === null);
     const isUncertain = cycles.some((cycle) => cycle.water?.unknown_count > 0);
     return [
       count === allCount
@@ -82,6 +83,7 @@ export class Report {
       isUncertain
         ? `Delivery is unknown for ${unknown > 0 ? formatQuantity(unknown, this.unit, 6) : "some"} more.`
         : "",
+      isRunning && this.unit !== undefined ? "The running cycle is not included." : "",
       missingCount > 0 ? `Incomplete: nothing is known of ${formatCycleCount(missingCount)}.` : "",
     ].join(" ");
   }

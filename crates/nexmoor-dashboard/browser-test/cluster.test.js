@@ -242,6 +242,8 @@ test("one head outside its range leaves no head on the page, in every source, an
     await waitForText(page, "#sentence", /without a full result.*at row 10, which is below min_head_m, 1000/);
     await waitForText(page, "#stages", /Groundwater\s*0 of 16 final/i);
     await waitForText(page, "#quota", "100.0%");
+    await waitForText(page, "#sentence", "The water was released, and the stage groundwater failed.");
+    await waitForList(page, "partial", []);
     await findDevice(page, "2");
     await waitForText(page, "#card .explanation", "no head is known");
     await saveScreenshot(page, "out-of-range");

@@ -20,11 +20,27 @@ pub(crate) fn build_detail(layout: &Layout, observation: &Observation, node: Nod
             "This device was absent in the round shown, so the result may not have reached it. It has taken part in a later round.",
             "",
         ),
+        State::Counted
+            if observation.failure.is_some() && observation.round.is_some_and(|round| !round.is_binding) =>
+        {
+            ("The extra round has failed. This device keeps the water of the scheduled round.", "")
+        }
         State::Counted => {
             ("This device took part in the latest round. Its figures have not been fetched yet.", "")
         }
-        State::Settled => ("This device's result in the round shown is final.", ""),
-        State::Running | State::Partial => {
+        State::Settled if device.has_own_answers => ("This device's result in the round shown is final.", ""),
+        State::Settled => (
+            "This device reported for the round shown, and the mesh settled its result. That does not show that it has run since.",
+            "",
+        ),
+        State::Running if reason == Some(Reason::NoRound) => {
+            (explain_reason(Reason::NoRound).cause, explain_reason(Reason::InProgress).remedy)
+        }
+        State::Partial if reason == Some(Reason::RoundOverdue) => (
+            "The result did not reach this device before the cycle ended, so its water was not released.",
+            "If this repeats, check the radio links with `nexmoor status`.",
+        ),
+        State::Running | State::Partial | State::NoValue => {
             let explanation = explain_reason(reason.unwrap_or(Reason::InProgress));
             (explanation.cause, explanation.remedy)
         }
@@ -34,7 +50,7 @@ pub(crate) fn build_detail(layout: &Layout, observation: &Observation, node: Nod
         State::NoReading => {
             ("This device has had no valid reading, so the round leaves it out.", SENSOR_REMEDY)
         }
-        State::Absent if layout.observer == Some(node) => (
+        State::Absent if layout.observer == Some(node) || device.has_own_answers => (
             "The latest round did not hear from this device in time, and counts its last reading. It is running and in contact now.",
             "If this repeats, check its radio links with `nexmoor status`.",
         ),
@@ -58,7 +74,7 @@ pub(crate) fn build_detail(layout: &Layout, observation: &Observation, node: Nod
     if let Some(failure) = observation
         .failure
         .as_ref()
-        .filter(|failure| state == State::Partial && Some(failure.reason) == reason)
+        .filter(|failure| matches!(state, State::Partial | State::NoValue) && Some(failure.reason) == reason)
     {
         causes[0] = failure.describe_cause();
     }

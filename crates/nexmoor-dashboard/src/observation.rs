@@ -11,7 +11,7 @@ use nexmoor_core::{NodeId, Reason};
 use nexmoor_ledger::GapState;
 use serde::Serialize;
 
-use crate::water::Delivery;
+use crate::water::{Delivery, Release};
 
 /// The cycles in the on-time history.
 pub(crate) const HISTORY_CYCLE_COUNT: u64 = 48;
@@ -42,6 +42,8 @@ pub(crate) struct DeviceObservation {
     pub weakness: Option<Reason>,
     /// Whether the round of `answers` listed the device as absent, so that they may not have reached it.
     pub was_absent: bool,
+    /// Whether the device itself has reported `answers` for the latest round, so that it is known to be in contact.
+    pub has_own_answers: bool,
     pub problems: Vec<Problem>,
 }
 
@@ -94,6 +96,8 @@ pub(crate) struct CycleResult {
     pub duration_s: Option<f64>,
     /// The devices that took part and lack the result.
     pub pending_count: usize,
+    /// Whether some devices state that the result had not reached them at the end of the cycle.
+    pub is_overdue: bool,
     pub failure: Option<Failure>,
 }
 
@@ -115,6 +119,7 @@ impl CycleResult {
         match self.duration_s {
             _ if self.failure.is_some() => Outcome::Failed,
             _ if self.pending_count > 0 && is_current => Outcome::Running,
+            _ if self.is_overdue => Outcome::Late,
             Some(duration_s) if duration_s <= policy.deadline.as_secs_f64() => Outcome::OnTime,
             None if self.pending_count == 0 => Outcome::Untimed,
             _ => Outcome::Late,
@@ -143,6 +148,10 @@ pub(crate) enum Delay {
     None,
     /// The next round waits for these devices, or for unknown ones if the list is empty.
     MissingDevices(Vec<NodeId>),
+    /// The previous cycle ended without a binding round.
+    Stalled,
+    /// The source is a ledger whose latest round is in this computer's future.
+    ClockMismatch,
     /// The attached agent cannot reach the mesh.
     OutOfContact,
     /// The source is a ledger, which learns of a cycle only once that is recorded.
@@ -187,6 +196,8 @@ pub(crate) enum State {
     Counted,
     Running,
     Settled,
+    /// A stage of the binding round has failed everywhere, and the device may still use its water.
+    NoValue,
     NoReading,
     Partial,
     Absent,
@@ -215,7 +226,12 @@ impl Observation {
         if self.delay == Delay::OutOfContact {
             return vec![State::Unknown; self.devices.len()];
         }
-        let get_own_state = |device: &DeviceObservation| match device.find_first_reason() {
+        let has_water = |index: usize| {
+            self.delivery
+                .as_ref()
+                .is_some_and(|delivery| delivery.devices[index].release == Release::Released)
+        };
+        let get_own_state = |(index, device): (usize, &DeviceObservation)| match device.find_first_reason() {
             Some(Reason::CorruptNeighbor | Reason::WeakTopology) => State::Partial,
             _ if device.input.as_ref().is_some_and(|input| !input.is_counted) => State::NoReading,
             None if device.answers.is_empty() && self.membership.is_some() => State::Counted,
@@ -223,9 +239,12 @@ impl Observation {
             None => State::Settled,
             Some(reason) if is_running(reason) && device.was_absent => State::Counted,
             Some(reason) if is_running(reason) => State::Running,
+            Some(_) if self.failure.is_some() && has_water(index) => {
+                if self.round.is_some_and(|round| round.is_binding) { State::NoValue } else { State::Counted }
+            }
             Some(_) => State::Partial,
         };
-        let mut states: Vec<_> = self.devices.iter().map(get_own_state).collect();
+        let mut states: Vec<_> = self.devices.iter().enumerate().map(get_own_state).collect();
         let mut set_states =
             |nodes: &[NodeId], state| nodes.iter().for_each(|node| states[node.to_index()] = state);
         if let Some(membership) = &self.membership {

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::DashboardError;
 use crate::layout::Layout;
 use crate::observation::{CycleResult, Outcome};
-use crate::water::{Delivery, WaterSum};
+use crate::water::{Delivery, Release, WaterSum};
 
 const MAX_CYCLE_COUNT: u64 = 10_000;
 
@@ -59,12 +59,17 @@ impl Report {
             .flat_map(|(_, nodes)| nodes)
             .collect();
         let policy = layout.mesh.get_policy();
+        let is_partial_sum = |delivery: &&Delivery| {
+            is_current && delivery.devices.iter().any(|water| water.release == Release::Pending)
+        };
         self.lines.push(Line {
             start_s: policy.get_cycle_start(cycle).as_secs_f64(),
             cycle_count: 1,
             outcome: result.get_outcome(policy, is_current),
             duration_s: result.duration_s,
-            water: delivery.map(|delivery| delivery.sum_water(nodes)),
+            water: delivery
+                .filter(|delivery| !is_partial_sum(delivery))
+                .map(|delivery| delivery.sum_water(nodes)),
         });
     }
 

@@ -16,6 +16,22 @@ pub(crate) fn locate_cycle(layout: &Layout, time_s: f64) -> (u64, f64) {
     (cycle, time_s - policy.get_window_end(cycle).as_secs_f64())
 }
 
+/// Names the stage that failed in the binding round, if that is the round shown and has released water.
+fn describe_failed_stage(layout: &Layout, observation: &Observation, states: &[State]) -> Option<String> {
+    let reason = observation
+        .failure
+        .as_ref()
+        .filter(|_| observation.round.is_some_and(|round| round.is_binding))?
+        .reason;
+    let mut devices = observation.devices.iter().zip(states).filter(|(_, state)| **state == State::NoValue);
+    let index = devices
+        .find_map(|(device, _)| device.answers.iter().position(|answer| answer.reason == Some(reason)))?;
+    Some(format!(
+        " The water was released, and the stage {} failed.",
+        layout.get_workflow().stages[index].name
+    ))
+}
+
 /// Returns a keyword and one sentence on whether the current cycle is finished.
 fn describe_cycle(layout: &Layout, observation: &Observation, states: &[State]) -> (&'static str, String) {
     let (cycle, elapsed_s) = locate_cycle(layout, observation.time_s);
@@ -25,8 +41,12 @@ fn describe_cycle(layout: &Layout, observation: &Observation, states: &[State]) 
             let name = layout.format_names(layout.observer.as_slice());
             ("fault", format!("Device {name} is out of contact with the district, so the state of this cycle is unknown."))
         }
+        (Delay::ClockMismatch, _) => {
+            ("fault", "The latest recorded cycle begins in the future, so the mesh's clocks or this computer's are wrong, and the current state is unknown.".into())
+        }
         (_, Some(CycleResult { failure: Some(failure), .. })) => {
-            ("fault", format!("This cycle ended without a full result. {}", failure.describe_cause()))
+            let stage = describe_failed_stage(layout, observation, states).unwrap_or_default();
+            ("fault", format!("This cycle ended without a full result. {}{stage}", failure.describe_cause()))
         }
         (_, Some(CycleResult { pending_count: count @ 1.., .. })) if is_late => {
             ("fault", format!("This cycle is late: {count} of {} devices have no result {elapsed_s:.0} s after the readings were due.", states.len()))
@@ -49,6 +69,9 @@ fn describe_cycle(layout: &Layout, observation: &Observation, states: &[State]) 
         (Delay::Gap(GapState::NoRound), _) => ("fault", "This cycle had no scheduled round, so nothing was handed out.".into()),
         (Delay::Gap(GapState::NotRecorded), _) => {
             ("fault", "The ledger lacks this cycle, so the recorder or the mesh was not running.".into())
+        }
+        (Delay::Stalled, _) => {
+            ("fault", "This cycle is not finished, and the previous one had no scheduled round, which takes a reading and two thirds of the devices.".into())
         }
         _ if elapsed_s < 0.0 => {
             ("running", format!("This cycle is not finished: readings are collected for another {} s.", -elapsed_s.floor()))
@@ -152,7 +175,7 @@ pub(crate) fn build_snapshot(layout: &Layout, observation: &Observation) -> Valu
     let water = delivery.map(|delivery| {
         json!({
             "time_s": delivery.time_s,
-            "is_current": delivery.cycle == cycle,
+            "is_current": delivery.cycle == cycle && observation.delay != Delay::ClockMismatch,
             "quota": delivery.quota,
             "sum": delivery.sum_water(&all_nodes),
             "devices": delivery.devices,

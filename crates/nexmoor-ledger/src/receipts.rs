@@ -81,6 +81,12 @@ impl Receipts {
         Some(false)
     }
 
+    /// Returns the index of each stage that some receipt confirms, with repetitions.
+    pub fn list_offered_stages(&self) -> impl Iterator<Item = usize> {
+        let confirmed = self.0.values().filter(|(_, state)| *state == OfferState::Confirmed);
+        confirmed.flat_map(|(receipt, _)| &receipt.get_offer().stage_indexes).copied().map(usize::from)
+    }
+
     fn find_region_state(&self, present_nodes: &[NodeId]) -> OfferState {
         let states = Vec::from_iter(present_nodes.iter().filter_map(|node| Some(self.0.get(node)?.1)));
         if states.contains(&OfferState::Confirmed) {

@@ -32,6 +32,8 @@ pub struct Verification {
     pub gaps_without_round: Vec<[u64; 2]>,
     /// The valid cycles that lack the result of a stage after the allocation, as when the next round replaced them.
     pub unfinished_cycles: Vec<u64>,
+    /// Those of `unfinished_cycles` in the interval for which a receipt proves that the omitted result existed.
+    pub truncated_cycles: Vec<u64>,
     /// The valid cycles in which devices state that the result did not reach them before the cycle's end.
     pub late_cycles: Vec<u64>,
     /// The valid cycles of the interval in which no receipt shows whether the result reached some region.
@@ -102,6 +104,7 @@ struct VerifiedCycle {
     used_cycles: UsedCycles,
     has_receipts: bool,
     is_complete: bool,
+    is_truncated: bool,
     /// Whether some device has the state [`OfferState::Denied`], and [`OfferState::Unknown`].
     is_late: bool,
     is_unconfirmed: bool,
@@ -157,6 +160,8 @@ fn verify_cycle(
     }
     let workflow = &manifest.mesh.get_manifest().workflow;
     let is_complete = replay.find_unfinished_stage().is_none();
+    let is_truncated = (receipts.iter().flat_map(Receipts::list_offered_stages))
+        .any(|index| index < workflow.stages.len() && replay.is_stage_unfinished(index));
     let (row, devices) = compute_rows(&manifest.mesh, cycle, replay, receipts.as_ref())?;
     compare_rows(
         ledger,
@@ -186,6 +191,7 @@ fn verify_cycle(
         used_cycles: round.used_cycles,
         has_receipts: receipts.is_some(),
         is_complete,
+        is_truncated,
         is_late,
         is_unconfirmed,
     })
@@ -227,10 +233,11 @@ pub fn verify_ledger(
     verification.failures.extend(list_misplaced_cycles(&cycles));
     cycles.retain(|cycle| !verification.failures.contains_key(&cycle.row.cycle));
     cycles.sort_by(|left, right| left.row.start_unix_s.total_cmp(&right.row.start_unix_s));
-    for VerifiedCycle { row, is_complete, is_late, is_unconfirmed, .. } in &cycles {
+    for VerifiedCycle { row, is_complete, is_truncated, is_late, is_unconfirmed, .. } in &cycles {
         verification.unfinished_cycles.extend((!is_complete).then_some(row.cycle));
         verification.late_cycles.extend(is_late.then_some(row.cycle));
         let is_selected = interval_s.contains(&row.start_unix_s);
+        verification.truncated_cycles.extend((*is_truncated && is_selected).then_some(row.cycle));
         verification.unconfirmed_cycles.extend((*is_unconfirmed && is_selected).then_some(row.cycle));
     }
     let rows = Vec::from_iter(cycles.into_iter().map(|cycle| cycle.row));

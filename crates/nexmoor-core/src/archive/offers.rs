@@ -52,6 +52,11 @@ impl Offer {
 }
 
 impl OfferReceipt {
+    /// Returns the offer without verifying it.
+    pub fn get_offer(&self) -> &Offer {
+        &self.offer
+    }
+
     /// Returns the offer, if the device with `signing_key` has signed it.
     pub fn verify_offer(&self, signing_key: &PublicKey) -> Option<&Offer> {
         SoftwareVerifier

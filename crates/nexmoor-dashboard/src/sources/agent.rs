@@ -15,11 +15,12 @@ use nexmoor_ledger::{
 };
 use tempfile::TempDir;
 
-use super::find_failure;
 use super::ledger::LedgerReader;
+use super::{convert_answer, find_failure};
 use crate::DashboardError;
 use crate::layout::Layout;
-use crate::observation::{Delay, HISTORY_CYCLE_COUNT, Membership, Observation, StageAnswer, is_running};
+use crate::observation::{Delay, HISTORY_CYCLE_COUNT, Membership, Observation, is_running};
+use crate::snapshot::locate_cycle;
 use crate::water::DeviceWater;
 
 /// Shorter than the page's timeout, so that the page can tell a silent agent from a silent server.
@@ -104,10 +105,7 @@ fn apply_binding_answers(
         }
         return;
     }
-    let own_answers = Vec::from_iter(answers.iter().map(|answer| {
-        let value = answer.value.as_ref().and_then(|value| value.as_slice().first().copied());
-        StageAnswer { reason: answer.reason, value }
-    }));
+    let own_answers = Vec::from_iter(answers.iter().map(convert_answer));
     if let Some(delivery) = observation.delivery.as_mut().filter(|delivery| delivery.cycle == cycle)
         && let Some(allocation) =
             find_allocation_stage(layout.get_workflow()).and_then(|index| own_answers.get(index))
@@ -115,7 +113,8 @@ fn apply_binding_answers(
         delivery.devices[observer.to_index()] = DeviceWater::from_answer(*allocation);
     }
     if observation.round.is_some() {
-        observation.devices[observer.to_index()].answers = own_answers;
+        let device = &mut observation.devices[observer.to_index()];
+        (device.answers, device.has_own_answers) = (own_answers, true);
     }
 }
 
@@ -181,6 +180,10 @@ impl AttachedAgent {
             Err(error) => return Err(error.into()),
         };
         let mut observation = reader.read_observation(&layout, archive.mesh_unix_s, 0)?;
+        let (cycle, _) = locate_cycle(&layout, archive.mesh_unix_s);
+        if archive.latest_binding_cycle.is_some_and(|latest| latest + 1 < cycle) {
+            observation.delay = Delay::Stalled;
+        }
         apply_status(&layout, status, &binding.answers, &mut observation);
         Ok((layout, observation))
     }

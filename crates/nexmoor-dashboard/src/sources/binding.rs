@@ -1,5 +1,7 @@
 //! What a history shows of one binding round: when each device had its result, and its water.
 
+use std::ops::RangeInclusive;
+
 use nexmoor_core::{NodeId, Reason, Round};
 
 use crate::observation::{CycleResult, Failure, Membership, StageAnswer};
@@ -21,6 +23,8 @@ struct DeviceProgress {
     end: Option<(f64, Option<Reason>)>,
     /// Its first settled allocation, or else the one that it ended with.
     allocation: Option<(f64, StageAnswer)>,
+    /// When it was stopped before it had every stage. From then on the cycle does not wait for it.
+    outage_s: Option<f64>,
 }
 
 pub(super) struct BindingRound {
@@ -45,15 +49,27 @@ impl BindingRound {
         self.devices[node.to_index()].end.get_or_insert((time_s, failure));
     }
 
+    /// Notes that `node` did not run during `interval_s`.
+    pub fn add_outage(&mut self, node: NodeId, interval_s: &RangeInclusive<f64>) {
+        let (device, start_s) = (&mut self.devices[node.to_index()], *interval_s.start());
+        if self.summary.time_s <= *interval_s.end() && device.end.is_none_or(|(end_s, _)| start_s < end_s) {
+            device.outage_s = Some(device.outage_s.map_or(start_s, |earlier_s| earlier_s.min(start_s)));
+        }
+    }
+
     /// Returns the result and each device's water at `time_s`. The cycle waits neither for the devices that the round
-    /// left out nor for the `faulty` ones. Its input window ended at `window_end_s`.
+    /// left out nor for the `faulty` ones. Its input window ended at `window_end_s`, and no agent offers its water from
+    /// `cycle_end_s` on.
     pub fn observe_round(
         &self,
-        (time_s, window_end_s): (f64, f64),
+        (time_s, window_end_s, cycle_end_s): (f64, f64, f64),
         faulty: impl Iterator<Item = NodeId>,
     ) -> (CycleResult, Vec<DeviceWater>) {
         let (membership, mut is_awaited) = (&self.summary.membership, vec![true; self.devices.len()]);
         membership.list_nodes().for_each(|node| is_awaited[node.to_index()] = false);
+        for (device, is_awaited) in self.devices.iter().zip(&mut is_awaited) {
+            *is_awaited &= device.outage_s.is_none_or(|outage_s| time_s < outage_s);
+        }
         let is_timed = is_awaited.clone();
         faulty.for_each(|node| is_awaited[node.to_index()] = false);
         let (mut result, mut water) = (CycleResult::default(), Vec::new());
@@ -67,8 +83,13 @@ impl BindingRound {
             result.pending_count += usize::from(is_pending);
             let release = if is_pending { Release::Pending } else { Release::Unknown };
             let allocation = device.allocation.filter(|(answer_s, _)| *answer_s <= time_s);
-            water.push(allocation.map_or(DeviceWater { amount: None, release }, |(_, answer)| {
-                DeviceWater::from_answer(answer)
+            water.push(allocation.map_or(DeviceWater { amount: None, release }, |(answer_s, answer)| {
+                let water = DeviceWater::from_answer(answer);
+                if answer_s < cycle_end_s {
+                    water
+                } else {
+                    DeviceWater { release: Release::Withheld, ..water }
+                }
             }));
         }
         for node in membership.excluded.iter().chain(&membership.suspended) {

@@ -9,7 +9,7 @@ use nexmoor_agent::types::ArchiveReport;
 use nexmoor_core::stage::Registry;
 use nexmoor_core::{Mesh, Reason};
 use nexmoor_ledger::{
-    CycleRow, DeviceRow, DeviceState, GapState, InputState, Ledger, LedgerError, find_allocation_stage,
+    CycleRow, DeviceRow, DeviceState, Gap, GapState, InputState, Ledger, LedgerError, find_allocation_stage,
     list_cycles_and_gaps,
 };
 
@@ -35,8 +35,8 @@ pub(super) struct LedgerReader {
     layout: Option<Arc<Layout>>,
     /// The cycle of `layout` that was read last.
     cached_cycle: Option<(CycleRow, Observation)>,
-    /// The stage failures of the on-time history, by cycle and round.
-    cached_failures: BTreeMap<(u64, u64), Option<Reason>>,
+    /// The reasons of the partial devices in the on-time history, by cycle and round.
+    cached_failures: BTreeMap<(u64, u64), Vec<Reason>>,
 }
 
 fn convert_water(row: &DeviceRow, stage_index: usize) -> DeviceWater {
@@ -191,16 +191,15 @@ impl LedgerReader {
         for CycleRow { cycle, round, duration_s, .. } in
             self.ledger.list_cycles(time_s - history_s..time_s.next_up())?
         {
-            let reason = match cached_failures.get(&(cycle, round)) {
-                Some(reason) => *reason,
-                None => self
-                    .ledger
-                    .list_reasons(cycle)?
-                    .into_iter()
-                    .find(|reason| is_stage_failure(reason, layout.has_row_ranges())),
+            let reasons = match cached_failures.get(&(cycle, round)) {
+                Some(reasons) => reasons.clone(),
+                None => self.ledger.list_reasons(cycle)?,
             };
-            self.cached_failures.insert((cycle, round), reason);
+            let reason =
+                reasons.iter().copied().find(|reason| is_stage_failure(reason, layout.has_row_ranges()));
             let result = observation.cycles.entry(cycle).or_default();
+            result.is_overdue = reasons.contains(&Reason::RoundOverdue);
+            self.cached_failures.insert((cycle, round), reasons);
             (result.duration_s, result.failure) =
                 (duration_s, result.failure.take().or(reason.map(Failure::new)));
         }
@@ -213,15 +212,15 @@ impl LedgerReader {
     ) -> Result<(Arc<Layout>, Observation), DashboardError> {
         self.reopen_file()
             .map_err(|error| DashboardError::Unavailable(format!("The file cannot be read: {error}.")))?;
-        let (Some(first), Some(last)) =
-            (self.ledger.find_next_cycle(0.0)?, self.ledger.find_cycle(f64::MAX)?)
+        let (Some(first), Some(last)) = (self.ledger.find_next_cycle(0.0)?, self.ledger.find_latest_cycle()?)
         else {
             return Err(DashboardError::Unavailable("The ledger holds no cycle yet.".into()));
         };
         let (first_s, last_s, end_s) =
             (first.start_unix_s, last.start_unix_s, get_unix_time().max(last.start_unix_s));
-        let time_s = time_s.unwrap_or(end_s).max(first_s).min(end_s) + TIME_TOLERANCE_S;
-        let row = self.ledger.find_cycle(time_s)?.unwrap_or(last);
+        let is_live = time_s.is_none();
+        let time_s = time_s.unwrap_or(end_s).min(end_s) + TIME_TOLERANCE_S;
+        let row = self.ledger.find_cycle(time_s)?.unwrap_or(first);
         let layout = self.read_layout(&row)?;
         let [(cycle, _), (latest_cycle, _)] =
             [time_s, end_s + TIME_TOLERANCE_S].map(|time_s| locate_cycle(&layout, time_s));
@@ -235,6 +234,9 @@ impl LedgerReader {
                 list_cycles_and_gaps(&mut self.ledger, &self.registry, &(start_s..start_s + 0.5))?;
             (cycle, Delay::Gap(gaps.first().map_or(GapState::NotRecorded, |gap| gap.state)))
         };
+        // A test cluster shifts its clocks by less than a period.
+        let is_ahead = end_s > get_unix_time() + layout.mesh.get_policy().period.as_secs_f64();
+        let delay = if is_live && is_ahead { Delay::ClockMismatch } else { delay };
         let observation = self.read_observation(&layout, time_s, first_cycle)?;
         let (interval_s, last_recorded_s) =
             (Some([first_s, end_s]), Some(last_s).filter(|last_s| *last_s < time_s));
@@ -243,7 +245,7 @@ impl LedgerReader {
 
     pub fn build_report(&mut self, request: &ReportRequest) -> Result<Report, DashboardError> {
         // Cycles that have not ended are not missing.
-        let end_s = match self.ledger.find_cycle(f64::MAX)? {
+        let end_s = match self.ledger.find_latest_cycle()? {
             Some(last) => {
                 let layout = self.read_layout(&last)?;
                 let cycle = locate_cycle(&layout, get_unix_time()).0.max(last.cycle + 1);
@@ -253,7 +255,15 @@ impl LedgerReader {
         };
         let interval_s =
             request.interval_s.start..request.interval_s.end.min(end_s).max(request.interval_s.start);
-        let (rows, gaps) = list_cycles_and_gaps(&mut self.ledger, &self.registry, &interval_s)?;
+        let (rows, mut gaps) = list_cycles_and_gaps(&mut self.ledger, &self.registry, &interval_s)?;
+        // The cycles before the mesh's first round are no missed ones.
+        let has_no_earlier_cycle = self.ledger.find_cycle(interval_s.start)?.is_none();
+        let is_leading = |gap: &Gap| rows.first().is_none_or(|row| gap.start_unix_s < row.start_unix_s);
+        if has_no_earlier_cycle
+            && gaps.first().is_some_and(|gap| gap.state == GapState::NoRound && is_leading(gap))
+        {
+            gaps.remove(0);
+        }
         let (mut report, mut gaps) = (Report::new(request, rows.len() as u64)?, gaps.into_iter().peekable());
         for row in rows.iter().map(Some).chain([None]) {
             while let Some(gap) =
@@ -265,8 +275,11 @@ impl LedgerReader {
             }
             if let Some(row) = row {
                 let layout = self.read_layout(row)?;
-                let Observation { failure, delivery, .. } = self.read_figures(&layout, row.cycle)?;
-                let result = CycleResult { duration_s: row.duration_s, pending_count: 0, failure };
+                let Observation { failure, delivery, devices, .. } = self.read_figures(&layout, row.cycle)?;
+                let is_overdue =
+                    devices.iter().any(|device| device.find_first_reason() == Some(Reason::RoundOverdue));
+                let result =
+                    CycleResult { duration_s: row.duration_s, pending_count: 0, is_overdue, failure };
                 report.add_cycle(&layout, (row.cycle, false), &result, delivery.as_ref());
             }
         }

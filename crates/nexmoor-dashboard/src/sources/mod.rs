@@ -22,7 +22,7 @@ pub(crate) use self::testbed::LiveCluster;
 use self::testbed::Replay;
 use crate::DashboardError;
 use crate::layout::Layout;
-use crate::observation::{Failure, Observation, is_stage_failure};
+use crate::observation::{Failure, Observation, StageAnswer, is_stage_failure};
 use crate::report::{Report, ReportRequest};
 
 /// What a dashboard shows.
@@ -33,6 +33,11 @@ enum Kind {
     Cluster(Box<LiveCluster>),
     Agent(Box<AttachedAgent>),
     Ledger(Box<Mutex<LedgerReader>>),
+}
+
+fn convert_answer(answer: &AnswerReport) -> StageAnswer {
+    let value = answer.value.as_ref().and_then(|value| value.as_slice().first().copied());
+    StageAnswer { reason: answer.reason, value }
 }
 
 /// Returns the first stage failure among one agent's `answers`.

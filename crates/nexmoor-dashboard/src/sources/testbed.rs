@@ -6,16 +6,18 @@ use std::time::Duration;
 
 use nexmoor_agent::ClientError;
 use nexmoor_agent::types::WaitOptions;
-use nexmoor_core::NodeId;
 use nexmoor_core::manifest::PathSearch;
+use nexmoor_core::{NodeId, Round};
+use nexmoor_ledger::find_allocation_stage;
 use nexmoor_testbed::cluster::{ClusterHandle, HistoryReader, ProcessState};
 use nexmoor_testbed::fault::{Fault, FaultKind, build_cut_predicate};
 use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::scenario::Scenario;
 use tokio::sync::Mutex;
+use tokio::task::JoinSet;
 
-use super::find_failure;
 use super::timeline::Timeline;
+use super::{convert_answer, find_failure};
 use crate::DashboardError;
 use crate::layout::Layout;
 use crate::observation::{Delay, Observation, State};
@@ -39,6 +41,17 @@ fn add_fault(observation: &mut Observation, layout: &Layout, fault: &Fault) {
         }
         _ => {}
     }
+}
+
+/// Tells `timeline` when `fault` has stopped its devices, if it does.
+fn add_outages(timeline: &mut Timeline, fault: &Fault) {
+    if stops_devices(fault) {
+        fault.nodes.iter().for_each(|node| timeline.add_outage(*node, &(fault.at_s..=fault.until_s)));
+    }
+}
+
+fn stops_devices(fault: &Fault) -> bool {
+    fault.kind.is_kill() || fault.kind == FaultKind::Pause
 }
 
 /// Returns how `events` show that they are not a history of `scenario`.
@@ -109,6 +122,7 @@ impl Replay {
         let layout = Layout { is_replay: true, ..Layout::from_deployment(&scenario.deployment, "Replay")? };
         let mut timeline = Timeline::new(&layout, true);
         events.into_iter().for_each(|event| timeline.add_event(event));
+        scenario.faults.iter().for_each(|fault| add_outages(&mut timeline, fault));
         Ok(Self { layout: Arc::new(layout), timeline, faults: scenario.faults.clone() })
     }
 
@@ -119,7 +133,7 @@ impl Replay {
             Observation { time_s, interval_s: Some([0.0, end_s]), ..Observation::default() };
         for fault in self.faults.iter().filter(|fault| fault.is_active(time_s)) {
             add_fault(&mut observation, &self.layout, fault);
-            if fault.kind.is_kill() || fault.kind == FaultKind::Pause {
+            if stops_devices(fault) {
                 observation.stopped.extend(&fault.nodes);
             }
         }
@@ -161,10 +175,11 @@ impl LiveCluster {
             stopped: stopped.map(|device| device.node).collect(),
             ..Observation::default()
         };
-        self.handle
-            .list_active_faults()
-            .iter()
-            .for_each(|fault| add_fault(&mut observation, &self.layout, fault));
+        for fault in self.handle.list_active_faults() {
+            add_fault(&mut observation, &self.layout, &fault);
+            add_outages(timeline, &fault);
+        }
+        let ages_s = self.poll_agents(timeline, &observation.stopped).await;
         // A history does not name the missing devices, but the agent that waits for them does.
         if let Some(client) = timeline
             .observe_mesh(&self.layout, epoch_s, &mut observation)
@@ -174,8 +189,36 @@ impl LiveCluster {
         {
             observation.delay = Delay::MissingDevices(self.layout.find_nodes(&answer.missing));
         }
+        for (node, age_s) in ages_s {
+            observation.devices[node.to_index()].input.iter_mut().for_each(|input| input.age_s = Some(age_s));
+        }
         self.fetch_failure_details(&mut observation).await;
         Ok((self.layout.clone(), observation))
+    }
+
+    /// Asks the running agents for what a history lacks. It adds their binding allocations to `timeline`, and returns
+    /// the ages in seconds of their inputs, which any client may have submitted.
+    async fn poll_agents(&self, timeline: &mut Timeline, stopped: &[NodeId]) -> Vec<(NodeId, f64)> {
+        let (mut requests, time_s) = (JoinSet::new(), self.handle.get_time_s());
+        for node in self.layout.mesh.get_nodes().filter(|node| !stopped.contains(node)) {
+            let Some(client) = self.handle.get_client(node) else { continue };
+            let client = client.with_timeout(CLUSTER_AGENT_TIMEOUT);
+            requests.spawn(async move {
+                (node, tokio::try_join!(client.get_status(), client.list_binding_answers()))
+            });
+        }
+        let (stage_index, mut ages_s) = (find_allocation_stage(self.layout.get_workflow()), Vec::new());
+        for (node, reply) in requests.join_all().await {
+            let Ok((status, binding)) = reply else { continue };
+            ages_s.extend(status.input_age_s.map(|age_s| (node, age_s)));
+            if let Some(answer) = stage_index
+                .and_then(|index| binding.answers.get(index))
+                .filter(|answer| answer.reason.is_none())
+            {
+                timeline.add_binding_allocation(node, Round(answer.round), time_s, convert_answer(answer));
+            }
+        }
+        ages_s
     }
 
     /// Reads the processor's messages, which a history lacks, from a device that has the failure.
@@ -183,8 +226,10 @@ impl LiveCluster {
         let (states, (cycle, _)) =
             (observation.list_states(), locate_cycle(&self.layout, observation.time_s));
         let is_healthy = |node: &NodeId| {
-            matches!(states[node.to_index()], State::Settled | State::Partial)
-                && !observation.corrupt.contains(node)
+            matches!(
+                states[node.to_index()],
+                State::Settled | State::Partial | State::NoValue | State::Counted
+            ) && !observation.corrupt.contains(node)
         };
         let client = self
             .handle

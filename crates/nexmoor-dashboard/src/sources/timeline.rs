@@ -1,6 +1,7 @@
 //! A history, indexed so that the state at any time takes a few binary searches per device.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use nexmoor_core::{NodeId, Reason, Round};
 use nexmoor_ledger::find_allocation_stage;
@@ -98,8 +99,10 @@ impl DeviceTimeline {
                 is_counted: values.is_some(),
             }
         });
+        let answers = Vec::from_iter(self.answers.iter().map(observe_stage));
         DeviceObservation {
-            answers: self.answers.iter().map(observe_stage).collect(),
+            has_own_answers: answers.iter().any(|answer| !answer.reason.is_some_and(is_running)),
+            answers,
             input,
             ..DeviceObservation::default()
         }
@@ -150,8 +153,23 @@ impl Timeline {
         }
     }
 
+    /// Notes that `node` did not run during `interval_s` of the history's time.
+    pub fn add_outage(&mut self, node: NodeId, interval_s: &RangeInclusive<f64>) {
+        self.cycles.values_mut().for_each(|binding| binding.add_outage(node, interval_s));
+    }
+
+    /// Adds an allocation of the binding `round` that `node` offers at `time_s`. A history omits one that follows a later round.
+    pub fn add_binding_allocation(&mut self, node: NodeId, round: Round, time_s: f64, answer: StageAnswer) {
+        let bindings = self.cycles.values_mut().filter(|binding| binding.round == round);
+        bindings.for_each(|binding| binding.add_allocation(node, time_s, answer));
+    }
+
     fn add_answer(&mut self, answer: &AnswerEvent) {
         let AnswerEvent { node, round, time_s, binding_cycle, .. } = *answer;
+        // The device has restarted.
+        if answer.reason == Some(Reason::CatchingUp) {
+            self.add_outage(node, &(time_s..=time_s));
+        }
         let (device, is_waiting) =
             (&mut self.devices[node.to_index()], answer.reason == Some(Reason::MissingDevices));
         self.end_s = self.end_s.max(time_s);
@@ -249,8 +267,9 @@ impl Timeline {
             rounds.next().map(|(_, next)| &next.summary.membership).or(observation.membership.as_ref());
         let faulty = observation.stopped.iter().chain(&observation.corrupt).copied();
         let window_end_s = (layout.mesh.get_policy().get_window_end(cycle).as_secs_f64() - epoch_s).max(0.0);
+        let cycle_end_s = layout.mesh.get_policy().get_cycle_start(cycle + 1).as_secs_f64() - epoch_s;
         let (mut result, devices) = binding.observe_round(
-            (time_s, window_end_s),
+            (time_s, window_end_s, cycle_end_s),
             faulty.chain(later_membership.into_iter().flat_map(Membership::list_nodes)),
         );
         if cycle == locate_cycle(layout, observation.time_s).0 {
@@ -305,21 +324,31 @@ impl Timeline {
     ) -> Option<NodeId> {
         let time_s = self.get_history_time(epoch_s, observation);
         let latest = self.rounds.iter().rfind(|(_, summary)| summary.time_s <= time_s);
-        let round = latest.map(|(round, _)| *round);
-        observation.devices = self.devices.iter().map(|device| device.observe_round(round, time_s)).collect();
-        if let Some((round, summary)) = latest {
+        let known_rounds = self.cycles.iter().rev().filter(|(_, binding)| binding.summary.time_s <= time_s);
+        let (policy, first_cycle) = (layout.mesh.get_policy(), find_first_cycle(layout, epoch_s));
+        // The rounds that confirm the boots precede the first readings.
+        let is_warming_up = known_rounds.clone().next().is_none()
+            && observation.time_s < (policy.get_window_end(first_cycle) + policy.deadline).as_secs_f64();
+        let (round, shown) = (latest.map(|(round, _)| *round), latest.filter(|_| !is_warming_up));
+        let shown_round = shown.map(|(round, _)| *round);
+        observation.devices =
+            self.devices.iter().map(|device| device.observe_round(shown_round, time_s)).collect();
+        observation.membership = latest.map(|(_, summary)| summary.membership.clone());
+        if let Some((round, summary)) = shown {
             let mut reasons = observation.devices.iter().filter_map(DeviceObservation::find_first_reason);
             observation.failure =
                 reasons.find(|reason| is_stage_failure(reason, self.has_row_ranges)).map(Failure::new);
             self.explain_failure(layout, *round, &mut observation.failure);
             observation.round =
                 Some(ShownRound { time_s: epoch_s + summary.time_s, is_binding: summary.is_binding });
-            (observation.membership, observation.parameters) =
-                (Some(summary.membership.clone()), summary.parameters.clone());
+            observation.parameters = summary.parameters.clone();
         }
-        let known_rounds = self.cycles.iter().rev().filter(|(_, binding)| binding.summary.time_s <= time_s);
+        let latest_cycle = first_cycle + known_rounds.clone().next().map_or(0, |(index, _)| *index as u64);
+        if latest_cycle + 1 < locate_cycle(layout, observation.time_s).0 {
+            observation.delay = Delay::Stalled;
+        }
         for (index, _) in known_rounds.take(HISTORY_CYCLE_COUNT as usize) {
-            let cycle = find_first_cycle(layout, epoch_s).saturating_add(*index as u64);
+            let cycle = first_cycle.saturating_add(*index as u64);
             if let Some((result, delivery)) = self.observe_cycle(layout, (epoch_s, observation), cycle) {
                 observation.cycles.insert(cycle, result);
                 observation.delivery = observation.delivery.take().or(delivery);

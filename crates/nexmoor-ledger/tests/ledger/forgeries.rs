@@ -7,6 +7,7 @@ use nexmoor_plan::{KeyRole, rotate_operator_key};
 use nexmoor_processors::build_registry;
 use nexmoor_testbed::simulator::Simulation;
 
+use crate::recording::truncate_conclusions;
 use crate::simulated_agent::SimulatedAgent;
 use crate::{TemporaryLedger, build_short_scenario};
 
@@ -98,6 +99,21 @@ fn a_manifest_of_a_former_operator_key_must_be_an_ancestor_of_the_given_one() {
         Vec::from_iter(rows.iter().filter(|row| row.manifest_version == 2).map(|row| row.cycle));
     assert!((1..rows.len()).contains(&forked_cycles.len()), "{rows:?}");
     assert_eq!((list_invalid_cycles(&first), list_invalid_cycles(&fork)), (forked_cycles, vec![]));
+}
+
+#[test]
+fn a_receipt_exposes_the_omission_of_a_later_stage() {
+    let (mut simulation, file) =
+        (Simulation::new(&build_short_scenario(9, 1, 20.0), 1).unwrap(), TemporaryLedger::new());
+    let corrupt_holders = simulation.get_mesh().get_nodes().collect();
+    SimulatedAgent {
+        simulation: &mut simulation,
+        node: NodeId(0),
+        corrupt_holders,
+        alter_part: truncate_conclusions::<1>,
+    }
+    .record_until(&mut file.create_recorder(), 19.0);
+    assert_eq!(file.verify_against(&simulation).unwrap().truncated_cycles, [simulation.get_first_cycle()]);
 }
 
 #[test]

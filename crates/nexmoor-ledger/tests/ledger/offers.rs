@@ -42,7 +42,7 @@ fn record_scenario(scenario: &Scenario, interval_s: Range<f64>) -> (Simulation, 
     simulation.run_until(interval_s.start);
     SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), interval_s.end);
     let verification = file.verify_against(&simulation).unwrap();
-    assert!(verification.failures.is_empty(), "{verification:?}");
+    assert!(verification.failures.is_empty() && verification.truncated_cycles.is_empty(), "{verification:?}");
     (simulation, file)
 }
 

@@ -211,7 +211,7 @@ fn records_the_allocation_of_a_round_that_is_replaced_during_an_iteration() {
 }
 
 /// Removes all but the first `COUNT` conclusions from a round's certificates.
-fn truncate_conclusions<const COUNT: usize>(key: PartKey, bytes: &mut Vec<u8>) {
+pub fn truncate_conclusions<const COUNT: usize>(key: PartKey, bytes: &mut Vec<u8>) {
     type Part = (u8, u32, Vec<Certificate<Ballot>>, Certificate<Ballot>, Vec<Certificate<Conclusion>>);
     if key.region.is_none() {
         let mut part: Part = decode_value(bytes).unwrap();

@@ -55,6 +55,23 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario, PlanErro
     );
     let (aquifer, recharge) = hydrology::build_aquifer(&mut create_stream("aquifer"), options, &network);
     let mut workflow = build_irrigation_workflow(aquifer, &recharge, &options.overrides)?;
+    let select_duration_s = |key: &str, overridden: Duration, default_s: f64| {
+        if options.overrides.iter().any(|(name, _)| name == key) {
+            overridden.as_secs_f64()
+        } else {
+            default_s
+        }
+    };
+    let options = &GenerateOptions {
+        cycle_duration_s: select_duration_s("period", workflow.policy.period, options.cycle_duration_s),
+        input_window_s: select_duration_s(
+            "input_window",
+            workflow.policy.input_window,
+            options.input_window_s,
+        ),
+        ..options.clone()
+    };
+    options.validate().map_err(PlanError::new)?;
     workflow.policy.period = Duration::from_secs_f64(options.cycle_duration_s);
     workflow.policy.input_window = Duration::from_secs_f64(options.input_window_s);
     let links = build_links(&mut create_stream("links"), options, &network);

@@ -2,8 +2,10 @@
 
 mod contract;
 mod dashboard;
+mod dashboard_states;
 mod farms;
 mod harness;
 mod ledger;
+mod ledger_output;
 mod run;
 mod up;

@@ -203,6 +203,7 @@ fn format_verification(verification: &Verification) -> String {
         gaps,
         gaps_without_round,
         unfinished_cycles,
+        truncated_cycles,
         late_cycles,
         unconfirmed_cycles,
         interval_unix_s,
@@ -230,6 +231,9 @@ fn format_verification(verification: &Verification) -> String {
             text,
             "cycle {cycle} lacks a later stage's result, as when the next round has replaced it"
         );
+    }
+    for cycle in truncated_cycles.iter().take(MAX_LISTED_COUNT) {
+        let _ = writeln!(text, "cycle {cycle} omits a result that a device has had");
     }
     for cycle in late_cycles.iter().take(MAX_LISTED_COUNT) {
         let _ = writeln!(
@@ -268,6 +272,7 @@ pub(super) fn verify_ledger(arguments: VerifyArguments, context: &Context) -> an
     spinner.finish_and_clear();
     context.print_result(&verification, || format_verification(&verification))?;
     let is_valid = !report_pending_cycles(&arguments.ledger, &arguments.interval.get_interval()?)
+        && verification.truncated_cycles.is_empty()
         && verification.unconfirmed_cycles.is_empty()
         && verification.failures.is_empty()
         && verification.gaps.is_empty()
