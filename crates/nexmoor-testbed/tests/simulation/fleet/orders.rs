@@ -81,16 +81,16 @@ fn an_order_is_not_refused_while_a_round_can_still_hold_it() {
     assert!(!has_receipt(&simulation, 4, Receipt::Superseded));
 }
 
-/// Device 2 is cut off with an order that loses, and hears no decision before the others are lost.
+/// Devices 1 and 2 are cut off with an order that loses, and hear no decision before the others are lost.
 #[test]
 fn an_epoch_prefers_the_decided_one_of_two_orders_of_one_version() {
     let scenario = create_small_scenario(9);
     let mut simulation = start_simulation(&scenario, 1);
-    isolate_nodes(&mut simulation, &[NodeId(2)], 40.0);
+    isolate_nodes(&mut simulation, &[NodeId(1), NodeId(2)], 40.0);
     submit_limit(&mut simulation, 2, 1, 100.0);
     acknowledge_limit(&mut simulation, 0, 1, 2.0);
     (3..9).for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 1e6));
-    (0..2).for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 1.0));
+    add_fault(&mut simulation, FaultKind::Crash, 0, 1.0);
     simulation.run_until(70.0);
     start_recovery(&mut simulation, &scenario.deployment);
     assert_eq!([0, 1, 2].map(|device| get_used_limit(&simulation, device)), [Some(2.0); 3]);
