@@ -12,4 +12,4 @@
 
 **Test.** `a_member_that_has_missed_a_later_lock_gives_up_its_own_once_it_is_shown_that_lock`.
 
-**Cost.** One certificate with each council member's report, and in its stored state until the succession. A signature of a retired member cannot be verified, so a ballot that needs one is ignored, and the succession then waits for a further member as before.
+**Cost.** One certificate with each council member's report, and in its stored state until the succession. A council member also stores its council's keys, 512 bytes. The first version took them from the new manifest, and still stalled when that had replaced a signer of the later lock.

@@ -106,7 +106,6 @@ On a ring of 20 with 20% loss, new handshakes took 7 to 13 s, and one seed of si
 - A device that restarts after it has stored the manifest runs it at once, and is missing until the others switch.
 - A device serves only the newest manifest that it has heard of. If the one device that holds it fails early, the update [waits](bug-K-D11.md) for that device or for another `update-manifest`.
 - The agent keeps the signed manifest in memory to serve it: 716 kB at 4,000 devices.
-- Two locks of one round [block the succession](bug-K-D9.md) while members are down, if the later one needs the signature of a retired member.
 - A recovery [waits](bug-K-D10.md) for every table that a report lists. A corrupt device that withholds one must be declared lost.
 - An invitation bears no operator's signature. A corrupt device can [invite](bug-K-B6.md) a wiped council member, which then counts like one on a rolled-back disk in the succession's round.
 - If every council disk is lost, only the planned site members report. A table that only their replacements hold is not found, which matters if its devices' disks are lost too.

@@ -66,7 +66,7 @@ pub struct StatusReport {
     #[serde(default)]
     pub committees: Vec<CommitteeReport>,
     /// The devices on which a fleet change cannot rely: the absent ones, and the suspended or excluded ones that are in
-    /// no committee. It is empty while the rounds do not settle.
+    /// no site and no root. It is empty while the rounds do not settle.
     #[serde(default)]
     pub unavailable_devices: Vec<DeviceName>,
     /// The decided parameters, or stored ones with a higher version.

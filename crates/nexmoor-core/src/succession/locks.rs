@@ -5,7 +5,7 @@
 
 use alloc::sync::Arc;
 
-use crate::crypto::Digest;
+use crate::crypto::{Digest, PublicKey};
 use crate::environment::Environment;
 use crate::storage::{EarlierLog, MemberState};
 use crate::wire::{Ballot, Certificate, Statement};
@@ -13,16 +13,22 @@ use crate::wire::{Ballot, Certificate, Statement};
 /// The most ballots that a member verifies for one request: one from each member of a council.
 pub(super) const MAX_BALLOT_COUNT: usize = 16;
 
-/// Returns whether a quorum of the council of `log` has signed `certificate`. A retired signer's key is not known.
-fn verify_ballot(environment: &Environment, log: &EarlierLog, certificate: &Certificate<Ballot>) -> bool {
+/// Returns whether a quorum of the council of `log` has signed `certificate`. A lock of release 0.3.0 has no
+/// `council_keys`, so the running manifest supplies those that it lists.
+fn verify_ballot(
+    environment: &Environment,
+    log: &EarlierLog,
+    council_keys: &[PublicKey],
+    certificate: &Certificate<Ballot>,
+) -> bool {
     let Certificate { content, signatures } = certificate;
     let digest = Digest::compute(Ballot::DOMAIN, &(log.index.digest, content));
+    let listed_keys = environment.mesh.get_manifest().devices.iter().map(|device| &device.signing_key);
     let signers = log.index.council.iter().filter(|(member, prefix)| {
-        let device =
-            environment.mesh.get_manifest().devices.iter().find(|device| device.get_key_prefix() == *prefix);
+        let key = council_keys.iter().chain(listed_keys.clone()).find(|key| key.starts_with(prefix));
         let signature = signatures.iter().find(|(signer, _)| signer == member);
-        device.zip(signature).is_some_and(|(device, (_, signature))| {
-            environment.verifier.verify_signature(&device.signing_key, digest, signature)
+        key.zip(signature).is_some_and(|(key, (_, signature))| {
+            environment.verifier.verify_signature(key, digest, signature)
         })
     });
     log.councils.first().is_some_and(|council| signers.count() >= council.quorum.into())
@@ -42,7 +48,7 @@ pub(super) fn is_lock_void(
             proposal.round == lock.proposal.round
                 && *proposal != lock.proposal
                 && (*is_commit || *view > lock.view)
-                && verify_ballot(environment, log, ballot)
+                && verify_ballot(environment, log, &member.council_keys, ballot)
         })
     })
 }

@@ -12,7 +12,8 @@ fn check_switch(is_second_locked: bool) {
     check_views(is_second_locked, false);
 }
 
-/// As [`check_switch`]. If `keeps_first_lock`, the first of those members misses the second view.
+/// As [`check_switch`]. If `keeps_first_lock`, the first of those members misses the second view, and the switch
+/// replaces a failed member that has signed the second lock.
 fn check_views(is_second_locked: bool, keeps_first_lock: bool) {
     let scenario = create_small_scenario(7);
     let mut simulation = start_simulation(&scenario, 1);
@@ -39,7 +40,11 @@ fn check_views(is_second_locked: bool, keeps_first_lock: bool) {
         certify_statement(
             &simulation,
             Ballot { is_commit: false, view, proposal: proposal.clone() },
-            &members[2..],
+            &if keeps_first_lock && view > 0 {
+                [&members[..2], &members[3..6]].concat()
+            } else {
+                members[2..].to_vec()
+            },
         )
     };
     let endorse_proposal = |proposal: &Arc<Proposal>| {
@@ -65,9 +70,11 @@ fn check_views(is_second_locked: bool, keeps_first_lock: bool) {
         simulation.run_for(1.0);
     }
     members[..2].iter().for_each(|member| add_fault(&mut simulation, FaultKind::Crash, member.0, 1e6));
-    simulation.plan_update(&scenario.deployment, &[]).unwrap();
+    let replaced = Vec::from_iter(keeps_first_lock.then(|| members[0].0.to_string()));
+    simulation.plan_update(&scenario.deployment, &replaced).unwrap();
     restart_under_manifest(&mut simulation, 2, members[2..].iter().map(|member| member.0));
-    wait_for_value(&mut simulation, 2, 3.0, 45.0);
+    let expected_value = if keeps_first_lock { f64::from(21 - members[0].0) / 6.0 } else { 3.0 };
+    wait_for_value(&mut simulation, 2, expected_value, 45.0);
 }
 
 #[test]
