@@ -9,7 +9,11 @@ The rows followed from the certificates alone. Those prove what the mesh decided
 ## Fix
 
 Every agent notes which stages of a binding round it has offered, for 90 minutes, and signs that as a **receipt** when an observer asks. The recorder needs one confirmation from a present device of each region, and asks its own agent first.
-Three denials, given after the cycle's end, make the region's devices `partial` with the reason `round_overdue`. With neither, they are `absent`, and `verify` exits with 3, since it cannot tell that from deleted receipts.
+Denials are given after the cycle's end. If most of a sample of 12 deny, the region's devices are `partial` with the reason `round_overdue`. If the receipts differ, or the offer came in the cycle's last seconds, every device is asked.
+A device that nothing decides is `absent`, and `verify` exits with 3, since it cannot tell that from deleted receipts.
+
+At first, one confirmation or three denials always decided a region. In two seasons that billed 34 unoffered devices in one cycle, and left 24 offered ones unbilled in another. Asking more devices in turn
+left 0 of 90 cycles recorded in a saturated mesh with 4 s cycles, so periods below 10 s keep the first rule.
 
 | rejected | reason |
 | --- | --- |
@@ -20,8 +24,8 @@ Three denials, given after the cycle's end, make the region's devices `partial` 
 
 ## Test
 
-`crates/nexmoor-ledger/tests/ledger/offers.rs`: `a_round_that_reaches_no_device_within_its_cycle_releases_nothing`, `a_region_that_is_cut_off_after_it_reported_releases_nothing` and `a_round_that_a_fleet_change_keeps_from_the_devices_releases_nothing` each counted unoffered devices without the fix. `forgeries.rs` has `altered_or_deleted_receipts_do_not_pass_verification`. The tester's script passes on running agents, with and without its trigger.
+`crates/nexmoor-ledger/tests/ledger/offers.rs`: `a_round_that_reaches_no_device_within_its_cycle_releases_nothing`, `a_region_that_is_cut_off_after_it_reported_releases_nothing` and `a_round_that_a_fleet_change_keeps_from_the_devices_releases_nothing` each counted unoffered devices without the fix. `a_round_that_ends_with_its_cycle_releases_no_water_of_a_device_that_it_missed` and `a_denial_makes_the_recorder_ask_every_device_of_its_region` fail under the first rule. `forgeries.rs` has `altered_or_deleted_receipts_do_not_pass_verification`. The tester's script passes on running agents, with and without its trigger.
 
 ## Cost
 
-One more request for each region and cycle, with a reply of under 100 bytes, and none where the recorder's own agent is in the only region. A cycle with a silent region waits over 8 minutes before it is recorded. Receipts belong to part format 3; cycles of earlier formats keep their rows, so their late rounds still count as released.
+One more request for each region and cycle, with a reply of under 100 bytes, and none where the recorder's own agent is in the only region. A region whose receipts differ costs one for each device. A cycle with a silent region waits over 8 minutes before it is recorded. Receipts belong to part format 3; cycles of earlier formats keep their rows, so their late rounds still count as released.

@@ -245,7 +245,7 @@ test("one head outside its range leaves no head on the page, in every source, an
     await waitForText(page, "#sentence", "The water was released, and the stage groundwater failed.");
     await waitForList(page, "partial", []);
     await findDevice(page, "2");
-    await waitForText(page, "#card .explanation", "no head is known");
+    await waitForText(page, "#card .explanation", "A head is outside the range");
     await saveScreenshot(page, "out-of-range");
   }
 });

@@ -1,9 +1,11 @@
 //! Establishes from the devices' receipts whether a round's water was offered in each region within its cycle.
 //!
-//! A certificate proves what the mesh decided, and only a device can tell that this reached it in time. One confirmation
-//! stands for a region, since its devices get one multicast.
+//! A certificate proves what the mesh decided, and only a device can tell that this reached it in time. One early
+//! confirmation stands for a region, since its devices get one multicast, and so do the denials of most of a sample. Where
+//! the receipts differ, or the round ended with its cycle, each device needs its own.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use nexmoor_core::archive::{CertifiedRound, Coverage, OfferReceipt, PartStatus, ReplayError};
 use nexmoor_core::crypto::{decode_value, encode_value};
@@ -13,10 +15,12 @@ use nexmoor_core::{Mesh, NodeId, ZoneId};
 use crate::fetch::compute_pause_s;
 use crate::{ArchiveSource, LedgerError, find_allocation_stage};
 
-/// The denials that stand for a region. It exceeds the number of corrupt devices that a site tolerates.
+/// The most devices in a region's sample.
+const MAX_SAMPLE_SIZE: usize = 12;
+/// A shorter period leaves no airtime for more receipts than the first confirmation, or [`DENIAL_COUNT`] denials.
+const MIN_THOROUGH_PERIOD: Duration = Duration::from_secs(10);
+/// It exceeds the number of corrupt devices that a site tolerates.
 const DENIAL_COUNT: usize = 3;
-/// The most devices of a region that are asked.
-const MAX_WITNESS_COUNT: usize = 12;
 /// The passes over a region's silent devices, which take over 8 minutes, after which its delivery is recorded as unknown.
 const MAX_PASS_COUNT: usize = 9;
 
@@ -30,7 +34,20 @@ pub(crate) enum OfferState {
 
 /// The verified receipts of one round that confirm or deny its offer.
 #[derive(Default)]
-pub(crate) struct Receipts(BTreeMap<NodeId, (OfferReceipt, OfferState)>);
+pub(crate) struct Receipts(BTreeMap<NodeId, VerifiedReceipt>);
+
+struct VerifiedReceipt {
+    receipt: OfferReceipt,
+    /// It is not [`OfferState::Unknown`].
+    state: OfferState,
+    /// Whether it confirms an offer that left the other devices of its region the time to get theirs.
+    is_early: bool,
+}
+
+/// Returns some of `present_nodes`, spread over their region.
+fn list_sample(present_nodes: &[NodeId]) -> impl Iterator<Item = NodeId> + Clone {
+    present_nodes.iter().copied().step_by(present_nodes.len().div_ceil(MAX_SAMPLE_SIZE).max(1))
+}
 
 fn list_present_nodes(mesh: &Mesh, round: &CertifiedRound, region: ZoneId) -> Vec<NodeId> {
     let is_left_out = |node: NodeId| {
@@ -54,7 +71,7 @@ impl Receipts {
     }
 
     pub fn encode_receipts(&self) -> Vec<u8> {
-        encode_value(&Vec::from_iter(self.0.iter().map(|(node, (receipt, _))| (node, receipt))))
+        encode_value(&Vec::from_iter(self.0.iter().map(|(node, verified)| (node, &verified.receipt))))
     }
 
     /// Returns whether a later receipt of `node` may state more, or `None` if `receipt` is not its own for this cycle.
@@ -70,28 +87,46 @@ impl Receipts {
         let allocation_index = find_allocation_stage(&mesh.get_manifest().workflow);
         let is_required =
             |index: &u16| allocation_index.is_none_or(|required| required == usize::from(*index));
+        let position =
+            offer.stage_indexes.iter().position(is_required).filter(|_| offer.round == Some(round.round));
         let state = match offer.coverage {
-            _ if offer.round == Some(round.round) && offer.stage_indexes.iter().any(is_required) => {
-                OfferState::Confirmed
-            }
+            _ if position.is_some() => OfferState::Confirmed,
             Coverage::Final => OfferState::Denied,
             coverage => return Some(coverage == Coverage::Running),
         };
-        self.0.insert(node, (receipt, state));
+        let is_early = position.is_some_and(|position| position < offer.early_stage_count.into());
+        self.0.insert(node, VerifiedReceipt { receipt, state, is_early });
         Some(false)
     }
 
     /// Returns the index of each stage that some receipt confirms, with repetitions.
     pub fn list_offered_stages(&self) -> impl Iterator<Item = usize> {
-        let confirmed = self.0.values().filter(|(_, state)| *state == OfferState::Confirmed);
-        confirmed.flat_map(|(receipt, _)| &receipt.get_offer().stage_indexes).copied().map(usize::from)
+        let confirmed = self.0.values().filter(|verified| verified.state == OfferState::Confirmed);
+        confirmed.flat_map(|verified| &verified.receipt.get_offer().stage_indexes).copied().map(usize::from)
     }
 
-    fn find_region_state(&self, present_nodes: &[NodeId]) -> OfferState {
-        let states = Vec::from_iter(present_nodes.iter().filter_map(|node| Some(self.0.get(node)?.1)));
-        if states.contains(&OfferState::Confirmed) {
+    fn has_state(&self, nodes: &[NodeId], state: OfferState) -> bool {
+        nodes.iter().filter_map(|node| self.0.get(node)).any(|verified| verified.state == state)
+    }
+
+    /// Returns the state of those of a region's `present_nodes` that have given no receipt.
+    fn find_region_state(&self, mesh: &Mesh, present_nodes: &[NodeId]) -> OfferState {
+        if mesh.get_policy().period < MIN_THOROUGH_PERIOD {
+            return match present_nodes.iter().filter(|node| self.0.contains_key(node)).count() {
+                _ if self.has_state(present_nodes, OfferState::Confirmed) => OfferState::Confirmed,
+                DENIAL_COUNT.. => OfferState::Denied,
+                _ => OfferState::Unknown,
+            };
+        }
+        let has_early_offer =
+            present_nodes.iter().filter_map(|node| self.0.get(node)).any(|verified| verified.is_early);
+        let sample = list_sample(present_nodes);
+        let answer_count = sample.clone().filter(|node| self.0.contains_key(node)).count();
+        if has_early_offer && !self.has_state(present_nodes, OfferState::Denied) {
             OfferState::Confirmed
-        } else if states.len() >= DENIAL_COUNT.min(present_nodes.len()) {
+        } else if !self.has_state(present_nodes, OfferState::Confirmed)
+            && 3 * answer_count > 2 * sample.count()
+        {
             OfferState::Denied
         } else {
             OfferState::Unknown
@@ -102,9 +137,9 @@ impl Receipts {
     pub fn list_states(&self, mesh: &Mesh, round: &CertifiedRound) -> BTreeMap<NodeId, OfferState> {
         let mut states = BTreeMap::new();
         for nodes in mesh.get_regions().iter().map(|region| list_present_nodes(mesh, round, *region)) {
-            let region_state = self.find_region_state(&nodes);
+            let region_state = self.find_region_state(mesh, &nodes);
             states.extend(
-                nodes.into_iter().map(|node| (node, self.0.get(&node).map_or(region_state, |own| own.1))),
+                nodes.into_iter().map(|node| (node, self.0.get(&node).map_or(region_state, |own| own.state))),
             );
         }
         states
@@ -116,6 +151,8 @@ pub(crate) struct ReceiptFetch {
     present_nodes: Vec<NodeId>,
     /// The devices that may yet give a receipt, in the order in which to ask them.
     witnesses: VecDeque<NodeId>,
+    /// The devices outside the sample, until they become witnesses too.
+    further_nodes: Vec<NodeId>,
     /// The witnesses that the current pass has asked in vain.
     failure_count: usize,
     pass_count: usize,
@@ -124,14 +161,14 @@ pub(crate) struct ReceiptFetch {
 }
 
 impl ReceiptFetch {
-    /// The device named `agent` is asked first, since that costs no airtime. The others are spread over `region`.
+    /// The device named `agent` is asked first, since that costs no airtime. The sample of `region` follows.
     pub fn new(mesh: &Mesh, round: &CertifiedRound, region: ZoneId, agent: &str) -> Self {
         let present_nodes = list_present_nodes(mesh, round, region);
-        let is_agent = |node: &&NodeId| mesh.get_manifest().devices[node.to_index()].name == agent;
-        let stride = present_nodes.len().div_ceil(MAX_WITNESS_COUNT).max(1);
-        let others = present_nodes.iter().step_by(stride).filter(|node| !is_agent(node));
-        let witnesses = present_nodes.iter().find(is_agent).into_iter().chain(others).copied().collect();
-        Self { present_nodes, witnesses, failure_count: 0, pass_count: 0, pause_s: 0.0..0.0 }
+        let is_agent = |node: &NodeId| mesh.get_manifest().devices[node.to_index()].name == agent;
+        let others = list_sample(&present_nodes).filter(|node| !is_agent(node));
+        let witnesses = VecDeque::from_iter(present_nodes.iter().copied().filter(is_agent).chain(others));
+        let further_nodes = present_nodes.iter().copied().filter(|node| !witnesses.contains(node)).collect();
+        Self { present_nodes, witnesses, further_nodes, failure_count: 0, pass_count: 0, pause_s: 0.0..0.0 }
     }
 
     pub fn is_due(&self, unix_s: f64) -> bool {
@@ -160,11 +197,18 @@ impl ReceiptFetch {
             self.witnesses.push_back(node);
             self.failure_count += 1;
         }
-        if self.failure_count >= self.witnesses.len() {
+        let state = receipts.find_region_state(mesh, &self.present_nodes);
+        if state == OfferState::Unknown && receipts.has_state(&self.present_nodes, OfferState::Confirmed) {
+            self.further_nodes.drain(..).for_each(|node| self.witnesses.push_front(node));
+        }
+        let has_pass_ended = self.failure_count >= self.witnesses.len();
+        if has_pass_ended {
             self.pause_s = unix_s..unix_s + compute_pause_s(self.pass_count);
             (self.failure_count, self.pass_count) = (0, self.pass_count + 1);
         }
-        Ok(receipts.find_region_state(&self.present_nodes) != OfferState::Unknown
+        Ok(state == OfferState::Confirmed
+            || (state == OfferState::Denied
+                && (has_pass_ended || mesh.get_policy().period < MIN_THOROUGH_PERIOD))
             || self.witnesses.is_empty()
             || (has_cycle_ended && self.pass_count >= MAX_PASS_COUNT))
     }

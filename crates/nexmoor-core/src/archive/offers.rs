@@ -32,8 +32,10 @@ pub struct Offer {
     pub cycle: u64,
     /// The round, if the device has had an outcome of it within the cycle.
     pub round: Option<Round>,
-    /// The indexes of the stages that had finished or failed in that outcome.
+    /// The indexes of the stages that had finished or failed in that outcome, in the order of their arrival.
     pub stage_indexes: Vec<u16>,
+    /// How many of those arrived early enough for the same outcome to reach the rest of the region within the cycle.
+    pub early_stage_count: u16,
     /// Whether that is all.
     pub coverage: Coverage,
 }
@@ -73,6 +75,14 @@ pub(crate) struct OfferLog {
     start: Option<Instant>,
 }
 
+/// Returns whether more of `cycle` remains than a multicast within a region takes. In a short cycle, all but its last
+/// eighth counts as early, so that a mesh whose rounds are on time needs one receipt for each region.
+fn is_early_in_cycle(environment: &Environment, cycle: u64) -> bool {
+    let policy = environment.mesh.get_policy();
+    let margin = environment.timing.get_local_timeout().min(policy.period / 8);
+    environment.get_mesh_time() + margin < policy.get_cycle_start(cycle + 1)
+}
+
 impl OfferLog {
     pub fn count_bytes(&self) -> usize {
         let indexes = self.offers.iter().map(|(offer, _)| offer.stage_indexes.capacity() * size_of::<u16>());
@@ -88,13 +98,22 @@ impl OfferLog {
             (runtime.environment.get_cycle_position().cycle, Some(view.evaluator.header.round));
         if self.offers.back().is_none_or(|(offer, _)| offer.round != round) {
             self.offers.retain(|(_, expiry)| now < *expiry);
-            let offer = Offer { cycle, round, stage_indexes: Vec::new(), coverage: Coverage::Running };
+            let offer = Offer {
+                cycle,
+                round,
+                stage_indexes: Vec::new(),
+                early_stage_count: 0,
+                coverage: Coverage::Running,
+            };
             self.offers.push_back((offer, now + RETENTION_TIME));
         }
-        let Some((Offer { stage_indexes, .. }, _)) = self.offers.back_mut() else { return };
+        let Some((Offer { stage_indexes, early_stage_count, .. }, _)) = self.offers.back_mut() else {
+            return;
+        };
         for (index, _) in (0..).zip(&view.estimates).filter(|(_, estimate)| estimate.is_some()) {
             if !stage_indexes.contains(&index) {
                 stage_indexes.push(index);
+                *early_stage_count += u16::from(is_early_in_cycle(&runtime.environment, cycle));
             }
         }
     }
@@ -113,7 +132,7 @@ impl OfferLog {
         };
         let offer = match self.offers.iter().rfind(|(offer, _)| offer.cycle == cycle) {
             Some((offer, _)) => Offer { coverage, ..offer.clone() },
-            None => Offer { cycle, round: None, stage_indexes: Vec::new(), coverage },
+            None => Offer { cycle, round: None, stage_indexes: Vec::new(), early_stage_count: 0, coverage },
         };
         encode_value(&OfferReceipt { signature: environment.sign_digest(offer.get_digest()), offer })
     }

@@ -71,6 +71,37 @@ fn a_round_that_reaches_no_device_within_its_cycle_releases_nothing() {
     assert!(late_count > 0);
 }
 
+#[test]
+fn a_round_that_ends_with_its_cycle_releases_no_water_of_a_device_that_it_missed() {
+    let scenario = build_short_scenario(36, 1, 30.0);
+    let (pause_s, mut split_count) = (find_offer_time_s(&scenario, NodeId(0)) - 0.3, 0);
+    for resume_s in (0..16).map(|index| 29.95 - 0.05 * f64::from(index)) {
+        let (simulation, file) = record_scenario(
+            &scenario.clone().add_fault(FaultKind::Pause, 0..36, pause_s, resume_s),
+            35.0..59.0,
+        );
+        let offered = list_offered_devices(&simulation, 0);
+        let released = list_released_devices(&file, &simulation, 0).unwrap();
+        // The sample can miss a few offered devices.
+        assert!(
+            released == offered || (released.is_empty() && offered.len() < 12),
+            "resumed at {resume_s} s"
+        );
+        split_count += usize::from((1..36).contains(&released.len()));
+    }
+    assert!(split_count > 0);
+}
+
+#[test]
+fn a_denial_makes_the_recorder_ask_every_device_of_its_region() {
+    let scenario = build_short_scenario(36, 1, 60.0);
+    let pause_s = find_offer_time_s(&scenario, NodeId(0)) - 0.3;
+    let (simulation, file) =
+        record_scenario(&scenario.add_fault(FaultKind::Pause, [0, 1, 35], pause_s, 60.5), 70.0..119.0);
+    let offered = list_offered_devices(&simulation, 0);
+    assert_eq!((offered.len(), list_released_devices(&file, &simulation, 0)), (33, Some(offered)));
+}
+
 /// The computing sites hold the region's result in time, and its own devices do not.
 #[test]
 fn a_region_that_is_cut_off_after_it_reported_releases_nothing() {
