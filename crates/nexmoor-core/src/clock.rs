@@ -13,7 +13,7 @@ use crate::manifest::Committee;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::time::Duration;
 use crate::transport::{Audience, Publication, Topic};
-use crate::wire::RequestBody;
+use crate::wire::{Proposal, RequestBody};
 use crate::{Instant, Mesh, NodeId, ZoneId};
 
 /// A smaller difference between two clocks is within the error of measuring it.
@@ -70,6 +70,31 @@ pub(crate) fn refuse_time(runtime: &mut Runtime, header: &RequestHeader) {
     send_reading(runtime, header, runtime.environment.get_mesh_time());
 }
 
+/// What this boot has done to check the median of its neighborhood.
+#[derive(Default)]
+pub(crate) struct ClockChecks {
+    /// Whether a poll has ended, with or without a result.
+    has_polled: bool,
+    /// Whether that median has jumped since.
+    has_jumped: bool,
+}
+
+/// Returns whether a vote for `proposal` waits for a poll, since it binds a cycle after a jump of the clocks or after a
+/// gap. Most of the council may lie so deep in an area of wrong clocks that no neighbor has disagreed yet.
+pub(crate) fn poll_cycle_check(runtime: &mut Runtime, proposal: &Proposal) -> bool {
+    let ClockChecks { has_polled, has_jumped } = runtime.clock_checks;
+    let latest =
+        runtime.get_latest_proposal().get_header().and_then(|header| header.get_latest_binding_cycle());
+    let is_doubtful = proposal.get_binding_cycle().is_some_and(|cycle| {
+        has_jumped || (!has_polled && latest.is_some_and(|latest| cycle > latest.saturating_add(1)))
+    });
+    let needs_poll = is_doubtful && runtime.environment.mesh.get_node_count() > SAMPLE_SIZE;
+    if needs_poll {
+        runtime.environment.request_clock_poll();
+    }
+    needs_poll
+}
+
 /// The result of a poll. Each offset is a Unix time minus the monotonic time.
 #[derive(Clone, Copy)]
 struct Reference {
@@ -104,7 +129,7 @@ impl Poll {
 
 #[derive(Default)]
 pub(crate) struct Clock {
-    /// The median of the neighborhood's wall clocks, minus the monotonic time.
+    /// The median of the neighborhood's wall clocks, minus the monotonic time, or 0 before the first pass.
     local_offset_us: i64,
     reference: Option<Reference>,
     poll: Option<Poll>,
@@ -125,8 +150,11 @@ impl Clock {
     /// Sets the mesh time from the neighbors' clocks and the reference. After a jump, the neighbors and this device
     /// read each other again.
     pub fn update_mesh_time(&mut self, runtime: &mut Runtime) {
-        let Runtime { environment, transport, .. } = runtime;
-        self.local_offset_us = transport.forwarder.neighbors.compute_median_offset_us(environment);
+        let Runtime { environment, transport, clock_checks, .. } = runtime;
+        let offset_us = transport.forwarder.neighbors.compute_median_offset_us(environment);
+        let previous_us = core::mem::replace(&mut self.local_offset_us, offset_us);
+        clock_checks.has_jumped |=
+            previous_us != 0 && previous_us.abs_diff(offset_us) > 3 * CLOCK_TOLERANCE_US;
         environment.set_mesh_offset_us(self.find_correction().unwrap_or(self.local_offset_us));
         if core::mem::take(&mut environment.has_clock_jumped) {
             transport.forwarder.neighbors.record_clock_jump();
@@ -273,6 +301,7 @@ impl Clock {
             self.backoff = (environment.now + interval, (self.backoff.1 + 1).min(MAX_DOUBLING_COUNT));
             (self.poll, environment.is_clock_poll_requested) = (None, false);
             environment.request_pass();
+            runtime.clock_checks = ClockChecks { has_polled: true, has_jumped: false };
         }
     }
 }

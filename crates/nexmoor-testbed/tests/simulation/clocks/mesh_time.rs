@@ -12,6 +12,7 @@ use super::{
     PERIOD_S, PERMANENT_S, create_grid, drop_clock_polls, get_first_proposer, get_time_error_s,
     list_nearest_devices, list_unbound_devices, start_settled_mesh, step_clocks,
 };
+use crate::resilience::list_settled_answers;
 use crate::schedules::{acknowledge_input, edit_messages, inject_fault};
 use crate::support::{create_ring, create_scenario};
 
@@ -51,13 +52,26 @@ fn wrong_clocks_around_the_first_proposer_cost_no_acknowledgment_and_no_cycle() 
 
 #[test]
 fn wrong_clocks_around_most_of_the_council_are_still_a_minority() {
-    let mut simulation = start_settled_mesh(&create_grid(12));
-    let nodes = list_nearest_devices(&simulation, get_first_proposer(&simulation), 48);
-    let council = &simulation.get_mesh().get_first_configuration().council;
-    assert!(nodes.iter().filter(|node| council.contains(**node)).count() > 8, "{council:?}");
-    step_clocks(&mut simulation, &nodes, 3600.0);
-    assert_binding_cycles(&mut simulation, 2..3);
-    assert_mesh_time(&mut simulation, 0.0);
+    // The wrong clocks show the next cycle, or after a restart the one after it.
+    for (cycle_count, has_restart) in [(1, false), (2, true)] {
+        let mut simulation = start_settled_mesh(&create_grid(12));
+        let nodes = list_nearest_devices(&simulation, get_first_proposer(&simulation), 56);
+        let council = &simulation.get_mesh().get_first_configuration().council;
+        assert!(nodes.iter().filter(|node| council.contains(**node)).count() >= council.quorum.into());
+        inject_fault(&mut simulation, FaultKind::Crash, if has_restart { &nodes } else { &[] }, 0.1);
+        step_clocks(&mut simulation, &nodes, f64::from(cycle_count) * PERIOD_S);
+        simulation.run_until(f64::from(cycle_count) * PERIOD_S + 25.0);
+        assert_mesh_time(&mut simulation, 0.0);
+        assert_eq!(list_unbound_devices(&simulation), []);
+        let round = simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[0].round;
+        let mut answers = list_settled_answers(simulation.get_history());
+        let first = answers.find(|answer| answer.round == round).unwrap();
+        assert!(
+            first.time_s > f64::from(cycle_count) * PERIOD_S,
+            "the cycle was bound at {} s",
+            first.time_s
+        );
+    }
 }
 
 #[test]
