@@ -86,8 +86,7 @@ impl BootState {
         let hints = Vec::from_iter(hints);
         let mut ancestry = match self.confirmed_round {
             None => ancestry.select_boots(&hints),
-            Some(_) if hints.is_empty() => Ancestry::default(),
-            Some(_) => Ancestry { replaced_ms: ancestry.replaced_ms, ..Ancestry::default() },
+            Some(_) => Ancestry::default(),
         };
         for boot in hints {
             ancestry.boots.extend((!ancestry.has_boot(boot)).then_some(RecordStamp { boot, sequence: 0 }));

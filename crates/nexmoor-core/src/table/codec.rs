@@ -14,7 +14,7 @@ const DECIMAL_SCALE: f64 = 1e6;
 /// The columns that precede those of the values, of which there are two for each.
 const FIXED_COLUMN_COUNT: usize = 9;
 /// The columns that follow those of the values. A delta omits them unless one changes, as release 0.3.0 lacks them.
-const EXTENSION_COLUMN_COUNT: usize = 3;
+const EXTENSION_COLUMN_COUNT: usize = 1;
 /// Bounds what a stored or received table can make its reader allocate.
 const MAX_CELL_COUNT: usize = 1 << 19;
 
@@ -37,7 +37,7 @@ fn encode_real(real: f64) -> [u64; 2] {
 }
 
 fn encode_extension(entry: &Entry) -> [u64; EXTENSION_COLUMN_COUNT] {
-    [entry.replaced_ms, entry.polled_s, entry.has_earlier_disk_input.into()]
+    [entry.polled_s]
 }
 
 /// Returns the digest of a table. While the extension columns are zero, it is the one that release 0.3.0 has decided.
@@ -74,13 +74,12 @@ fn decode_row(row: &[u64]) -> Option<Entry> {
         &[flags, boot, sequence, record_round, accused, input_boot, input_sequence, round, submitted_s],
         values,
     ) = row.split_first_chunk()?;
-    let (values, &[replaced_ms, polled_s, has_earlier_disk_input]) = values.split_last_chunk()?;
+    let (values, &[polled_s]) = values.split_last_chunk()?;
     let has_flag = |index: u32| flags >> index & 1 == 1;
     Some(Entry {
         stamp: RecordStamp { boot: decode_boot(boot), sequence: sequence as u32 },
         record_round: Round(record_round),
         polled_s,
-        replaced_ms,
         input: has_flag(3).then(|| EntryInput {
             id: RecordStamp { boot: decode_boot(input_boot ^ boot), sequence: input_sequence as u32 },
             round: Round(round),
@@ -91,7 +90,6 @@ fn decode_row(row: &[u64]) -> Option<Entry> {
         is_faulty: has_flag(0),
         is_input_refused: has_flag(1),
         is_unknown: has_flag(2),
-        has_earlier_disk_input: has_earlier_disk_input != 0,
     })
 }
 
@@ -228,7 +226,6 @@ mod tests {
         entries[1].input.as_mut().unwrap().values = None;
         entries[2].input.as_mut().unwrap().id = RecordStamp { boot: Boot([255; 6]), sequence: u32::MAX };
         (entries[3].is_faulty, entries[4].is_input_refused, entries[5].accused) = (true, true, u16::MAX);
-        (entries[6].replaced_ms, entries[6].has_earlier_disk_input) = (u64::MAX, true);
         entries[7].polled_s = 1_800_000_000;
         let (table, base) = (Table::new(entries), create_table(9, |index| index as f64));
         assert_eq!(decode_value(&encode_value(&table)), Some(table.clone()));

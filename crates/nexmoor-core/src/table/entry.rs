@@ -38,10 +38,6 @@ pub struct Entry {
     pub record_round: Round,
     /// [`Record::polled_s`] of that record.
     pub polled_s: u64,
-    /// The highest [`Ancestry::replaced_ms`](crate::wire::Ancestry::replaced_ms) of the admitted records.
-    pub replaced_ms: u64,
-    /// Whether no input has entered since `replaced_ms` last rose.
-    pub has_earlier_disk_input: bool,
     /// The latest input.
     pub input: Option<EntryInput>,
     /// [`Record::accused`].
@@ -85,17 +81,10 @@ impl Entry {
         // Firmware that was corrupt may have signed an earlier input of its boot under a later stamp.
         let is_older = |input: &Input| input.id.boot == held.id.boot && input.id.sequence < held.id.sequence;
         let boot_start = RecordStamp { sequence: 0, ..self.stamp };
-        // The entry's input is from a disk that this one has replaced. Only the times of the submissions show whether
-        // this one was swapped out in the meantime.
-        let is_on_new_disk = |input: &Input| {
-            (record.ancestry.replaced_ms, self.has_earlier_disk_input) > (self.replaced_ms, false)
-                && input.reading.submitted_s >= held.submitted_s
-        };
         !(record.stamp.boot == self.stamp.boot && record.input.as_ref().is_some_and(is_older))
             && (record.is_input_current
                 || record.ancestry.covers_input(held.id, held.round)
-                || (held.id.boot != self.stamp.boot && record.ancestry.has_input_after(boot_start))
-                || record.input.as_ref().is_some_and(is_on_new_disk))
+                || (held.id.boot != self.stamp.boot && record.ancestry.has_input_after(boot_start)))
     }
 
     /// Returns whether `record` gives the entry's input another date.
@@ -113,8 +102,6 @@ impl Entry {
         let is_input_admitted = self.admits_input(record);
         (self.stamp, self.accused, self.is_faulty) =
             (record.stamp, record.accused, record.proves_fault(mesh));
-        self.has_earlier_disk_input |= record.ancestry.replaced_ms > self.replaced_ms;
-        self.replaced_ms = self.replaced_ms.max(record.ancestry.replaced_ms);
         // Without replicas, a record from before the round may precede an acknowledged input.
         if mesh.get_policy().input_replicas > 0 || record.polled_round == Some(round) {
             (self.record_round, self.polled_s) = (round, record.polled_s);
@@ -130,7 +117,6 @@ impl Entry {
         {
             let (values, submitted_s) = (reading.values.clone(), reading.submitted_s);
             self.input = Some(EntryInput { id: *id, round, values, submitted_s });
-            self.has_earlier_disk_input = false;
         }
         if self.is_redated_by(record)
             && !self.is_faulty

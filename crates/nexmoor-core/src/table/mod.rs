@@ -123,7 +123,6 @@ mod tests {
                 stamp,
                 record_round: Round(serial),
                 polled_s: serial,
-                replaced_ms: boot.into(),
                 input: Some(EntryInput {
                     id: stamp,
                     round: Round(serial),

@@ -1,7 +1,7 @@
 //! T1, T2 and D5 for one device, on the product's [`Entry`], [`BootState`] and [`Ancestry`].
 //!
 //! The council is taken to be right. Every signed record stays deliverable, a hint may name any earlier boot, and the
-//! device may get the outcome of any round. Boots and inputs are numbered in real time, which the rules see only through a [`Clock`].
+//! device may get the outcome of any round. Boots and inputs are numbered in real time, which the rules do not see.
 
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use crate::{Hashed, assert_counterexample, assert_invariants};
 
 const STAMPS_ADVANCE: &str = "an entry's stamps only move forward";
 const INPUTS_ADVANCE: &str = "an entry's input is never replaced by an older one";
-const STORED_INPUTS_COUNT: &str = "without a rollback, no stored input is refused or discarded";
+const STORED_INPUTS_COUNT: &str = "on an intact disk, no stored input is refused or discarded";
 const ROUNDS_ADVANCE: &str = "a boot is confirmed by a later round than any that an earlier boot knew";
 const WORKFLOW: &str = r#"
 input = [{ name = "serial", minimum = 0, maximum = 9 }]
@@ -37,18 +37,6 @@ enum Weakening {
     NoAncestry,
     /// The entry that replaces a lost one is empty.
     EmptyReplacement,
-    /// An empty disk does not note when it was started.
-    NoReplacementTime,
-}
-
-/// What the device's clock shows at a submission and at the start of an empty disk.
-#[derive(Clone, Copy, PartialEq)]
-enum Clock {
-    Right,
-    /// The times of submissions show no order.
-    Stopped,
-    /// As `Stopped`, and an earlier empty disk looks like a later one.
-    Reversed,
 }
 
 struct Device {
@@ -58,7 +46,8 @@ struct Device {
     max_disk_fault_count: u8,
     /// Whether the table may be replaced by a blank one.
     has_reset: bool,
-    clock: Clock,
+    /// Whether a stored input must also count on a disk that has replaced a lost one.
+    covers_empty_disks: bool,
     weakening: Option<Weakening>,
 }
 
@@ -113,7 +102,14 @@ impl Device {
         let mesh = build_plan(&deployment, &nexmoor_processors::build_registry(), KeySource::Seeded(1))
             .unwrap()
             .mesh;
-        Self { mesh, limits, max_disk_fault_count, has_reset: false, clock: Clock::Right, weakening: None }
+        Self {
+            mesh,
+            limits,
+            max_disk_fault_count,
+            has_reset: false,
+            covers_empty_disks: false,
+            weakening: None,
+        }
     }
 
     fn is_weakened(&self, weakening: Weakening) -> bool {
@@ -122,16 +118,7 @@ impl Device {
 
     /// Returns whether every stored input must count.
     fn keeps_stored_inputs(&self, state: &State) -> bool {
-        state.disk_fault_count == 0 || (!state.has_rollback && self.clock == Clock::Right)
-    }
-
-    fn create_empty_disk(&self, state: &State) -> Disk {
-        let replaced_ms = match self.clock {
-            _ if self.is_weakened(Weakening::NoReplacementTime) => 0,
-            Clock::Right | Clock::Stopped => state.counts[0],
-            Clock::Reversed => u8::MAX - state.counts[0],
-        };
-        Hashed::new((None, Ancestry { replaced_ms: replaced_ms.into(), ..Ancestry::default() }))
+        state.disk_fault_count == 0 || (!state.has_rollback && self.covers_empty_disks)
     }
 
     fn start_boot(&self, state: &mut State, disk: Disk) {
@@ -262,10 +249,7 @@ impl Model for Device {
                 let (id, serial, mut ancestry) =
                     (state.boot.allocate_input_id(), state.counts[1], ancestry.clone());
                 ancestry.record_stamp(id);
-                let reading = Reading::new(
-                    Some(vec![serial.into()]),
-                    if self.clock == Clock::Right { serial.into() } else { 0 },
-                );
+                let reading = Reading::new(Some(vec![serial.into()]), 0);
                 state.disk = Hashed::new((Some(Input { id, reading }), ancestry));
                 state.durable_disk = state.disk.clone();
                 state.boot.handle_stored_input();
@@ -300,7 +284,7 @@ impl Model for Device {
                 let snapshot = previous.snapshot.clone().filter(|_| action == Action::RestartOnSnapshot);
                 state.disk_fault_count += 1;
                 state.has_rollback |= snapshot.is_some();
-                self.start_boot(&mut state, snapshot.unwrap_or_else(|| self.create_empty_disk(previous)));
+                self.start_boot(&mut state, snapshot.unwrap_or_else(|| Hashed::new(Default::default())));
             }
         }
         // What no later action reads would only multiply the states.
@@ -338,18 +322,17 @@ fn entries_advance_across_old_and_empty_disks() {
     assert_invariants(Device::new([4, 2, 3], 2));
 }
 
+/// That includes an empty disk which stores an input in isolation, is replaced by another, and returns.
 #[test]
-fn entries_advance_across_two_disk_faults_with_any_clock() {
-    for clock in [Clock::Stopped, Clock::Reversed] {
-        assert_invariants(Device { clock, ..Device::new([4, 2, 2], 2) });
-    }
+fn entries_advance_across_three_disk_faults() {
+    assert_invariants(Device::new([4, 2, 2], 3));
 }
 
-/// An empty disk stores an input in isolation, is replaced by another, and returns.
+/// See `journal/bug-K-A1.md`.
 #[test]
-fn only_the_clock_orders_a_disk_that_returns_after_its_replacement() {
-    assert_invariants(Device::new([4, 2, 2], 3));
-    assert_counterexample(Device { clock: Clock::Reversed, ..Device::new([4, 2, 2], 3) }, INPUTS_ADVANCE);
+#[should_panic(expected = "no stored input is refused or discarded")]
+fn known_issue_an_input_on_an_empty_disk_is_refused_after_a_restart_without_a_hint() {
+    assert_invariants(Device { covers_empty_disks: true, ..Device::new([3, 2, 3], 1) });
 }
 
 #[test]
@@ -370,7 +353,6 @@ fn the_checker_finds_a_violation_without_each_rule() {
         (Weakening::NoTakeover, INPUTS_ADVANCE),
         (Weakening::AnyOutcome, ROUNDS_ADVANCE),
         (Weakening::NoAncestry, STORED_INPUTS_COUNT),
-        (Weakening::NoReplacementTime, STORED_INPUTS_COUNT),
     ] {
         assert_counterexample(Device { weakening: Some(weakening), ..Device::new([3, 2, 3], 1) }, invariant);
     }

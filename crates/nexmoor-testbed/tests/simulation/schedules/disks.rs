@@ -71,8 +71,10 @@ fn assert_final_total(simulation: &mut Simulation, device: NodeId, expected: f64
     assert_eq!(run_fresh_round(simulation, device), expected);
 }
 
+/// See `journal/bug-K-A1.md`.
 #[test]
-fn an_input_that_is_stored_on_an_empty_disk_in_isolation_survives_a_restart() {
+#[should_panic(expected = "left: Some(7.0)\n right: Some(9.0)")]
+fn known_issue_an_input_that_is_stored_on_an_empty_disk_in_isolation_survives_a_restart() {
     for disk in [FaultKind::WipeDisk, FaultKind::DamagedDisk] {
         let (mut simulation, members) = start_settled_mesh(&create_scenario());
         for value in [3.0, 5.0] {
@@ -119,6 +121,44 @@ fn an_input_on_a_disk_that_was_swapped_out_does_not_replace_a_later_one() {
     acknowledge_input(&mut simulation, device, 5.0);
     simulation.run_until(58.5);
     assert_final_total(&mut simulation, device, 11.0);
+}
+
+/// As above, and the clock was ahead while the disk with the input 3 was in use.
+#[test]
+fn no_clock_lets_an_input_on_a_swapped_disk_replace_an_acknowledged_one() {
+    let device = start_settled_mesh(&create_scenario()).1[6];
+    let scenario = create_scenario()
+        .add_fault(FaultKind::WipeDisk, [device.0], 21.0, 22.0)
+        .add_fault(FaultKind::ClockJump { offset_s: 3600.0 }, [device.0], 21.0, 25.0)
+        .add_fault(FaultKind::StaleDisk { snapshot_at_s: 20.5 }, [device.0], 24.5, 25.0)
+        .add_fault(FaultKind::StaleDisk { snapshot_at_s: 24.0 }, [device.0], 57.0, 58.0);
+    let (mut simulation, _) = start_settled_mesh(&scenario);
+    isolate_nodes(&mut simulation, &[device], 6.0);
+    simulation.run_until(23.0);
+    simulation.submit_input(device, &[3.0]).unwrap();
+    simulation.run_until(26.0);
+    acknowledge_input(&mut simulation, device, 5.0);
+    simulation.run_until(58.5);
+    assert_final_total(&mut simulation, device, 11.0);
+}
+
+/// The site's reply to the first record precedes the submission, and no round is decided before the restart.
+#[test]
+fn an_input_that_is_stored_on_an_empty_disk_survives_a_restart_once_the_site_has_replied() {
+    for disk in [FaultKind::WipeDisk, FaultKind::DamagedDisk] {
+        let (mut simulation, members) = start_settled_mesh(&create_scenario());
+        inject_fault(&mut simulation, disk, &members[6..], 1.0);
+        simulation.run_for(1.001);
+        drop_items(
+            &mut simulation,
+            |item| matches!(item, Item::Record { record, .. } if record.content.stamp.sequence > 1),
+        );
+        simulation.run_for(5.0);
+        assert!(!simulation.is_settled(members[6]));
+        store_and_restart(&mut simulation, members[6], 5.0);
+        drop_items(&mut simulation, |_| false);
+        assert_final_total(&mut simulation, members[6], 11.0);
+    }
 }
 
 /// No round is decided between the rollback and the restart. The entry's input is from a boot before the entry's.
