@@ -133,6 +133,7 @@ impl From<PolicyV1> for Policy {
             tolerance: policy.tolerance,
             deadline: policy.deadline,
             segments: Vec::new(),
+            numerics_version: 0,
         }
     }
 }

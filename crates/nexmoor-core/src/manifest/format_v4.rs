@@ -19,6 +19,7 @@ pub(super) struct FieldsV4 {
     cycle_reset: Option<CycleReset>,
     key_history: KeyHistory,
     placement_version: u8,
+    numerics_version: u8,
 }
 
 impl FieldsV4 {
@@ -31,6 +32,7 @@ impl FieldsV4 {
             cycle_reset: manifest.lineage.cycle_reset,
             key_history: manifest.lineage.key_history.clone(),
             placement_version: manifest.lineage.placement_version,
+            numerics_version: manifest.workflow.policy.numerics_version,
         }
     }
 
@@ -42,6 +44,7 @@ impl FieldsV4 {
         manifest.lineage.cycle_reset = self.cycle_reset;
         manifest.lineage.key_history = self.key_history;
         manifest.lineage.placement_version = self.placement_version;
+        manifest.workflow.policy.numerics_version = self.numerics_version;
         manifest
     }
 }

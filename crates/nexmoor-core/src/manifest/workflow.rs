@@ -189,9 +189,18 @@ pub struct Policy {
     /// current cycle, so use [`Self::get_cycle_lengths`].
     #[serde(skip)]
     pub segments: Vec<ScheduleSegment>,
+    /// Selects how stages compute. It is 0 in a manifest of a release before 0.4.0, whose recorded rounds a ledger must
+    /// recompute bit for bit, and 1 in every new plan.
+    #[serde(skip)]
+    pub numerics_version: u8,
 }
 
 impl Policy {
+    /// Returns whether stages compute as in the releases before 0.4.0. See [`Self::numerics_version`].
+    pub fn has_legacy_numerics(&self) -> bool {
+        self.numerics_version == 0
+    }
+
     /// Returns the number of a region's sites in a mesh that is large enough. They compute for the region even if inputs
     /// need no replicas.
     pub fn get_site_count(&self) -> usize {
@@ -220,6 +229,7 @@ impl Default for Policy {
             tolerance: 1e-6,
             deadline: Duration::from_secs(30),
             segments: Vec::new(),
+            numerics_version: 1,
         }
     }
 }
