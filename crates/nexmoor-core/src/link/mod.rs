@@ -232,6 +232,11 @@ impl Links {
         self.peers.get(peer).map(|peer| peer.get_statistics(&self.pacer)).unwrap_or_default()
     }
 
+    /// Returns the earliest time at which the airtime budget has room for an iteration besides the rounds.
+    pub fn get_iteration_release_time(&self) -> Instant {
+        self.pacer.get_iteration_release_time()
+    }
+
     /// Returns the bytes of all unacknowledged messages.
     pub fn get_pending_bytes(&self) -> usize {
         self.peers.iter().map(|peer| peer.outbox.get_pending_bytes()).sum()

@@ -24,6 +24,12 @@ pub struct Workflow {
 }
 
 impl Workflow {
+    /// Returns whether another stage reads the values of `spec`.
+    pub fn has_downstream(&self, spec: &StageSpec) -> bool {
+        let mut upstream = self.stages.iter().flat_map(StageSpec::get_upstream_indexes);
+        upstream.any(|index| self.stages[index].name == spec.name)
+    }
+
     /// Returns the most devices in a region: [`Policy::region_size`], scaled down for large inputs.
     pub fn get_region_limit(&self) -> usize {
         self.policy.region_size as usize * 4 / self.inputs.len().max(4)

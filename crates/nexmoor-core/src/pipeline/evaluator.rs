@@ -2,10 +2,12 @@
 
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
+use alloc::vec;
 use alloc::vec::Vec;
 
 use crate::environment::Environment;
 use crate::ids::collect_unique_ids;
+use crate::manifest::Workflow;
 use crate::stage::{Context, Estimate, Member, Payload, Settled, StageError, sanitize_result};
 use crate::time::Duration;
 use crate::wire::{Phase, RoundHeader, StageState};
@@ -72,7 +74,49 @@ impl Evaluator {
         self.list_phases().next().is_none()
     }
 
-    /// Returns a device as the stage at `stage_index` sees it, with its settled upstream values.
+    /// Returns the device `member` as the stage at `stage_index` sees it. Each stage that it depends on is evaluated once.
+    ///
+    /// With `tolerates_errors`, an upstream stage without a value at the device fails only an operand that reads it.
+    fn add_upstream_values<'a>(
+        &self,
+        environment: &Environment,
+        stage_index: usize,
+        member: &Member<'a>,
+        tolerates_errors: bool,
+    ) -> Result<Member<'a>, StageError> {
+        let Workflow { stages, policy, .. } = &environment.mesh.get_manifest().workflow;
+        let mut is_needed = vec![false; stage_index + 1];
+        is_needed[stage_index] = true;
+        for index in (0..=stage_index).rev() {
+            if is_needed[index] {
+                stages[index].get_upstream_indexes().for_each(|upstream| is_needed[upstream] = true);
+            }
+        }
+        let build_member = |index: usize, values: &BTreeMap<usize, Result<Settled, StageError>>| {
+            let upstream = stages[index].get_upstream_indexes().map(|upstream| values[&upstream].clone());
+            Ok(Member { upstream: upstream.collect::<Result<_, _>>()?, ..*member })
+        };
+        let mut values = BTreeMap::new();
+        for index in (0..stage_index).filter(|index| is_needed[*index]) {
+            let value = match self.evaluate_member(environment, index, || build_member(index, &values)) {
+                Ok(estimate) if estimate.relative_error > policy.tolerance => Err(StageError::new(
+                    Reason::WaitingForUpstream,
+                    "an upstream value exceeds the tolerance",
+                )),
+                estimate => estimate.map(Settled),
+            };
+            // A value that is out of range voids the model at the other devices too.
+            let is_tolerated = |error: &StageError| tolerates_errors && error.reason != Reason::OutOfRange;
+            values.insert(
+                index,
+                value.or_else(|error| is_tolerated(&error).then(Settled::new_unavailable).ok_or(error)),
+            );
+        }
+        build_member(stage_index, &values)
+    }
+
+    /// Returns a device as the stage at `stage_index` sees it, with its settled upstream values. A device without an
+    /// input need not have them: an excluded or suspended one has no value in an iteration.
     pub fn build_member<'a>(
         &self,
         environment: &Environment,
@@ -80,23 +124,9 @@ impl Evaluator {
         node: NodeId,
         input: Option<&'a [f64]>,
     ) -> Result<Member<'a>, StageError> {
-        let evaluate_upstream = |upstream_index| {
-            let estimate = self.evaluate_stage(environment, upstream_index, node, input)?;
-            match estimate.relative_error > environment.mesh.get_policy().tolerance {
-                true => Err(StageError::new(
-                    Reason::WaitingForUpstream,
-                    "an upstream value exceeds the tolerance",
-                )),
-                false => Ok(Settled(estimate)),
-            }
-        };
-        let upstream_indexes =
-            environment.mesh.get_manifest().workflow.stages[stage_index].get_upstream_indexes();
-        Ok(Member {
-            node,
-            input,
-            upstream: upstream_indexes.map(evaluate_upstream).collect::<Result<_, _>>()?,
-        })
+        let tolerates_errors = input.is_none() && !environment.mesh.get_policy().has_legacy_numerics();
+        let member = Member { node, input, upstream: Vec::new() };
+        self.add_upstream_values(environment, stage_index, &member, tolerates_errors)
     }
 
     /// Returns the value of a finished stage at `node`, whose input in this round is `input`.
@@ -107,14 +137,25 @@ impl Evaluator {
         node: NodeId,
         input: Option<&[f64]>,
     ) -> Result<Estimate, StageError> {
+        let member = Member { node, input, upstream: Vec::new() };
+        self.evaluate_member(environment, stage_index, || {
+            self.add_upstream_values(environment, stage_index, &member, false)
+        })
+    }
+
+    fn evaluate_member<'a>(
+        &self,
+        environment: &Environment,
+        stage_index: usize,
+        build_member: impl FnOnce() -> Result<Member<'a>, StageError>,
+    ) -> Result<Estimate, StageError> {
         let (mesh, Some(StageState::Done(result))) = (&environment.mesh, self.stages.get(stage_index)) else {
             return Err(StageError::new(Reason::WaitingForUpstream, "an upstream stage has not finished"));
         };
-        let (member, no_details) =
-            (self.build_member(environment, stage_index, node, input)?, Ok(Payload::default()));
+        let (member, no_details) = (build_member()?, Ok(Payload::default()));
         let cell_result = self
             .cell_results
-            .get(&(stage_index, mesh.get_cell(node)))
+            .get(&(stage_index, mesh.get_cell(member.node)))
             .unwrap_or(&no_details)
             .as_ref()
             .map_err(Clone::clone)?;

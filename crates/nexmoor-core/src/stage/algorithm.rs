@@ -120,7 +120,8 @@ pub struct Estimate {
     pub values: Vec<f64>,
     /// A bound on the absolute error of each element, with upstream and rounding errors included.
     pub absolute_error: f64,
-    /// A bound on |value - exact| / max(|exact|, 0.001 * the stage's largest |exact| at any device).
+    /// A bound on |value - exact| / |exact|. For an element so close to 0 that rounding leaves no such bound within the
+    /// tolerance, the divisor is 0.001 * the stage's largest |exact| at any device.
     pub relative_error: f64,
     /// The method that computed the value.
     pub method: &'static str,

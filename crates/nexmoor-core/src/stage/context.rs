@@ -42,6 +42,22 @@ impl<'a> Context<'a> {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Settled(pub(crate) Estimate);
 
+impl Settled {
+    /// Returns the stand-in for a value that a device without an input lacks. No answer can be computed from it.
+    pub(crate) fn new_unavailable() -> Self {
+        Self(Estimate {
+            values: Vec::from([f64::NAN]),
+            absolute_error: f64::MAX,
+            relative_error: f64::MAX,
+            method: "",
+        })
+    }
+
+    pub(super) fn is_available(&self) -> bool {
+        !self.values.iter().any(|value| value.is_nan())
+    }
+}
+
 #[cfg(feature = "testing")]
 impl Settled {
     /// Wraps `estimate` without a certificate, to test a stage without the runtime.
@@ -66,6 +82,7 @@ pub struct Member<'a> {
     /// Its input for this round, in the order of the workflow's fields, or `None` if it is not a contributor.
     pub input: Option<&'a [f64]>,
     /// Its value of each stage in [`StageSpec::upstream`](crate::manifest::StageSpec::upstream). In a
-    /// pre-aggregation this is empty.
+    /// pre-aggregation this is empty. A device without an input may lack a value, which is then NaN, and an error of
+    /// an [`Operand`](super::Operand) that reads it.
     pub upstream: Vec<Settled>,
 }

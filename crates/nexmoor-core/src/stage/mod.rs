@@ -15,13 +15,14 @@ mod settings;
 
 pub(crate) use self::algorithm::sanitize_result;
 pub use self::algorithm::{Algorithm, Estimate, Payload, Query, Reduction, StageError, Step, Survey};
-pub use self::bounded::Bounded;
+pub use self::bounded::{Bounded, MAGNITUDE_FLOOR, ROUNDING_LIMIT};
 pub use self::context::{Context, Member, Settled};
 pub use self::encoding::{PayloadReader, PayloadValue};
 pub use self::iteration::{Iteration, IterationPlan, IterationStart, Placement, Publication, Sample, Update};
 pub use self::operand::Operand;
 pub use self::processor::{
-    Candidate, Device, Forecast, Inbox, Message, Processor, Progress, Residual, Scope,
+    Candidate, Device, Forecast, Inbox, IterationLimits, Message, Processor, Progress, Residual, Scope,
+    compute_target_error,
 };
 pub use self::reducer::{Outcome, Reducer};
 pub use self::registry::{Factory, Preparation, Registry, SettingError, StageCost};

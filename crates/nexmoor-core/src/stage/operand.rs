@@ -86,7 +86,7 @@ impl Source {
                     .ok_or_else(|| "the device has no input".into())
             }
             Self::Upstream(index) => {
-                let estimate = member.upstream.get(*index);
+                let estimate = member.upstream.get(*index).filter(|value| value.is_available());
                 estimate.map(|estimate| (estimate.values.as_slice(), estimate.absolute_error)).ok_or_else(
                     || StageError::new(Reason::WaitingForUpstream, "the upstream value is not available"),
                 )

@@ -8,7 +8,7 @@ use alloc::sync::Arc;
 
 use super::{
     Algorithm, Context, Estimate, Member, Payload, PayloadReader, PayloadValue, Query, Reduction, StageError,
-    Step, Survey,
+    Step, Survey, sanitize_result,
 };
 use crate::manifest::StageSpec;
 use crate::{Reason, ZoneId};
@@ -95,8 +95,14 @@ pub trait Reducer: Send + Sync + 'static {
         member: &Member<'_>,
     ) -> Result<Estimate, StageError>;
 
-    /// Returns whether `map` reads parameters or the contributor count, or `begin` is overridden. If not, and
-    /// the stage has no upstream, the first phase is a pre-aggregation and takes no time of its own.
+    /// Returns whether `map` reads nothing of its [`Context`] but the mesh. If so, and the stage has no upstream, the
+    /// first phase is a pre-aggregation and takes no time of its own. The other fields are not yet known then.
+    fn allows_pre_aggregation(&self) -> bool {
+        false
+    }
+
+    /// Returns whether `map` reads any field of its [`Context`] but the mesh, or `begin` is overridden. That overrides
+    /// `allows_pre_aggregation`, which a manifest of a release before 0.4.0 takes as true.
     fn needs_census(&self) -> bool {
         false
     }
@@ -155,6 +161,12 @@ struct Adapter<R> {
 }
 
 impl<R: Reducer> Adapter<R> {
+    /// Returns whether the first phase is the pre-aggregation. If not, that carries only empty payloads.
+    fn is_pre_aggregated(&self, context: &Context<'_>) -> bool {
+        self.is_in_census
+            && (self.reducer.allows_pre_aggregation() || context.mesh.get_policy().has_legacy_numerics())
+    }
+
     fn merge_terms(
         &self,
         query: &R::Query,
@@ -188,6 +200,9 @@ impl<R: Reducer> Adapter<R> {
 
 impl<R: Reducer> Survey for Adapter<R> {
     fn map(&self, context: &Context<'_>, member: &Member<'_>) -> Result<Payload, StageError> {
+        if !self.is_pre_aggregated(context) {
+            return Ok(Payload::default());
+        }
         match self.reducer.map(context, &R::Query::default(), member) {
             Err(StageError { reason: Reason::MissingParameter, message }) => Err(StageError::new(
                 Reason::ProcessorError,
@@ -197,11 +212,17 @@ impl<R: Reducer> Survey for Adapter<R> {
         }
     }
 
-    fn merge(&self, _context: &Context<'_>, terms: &[&Payload]) -> Result<Payload, StageError> {
+    fn merge(&self, context: &Context<'_>, terms: &[&Payload]) -> Result<Payload, StageError> {
+        if !self.is_pre_aggregated(context) {
+            return Ok(Payload::default());
+        }
         self.merge_payloads(&R::Query::default(), terms.iter().copied())
     }
 
     fn finish(&self, context: &Context<'_>, total: Payload) -> Result<Payload, StageError> {
+        if !self.is_pre_aggregated(context) {
+            return Ok(total);
+        }
         Ok(self.finish_sweep(context, R::Query::default(), &total)?.to_payload())
     }
 }
@@ -213,8 +234,8 @@ impl<R: Reducer> Algorithm for Adapter<R> {
 
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError> {
         let outcome: Outcome<R::Query, R::Output> = match survey {
-            Some(survey) if self.is_in_census => Outcome::from_payload(survey)?,
-            _ => Outcome::Sweep(self.reducer.begin(context, survey)?),
+            Some(survey) if self.is_pre_aggregated(context) => Outcome::from_payload(survey)?,
+            _ => Outcome::Sweep(self.reducer.begin(context, survey.filter(|_| !self.is_in_census))?),
         };
         Ok(outcome.into())
     }
@@ -229,7 +250,12 @@ impl<R: Reducer> Algorithm for Adapter<R> {
     ) -> Result<Reduction, StageError> {
         let query = R::Query::from_payload(&query.data)?;
         let contributors = members.iter().filter(|member| member.input.is_some());
-        let terms = contributors.map(|member| self.reducer.map(context, &query, member));
+        // A `merge` with `f64::max` would drop a NaN, and with it a contributor.
+        let is_legacy = context.mesh.get_policy().has_legacy_numerics();
+        let terms = contributors.map(|member| match self.reducer.map(context, &query, member) {
+            Ok(term) if !is_legacy => sanitize_result(Ok(term), |term| term.to_payload().is_valid()),
+            term => term,
+        });
         Ok(Reduction { upward: self.merge_terms(&query, terms)?, detail: None })
     }
 

@@ -36,6 +36,9 @@ pub(crate) fn merge_surveys(
     terms: impl Iterator<Item = Result<Payload, StageError>>,
 ) -> Option<Result<Payload, StageError>> {
     let survey = environment.stages[stage_index].get_survey()?;
+    // A `merge` with `f64::max` would drop a NaN, and with it a contributor.
+    let is_legacy = environment.mesh.get_policy().has_legacy_numerics();
+    let terms = terms.map(|term| if is_legacy { term } else { sanitize_result(term, Payload::is_valid) });
     let terms = Some(terms.collect::<Result<Vec<_>, _>>())
         .filter(|terms| !terms.as_ref().is_ok_and(Vec::is_empty))?;
     let merge = |terms: Vec<Payload>| {

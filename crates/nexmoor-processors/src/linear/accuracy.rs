@@ -1,9 +1,33 @@
 //! Turns a bound on the absolute error of the whole solution into the relative error of single values.
 
+use nexmoor_core::Mesh;
+use nexmoor_core::manifest::StageSpec;
+use nexmoor_core::stage::{MAGNITUDE_FLOOR, ROUNDING_LIMIT, compute_target_error};
+
 use super::encoding::get_max_magnitude;
 
-/// A value's error is relative to the larger of itself and this fraction of the solution's largest element.
-pub(super) const RELATIVE_FLOOR: f64 = 1e-3;
+/// A value that rounding leaves without a relative bound has its error measured against this fraction of the solution's
+/// largest element.
+pub(super) const RELATIVE_FLOOR: f64 = MAGNITUDE_FLOOR;
+
+/// How far the Jacobi methods iterate. It follows from the workflow, so a plan does not store it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct IterationTarget {
+    /// The relative error to reach.
+    pub error: f64,
+    /// The fraction of the largest element that `error` refers to if the solution may have an element near 0.
+    pub floor: f64,
+}
+
+impl IterationTarget {
+    pub fn new(mesh: &Mesh, spec: &StageSpec) -> Self {
+        if mesh.get_policy().has_legacy_numerics() {
+            return Self { error: mesh.get_policy().tolerance, floor: RELATIVE_FLOOR };
+        }
+        let error = compute_target_error(mesh, spec);
+        Self { error, floor: RELATIVE_FLOOR.min(ROUNDING_LIMIT / error) }
+    }
+}
 
 /// What a phase proved about the computed solution.
 #[derive(Clone, Copy, Debug)]
@@ -16,17 +40,18 @@ pub(super) struct Accuracy {
 
 impl Accuracy {
     /// Returns a lower bound on what the error of an element that was computed as `value` is relative to.
-    fn get_denominator(&self, value: f64) -> f64 {
-        let floor = RELATIVE_FLOOR * (self.largest_value - self.absolute_error);
+    fn get_denominator(&self, value: f64, floor_fraction: f64) -> f64 {
+        let floor = floor_fraction * (self.largest_value - self.absolute_error);
         (value.abs() - self.absolute_error).max(floor).max(0.0)
     }
 
-    /// Returns a bound on the relative error of an element that was computed as `value`.
-    pub fn get_relative_error(&self, value: f64) -> f64 {
+    /// Returns a bound on the error of an element that was computed as `value`, relative to the larger of the element
+    /// and `floor_fraction` times the largest one.
+    pub fn get_relative_error(&self, value: f64, floor_fraction: f64) -> f64 {
         if self.absolute_error == 0.0 {
             return 0.0;
         }
-        (self.absolute_error / self.get_denominator(value)).min(f64::MAX)
+        (self.absolute_error / self.get_denominator(value, floor_fraction)).min(f64::MAX)
     }
 
     /// Raises `largest_value` to the largest of the computed elements `values`.
@@ -43,8 +68,9 @@ impl Accuracy {
     }
 
     /// Returns the further error that all of `values` can take within `tolerance`. It is negative if one misses it.
-    pub fn compute_slack(self, values: &[f64], tolerance: f64) -> f64 {
+    pub fn compute_slack(self, values: &[f64], tolerance: f64, floor_fraction: f64) -> f64 {
         let smallest = values.iter().fold(f64::INFINITY, |smallest, value| smallest.min(value.abs()));
-        tolerance * self.include_values(values).get_denominator(smallest) - self.absolute_error
+        tolerance * self.include_values(values).get_denominator(smallest, floor_fraction)
+            - self.absolute_error
     }
 }

@@ -16,12 +16,12 @@ use nexmoor_core::stage::{
 use nexmoor_core::{Mesh, NodeId, ZoneId};
 use serde::{Deserialize, Serialize};
 
-use super::accuracy::Accuracy;
+use super::accuracy::{Accuracy, IterationTarget, RELATIVE_FLOOR};
 use super::answers::{decode_answers, encode_answers};
-use super::block_jacobi::{Attempt, BlockJacobi, Verdict};
+use super::block_jacobi::{Attempt, BlockJacobi, BlockJacobiPlan, Verdict};
 use super::direct::Direct;
 use super::encoding::MAX_VALUE_BYTES;
-use super::jacobi::Jacobi;
+use super::jacobi::{Jacobi, JacobiPlan};
 use super::plan::Plan;
 use super::real::Real;
 use super::system::System;
@@ -57,6 +57,7 @@ pub(super) struct LinearSolve<T> {
     direct: Direct<T>,
     block_jacobi: Option<BlockJacobi>,
     jacobi: Option<Arc<dyn Algorithm>>,
+    target: IterationTarget,
     value_bytes: u8,
     max_failure_count: Option<u8>,
     /// False if a downstream stage or a reader of the whole solution computes further, which may amplify errors.
@@ -83,13 +84,6 @@ pub(super) fn decode_result(result: &Payload) -> Result<(Method, Accuracy), Stag
     Ok((*method, Accuracy { absolute_error, largest_value }))
 }
 
-/// Returns whether another stage reads the values of `spec`.
-fn has_downstream(mesh: &Mesh, spec: &StageSpec) -> bool {
-    let stages = &mesh.get_manifest().workflow.stages;
-    let mut upstream = stages.iter().flat_map(|stage| &stage.upstream);
-    upstream.any(|index| stages[usize::from(*index)].name == spec.name)
-}
-
 impl<T: Real> LinearSolve<T> {
     pub fn new(
         mesh: &Mesh,
@@ -98,9 +92,12 @@ impl<T: Real> LinearSolve<T> {
         options: Options,
         plan: Plan,
     ) -> Result<Self, SettingError> {
-        let settings = [("target_error".into(), Setting::Number(mesh.get_policy().tolerance))].into();
+        let target = IterationTarget::new(mesh, spec);
+        let settings = [("target_error".into(), Setting::Number(target.error))].into();
         let jacobi_spec = StageSpec { settings, ..spec.clone() };
-        let mut jacobi = plan.jacobi.map(|plan| Jacobi::new(system.clone(), plan, options.cancels_echo));
+        let mut jacobi = plan
+            .jacobi
+            .map(|plan| Jacobi::new(system.clone(), JacobiPlan { target, ..plan }, options.cancels_echo));
         if let Some((jacobi, count)) = jacobi.as_mut().zip(plan.max_failure_count) {
             jacobi.max_attempt_count = count;
         }
@@ -108,9 +105,12 @@ impl<T: Real> LinearSolve<T> {
             jacobi: jacobi
                 .map(|jacobi| jacobi.into_algorithm(Settings::new(mesh, &jacobi_spec)))
                 .transpose()?,
-            shortens_answers: !options.is_cell_answer && !has_downstream(mesh, spec),
+            shortens_answers: !options.is_cell_answer && !mesh.get_manifest().workflow.has_downstream(spec),
             direct: Direct::new(mesh, system.clone(), plan.gains),
-            block_jacobi: plan.block_jacobi.map(|plan| BlockJacobi::new(system.clone(), plan)),
+            block_jacobi: plan
+                .block_jacobi
+                .map(|plan| BlockJacobi::new(system.clone(), BlockJacobiPlan { target, ..plan })),
+            target,
             value_bytes: plan.value_bytes,
             max_failure_count: plan.max_failure_count,
             system,
@@ -154,7 +154,9 @@ impl<T: Real> LinearSolve<T> {
             .zip(values)
             .filter(|(row, _)| self.system.is_answer_row(*row));
         let values: Vec<f64> = answers.map(|(_, value)| *value).collect();
-        let slack = accuracy.compute_slack(&values, mesh.get_policy().tolerance);
+        let policy = mesh.get_policy();
+        let floor_fraction = if policy.has_legacy_numerics() { RELATIVE_FLOOR } else { 0.0 };
+        let slack = accuracy.compute_slack(&values, policy.tolerance, floor_fraction);
         encode_answers(values, if self.shortens_answers { ENCODING_SHARE * slack } else { 0.0 })
     }
 }
@@ -170,7 +172,7 @@ impl<T: Real> Algorithm for LinearSolve<T> {
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError> {
         match (&self.jacobi, &self.block_jacobi) {
             (Some(jacobi), _) => jacobi.begin(context, survey),
-            (_, Some(block_jacobi)) => Ok(Step::Sweep(block_jacobi.build_first_query())),
+            (_, Some(block_jacobi)) => Ok(Step::Sweep(block_jacobi.build_first_query(context.mesh))),
             _ => Ok(build_direct_step(self.value_bytes)),
         }
     }
@@ -224,9 +226,7 @@ impl<T: Real> Algorithm for LinearSolve<T> {
                 Ok(Step::Done(result)) => {
                     let ((absolute_error, largest_value), relative_error): (_, f64) =
                         PayloadValue::from_payload(&result)?;
-                    if relative_error > context.mesh.get_policy().tolerance
-                        && self.max_failure_count.is_some()
-                    {
+                    if relative_error > self.target.error && self.max_failure_count.is_some() {
                         return Ok(build_direct_step(self.value_bytes));
                     }
                     Ok(build_result(Method::Jacobi, Accuracy { absolute_error, largest_value }))
@@ -237,9 +237,10 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         }
         Ok(match SweepKind::from_query(query)? {
             SweepKind::Direct { value_bytes } => {
-                let (accuracy, quantization_error) = self.direct.compute_accuracy(&total)?;
+                let (accuracy, quantization_error) = self.direct.compute_accuracy(context.mesh, &total)?;
                 // The root cannot see the smallest value, so the bound must also suffice for a value of 0.
-                let needs_precision = accuracy.get_relative_error(0.0) > context.mesh.get_policy().tolerance
+                let needs_precision = accuracy.get_relative_error(0.0, RELATIVE_FLOOR)
+                    > context.mesh.get_policy().tolerance
                     && quantization_error > 0.01 * accuracy.absolute_error;
                 match needs_precision && value_bytes < MAX_VALUE_BYTES {
                     true => build_direct_step(MAX_VALUE_BYTES),
@@ -258,6 +259,7 @@ impl<T: Real> Algorithm for LinearSolve<T> {
                         build_direct_step(self.value_bytes)
                     }
                     Verdict::Retry(query, _) => Step::Sweep(query),
+                    Verdict::OutOfTime => build_direct_step(self.value_bytes),
                 }
             }
         })
@@ -288,6 +290,7 @@ impl<T: Real> Algorithm for LinearSolve<T> {
         let (cell_values, error) = decode_answers(cell_result, list_answer_rows().count())
             .ok_or("the cell's result does not match its rows")?;
         let accuracy = accuracy.add_error(error).include_values(&cell_values);
+        let is_direct = method == Method::Direct;
         let (method, absolute_error) = (METHODS[method as usize].0, accuracy.absolute_error);
         let own_rows = self.system.get_device_rows(member.node);
         let own = list_answer_rows().zip(&cell_values).filter(|(row, _)| own_rows.binary_search(row).is_ok());
@@ -296,8 +299,14 @@ impl<T: Real> Algorithm for LinearSolve<T> {
             ranges.check_values(member.node, &own_values)?;
         }
         let values = if self.options.is_cell_answer { cell_values } else { own_values };
-        let relative_error =
-            values.iter().map(|value| accuracy.get_relative_error(*value)).fold(0.0, f64::max);
+        let policy = mesh.get_policy();
+        // The floor excuses rounding, and not the digits that the setting `value_bytes` drops.
+        let is_quantized = !policy.has_legacy_numerics() && is_direct && self.value_bytes < MAX_VALUE_BYTES;
+        let compute_relative_error = |value: &f64| match accuracy.get_relative_error(*value, 0.0) {
+            error if error <= policy.tolerance || is_quantized => error,
+            _ => accuracy.get_relative_error(*value, RELATIVE_FLOOR),
+        };
+        let relative_error = values.iter().map(compute_relative_error).fold(0.0, f64::max);
         Ok(Estimate { values, absolute_error, relative_error, method })
     }
 

@@ -28,6 +28,7 @@ struct LeastSquares {
     samples: Vec<Sample>,
     ridge: f64,
     has_intercept: bool,
+    has_legacy_numerics: bool,
 }
 
 pub(super) fn build_least_squares(mesh: &Mesh, spec: &StageSpec) -> BuildResult {
@@ -38,12 +39,17 @@ pub(super) fn build_least_squares(mesh: &Mesh, spec: &StageSpec) -> BuildResult 
         samples: read_sample_operands(&mut settings)?.into_iter().map(to_sample).collect(),
         ridge: settings.get_number_in("ridge", 0.0..=f64::INFINITY)?.unwrap_or(0.0),
         has_intercept: settings.get_flag("intercept")?.unwrap_or(false),
+        has_legacy_numerics: mesh.get_policy().has_legacy_numerics(),
     }
     .into_algorithm(settings)
 }
 
 /// Inverts a symmetric positive definite matrix by Gauss-Jordan elimination, which needs no pivoting for it.
-fn invert_matrix(mut matrix: Vec<Vec<Ball>>) -> Result<Vec<Vec<Ball>>, StageError> {
+/// `convert_entry` is applied to the entries after each pivot.
+fn invert_matrix(
+    mut matrix: Vec<Vec<Ball>>,
+    convert_entry: fn(Ball) -> Ball,
+) -> Result<Vec<Vec<Ball>>, StageError> {
     for index in 0..matrix.len() {
         let pivot = core::mem::replace(&mut matrix[index][index], Ball::ONE);
         if !pivot.is_positive() {
@@ -59,12 +65,61 @@ fn invert_matrix(mut matrix: Vec<Vec<Ball>>) -> Result<Vec<Vec<Ball>>, StageErro
             row.iter_mut().zip(&pivot_row).for_each(|(entry, term)| *entry = *entry - factor * *term);
         }
         matrix[index] = pivot_row;
+        matrix.iter_mut().flatten().for_each(|entry| *entry = convert_entry(*entry));
     }
     Ok(matrix)
 }
 
 fn multiply_matrix(matrix: &[Vec<Ball>], vector: &[Ball]) -> Vec<Ball> {
     matrix.iter().map(|row| row.iter().zip(vector).map(|(entry, element)| *entry * *element).sum()).collect()
+}
+
+/// Returns an approximate solution, and `inverse` times its residual.
+fn compute_correction(
+    matrix: &[Vec<Ball>],
+    inverse: &[Vec<Ball>],
+    right_side: &[Ball],
+) -> Result<[Vec<Ball>; 2], StageError> {
+    let guess = multiply_matrix(inverse, right_side).into_iter().map(|element| element.get_value().into());
+    let guess: Vec<Ball> = guess.collect();
+    let residual =
+        merge_elements(right_side.to_vec(), multiply_matrix(matrix, &guess), |left, right| left - right)?;
+    Ok([guess, multiply_matrix(inverse, &residual)])
+}
+
+/// Solves with an approximate inverse X, whose error does not grow with each pivot as the radii of an exact one do.
+///
+/// With R = I - X A, the error e of a guess with the residual r is X r + R e. Returns `None` unless R is a contraction in
+/// the maximum norm that scales each unknown by its diagonal entry, which proves that A is nonsingular.
+fn solve_with_approximate_inverse(matrix: &[Vec<Ball>], right_side: &[Ball]) -> Option<Vec<Ball>> {
+    let inverse = invert_matrix(matrix.to_vec(), Ball::get_midpoint).ok()?;
+    let diagonal = matrix.iter().enumerate().map(|(index, row)| row[index].get_max_magnitude());
+    let scales: Vec<Ball> = diagonal.map(|entry| libm::sqrt(entry).into()).collect();
+    // Each row of |R| times the reciprocal scales. A is symmetric, so a row of X A is A times that row of X.
+    let row_sums = inverse.iter().enumerate().map(|(row, entries)| {
+        let products = multiply_matrix(matrix, entries).into_iter().zip(&scales).enumerate();
+        let terms = products.map(|(column, (product, scale))| {
+            Ball::from((Ball::from(f64::from(row == column)) - product).get_max_magnitude()) / *scale
+        });
+        terms.sum()
+    });
+    let row_sums: Vec<Ball> = row_sums.collect();
+    let compute_norm = |vector: &[Ball]| {
+        let magnitudes =
+            vector.iter().zip(&scales).map(|(element, scale)| (*element * *scale).get_max_magnitude());
+        magnitudes.fold(0.0, f64::max)
+    };
+    let margin = Some(Ball::ONE - compute_norm(&row_sums).into()).filter(|margin| margin.is_positive())?;
+    let [guess, correction] = compute_correction(matrix, &inverse, right_side).ok()?;
+    let error_norm = Ball::from(compute_norm(&correction)) / margin;
+    let elements = guess.into_iter().zip(correction).zip(row_sums);
+    Some(
+        elements
+            .map(|((guess, correction), sum)| {
+                (guess + correction).widen_by((sum * error_norm).get_max_magnitude())
+            })
+            .collect(),
+    )
 }
 
 impl LeastSquares {
@@ -114,13 +169,15 @@ impl Statistic for LeastSquares {
         };
         let matrix: Vec<Vec<Ball>> =
             (0..size).map(|row| (0..size).map(|column| get_entry(row, column)).collect()).collect();
-        let inverse = invert_matrix(matrix.clone())?;
-        // Elimination overestimates the radius of the inverse. Applied to a residual, that radius barely counts.
-        let guess =
-            multiply_matrix(&inverse, &right_side).into_iter().map(|element| element.get_value().into());
-        let guess: Vec<Ball> = guess.collect();
-        let residual =
-            merge_elements(right_side, multiply_matrix(&matrix, &guess), |left, right| left - right)?;
-        merge_elements(guess, multiply_matrix(&inverse, &residual), Add::add)
+        if !self.has_legacy_numerics
+            && let Some(solution) = solve_with_approximate_inverse(&matrix, &right_side)
+        {
+            return Ok(solution);
+        }
+        // Elimination on balls names the dependent column. It overestimates the radius of the inverse, which barely
+        // counts when applied to a residual.
+        let inverse = invert_matrix(matrix.clone(), |entry| entry)?;
+        let [guess, correction] = compute_correction(&matrix, &inverse, &right_side)?;
+        merge_elements(guess, correction, Add::add)
     }
 }

@@ -40,6 +40,10 @@ impl<S: Statistic> Reducer for SingleSweep<S> {
     type Term = S::Term;
     type Output = Vec<Ball>;
 
+    fn allows_pre_aggregation(&self) -> bool {
+        true
+    }
+
     fn map(&self, _: &Context<'_>, _: &(), member: &Member<'_>) -> Result<S::Term, StageError> {
         self.0.map(member)
     }
@@ -57,8 +61,13 @@ impl<S: Statistic> Reducer for SingleSweep<S> {
         self.0.finish(context.contributor_count, total).map(round_output)
     }
 
-    fn evaluate(&self, _: &Context<'_>, output: Vec<Ball>, _: &Member<'_>) -> Result<Estimate, StageError> {
-        Ok(build_estimate(&output))
+    fn evaluate(
+        &self,
+        context: &Context<'_>,
+        output: Vec<Ball>,
+        _: &Member<'_>,
+    ) -> Result<Estimate, StageError> {
+        Ok(build_estimate(context, &output))
     }
 }
 
@@ -67,9 +76,9 @@ pub(super) fn round_output<Q>(elements: Vec<Ball>) -> Outcome<Q, Vec<Ball>> {
     Outcome::Done(elements.into_iter().map(|element| element.to_bounded().into()).collect())
 }
 
-pub(super) fn build_estimate(output: &[Ball]) -> Estimate {
+pub(super) fn build_estimate(context: &Context<'_>, output: &[Ball]) -> Estimate {
     let elements: Vec<Bounded> = output.iter().map(|element| element.to_bounded()).collect();
-    Estimate::from_elements(&elements, "certified")
+    Estimate::from_elements_with_tolerance(&elements, 0.0, context.mesh.get_policy().tolerance, "certified")
 }
 
 /// Returns the operand `key`, refusing more than `max_count` elements where the planner can count them.

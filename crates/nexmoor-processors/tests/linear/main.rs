@@ -7,4 +7,5 @@ mod jacobi;
 mod planning;
 mod problem;
 mod singularity;
+mod small_values;
 mod wells;

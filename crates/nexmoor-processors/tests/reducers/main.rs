@@ -1,5 +1,6 @@
 //! Tests of the certified reducers against exact central computations.
 
+mod accuracy;
 mod allocation;
 mod ball;
 mod caps;

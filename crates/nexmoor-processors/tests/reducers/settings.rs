@@ -53,6 +53,10 @@ impl Reducer for CountAbove {
     type Term = u32;
     type Output = u32;
 
+    fn allows_pre_aggregation(&self) -> bool {
+        true
+    }
+
     fn needs_census(&self) -> bool {
         self.needs_census
     }

@@ -1,12 +1,14 @@
 //! The neighbor iterations in the simulator, against central solutions.
 
 mod adapter;
+mod custom_stages;
 mod forecast;
 mod jacobi;
 mod mean;
 mod optimization;
 mod power;
 mod samples;
+mod workflows;
 
 use nexmoor::plan::{Deployment, parse_workflow};
 use nexmoor::testbed::fault::{Fault, FaultKind};

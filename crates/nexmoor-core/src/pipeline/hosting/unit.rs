@@ -76,6 +76,8 @@ pub(super) struct Unit {
     published: BTreeMap<Option<u32>, Payload>,
     pub next_update: Instant,
     is_update_pending: bool,
+    /// Whether the running phase has had an update.
+    has_updated: bool,
     seen_serial: u64,
     start: Instant,
     /// The latest sample of the unit's answer.
@@ -103,6 +105,7 @@ impl Unit {
             published: BTreeMap::new(),
             next_update: Instant(0),
             is_update_pending: true,
+            has_updated: false,
             seen_serial: 0,
             start,
             estimate: None,
@@ -132,6 +135,7 @@ impl Unit {
         (self.deadline, self.commit) =
             (environment.now + environment.timing.get_timeout(plan.timeout_hops), None);
         (self.phase, self.is_update_pending, self.next_update) = (phase.id, true, environment.now);
+        self.has_updated = false;
     }
 
     fn find_value<'a>(&self, inbox: &'a Inbox, peer: &Peer) -> Option<&'a Received> {
@@ -155,9 +159,17 @@ impl Unit {
             self.peers.iter().filter_map(|peer| self.find_value(&host.inbox, peer).filter(is_usable));
         let has_new_value = host.inbox.serial > self.seen_serial
             && freshest.clone().any(|held| held.serial > self.seen_serial);
-        if !((self.is_update_pending || has_new_value) && environment.poll_deadline(self.next_update)) {
+        if !(self.is_update_pending || has_new_value) {
             return false;
         }
+        // The first update of a phase yields the value to commit, so it does not wait for the airtime budget.
+        if self.has_updated {
+            self.next_update = self.next_update.max(environment.iteration_release_time);
+        }
+        if !environment.poll_deadline(self.next_update) {
+            return false;
+        }
+        self.has_updated = true;
         let samples: Vec<Sample<'_>> = freshest
             .map(|Received { iterate, arrival, serial, .. }| Sample {
                 peer: iterate.units[0],

@@ -13,14 +13,14 @@ use alloc::vec::Vec;
 use super::attempt::Attempt;
 use super::coupled::ZoneSums;
 use super::forecast::{Forecast, compute_forecast};
-use super::runner::{Commit, Runner};
+use super::runner::{Commit, MAX_ERROR_BYTES, Runner};
 use super::summary::{Tally, Verdict, get_magnitudes};
 use super::{Candidate, Processor, Scope};
 use crate::crypto::Digest;
-use crate::manifest::StageSpec;
+use crate::manifest::{Policy, StageSpec};
 use crate::stage::{
-    Algorithm, Bounded, Context, Estimate, Iteration, IterationStart, Member, Payload, PayloadValue, Query,
-    Reduction, SettingError, Settings, StageError, Step,
+    Algorithm, Bounded, Context, Estimate, Iteration, IterationStart, MAGNITUDE_FLOOR, Member, Payload,
+    PayloadValue, Query, ROUNDING_LIMIT, Reduction, SettingError, Settings, StageError, Step,
 };
 use crate::{Mesh, NodeId, Reason, ZoneId};
 
@@ -28,14 +28,21 @@ use crate::{Mesh, NodeId, Reason, ZoneId};
 const UPSTREAM_MARGIN: f64 = 1e-4;
 /// The largest magnitude of a coupled value. Sums and products of such values stay finite.
 const MAX_COUPLED_MAGNITUDE: f64 = 1e150;
+/// An attempt whose error bound is above this fraction of the previous one has made no progress.
+const STAGNATION_RATIO: f64 = 0.9;
+/// An error of a coupled unit is the processor's, not a corrupt host's, once the unit has moved this often.
+const CONFIRMING_MOVE_COUNT: u8 = 2;
+
+/// Returns the relative error at which an iteration of the stage `spec` ends by default.
+pub fn compute_target_error(mesh: &Mesh, spec: &StageSpec) -> f64 {
+    let workflow = &mesh.get_manifest().workflow;
+    workflow.policy.tolerance * if workflow.has_downstream(spec) { UPSTREAM_MARGIN } else { 1.0 }
+}
 
 pub(super) fn read_target_error(settings: &mut Settings<'_>) -> Result<f64, SettingError> {
-    let (workflow, name) = (&settings.get_mesh().get_manifest().workflow, &settings.get_spec().name);
-    let mut upstream = workflow.stages.iter().flat_map(|stage| &stage.upstream);
-    let is_read = upstream.any(|index| workflow.stages[usize::from(*index)].name == *name);
-    let tolerance = workflow.policy.tolerance;
-    let default = if is_read { tolerance * UPSTREAM_MARGIN } else { tolerance };
-    Ok(settings.get_number_in("target_error", 0.0..=tolerance)?.unwrap_or(default))
+    let (mesh, spec) = (settings.get_mesh(), settings.get_spec());
+    let target_error = settings.get_number_in("target_error", 0.0..=mesh.get_policy().tolerance)?;
+    Ok(target_error.unwrap_or_else(|| compute_target_error(mesh, spec)))
 }
 
 /// The stage's result.
@@ -43,7 +50,7 @@ pub(super) struct Conclusion {
     pub absolute_error: f64,
     /// The largest magnitude of any device's answer.
     pub largest: f64,
-    /// The largest relative error of any device's answer. It exceeds the target if the attempts ran out of time.
+    /// Exceeds the target, by the factor that the error has yet to fall, if the attempts ended before they reached it.
     relative_error: f64,
     candidate: Vec<f64>,
     total_answer: Option<Vec<f64>>,
@@ -52,15 +59,39 @@ pub(super) struct Conclusion {
 crate::impl_payload_value!(Conclusion { absolute_error, largest, relative_error, candidate, total_answer });
 
 impl Conclusion {
-    fn build_estimate(&self, values: &[f64], method: &'static str) -> Estimate {
+    fn build_estimate(&self, policy: &Policy, values: &[f64], method: &'static str) -> Estimate {
         let Self { absolute_error, largest, .. } = *self;
         let elements: Vec<_> = values.iter().map(|value| Bounded { value: *value, absolute_error }).collect();
-        Estimate::from_local_elements(&elements, largest - absolute_error, method)
+        let mut estimate = Estimate::from_elements_with_tolerance(
+            &elements,
+            largest - absolute_error,
+            policy.tolerance,
+            method,
+        );
+        // An element that is certainly not 0 lacks digits only because the iteration has ended, so it gets no floor.
+        if !policy.has_legacy_numerics() && absolute_error > ROUNDING_LIMIT * largest {
+            let nonzero = elements.iter().filter(|element| element.value.abs() > absolute_error);
+            let errors = nonzero.map(|element| element.compute_relative_error(0.0));
+            estimate.relative_error = errors.fold(estimate.relative_error, f64::max);
+        }
+        estimate
     }
+}
+
+/// The outcome of a check that covered one whole candidate.
+pub(super) struct Check {
+    pub conclusion: Conclusion,
+    /// Whether the candidate settles, and misses the target only at an element close to 0.
+    is_acceptable: bool,
 }
 
 fn get_device_name<'a>(context: &Context<'a>, node: NodeId) -> &'a str {
     context.mesh.get_manifest().devices.get(node.to_index()).map_or("?", |device| &device.name)
+}
+
+fn build_device_error(context: &Context<'_>, node: NodeId, message: &[u8]) -> StageError {
+    let (name, message) = (get_device_name(context, node), String::from_utf8_lossy(message));
+    StageError::new(Reason::ProcessorError, format!("device {name} reports: {message}"))
 }
 
 /// A device that is neither excluded nor suspended, with its commit if that is well formed.
@@ -83,11 +114,7 @@ impl<P: Processor> Adapter<P> {
             let payload = commits.get(index).copied().flatten();
             let commit = payload.and_then(|payload| Commit::from_payload(payload).ok());
             if let Some(Commit { error: Some(error), .. }) = &commit {
-                let (name, error) = (get_device_name(context, member.node), String::from_utf8_lossy(error));
-                return Err(StageError::new(
-                    Reason::ProcessorError,
-                    format!("device {name} reports: {error}"),
-                ));
+                return Err(build_device_error(context, member.node, error));
             }
             Ok((member, commit.filter(|commit| commit.value.len() == self.processor.get_dimension())))
         });
@@ -161,8 +188,15 @@ impl<P: Processor> Adapter<P> {
         for (index, member) in members.iter().enumerate() {
             let dimension = self.processor.get_device_dimension(member.node);
             let commit = commits.get(index).and_then(|payload| Commit::from_payload((*payload)?).ok());
-            let commit = commit.filter(|Commit { value, .. }| {
-                value.len() == dimension && value.iter().all(|element| element.abs() <= MAX_COUPLED_MAGNITUDE)
+            if let Some(error) = commit.as_ref().and_then(|commit| commit.error.as_ref()) {
+                sums.summary.error.get_or_insert_with(|| {
+                    (member.node.0, error.iter().copied().take(MAX_ERROR_BYTES).collect())
+                });
+            }
+            let commit = commit.filter(|Commit { value, error, .. }| {
+                error.is_none()
+                    && value.len() == dimension
+                    && value.iter().all(|element| element.abs() <= MAX_COUPLED_MAGNITUDE)
             });
             sums.summary.is_timed_out |= commit.as_ref().is_some_and(|commit| !commit.is_converged);
             sums.summary.missing.extend((commit.is_none() && dimension > 0).then_some(member.node.0));
@@ -178,13 +212,13 @@ impl<P: Processor> Adapter<P> {
         Ok(Reduction { upward: verdict.to_payload(), detail: Some(values.to_payload()) })
     }
 
-    /// Returns the stage's result and its largest relative error, if the check covered one whole candidate.
+    /// Fails unless the check covered one whole candidate.
     pub fn conclude_check(
         &self,
         context: &Context<'_>,
         attempt: &Attempt,
         verdict: &Verdict,
-    ) -> Result<(Payload, f64), StageError> {
+    ) -> Result<Check, StageError> {
         let incomplete = |message| Err(StageError::new(Reason::NotConverged, message));
         if let Some(node) = verdict.unchecked.map(NodeId) {
             return incomplete(format!(
@@ -205,16 +239,33 @@ impl<P: Processor> Adapter<P> {
             Some(answer) => get_magnitudes(answer)?,
             None => verdict.magnitudes.as_slice().try_into().map_err(|_| "no device was checked")?,
         };
-        let mut conclusion = Conclusion {
+        let (policy, smallest) =
+            (context.mesh.get_policy(), Bounded { value: negated_smallest, absolute_error });
+        let floored_error =
+            smallest.compute_relative_error(MAGNITUDE_FLOOR * (largest - absolute_error).max(0.0));
+        let excess = smallest.compute_error_excess(largest, policy.tolerance);
+        let relative_error = match excess > 1.0 && !policy.has_legacy_numerics() {
+            true => floored_error.max(excess * self.target_error).min(f64::MAX),
+            false => floored_error,
+        };
+        let conclusion = Conclusion {
             absolute_error,
             largest,
-            relative_error: 0.0,
+            relative_error,
             candidate: attempt.candidate.clone(),
             total_answer,
         };
-        conclusion.relative_error =
-            conclusion.build_estimate(&[negated_smallest], "").relative_error.min(f64::MAX);
-        Ok((conclusion.to_payload(), conclusion.relative_error))
+        let is_acceptable = floored_error <= self.target_error
+            && conclusion.build_estimate(policy, &[smallest.value], "").relative_error <= policy.tolerance;
+        Ok(Check { conclusion, is_acceptable })
+    }
+
+    /// Returns whether the error bound of `check` is hardly smaller than that of the previous attempt.
+    fn is_stagnant(&self, context: &Context<'_>, attempt: &Attempt, check: &Check) -> bool {
+        attempt.last_check.as_ref().is_some_and(|total| {
+            check.conclusion.absolute_error
+                > STAGNATION_RATIO * self.processor.get_error_bound(context, total)
+        })
     }
 }
 
@@ -321,34 +372,67 @@ impl<P: Processor> Algorithm for Adapter<P> {
             return Ok(attempt.into_step(P::SCOPE, plan.moves));
         }
         let verdict = Verdict::from_payload(&total)?;
-        let conclusion = self.conclude_check(context, &attempt, &verdict);
-        let excess = match &conclusion {
-            Ok((_, relative_error)) if *relative_error > self.target_error => {
-                relative_error / self.target_error
+        let build_result = |check: Check| Step::Done(check.conclusion.to_payload());
+        let mut check = self.conclude_check(context, &attempt, &verdict);
+        let excess = match &check {
+            Ok(check)
+                if check.conclusion.relative_error > self.target_error
+                    && !(check.is_acceptable && self.is_stagnant(context, &attempt, check)) =>
+            {
+                check.conclusion.relative_error / self.target_error
             }
             Err(error) if error.reason == Reason::NotConverged => 1.0,
-            _ => return conclusion.map(|(result, _)| Step::Done(result)),
+            _ => return check.map(build_result),
         };
+        if let Some((unit, message)) = verdict.sums.as_ref().and_then(|sums| sums.error.as_ref()) {
+            check = Err(build_device_error(context, NodeId(*unit), message));
+            if plan.get_move_count(*unit) >= CONFIRMING_MOVE_COUNT {
+                return check.map(build_result);
+            }
+        }
+        // An exact value of 0 settles only on exactly 0, which an iteration from another value never reaches.
+        if P::SCOPE == Scope::Common
+            && attempt.schedule.index == 0
+            && attempt.candidate.iter().any(|element| *element != 0.0)
+            && check.as_ref().is_ok_and(|check| check.conclusion.absolute_error >= check.conclusion.largest)
+        {
+            return Ok(attempt.into_zero_check(verdict.residual).into_step(P::SCOPE, plan.moves));
+        }
         if let Some(sums) = &verdict.sums {
             attempt.schedule.is_timed_out = sums.is_timed_out;
-            sums.move_failed_units(&mut plan, excess, attempt.last_check.as_ref(), |node| {
-                self.processor.list_peers(context, node)
+            let excess_at_largest = check.as_ref().map_or(excess, |Check { conclusion, .. }| {
+                excess.min(conclusion.absolute_error / (self.target_error * conclusion.largest))
             });
+            sums.move_failed_units(
+                &mut plan,
+                excess,
+                excess_at_largest,
+                attempt.last_check.as_ref(),
+                |node| self.processor.list_peers(context, node),
+            );
         }
-        let total = (conclusion.is_ok() || P::SCOPE == Scope::Coupled).then_some(verdict.residual);
+        let total = match attempt.is_zero_check() {
+            true => attempt.last_check.clone(),
+            false => (check.is_ok() || P::SCOPE == Scope::Coupled).then_some(verdict.residual),
+        };
         // An excess that moved a unit says nothing about the threshold.
         match attempt
-            .get_next(context.mesh, if query.iteration.as_ref() == Some(&plan) { excess } else { 1.0 }, total)
+            .get_next(
+                context.mesh,
+                P::SCOPE,
+                if query.iteration.as_ref() == Some(&plan) { excess } else { 1.0 },
+                total,
+            )
             .filter(|next| next.schedule.index < self.processor.get_max_attempt_count())
         {
             Some(attempt) => Ok(attempt.into_step(P::SCOPE, plan.moves)),
-            None => conclusion.map(|(result, _)| Step::Done(result)),
+            None => check.map(build_result),
         }
     }
 
     fn evaluate(
         &self,
-        _context: &Context<'_>,
+        context: &Context<'_>,
         result: &Payload,
         cell_result: &Payload,
         member: &Member<'_>,
@@ -367,7 +451,7 @@ impl<P: Processor> Algorithm for Adapter<P> {
                 self.processor.get_answer(member, &value)?
             }
         };
-        Ok(conclusion.build_estimate(&values, self.processor.get_method()))
+        Ok(conclusion.build_estimate(context.mesh.get_policy(), &values, self.processor.get_method()))
     }
 
     fn start_iteration(

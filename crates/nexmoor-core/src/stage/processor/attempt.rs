@@ -14,12 +14,35 @@ use crate::{Mesh, impl_payload_value};
 
 /// Covers a restart or a stall of a neighbor whose snapshot is awaited.
 const SNAPSHOT_TIMEOUT_HOPS: u32 = 128;
-/// The part of a cycle that the attempts may take. The rest is slack for the last check and for later stages.
-const CYCLE_FRACTION: f64 = 0.85;
+/// The part of a cycle after its input window that the attempts may take. The rest is slack for the last check and for
+/// later stages.
+const CYCLE_FRACTION: f64 = 0.9;
+/// The part of the whole cycle that they may take with legacy numerics.
+const LEGACY_CYCLE_FRACTION: f64 = 0.85;
 
 fn convert_to_hops(mesh: &Mesh, duration: Duration) -> u32 {
     let timing = Timing::new(mesh);
     duration.div_duration_f64(timing.add_contention(timing.get_hop_time(1))) as u32
+}
+
+/// The time for the attempts of one stage, in the hop times of [`IterationPlan::timeout_hops`].
+#[derive(Clone, Copy, Debug)]
+pub struct IterationLimits {
+    /// The time that all attempts may take.
+    pub total_hops: u32,
+    /// A generous time for one phase, besides its iteration.
+    pub phase_hops: u32,
+}
+
+impl IterationLimits {
+    /// Returns the limits of every stage of `mesh`.
+    pub fn new(mesh: &Mesh) -> Self {
+        let timing = Timing::new(mesh);
+        Self {
+            total_hops: convert_to_hops(mesh, Attempt::get_time_limit(mesh)),
+            phase_hops: convert_to_hops(mesh, timing.get_phase_timeout() + timing.get_timeout(0)),
+        }
+    }
 }
 
 pub(super) struct Schedule {
@@ -47,11 +70,15 @@ impl_payload_value!(Attempt { schedule, candidate, last_check });
 impl Attempt {
     /// Returns the time that all attempts of a stage may take.
     pub fn get_time_limit(mesh: &Mesh) -> Duration {
-        mesh.get_policy().period.mul_f64(CYCLE_FRACTION)
+        let policy = mesh.get_policy();
+        match policy.has_legacy_numerics() {
+            true => policy.period.mul_f64(LEGACY_CYCLE_FRACTION),
+            false => policy.period.saturating_sub(policy.input_window).mul_f64(CYCLE_FRACTION),
+        }
     }
 
     pub fn new<P: Processor>(mesh: &Mesh, processor: &P, target_error: f64) -> Self {
-        let remaining_hops = convert_to_hops(mesh, Self::get_time_limit(mesh));
+        let remaining_hops = IterationLimits::new(mesh).total_hops;
         let schedule = Schedule {
             index: 0,
             is_checking: false,
@@ -80,11 +107,29 @@ impl Attempt {
         Step::Sweep(Query { data: self.to_payload(), iteration })
     }
 
+    /// Returns the check of the zero vector, which follows the first attempt. `total` is that of the failed check.
+    pub fn into_zero_check(mut self, total: Residual) -> Self {
+        self.candidate.fill(0.0);
+        self.schedule.index += 1;
+        Self { last_check: Some(total), ..self }
+    }
+
+    pub fn is_zero_check(&self) -> bool {
+        self.schedule.index == 1
+            && !self.candidate.is_empty()
+            && self.candidate.iter().all(|element| *element == 0.0)
+    }
+
     /// Returns the attempt after a check whose bound was `excess` times the target, or `None` if no time is left.
-    pub fn get_next(mut self, mesh: &Mesh, excess: f64, total: Option<Residual>) -> Option<Self> {
+    pub fn get_next(
+        mut self,
+        mesh: &Mesh,
+        scope: Scope,
+        excess: f64,
+        total: Option<Residual>,
+    ) -> Option<Self> {
         let schedule = &mut self.schedule;
-        let timing = Timing::new(mesh);
-        let check_hops = convert_to_hops(mesh, (timing.get_phase_timeout() + timing.get_timeout(0)) * 2);
+        let check_hops = IterationLimits::new(mesh).phase_hops * if scope == Scope::Coupled { 1 } else { 2 };
         let mut spent_hops = check_hops
             + if schedule.is_timed_out { schedule.timeout_hops } else { schedule.timeout_hops / 2 };
         if total.is_none() {

@@ -31,23 +31,37 @@ pub(super) struct SumSummary {
     suspects: Vec<(f32, u32)>,
     /// The devices without a valid commit.
     pub missing: Vec<u32>,
+    /// The first device whose iteration stopped with an error, and the UTF-8 text of that error.
+    pub error: Option<(u32, Vec<u8>)>,
 }
 
-impl_payload_value!(SumSummary { open_sums, largest_term, largest_sum, is_timed_out, suspects, missing });
+impl_payload_value!(SumSummary {
+    open_sums,
+    largest_term,
+    largest_sum,
+    is_timed_out,
+    suspects,
+    missing,
+    error
+});
 
 impl SumSummary {
     /// Moves the units without a commit. Otherwise, unless the iteration just needs more time, moves those whose sums
-    /// alone miss the target, which the largest sum misses by the factor `excess`.
+    /// alone miss the target, which the largest sum misses by the factor `excess`. The devices may not have known how
+    /// small the smallest element is, so only `excess_at_largest`, the same factor at the largest one, counts against them.
     pub fn move_failed_units(
         &self,
         plan: &mut IterationPlan,
         excess: f64,
+        excess_at_largest: f64,
         last_check: Option<&Residual>,
         list_peers: impl Fn(NodeId) -> Vec<NodeId>,
     ) {
         let last_sum = last_check.and_then(|total| total.maximums.first());
         let is_improving = last_sum.is_none_or(|last_sum| self.largest_sum < 0.5 * last_sum);
-        if !self.missing.is_empty() || (is_improving && (self.is_timed_out || excess < MAX_HONEST_EXCESS)) {
+        if !self.missing.is_empty()
+            || (is_improving && (self.is_timed_out || excess_at_largest < MAX_HONEST_EXCESS))
+        {
             return self.missing.iter().for_each(|unit| plan.move_unit(*unit));
         }
         let mut units = BTreeSet::new();
@@ -113,6 +127,7 @@ impl<'a, P: Processor> ZoneSums<'a, P> {
         summary.is_timed_out |= other.is_timed_out;
         summary.suspects.extend(other.suspects);
         summary.missing.extend(other.missing);
+        summary.error = summary.error.take().or(other.error);
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use super::runner::take_messages;
 use super::summary::{Tally, Verdict};
 use super::{Candidate, Device, Message, Processor, Scope};
 use crate::manifest::InputField;
-use crate::stage::{Context, Member, PayloadValue, StageError};
+use crate::stage::{Context, Member, StageError};
 use crate::time::Duration;
 use crate::{Mesh, NodeId, Version};
 
@@ -177,8 +177,8 @@ impl<'a, P: Processor> Model<'a, P> {
                 count += 1;
             }
             let verdict = self.check_values()?;
-            let (result, _) = self.adapter.conclude_check(&self.context, &self.attempt, &verdict)?;
-            let Conclusion { absolute_error, largest, .. } = Conclusion::from_payload(&result)?;
+            let check = self.adapter.conclude_check(&self.context, &self.attempt, &verdict)?;
+            let Conclusion { absolute_error, largest, .. } = check.conclusion;
             // Random inputs put some elements near 0 by chance, so the error is taken relative to the largest.
             let relative_error = absolute_error / largest.max(f64::MIN_POSITIVE);
             if relative_error <= target_error {

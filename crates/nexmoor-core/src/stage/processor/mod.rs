@@ -14,6 +14,8 @@ use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
 
+pub use self::adapter::compute_target_error;
+pub use self::attempt::IterationLimits;
 pub use self::forecast::Forecast;
 use super::{Algorithm, Context, Member, Payload, SettingError, Settings, StageError};
 use crate::time::Duration;
@@ -48,7 +50,8 @@ pub struct Device<'a> {
     pub member: &'a Member<'a>,
     /// The output of [`Processor::list_peers`].
     pub neighbors: &'a [NodeId],
-    /// Its value at the end of an earlier attempt or round, as a warm start.
+    /// Its value at the end of an earlier attempt or round, as a warm start. An answer whose exact value is 0 everywhere
+    /// settles only on exactly 0, which an iteration from this value may never reach; [`Scope::Common`] checks 0 itself.
     pub previous_value: Option<&'a [f64]>,
     /// The output of [`Processor::save_state`] at that time, or nothing.
     pub saved_state: &'a [f64],

@@ -16,7 +16,7 @@ use crate::stage::{
     StageError, Update,
 };
 
-const MAX_ERROR_BYTES: usize = 150;
+pub(super) const MAX_ERROR_BYTES: usize = 150;
 /// The last byte of a publication holds the attempt's index below these flags.
 const HAS_MESSAGE: u8 = 0x40;
 const HAS_SNAPSHOT: u8 = 0x80;

@@ -6,7 +6,7 @@
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
-use nexmoor_core::stage::{Context, Member, Payload, Reduction, StageError};
+use nexmoor_core::stage::{Bounded, Context, Member, Payload, Reduction, StageError};
 use nexmoor_core::{Mesh, ZoneId};
 use serde::{Deserialize, Serialize};
 
@@ -176,8 +176,8 @@ impl BlockJacobi {
     ) -> Payload {
         let open_rows = find_open_rows(mesh, &self.system, zone);
         let mut open: Vec<f64> = open_rows.iter().map(|row| residuals.remove(row).unwrap_or(0.0)).collect();
-        let floor = attempt.expected_floor.max(RELATIVE_FLOOR * summary.largest_value.to_value());
-        let residual_limit = mesh.get_policy().tolerance * floor / self.plan.residual_gain;
+        let floor = attempt.expected_floor.max(self.plan.target.floor * summary.largest_value.to_value());
+        let residual_limit = self.plan.target.error * floor / self.plan.residual_gain;
         let term_error = self.plan.max_term_count * summary.term_error.to_value();
         for (row, residual) in residuals {
             summary.residual = summary.residual.max(Magnitude::round_up(residual));
@@ -192,8 +192,9 @@ impl BlockJacobi {
         summary.failed_units.truncate((16 + mesh.get_manifest().zones.len() / 32).min(256));
 
         // The precision does not rely on `expected_floor`, since the solution may cross zero in another zone.
-        let allowed_error = 0.1 * self.plan.error_budget * RELATIVE_FLOOR * summary.largest_value.to_value()
-            / self.plan.max_term_count;
+        let allowed_error =
+            0.1 * self.plan.error_budget * self.plan.target.floor * summary.largest_value.to_value()
+                / self.plan.max_term_count;
         let value_bytes = select_value_bytes(allowed_error / get_max_magnitude(open.iter().copied()));
         let block = Block::quantize(&mut open, value_bytes);
         summary.term_error = summary.term_error.max(Magnitude::round_up(block.error));
@@ -214,8 +215,13 @@ impl BlockJacobi {
             absolute_error: self.plan.residual_gain * residual,
             largest_value: summary.largest_value.to_value(),
         };
-        let is_accurate =
-            accuracy.get_relative_error(summary.smallest_value.to_value()) <= mesh.get_policy().tolerance;
+        let policy = mesh.get_policy();
+        let smallest =
+            Bounded { value: summary.smallest_value.to_value(), absolute_error: accuracy.absolute_error };
+        let is_accurate = accuracy.get_relative_error(smallest.value, RELATIVE_FLOOR)
+            <= self.plan.target.error
+            && (policy.has_legacy_numerics()
+                || smallest.compute_error_excess(accuracy.largest_value, policy.tolerance) <= 1.0);
         Ok((is_accurate.then_some(accuracy), summary))
     }
 }

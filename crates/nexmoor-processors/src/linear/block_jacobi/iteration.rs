@@ -189,7 +189,8 @@ impl UnitIteration {
 
     /// Estimates the smallest denominator of any device's relative error.
     fn estimate_floor(&self, attempt: &Attempt) -> f64 {
-        let certain_floor = RELATIVE_FLOOR * get_max_magnitude(self.values.iter().copied());
+        let fraction = if attempt.expected_floor > 0.0 { RELATIVE_FLOOR } else { self.plan.target.floor };
+        let certain_floor = fraction * get_max_magnitude(self.values.iter().copied());
         let is_near_baseline = get_max_difference(&self.values, &self.baseline) < attempt.expected_floor;
         if is_near_baseline { attempt.expected_floor.max(certain_floor) } else { certain_floor }
     }
@@ -201,7 +202,7 @@ impl UnitIteration {
         let start = if self.is_cold_start { &self.baseline } else { &self.initial_values };
         // A larger initial error may lie beyond the units heard of, so it is never negligible.
         let initial_error = get_max_difference(&self.values, start).max(0.01 * floor);
-        let ratio = if floor > 0.0 { floor / initial_error } else { RELATIVE_FLOOR };
+        let ratio = if floor > 0.0 { floor / initial_error } else { self.plan.target.floor };
         // A failed check may mean that these estimates were wrong, so each restart iterates longer.
         let caution = libm::pow(0.25, f64::from(attempt.restart_count));
         let target = (self.plan.error_budget * ratio * caution).min(self.peer_target).max(MIN_TARGET);

@@ -15,7 +15,9 @@ use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
 
-use nexmoor_core::stage::{Context, Iteration, IterationPlan, IterationStart, Payload, Query, StageError};
+use nexmoor_core::stage::{
+    Context, Iteration, IterationLimits, IterationPlan, IterationStart, Payload, Query, StageError,
+};
 use nexmoor_core::{Mesh, ZoneId};
 use once_cell::race::OnceBox;
 use serde::{Deserialize, Serialize};
@@ -23,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use self::check::decode_commit;
 use self::iteration::UnitIteration;
 use self::subdomain::{Decomposition, Extent};
-use super::accuracy::{Accuracy, RELATIVE_FLOOR};
+use super::accuracy::{Accuracy, IterationTarget};
 use super::encoding::{Magnitude, decode_block, select_value_bytes};
 use super::solver::SweepKind;
 use super::system::System;
@@ -50,13 +52,15 @@ pub(super) struct BlockJacobiPlan {
     pub expected_floor: f64,
     /// The timeout of the first attempt.
     pub timeout_hops: u32,
+    #[serde(skip)]
+    pub target: IterationTarget,
 }
 
 impl BlockJacobiPlan {
     /// Returns the width of published and committed values. It suffices for a value of 0 whatever the expected
     /// floor, since the solution may cross zero in a distant unit.
     pub fn get_value_bytes(&self) -> u8 {
-        select_value_bytes(0.05 * self.error_budget * RELATIVE_FLOOR)
+        select_value_bytes(0.05 * self.error_budget * self.target.floor)
     }
 }
 
@@ -85,6 +89,8 @@ pub(super) enum Verdict {
     Passed(Accuracy),
     /// With the number of hosts that the units without a usable commit have had.
     Retry(Query, usize),
+    /// The check has failed, and the cycle has no time for another attempt.
+    OutOfTime,
 }
 
 pub(super) struct BlockJacobi {
@@ -113,9 +119,26 @@ impl BlockJacobi {
         })
     }
 
-    fn build_query(&self, attempt: Attempt, moves: Vec<(u32, u8)>) -> Query {
-        let growth = libm::pow(1.5, f64::from(attempt.index));
-        let timeout_hops = ((f64::from(self.plan.timeout_hops) * growth) as u32).min(MAX_TIMEOUT_HOPS);
+    /// Returns the timeout of the attempt at `index`. It is 0 if the earlier ones may have used the time of all attempts.
+    fn compute_timeout_hops(&self, mesh: &Mesh, index: u8) -> u32 {
+        let compute_planned_hops = |index: u8| {
+            ((f64::from(self.plan.timeout_hops) * libm::pow(1.5, f64::from(index))) as u32)
+                .min(MAX_TIMEOUT_HOPS)
+        };
+        if mesh.get_policy().has_legacy_numerics() {
+            return compute_planned_hops(index);
+        }
+        let IterationLimits { total_hops, phase_hops } = IterationLimits::new(mesh);
+        let mut timeout_hops = compute_planned_hops(0).min(total_hops / 2);
+        let mut remaining_hops = total_hops;
+        for index in 1..=index {
+            remaining_hops = remaining_hops.saturating_sub(timeout_hops + phase_hops);
+            timeout_hops = compute_planned_hops(index).min(remaining_hops.saturating_sub(phase_hops));
+        }
+        timeout_hops
+    }
+
+    fn build_query(&self, attempt: Attempt, timeout_hops: u32, moves: Vec<(u32, u8)>) -> Query {
         SweepKind::BlockJacobi(attempt).into_query(Some(IterationPlan {
             placement: self.plan.decomposition.get_placement(),
             timeout_hops,
@@ -123,14 +146,14 @@ impl BlockJacobi {
         }))
     }
 
-    pub fn build_first_query(&self) -> Query {
+    pub fn build_first_query(&self, mesh: &Mesh) -> Query {
         let attempt = Attempt {
             index: 0,
             restart_count: 0,
             expected_floor: self.plan.expected_floor,
             plausible_limit: MAX_MAGNITUDE,
         };
-        self.build_query(attempt, Vec::new())
+        self.build_query(attempt, self.compute_timeout_hops(mesh, 0), Vec::new())
     }
 
     pub fn start_iteration(
@@ -187,7 +210,12 @@ impl BlockJacobi {
             expected_floor: if summary.failed_units.is_empty() { 0.0 } else { attempt.expected_floor },
             plausible_limit: limit.min(MAX_MAGNITUDE),
         };
-        Ok(Verdict::Retry(self.build_query(next_attempt, plan.moves), silent_count))
+        Ok(match self.compute_timeout_hops(mesh, next_attempt.index) {
+            0 => Verdict::OutOfTime,
+            timeout_hops => {
+                Verdict::Retry(self.build_query(next_attempt, timeout_hops, plan.moves), silent_count)
+            }
+        })
     }
 
     /// Returns the checked values at the rows of `cell`, in the order of [`System::get_zone_rows`].

@@ -68,6 +68,8 @@ struct Summary {
     quantization_errors: [Magnitude; 2],
     /// The largest error of the right-hand side.
     input_error: Magnitude,
+    /// The same, for the row-scaled right-hand side.
+    scaled_input_error: Magnitude,
     /// The largest element of the row-scaled right-hand side.
     largest_input: Magnitude,
     /// An upper bound on the solution in the subtree, if it is 0 on the boundary.
@@ -116,8 +118,11 @@ impl<T: Real> Direct<T> {
         let positions = index_labels(&front.factors.rows);
         let right_hand_side = self.system.read_right_hand_side(context, cell, members)?;
         let (mut values, mut lower_bound) = (vec![0.0; positions.len()], 0.0_f64);
+        let mut scaled_input_error = Magnitude::default();
         for (row, element) in self.system.get_zone_rows(mesh, cell).zip(&right_hand_side) {
             values[positions[&row]] = element.value * self.system.get_row_scale(row);
+            let scaled_error = element.absolute_error * self.system.get_row_scale(row);
+            scaled_input_error = scaled_input_error.max(Magnitude::round_up(scaled_error));
             let row_norm: f64 = self.system.get_entries(row).map(|entry| entry.1.abs()).sum();
             if self.system.get_entries(row).all(|entry| self.system.is_solution_row(entry.0)) {
                 lower_bound = lower_bound.max(element.value.abs() / row_norm);
@@ -127,6 +132,7 @@ impl<T: Real> Direct<T> {
             input_error: Magnitude::round_up(get_max_magnitude(
                 right_hand_side.iter().map(|element| element.absolute_error),
             )),
+            scaled_input_error,
             largest_input: Magnitude::round_up(get_max_magnitude(values.iter().copied())),
             lower_bound: Magnitude::round_down(lower_bound),
             ..Summary::default()
@@ -167,6 +173,7 @@ impl<T: Real> Direct<T> {
                     summary.quantization_errors[measure].max(child.quantization_errors[measure])
                 }),
                 input_error: summary.input_error.max(child.input_error),
+                scaled_input_error: summary.scaled_input_error.max(child.scaled_input_error),
                 largest_input: summary.largest_input.max(child.largest_input),
                 upper_bound: summary.upper_bound.max(child.upper_bound),
                 lower_bound: summary.lower_bound.max(child.lower_bound),
@@ -178,7 +185,9 @@ impl<T: Real> Direct<T> {
     /// Returns the accuracy of a full-precision phase on the constant part alone.
     pub fn predict_accuracy(&self, mesh: &Mesh) -> Result<Accuracy, StageError> {
         self.factors.load_fronts(mesh, &|_| true)?;
-        Ok(self.compute_accuracy(&self.reduce_absent_zone(mesh, MAX_VALUE_BYTES, ZoneId::ROOT)?.upward)?.0)
+        Ok(self
+            .compute_accuracy(mesh, &self.reduce_absent_zone(mesh, MAX_VALUE_BYTES, ZoneId::ROOT)?.upward)?
+            .0)
     }
 
     /// Reduces a zone in which no device contributes, so that only the constant part remains.
@@ -245,14 +254,17 @@ impl<T: Real> Direct<T> {
     }
 
     /// Returns the accuracy of the phase, and the part of its error that is due to quantization.
-    pub fn compute_accuracy(&self, total: &Payload) -> Result<(Accuracy, f64), StageError> {
+    pub fn compute_accuracy(&self, mesh: &Mesh, total: &Payload) -> Result<(Accuracy, f64), StageError> {
         let (_, summary): (_, Summary) = decode_block(total, 0).ok_or(MALFORMED)?;
         let gains = &self.gains;
         let [scaled_error, original_error] = summary.quantization_errors;
         let quantization_error = gains.levels.len() as f64 * scaled_error.min(original_error).to_value();
         let norm_bound = gains.scaled_input * summary.largest_input.to_value() + quantization_error;
         let rounding_error = gains.rounding * summary.upper_bound.to_value().min(norm_bound);
-        let input_error = gains.input * summary.input_error.to_value();
+        let mut input_error = gains.input * summary.input_error.to_value();
+        if !mesh.get_policy().has_legacy_numerics() {
+            input_error = input_error.min(gains.scaled_input * summary.scaled_input_error.to_value());
+        }
         let absolute_error = BOUND_MARGIN * (quantization_error + rounding_error + input_error);
         let largest_value = summary.lower_bound.to_value() / BOUND_MARGIN;
         Ok((Accuracy { absolute_error, largest_value }, BOUND_MARGIN * quantization_error))

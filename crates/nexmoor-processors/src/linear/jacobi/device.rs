@@ -5,8 +5,8 @@ use alloc::vec::Vec;
 
 use nexmoor_core::NodeId;
 
+use super::JacobiPlan;
 use super::rows::{DeviceRows, Iterate};
-use super::{JacobiPlan, MAX_BOUND};
 use crate::linear::encoding::get_max_magnitude;
 use crate::linear::system::System;
 
@@ -62,9 +62,9 @@ impl DeviceState {
         let changes = rows.right_hand_side.iter().zip(reference).map(|(element, earlier)| element - earlier);
         let change = get_max_magnitude(changes.zip(responses).map(|(change, response)| change * response));
         rows.reset_bounds(if floor > 0.0 {
-            (MIN_INITIAL_BOUND + bound + change / floor).min(MAX_BOUND)
+            (MIN_INITIAL_BOUND + bound + change / floor).min(plan.get_max_bound())
         } else {
-            MAX_BOUND
+            plan.get_max_bound()
         });
         Self {
             rows,

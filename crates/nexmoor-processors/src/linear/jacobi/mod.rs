@@ -20,12 +20,10 @@ use serde::{Deserialize, Serialize};
 use self::device::DeviceState;
 use self::echo::EchoGains;
 use self::rows::DeviceRows;
-use super::accuracy::RELATIVE_FLOOR;
+use super::accuracy::IterationTarget;
 use super::encoding::get_max_magnitude;
 use super::system::System;
 
-/// The bound of a value that may be wrong by the largest element of the solution.
-const MAX_BOUND: f64 = 1.0 / RELATIVE_FLOOR;
 /// A device publishes until its bound is this fraction of the one at which it commits, so that its peers reach theirs.
 const SILENCE_FRACTION: f64 = 0.5;
 /// The residual of the committed vector over the bound at which devices commit. It was at most 0.1 in measurements, since
@@ -49,9 +47,16 @@ pub(super) struct JacobiPlan {
     pub contraction: f64,
     /// The timeout of the first attempt.
     pub timeout_hops: u32,
+    #[serde(skip)]
+    pub target: IterationTarget,
 }
 
 impl JacobiPlan {
+    /// Returns the bound of a value that may be wrong by the largest element of the solution.
+    fn get_max_bound(&self) -> f64 {
+        1.0 / self.target.floor
+    }
+
     /// Returns how much the value of `row` rises if the right-hand side rises by 1 all around it.
     pub fn estimate_response(&self, system: &System, row: u32) -> f64 {
         let diagonal = system.get_entry(row, row);
@@ -183,8 +188,9 @@ impl Processor for Jacobi {
         if state.attempt_index != inbox.attempt_index
             && let Some(largest) = inbox.last_check.and_then(Maximums::from_total)
         {
-            let floor = (-largest.negated_answer).max(RELATIVE_FLOOR * largest.answer);
-            let bound = ((gain * largest.residual).min(largest.answer) / floor).min(MAX_BOUND);
+            let floor = (-largest.negated_answer).max(self.plan.target.floor * largest.answer);
+            let bound =
+                ((gain * largest.residual).min(largest.answer) / floor).min(self.plan.get_max_bound());
             state.start_attempt(inbox.attempt_index, bound, 2.0 * gain * largest.input);
         }
         inbox.messages.iter().for_each(|message| state.accept_message(message.publisher, message.values));

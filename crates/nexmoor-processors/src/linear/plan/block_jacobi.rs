@@ -6,7 +6,6 @@ use alloc::vec::Vec;
 
 use nexmoor_core::{Mesh, ZoneId};
 
-use crate::linear::accuracy::RELATIVE_FLOOR;
 use crate::linear::block_jacobi::BlockJacobiPlan;
 use crate::linear::block_jacobi::subdomain::{Decomposition, Extent, Subdomain, build_subdomains};
 use crate::linear::encoding::get_max_magnitude;
@@ -84,13 +83,13 @@ pub(super) fn plan_block_jacobi(
     model: &Model<'_>,
     system: &System,
     overlap: Option<u32>,
-    JacobiPlan { residual_gain, expected_floor, .. }: JacobiPlan,
+    JacobiPlan { residual_gain, expected_floor, target: iteration_target, .. }: JacobiPlan,
 ) -> Result<(BlockJacobiPlan, String, Cost), String> {
     // The contraction that the hosts are expected to need, in error budgets.
     let target_ratio = match (expected_floor > 0.0, system.has_varying_part()) {
         (true, true) => 10.0,
         (true, false) => 1.0,
-        (false, _) => RELATIVE_FLOOR,
+        (false, _) => iteration_target.floor,
     };
     let max_cell_count = system.get_rows().map(|row| {
         let mut cells: Vec<_> =
@@ -100,7 +99,7 @@ pub(super) fn plan_block_jacobi(
         cells.len()
     });
     let max_term_count = (max_cell_count.max().unwrap_or(1) * get_level_count(mesh)) as f64;
-    let (units, error_budget) = (select_units(mesh, system), mesh.get_policy().tolerance / residual_gain);
+    let (units, error_budget) = (select_units(mesh, system), iteration_target.error / residual_gain);
     let target = error_budget * target_ratio;
     let selection = match overlap.map(|overlap| Decomposition { overlap, ..units }) {
         Some(given) => build_subdomains(mesh, system, given).map(|subdomains| (given, subdomains)),
@@ -117,8 +116,9 @@ pub(super) fn plan_block_jacobi(
         max_term_count,
         expected_floor,
         timeout_hops,
+        target: iteration_target,
     };
-    let check = model.predict_check(system, 5).1;
+    let check = model.predict_check(system, plan.get_value_bytes().into()).1;
     let cost =
         Cost { seconds: iteration.cost.seconds + check.seconds, bytes: iteration.cost.bytes + check.bytes };
     let line = format!(

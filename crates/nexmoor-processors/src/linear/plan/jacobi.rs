@@ -7,7 +7,7 @@ use alloc::sync::Arc;
 
 use nexmoor_core::{Mesh, NodeId, ZoneId};
 
-use crate::linear::accuracy::RELATIVE_FLOOR;
+use crate::linear::accuracy::{IterationTarget, RELATIVE_FLOOR};
 use crate::linear::block_jacobi::check::find_open_rows;
 use crate::linear::direct::factors::{Front, solve_centrally};
 use crate::linear::encoding::get_max_magnitude;
@@ -27,6 +27,7 @@ pub(super) fn plan_jacobi(
     system: &Arc<System>,
     fronts: &[&Front],
     residual_gain: f64,
+    target: IterationTarget,
     cancels_echo: bool,
 ) -> JacobiPlan {
     let constants = system.get_rows().map(|row| system.get_constant(row) * system.get_row_scale(row));
@@ -36,10 +37,11 @@ pub(super) fn plan_jacobi(
     let mut plan = JacobiPlan {
         residual_gain,
         expected_floor: 0.0,
-        cold_bound: 1.0 / RELATIVE_FLOOR,
+        cold_bound: 1.0 / target.floor,
         iteration_count: 0,
         contraction: 0.0,
         timeout_hops: 0,
+        target,
     };
     if floor > RELATIVE_FLOOR * get_max_magnitude(elements.clone().map(|(_, value)| *value)) {
         let errors = elements
@@ -47,7 +49,7 @@ pub(super) fn plan_jacobi(
         (plan.cold_bound, plan.expected_floor) =
             ((get_max_magnitude(errors) / floor).min(plan.cold_bound), floor);
     }
-    let reduction = (plan.cold_bound + VARYING_SHARE) * residual_gain / mesh.get_policy().tolerance;
+    let reduction = (plan.cold_bound + VARYING_SHARE) * residual_gain / target.error;
     let iteration_count =
         Jacobi::new(system.clone(), plan, cancels_echo).predict_iteration_count(mesh, reduction);
     let contraction = 1.0 - libm::pow(reduction, -1.0 / f64::from(iteration_count));

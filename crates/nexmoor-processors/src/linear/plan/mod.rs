@@ -19,11 +19,11 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::block_jacobi::MAX_OVERLAP;
 use self::block_jacobi::plan_block_jacobi;
 use self::jacobi::{check_message_sizes, plan_jacobi};
-use super::accuracy::RELATIVE_FLOOR;
+use super::accuracy::{IterationTarget, RELATIVE_FLOOR};
 use super::block_jacobi::BlockJacobiPlan;
 use super::direct::factors::{Factors, MatrixKind};
 use super::direct::{Direct, DirectGains};
-use super::encoding::{MAX_VALUE_BYTES, select_value_bytes};
+use super::encoding::MAX_VALUE_BYTES;
 use super::gains::compute_gains;
 use super::jacobi::JacobiPlan;
 use super::prediction::{Cost, Model};
@@ -43,11 +43,6 @@ const MAX_AUTO_DEVICE_COUNT: usize = 1_000;
 /// faulty host takes up to three.
 const MAX_FAILURE_COUNT: u8 = 4;
 
-/// Fewer bytes per value miss the tolerance at a value near 0, even in a well-conditioned system.
-const MIN_VALUE_BYTES: u8 = 5;
-/// The typical error bound per unit of relative quantization error and of the condition number. A wrong guess
-/// costs one more phase. See journal/direct-solver.md.
-const QUANTIZATION_GAIN: f64 = 0.25;
 /// How far a phase's upper bound on the solution typically exceeds its lower bound, for a dominant diagonal.
 const NORM_BOUND_RATIO: f64 = 4.0;
 
@@ -90,11 +85,14 @@ fn build_preparation(notes: Vec<String>, direct_cost: Cost, iteration_cost: Opti
 /// upstream stages that themselves have upstream stages. The first level is usually a pre-aggregation.
 fn count_preceding_sweeps(mesh: &Mesh, spec: &StageSpec) -> usize {
     let stages = &mesh.get_manifest().workflow.stages;
-    let upstream = spec.upstream.iter().filter_map(|index| stages.get(usize::from(*index)));
-    upstream
-        .map(|stage| count_preceding_sweeps(mesh, stage) + usize::from(!stage.upstream.is_empty()))
-        .max()
-        .unwrap_or(1)
+    let count_sweeps = |spec: &StageSpec, counts: &[usize]| {
+        let upstream =
+            spec.get_upstream_indexes().filter_map(|index| Some((counts.get(index)?, &stages[index])));
+        upstream.map(|(count, stage)| count + usize::from(!stage.upstream.is_empty())).max().unwrap_or(1)
+    };
+    let mut counts = Vec::new();
+    stages.iter().for_each(|stage| counts.push(count_sweeps(stage, &counts)));
+    count_sweeps(spec, &counts)
 }
 
 /// Analyzes the system of `spec`. Returns the plan and its part of the report.
@@ -116,7 +114,8 @@ pub(super) fn build_plan(
     // The ratio is larger for a rough right-hand side, which a trial phase on the constant part detects.
     let is_trial_inaccurate = || {
         let accuracy = Direct::<f64>::new(mesh, system.clone(), gains.direct.clone()).predict_accuracy(mesh);
-        accuracy.is_ok_and(|accuracy| accuracy.get_relative_error(0.0) > 0.5 * policy.tolerance)
+        accuracy
+            .is_ok_and(|accuracy| accuracy.get_relative_error(0.0, RELATIVE_FLOOR) > 0.5 * policy.tolerance)
     };
     let is_extended_precision =
         gains.direct.rounding * norm_ratio > RELATIVE_FLOOR * policy.tolerance || is_trial_inaccurate();
@@ -125,12 +124,8 @@ pub(super) fn build_plan(
         let extended = extended.get_all_fronts(mesh).map_err(|error| refuse_matrix(error.to_string()))?;
         gains = compute_gains(mesh, system, &factors, &extended).map_err(refuse_matrix)?;
     }
-    let precision = RELATIVE_FLOOR * policy.tolerance / (QUANTIZATION_GAIN * gains.direct.scaled_input);
-    let value_bytes = options.value_bytes.unwrap_or(match select_value_bytes(precision) {
-        // Seven bytes share one step, which loses the small values of an ill-conditioned system for little gain.
-        7.. => MAX_VALUE_BYTES,
-        value_bytes => value_bytes.max(MIN_VALUE_BYTES),
-    });
+    // The root cannot see the smallest value, so it cannot tell whether a shorter encoding has cost that its digits.
+    let value_bytes = options.value_bytes.unwrap_or(MAX_VALUE_BYTES);
     let direct_cost = model.predict_direct(&fronts, value_bytes);
     // The check of the valid ranges is a further phase, with shorter messages.
     let checked_cost =
@@ -168,7 +163,14 @@ pub(super) fn build_plan(
             _ => Err(refuse_method(cause)),
         };
     };
-    let mut jacobi = plan_jacobi(mesh, system, &fronts, residual_gain, options.cancels_echo);
+    let mut jacobi = plan_jacobi(
+        mesh,
+        system,
+        &fronts,
+        residual_gain,
+        IterationTarget::new(mesh, spec),
+        options.cancels_echo,
+    );
     let prediction = model.predict_jacobi(system, jacobi.iteration_count);
     jacobi.timeout_hops = prediction.timeout_hops;
     report.push(format!(

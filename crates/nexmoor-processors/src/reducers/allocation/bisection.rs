@@ -8,7 +8,7 @@ use nexmoor_core::stage::{Context, Estimate, Member, Outcome, Reducer, StageErro
 
 use super::bracket::Bracket;
 use super::groups::ROOT_GROUP;
-use super::solution::{Price, Solution, Totals, get_target_error};
+use super::solution::{FINE_TARGET_RATIO, Price, Solution, Totals, get_target_error};
 use super::{Claim, ConvexCost, Problem};
 use crate::reducers::Ball;
 use crate::reducers::statistic::merge_elements;
@@ -70,6 +70,10 @@ impl<C: ConvexCost> Reducer for Bisection<C> {
     type Term = (Totals, Vec<Ball>);
     type Output = Solution;
 
+    fn allows_pre_aggregation(&self) -> bool {
+        true
+    }
+
     fn map(
         &self,
         context: &Context<'_>,
@@ -102,7 +106,8 @@ impl<C: ConvexCost> Reducer for Bisection<C> {
         let previous = query.unwrap_or_default();
         let mut bracket = previous;
         bracket.add_sample(0.0, totals.highest - quota.into());
-        let (target_error, mut best) = (get_target_error(context, quota), (f64::INFINITY, 0.0));
+        let (target_error, mut best) =
+            (get_target_error(context, quota, FINE_TARGET_RATIO), (f64::INFINITY, 0.0));
         let mut has_root = false;
         for (price, share) in list_prices(query.as_ref()).into_iter().zip(shares) {
             let excess = share - quota.into();

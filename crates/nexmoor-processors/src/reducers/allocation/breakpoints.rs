@@ -14,7 +14,7 @@ use nexmoor_core::stage::{
 use super::groups::ROOT_GROUP;
 use super::problem::{Demand, LevelRule};
 use super::sketch::{Hint, Sketch};
-use super::solution::{Price, Solution, get_target_error};
+use super::solution::{FINE_TARGET_RATIO, Price, Solution, get_target_error};
 use super::summary::{Summary, Window};
 use super::{BuiltInCost, Problem};
 use crate::reducers::Ball;
@@ -155,7 +155,8 @@ impl BreakpointSearch {
         // Only the part of the error that grows with the offset shrinks in a phase around a better center.
         let reducible_error =
             (total_error - 4.0 * at_center.get_radius()) * (summary.steepest_slope / slope).min(1.0);
-        let is_accurate = root.is_some() && reducible_error <= get_target_error(context, quota);
+        let is_accurate =
+            root.is_some() && reducible_error <= get_target_error(context, quota, FINE_TARGET_RATIO);
         let is_exhausted = window.bracket.is_some_and(|bracket| bracket.get_width() <= 1);
         if is_accurate || is_exhausted || at_center.get_min_magnitude() == 0.0 {
             let price = (Ball::from(window.center) + offset.into())

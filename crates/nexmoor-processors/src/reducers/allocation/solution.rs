@@ -10,8 +10,13 @@ use crate::reducers::short_real::{ShortPair, round_bound_up, round_toward_zero};
 /// A quota that is this close, relatively, to the sum of the minimums equals it. Decimal inputs differ that much
 /// from their binary values: minimums of 0.1 and 0.2 fit a quota of 0.3.
 const QUOTA_RESOLUTION: f64 = 2.0 * f64::EPSILON;
-/// The search ends once it adds at most this fraction of the mean share to any share's error.
-const TARGET_ERROR: f64 = 2e-10;
+/// The error that a search may add to any share, per unit of the mean share and of the tolerance, if it proves the
+/// relative error of small shares separately.
+pub(super) const COARSE_TARGET_RATIO: f64 = 2e-4;
+/// The same for a search that does not. A share of 1e-7 of the mean is then still within the tolerance.
+pub(super) const FINE_TARGET_RATIO: f64 = 1e-7;
+/// The error per unit of the mean share at which every search ends with legacy numerics.
+const LEGACY_TARGET_ERROR: f64 = 2e-10;
 
 /// The sums of the shares when the price is prohibitive and when the resource is free.
 #[derive(Clone, Copy)]
@@ -58,8 +63,26 @@ pub(super) fn exceeds_cap(minimum_total: Ball, cap: f64) -> bool {
 }
 
 /// Returns the error of a share at which the search for the price may end.
-pub(super) fn get_target_error(context: &Context<'_>, quota: f64) -> f64 {
-    TARGET_ERROR * compute_mean_share(context, quota.into())
+pub(super) fn get_target_error(context: &Context<'_>, quota: f64, target_ratio: f64) -> f64 {
+    let policy = context.mesh.get_policy();
+    let fraction =
+        if policy.has_legacy_numerics() { LEGACY_TARGET_ERROR } else { target_ratio * policy.tolerance };
+    fraction * compute_mean_share(context, quota.into())
+}
+
+/// Returns the estimate of one device's share. `largest_share` is a lower bound on the largest optimal share.
+pub(super) fn build_share_estimate(
+    context: &Context<'_>,
+    share: Bounded,
+    largest_share: f32,
+    method: &'static str,
+) -> Estimate {
+    Estimate::from_elements_with_tolerance(
+        &[share],
+        largest_share.into(),
+        context.mesh.get_policy().tolerance,
+        method,
+    )
 }
 
 impl Totals {
@@ -78,7 +101,8 @@ impl Totals {
         }
         let (surplus, shortage) = (Ball::from(quota) - self.lowest, self.highest - quota.into());
         // A smaller gap is within the error that a search would leave.
-        let resolution = (QUOTA_RESOLUTION * quota.abs()).max(get_target_error(context, quota) / 1000.0);
+        let resolution = (QUOTA_RESOLUTION * quota.abs())
+            .max(get_target_error(context, quota, FINE_TARGET_RATIO) / 1000.0);
         let (is_free, total, gap) = match (surplus, shortage) {
             (_, shortage) if shortage.get_upper_bound() <= 0.0 => (true, self.highest, shortage),
             (surplus, _) if surplus.get_lower_bound() <= resolution => (false, self.lowest, surplus),
@@ -133,6 +157,6 @@ impl Solution {
             element.absolute_error =
                 element.absolute_error.min((enclosure - element.value.into()).get_max_magnitude());
         }
-        Ok(Estimate::from_local_elements(&[element], self.largest_share.into(), method))
+        Ok(build_share_estimate(context, element, self.largest_share, method))
     }
 }

@@ -120,6 +120,10 @@ impl Reducer for Selection {
     type Term = Vec<Buckets>;
     type Output = Vec<Ball>;
 
+    fn allows_pre_aggregation(&self) -> bool {
+        true
+    }
+
     fn map(
         &self,
         _: &Context<'_>,
@@ -210,7 +214,12 @@ impl Reducer for Selection {
         Ok(if is_exact { round_output(output) } else { Outcome::Sweep(next_query) })
     }
 
-    fn evaluate(&self, _: &Context<'_>, output: Vec<Ball>, _: &Member<'_>) -> Result<Estimate, StageError> {
-        Ok(build_estimate(&output))
+    fn evaluate(
+        &self,
+        context: &Context<'_>,
+        output: Vec<Ball>,
+        _: &Member<'_>,
+    ) -> Result<Estimate, StageError> {
+        Ok(build_estimate(context, &output))
     }
 }

@@ -118,6 +118,8 @@ pub(super) struct IndexedCurve {
     /// Descending by price.
     knots: Vec<Knot>,
     clusters: Vec<Hinge>,
+    /// The prices at which a share reaches its minimum.
+    minimum_prices: Vec<PriceRange>,
     steepest_slope: f64,
 }
 
@@ -135,7 +137,9 @@ impl IndexedCurve {
         let knots = knots.collect();
         let steepest_slope = hinges.iter().map(|hinge| hinge.slope.get_max_magnitude()).fold(0.0, f64::max);
         let clusters = hinges.iter().filter(|hinge| hinge.spread.is_some()).copied().collect();
-        Self { minimum, range, top_value: minimum + offset, knots, clusters, steepest_slope }
+        let minimum_prices =
+            hinges.iter().filter(|hinge| hinge.slope.get_value() > 0.0).map(Hinge::get_extent).collect();
+        Self { minimum, range, top_value: minimum + offset, knots, clusters, minimum_prices, steepest_slope }
     }
 
     pub(super) fn has_clusters(&self) -> bool {
@@ -149,6 +153,18 @@ impl IndexedCurve {
         let spread_errors = self.clusters.iter().filter_map(|cluster| cluster.compute_spread_error(price));
         let terms = spread_errors.chain(nearest_knot.map(|knot| knot.extrapolate_to(price)));
         terms.fold(self.top_value, |total, term| total + term)
+    }
+
+    /// Returns whether no share varies over `prices` by more than `tolerance` times its distance from its minimum. That
+    /// distance is the share's slope times the distance of the price from the one at which it reaches the minimum.
+    pub(super) fn resolves_small_shares(&self, prices: PriceRange, tolerance: f64) -> bool {
+        let min_distance = (prices.high - prices.low) / tolerance;
+        let is_distant =
+            |other: &PriceRange| (other.low - prices.high).max(prices.low - other.high) >= min_distance;
+        // A share that is proportional to the price has no hinge at price 0.
+        min_distance == 0.0
+            || self.compute_share_variation(prices) == 0.0
+            || (prices.low >= min_distance && self.minimum_prices.iter().all(is_distant))
     }
 
     /// Returns a bound on how much one device's share varies over `prices`.

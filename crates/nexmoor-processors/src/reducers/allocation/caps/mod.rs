@@ -25,7 +25,7 @@ use self::solver::Solver;
 use super::groups::GroupTree;
 use super::infeasibility::build_diagnosis_step;
 use super::ramp::Ramp;
-use super::solution::{bound_largest_share, get_target_error};
+use super::solution::{COARSE_TARGET_RATIO, bound_largest_share, build_share_estimate, get_target_error};
 use super::{BuiltInCost, Problem};
 use crate::reducers::Ball;
 
@@ -99,9 +99,16 @@ impl CappedAllocation {
             return Ok(build_diagnosis_step(group));
         }
         let (ranges, total) = (solver.enclose_prices(), solver.compute_optimal_total());
-        let max_variation = 2.0 * get_target_error(context, total.get_min_magnitude());
+        let max_variation = 2.0 * get_target_error(context, total.get_min_magnitude(), COARSE_TARGET_RATIO);
+        let policy = context.mesh.get_policy();
+        // Only the first phase rounds hinges to a grid.
+        let is_grid_sufficient = |curve: &IndexedCurve, range: PriceRange| {
+            table.is_some()
+                || policy.has_legacy_numerics()
+                || curve.resolves_small_shares(range, policy.tolerance)
+        };
         let is_final = |(curve, range): (&IndexedCurve, &PriceRange)| {
-            curve.compute_share_variation(*range) <= max_variation
+            (curve.compute_share_variation(*range) <= max_variation && is_grid_sufficient(curve, *range))
                 || (table.is_some() && curve.range == *range)
         };
         let is_lossless = table.is_some() && !curves.iter().any(IndexedCurve::has_clusters);
@@ -194,6 +201,6 @@ impl Algorithm for CappedAllocation {
             let distances = [first, second].map(|end| (end - midpoint).get_max_magnitude());
             share = midpoint.widen_by(distances[0].max(distances[1]));
         }
-        Ok(Estimate::from_local_elements(&[share.to_bounded()], largest_share.into(), "nested_caps"))
+        Ok(build_share_estimate(context, share.to_bounded(), largest_share, "nested_caps"))
     }
 }
