@@ -1,6 +1,7 @@
 //! Every method finds the mean without corrupt devices, and only the signed ones find it with them.
 
 use clap::ValueEnum;
+use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
 use sums::{Measurement, MethodName, TOLERANCE, measure_method};
 
@@ -17,6 +18,15 @@ fn finds_the_mean_under_loss_and_stalls() {
     for (method, Measurement { time_s, error, .. }) in measure_all_methods(Kind::Calm, 0.0) {
         assert!(time_s.is_some() && error <= TOLERANCE, "{method:?}: time_s {time_s:?}, error {error}");
     }
+}
+
+#[test]
+fn the_reference_leaves_out_an_absent_device_without_an_acknowledged_input() {
+    let options = GenerateOptions { cycle_count: 1, ..GenerateOptions::new(Kind::Calm, 30, 1) };
+    let scenario =
+        generate_scenario(&options).unwrap().add_fault(FaultKind::Crash, [29], 0.0, Fault::NEVER_S);
+    let Measurement { error, .. } = measure_method(&scenario, MethodName::RoutedZones, 1).unwrap();
+    assert!(error <= TOLERANCE, "error {error}");
 }
 
 #[test]

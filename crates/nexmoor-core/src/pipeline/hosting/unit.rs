@@ -142,6 +142,15 @@ impl Unit {
         inbox.find_value(self.round, peer.host, self.stage_index, [peer.unit, self.number])
     }
 
+    fn list_freshest_values<'a>(&self, host: &'a HostState) -> impl Iterator<Item = &'a Received> {
+        let is_usable = |held: &&Received| {
+            !held.is_routed
+                || self.round >= host.first_own_round
+                || held.iterate.receiver_incarnation == Some(host.version.incarnation as u32)
+        };
+        self.peers.iter().filter_map(move |peer| self.find_value(&host.inbox, peer).filter(is_usable))
+    }
+
     /// Runs one update if it is due, and returns whether the iteration has converged.
     fn update_iteration(
         &mut self,
@@ -150,15 +159,8 @@ impl Unit {
         RunningPhase { phase, plan, .. }: &RunningPhase<'_>,
     ) -> bool {
         let environment = &mut runtime.environment;
-        let is_usable = |held: &&Received| {
-            !held.is_routed
-                || self.round >= host.first_own_round
-                || held.iterate.receiver_incarnation == Some(host.version.incarnation as u32)
-        };
-        let freshest =
-            self.peers.iter().filter_map(|peer| self.find_value(&host.inbox, peer).filter(is_usable));
         let has_new_value = host.inbox.serial > self.seen_serial
-            && freshest.clone().any(|held| held.serial > self.seen_serial);
+            && self.list_freshest_values(host).any(|held| held.serial > self.seen_serial);
         if !(self.is_update_pending || has_new_value) {
             return false;
         }
@@ -170,7 +172,8 @@ impl Unit {
             return false;
         }
         self.has_updated = true;
-        let samples: Vec<Sample<'_>> = freshest
+        let samples: Vec<Sample<'_>> = self
+            .list_freshest_values(host)
             .map(|Received { iterate, arrival, serial, .. }| Sample {
                 peer: iterate.units[0],
                 publisher: iterate.publisher,
