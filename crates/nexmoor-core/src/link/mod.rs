@@ -232,9 +232,9 @@ impl Links {
         self.peers.get(peer).map(|peer| peer.get_statistics(&self.pacer)).unwrap_or_default()
     }
 
-    /// Returns the earliest time at which the airtime budget has room for an iteration besides the rounds.
-    pub fn get_iteration_release_time(&self) -> Instant {
-        self.pacer.get_iteration_release_time()
+    /// Returns when the airtime budget is whole again, unless more is sent.
+    pub fn get_budget_full_time(&self) -> Instant {
+        self.pacer.get_budget_full_time()
     }
 
     /// Returns the bytes of all unacknowledged messages.

@@ -15,12 +15,20 @@ use crate::environment::Environment;
 use crate::pipeline::evaluator::Evaluator;
 use crate::runtime::Runtime;
 use crate::stage::{Context, Iteration, IterationPlan, Member, Payload, Sample, StageError, sanitize_result};
+use crate::time::Duration;
 use crate::transport::{Audience, Publication, Topic};
 use crate::wire::{Commit, Item, Iterate, Message, Phase};
 use crate::{Instant, NodeId, Round, Version, ZoneId};
 
 /// The answer shows a new iterate after this many hop times, or after an eighth of the iteration's age if that is longer.
 const ESTIMATE_INTERVAL_HOPS: u32 = 32;
+/// Updates wait while the airtime budget lacks more than this much refill time. The rounds may use 810 s.
+const MAX_BUDGET_REFILL_TIME: Duration = Duration::from_secs(540);
+/// A peer that waits for its budget must still acknowledge values. It can have reached that limit once this device has
+/// used a sixteenth of it, as it has at most 16 neighbors. From then on, the values for a silent peer back off.
+const BACKOFF_REFILL_TIME: Duration = Duration::from_secs(540 / 16);
+/// The interval doubles with each value that follows this many without one from the peer.
+const UNANSWERED_VALUE_COUNT: u32 = 4;
 
 /// What the units of one device share.
 #[derive(Default)]
@@ -58,6 +66,10 @@ struct Peer {
     /// The low bits of the incarnation in its latest value.
     incarnation: Option<u32>,
     is_send_due: bool,
+    /// The inbox's serial of its latest value, and the number of values sent to it since.
+    received_serial: Option<u64>,
+    unanswered_count: u32,
+    next_send: Instant,
     /// The latest value for it, if that was routed.
     routed: Option<(Digest, Item)>,
 }
@@ -124,7 +136,16 @@ impl Unit {
             (&runtime.environment, runtime.find_configuration(&evaluator.header));
         let build_peer = |unit| {
             let (host, _) = find_host(&environment.mesh, &configuration, evaluator, plan, unit)?;
-            Some(Peer { unit, host, incarnation: None, is_send_due: true, routed: None })
+            Some(Peer {
+                unit,
+                host,
+                incarnation: None,
+                is_send_due: true,
+                received_serial: None,
+                unanswered_count: 0,
+                next_send: Instant(0),
+                routed: None,
+            })
         };
         self.peers = self
             .iteration
@@ -166,7 +187,9 @@ impl Unit {
         }
         // The first update of a phase yields the value to commit, so it does not wait for the airtime budget.
         if self.has_updated {
-            self.next_update = self.next_update.max(environment.iteration_release_time);
+            self.next_update = self
+                .next_update
+                .max(environment.now + environment.budget_refill_time.saturating_sub(MAX_BUDGET_REFILL_TIME));
         }
         if !environment.poll_deadline(self.next_update) {
             return false;
@@ -216,12 +239,22 @@ impl Unit {
             let has_restarted = received.is_some_and(|held| held.iterate.has_restarted);
             peer.is_send_due |=
                 core::mem::replace(&mut peer.incarnation, incarnation) != incarnation && has_restarted;
+            let serial = received.map(|held| held.serial);
+            if core::mem::replace(&mut peer.received_serial, serial) != serial {
+                (peer.unanswered_count, peer.next_send) = (0, Instant(0));
+            }
             if let Some(payload) = self
                 .published
                 .get(&Some(peer.unit))
                 .or(self.published.get(&None))
-                .filter(|_| core::mem::take(&mut peer.is_send_due))
+                .filter(|_| peer.is_send_due && runtime.environment.poll_deadline(peer.next_send))
             {
+                let environment = &runtime.environment;
+                peer.is_send_due = false;
+                peer.unanswered_count += u32::from(environment.budget_refill_time > BACKOFF_REFILL_TIME);
+                let exponent = peer.unanswered_count.saturating_sub(UNANSWERED_VALUE_COUNT);
+                peer.next_send =
+                    environment.now + environment.timing.get_hop_time(2_u32.saturating_pow(exponent) - 1);
                 host.version.sequence += 1;
                 let (version, payload, has_restarted) =
                     (host.version, payload.clone(), round < host.first_own_round);

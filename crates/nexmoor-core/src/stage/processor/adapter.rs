@@ -235,7 +235,7 @@ impl<P: Processor> Adapter<P> {
         }
         let absolute_error = absolute_error.min(f64::MAX);
         let total_answer = self.processor.get_total_answer(&verdict.residual);
-        let [largest, negated_smallest] = match &total_answer {
+        let [largest, negated_smallest, negated_nonzero] = match &total_answer {
             Some(answer) => get_magnitudes(answer)?,
             None => verdict.magnitudes.as_slice().try_into().map_err(|_| "no device was checked")?,
         };
@@ -243,6 +243,8 @@ impl<P: Processor> Adapter<P> {
             (context.mesh.get_policy(), Bounded { value: negated_smallest, absolute_error });
         let floored_error =
             smallest.compute_relative_error(MAGNITUDE_FLOOR * (largest - absolute_error).max(0.0));
+        // An element that is exactly 0, as under a lasso, has no relative bound after any number of iterations.
+        let smallest = Bounded { value: negated_nonzero.max(-largest), ..smallest };
         let excess = smallest.compute_error_excess(largest, policy.tolerance);
         let relative_error = match excess > 1.0 && !policy.has_legacy_numerics() {
             true => floored_error.max(excess * self.target_error).min(f64::MAX),

@@ -53,7 +53,7 @@ impl Tally {
 #[derive(Default)]
 pub(super) struct Verdict {
     pub residual: Residual,
-    /// The largest magnitude of an answer's element, and the negated smallest. Empty without an answer.
+    /// The largest magnitude of an answer's element, the negated smallest, and the same without zeros. Empty without an answer.
     pub magnitudes: Vec<f64>,
     /// The index of a device whose snapshot is missing or malformed.
     pub unchecked: Option<u32>,
@@ -101,11 +101,12 @@ impl Verdict {
     }
 }
 
-/// Returns the largest magnitude in `answer` and the negated smallest.
-pub(super) fn get_magnitudes(answer: &[f64]) -> Result<[f64; 2], StageError> {
+/// Returns the largest magnitude in `answer`, the negated smallest, and the same without the elements that are 0.
+pub(super) fn get_magnitudes(answer: &[f64]) -> Result<[f64; 3], StageError> {
     if answer.is_empty() || !answer.iter().all(|element| element.is_finite()) {
         return Err("the answer is empty or contains a non-finite number".into());
     }
     let magnitudes = answer.iter().map(|element| element.abs());
-    Ok([magnitudes.clone().fold(0.0, f64::max), -magnitudes.fold(f64::MAX, f64::min)])
+    let smallest_nonzero = magnitudes.clone().filter(|magnitude| *magnitude > 0.0).fold(f64::MAX, f64::min);
+    Ok([magnitudes.clone().fold(0.0, f64::max), -magnitudes.fold(f64::MAX, f64::min), -smallest_nonzero])
 }

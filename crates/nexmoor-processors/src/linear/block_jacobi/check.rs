@@ -176,7 +176,9 @@ impl BlockJacobi {
     ) -> Payload {
         let open_rows = find_open_rows(mesh, &self.system, zone);
         let mut open: Vec<f64> = open_rows.iter().map(|row| residuals.remove(row).unwrap_or(0.0)).collect();
-        let floor = attempt.expected_floor.max(self.plan.target.floor * summary.largest_value.to_value());
+        let floor = attempt
+            .expected_floor
+            .max(self.plan.get_floor_fraction(attempt) * summary.largest_value.to_value());
         let residual_limit = self.plan.target.error * floor / self.plan.residual_gain;
         let term_error = self.plan.max_term_count * summary.term_error.to_value();
         for (row, residual) in residuals {

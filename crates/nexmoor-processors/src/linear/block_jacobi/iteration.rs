@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use super::export::Export;
 use super::subdomain::{Extent, Subdomain};
 use super::{Attempt, BlockJacobi, BlockJacobiPlan, MAX_MAGNITUDE, UNSOLVABLE};
-use crate::linear::accuracy::RELATIVE_FLOOR;
 use crate::linear::direct::factors::index_labels;
 use crate::linear::encoding::{Block, Magnitude, decode_block, get_max_magnitude};
 use crate::linear::solver::SweepKind;
@@ -181,7 +180,8 @@ impl UnitIteration {
         if !self.is_cold_start && contractions.clone().any(|contraction| contraction.is_none()) {
             return vec![1.0; self.values.len()];
         }
-        let limit = attempt.plausible_limit;
+        // Quantization can round a value up, and a commit beyond `MAX_MAGNITUDE` would count as silence.
+        let limit = attempt.plausible_limit.min(0.5 * super::MAX_MAGNITUDE);
         self.values = self.subdomain.solve_own_rows(&self.terms);
         self.values.iter_mut().for_each(|value| *value = value.max(-limit).min(limit));
         self.subdomain.propagate_errors(contractions).into_iter().map(|error| error.min(1.0)).collect()
@@ -189,8 +189,8 @@ impl UnitIteration {
 
     /// Estimates the smallest denominator of any device's relative error.
     fn estimate_floor(&self, attempt: &Attempt) -> f64 {
-        let fraction = if attempt.expected_floor > 0.0 { RELATIVE_FLOOR } else { self.plan.target.floor };
-        let certain_floor = fraction * get_max_magnitude(self.values.iter().copied());
+        let certain_floor =
+            self.plan.get_floor_fraction(attempt) * get_max_magnitude(self.values.iter().copied());
         let is_near_baseline = get_max_difference(&self.values, &self.baseline) < attempt.expected_floor;
         if is_near_baseline { attempt.expected_floor.max(certain_floor) } else { certain_floor }
     }

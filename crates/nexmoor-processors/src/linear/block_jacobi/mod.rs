@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use self::check::decode_commit;
 use self::iteration::UnitIteration;
 use self::subdomain::{Decomposition, Extent};
-use super::accuracy::{Accuracy, IterationTarget};
+use super::accuracy::{Accuracy, IterationTarget, RELATIVE_FLOOR};
 use super::encoding::{Magnitude, decode_block, select_value_bytes};
 use super::solver::SweepKind;
 use super::system::System;
@@ -57,6 +57,11 @@ pub(super) struct BlockJacobiPlan {
 }
 
 impl BlockJacobiPlan {
+    /// Returns the fraction of the largest element that `attempt` takes as the least magnitude of any element.
+    fn get_floor_fraction(&self, attempt: &Attempt) -> f64 {
+        if attempt.expected_floor > 0.0 { RELATIVE_FLOOR } else { self.target.floor }
+    }
+
     /// Returns the width of published and committed values. It suffices for a value of 0 whatever the expected
     /// floor, since the solution may cross zero in a distant unit.
     pub fn get_value_bytes(&self) -> u8 {
