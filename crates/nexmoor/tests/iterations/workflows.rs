@@ -99,22 +99,6 @@ fn an_iteration_that_does_not_converge_leaves_airtime_for_the_rounds() {
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
     for cycle in 0..3 {
         simulation.run_until(300.0 * cycle as f64 + 31.0);
-        if cycle == 0 {
-            for t in 1..8 {
-                simulation.run_until(31.0 + 37.0 * t as f64);
-                eprintln!(
-                    "DBG {t} {:?} {:?}",
-                    get_answer(&simulation, 1, 1).reason,
-                    (0..12)
-                        .map(|n| format!(
-                            "{:?}",
-                            simulation.get_agent(NodeId(n)).unwrap().get_status(Instant(0))
-                        )
-                        .contains("is_budget_exhausted: true"))
-                        .collect::<Vec<_>>()
-                );
-            }
-        }
         let expected = list_contributors().map(|index| get_input(cycle, index)[2]).sum::<f64>() / 11.0;
         for node in (0..NODE_COUNT).map(NodeId) {
             let error = simulation.get_settled_value(node, 0).map(|value| (value[0] - expected).abs());

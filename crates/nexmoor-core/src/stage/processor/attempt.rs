@@ -7,6 +7,7 @@
 use alloc::vec::Vec;
 
 use super::{Inbox, Message, Processor, Residual, Scope};
+use crate::link::compute_airtime_budget;
 use crate::stage::{IterationPlan, PayloadValue, Placement, Query, Step};
 use crate::time::Duration;
 use crate::timing::Timing;
@@ -23,6 +24,13 @@ const LEGACY_CYCLE_FRACTION: f64 = 0.85;
 fn convert_to_hops(mesh: &Mesh, duration: Duration) -> u32 {
     let timing = Timing::new(mesh);
     duration.div_duration_f64(timing.add_contention(timing.get_hop_time(1))) as u32
+}
+
+/// Returns the time in which the busiest device's budget regains the airtime of one phase.
+fn compute_phase_refill_hops(mesh: &Mesh) -> u32 {
+    let refill_rate =
+        compute_airtime_budget(&mesh.get_manifest().radio, Duration::from_secs(1)).as_secs_f64();
+    convert_to_hops(mesh, Timing::new(mesh).get_round_airtime().div_f64(refill_rate))
 }
 
 /// The time for the attempts of one stage, in the hop times of [`IterationPlan::timeout_hops`].
@@ -129,14 +137,18 @@ impl Attempt {
         total: Option<Residual>,
     ) -> Option<Self> {
         let schedule = &mut self.schedule;
-        let check_hops = IterationLimits::new(mesh).phase_hops * if scope == Scope::Coupled { 1 } else { 2 };
+        let phase_count = if scope == Scope::Coupled { 1 } else { 2 };
+        let check_hops = IterationLimits::new(mesh).phase_hops * phase_count;
         let mut spent_hops = check_hops
             + if schedule.is_timed_out { schedule.timeout_hops } else { schedule.timeout_hops / 2 };
         if total.is_none() {
             spent_hops += SNAPSHOT_TIMEOUT_HOPS;
         }
         if schedule.is_timed_out {
-            schedule.timeout_hops += schedule.timeout_hops / 2;
+            // Phases cost airtime too. Within four attempts, they slow down to half of what the budget sustains.
+            let min_hops = (compute_phase_refill_hops(mesh) / 2)
+                .saturating_mul(phase_count * u32::from(schedule.index + 1).min(4));
+            schedule.timeout_hops = (schedule.timeout_hops + schedule.timeout_hops / 2).max(min_hops);
         } else {
             schedule.threshold *= (0.5 / excess).clamp(1e-3, 0.5) as f32;
         }

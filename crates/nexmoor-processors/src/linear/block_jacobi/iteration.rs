@@ -181,7 +181,7 @@ impl UnitIteration {
             return vec![1.0; self.values.len()];
         }
         // Quantization can round a value up, and a commit beyond `MAX_MAGNITUDE` would count as silence.
-        let limit = attempt.plausible_limit.min(0.5 * super::MAX_MAGNITUDE);
+        let limit = attempt.plausible_limit.min(0.5 * MAX_MAGNITUDE);
         self.values = self.subdomain.solve_own_rows(&self.terms);
         self.values.iter_mut().for_each(|value| *value = value.max(-limit).min(limit));
         self.subdomain.propagate_errors(contractions).into_iter().map(|error| error.min(1.0)).collect()
