@@ -22,13 +22,22 @@ use crate::{Instant, NodeId, Round, Version, ZoneId};
 
 /// The answer shows a new iterate after this many hop times, or after an eighth of the iteration's age if that is longer.
 const ESTIMATE_INTERVAL_HOPS: u32 = 32;
-/// Updates wait while the airtime budget lacks more than this much refill time. The rounds may use 810 s.
-const MAX_BUDGET_REFILL_TIME: Duration = Duration::from_secs(540);
-/// A peer that waits for its budget must still acknowledge values. It can have reached that limit once this device has
-/// used a sixteenth of it, as it has at most 16 neighbors. From then on, the values for a silent peer back off.
-const BACKOFF_REFILL_TIME: Duration = Duration::from_secs(540 / 16);
-/// The interval doubles with each value that follows this many without one from the peer.
+/// Updates slow down once the airtime budget lacks this much refill time, of which the rounds may use 810 s.
+const THROTTLE_REFILL_TIME: Duration = Duration::from_secs(300);
+/// Their interval doubles with each further step of this size. A halt would look like a failed unit to the peers.
+const THROTTLE_DOUBLING_TIME: Duration = Duration::from_secs(30);
+/// A throttled peer must still acknowledge values. With at most 16 neighbors, it can be throttled once this device has
+/// used a sixteenth as much. From then on, the values for a slower peer back off.
+const BACKOFF_REFILL_TIME: Duration = THROTTLE_REFILL_TIME.checked_div(16).unwrap();
+/// Their interval doubles with each value that follows this many without one from the peer.
 const UNANSWERED_VALUE_COUNT: u32 = 4;
+
+/// Returns the least time between two updates.
+fn compute_update_interval(environment: &Environment) -> Duration {
+    let excess = environment.budget_refill_time.saturating_sub(THROTTLE_REFILL_TIME);
+    let exponent = excess.div_duration_f64(THROTTLE_DOUBLING_TIME) as u32;
+    environment.timing.get_hop_time(2_u32.saturating_pow(exponent))
+}
 
 /// What the units of one device share.
 #[derive(Default)]
@@ -88,8 +97,6 @@ pub(super) struct Unit {
     published: BTreeMap<Option<u32>, Payload>,
     pub next_update: Instant,
     is_update_pending: bool,
-    /// Whether the running phase has had an update.
-    has_updated: bool,
     seen_serial: u64,
     start: Instant,
     /// The latest sample of the unit's answer.
@@ -117,7 +124,6 @@ impl Unit {
             published: BTreeMap::new(),
             next_update: Instant(0),
             is_update_pending: true,
-            has_updated: false,
             seen_serial: 0,
             start,
             estimate: None,
@@ -156,20 +162,10 @@ impl Unit {
         (self.deadline, self.commit) =
             (environment.now + environment.timing.get_timeout(plan.timeout_hops), None);
         (self.phase, self.is_update_pending, self.next_update) = (phase.id, true, environment.now);
-        self.has_updated = false;
     }
 
     fn find_value<'a>(&self, inbox: &'a Inbox, peer: &Peer) -> Option<&'a Received> {
         inbox.find_value(self.round, peer.host, self.stage_index, [peer.unit, self.number])
-    }
-
-    fn list_freshest_values<'a>(&self, host: &'a HostState) -> impl Iterator<Item = &'a Received> {
-        let is_usable = |held: &&Received| {
-            !held.is_routed
-                || self.round >= host.first_own_round
-                || held.iterate.receiver_incarnation == Some(host.version.incarnation as u32)
-        };
-        self.peers.iter().filter_map(move |peer| self.find_value(&host.inbox, peer).filter(is_usable))
     }
 
     /// Runs one update if it is due, and returns whether the iteration has converged.
@@ -180,23 +176,19 @@ impl Unit {
         RunningPhase { phase, plan, .. }: &RunningPhase<'_>,
     ) -> bool {
         let environment = &mut runtime.environment;
+        let is_usable = |held: &&Received| {
+            !held.is_routed
+                || self.round >= host.first_own_round
+                || held.iterate.receiver_incarnation == Some(host.version.incarnation as u32)
+        };
+        let freshest =
+            self.peers.iter().filter_map(|peer| self.find_value(&host.inbox, peer).filter(is_usable));
         let has_new_value = host.inbox.serial > self.seen_serial
-            && self.list_freshest_values(host).any(|held| held.serial > self.seen_serial);
-        if !(self.is_update_pending || has_new_value) {
+            && freshest.clone().any(|held| held.serial > self.seen_serial);
+        if !((self.is_update_pending || has_new_value) && environment.poll_deadline(self.next_update)) {
             return false;
         }
-        // The first update of a phase yields the value to commit, so it does not wait for the airtime budget.
-        if self.has_updated {
-            self.next_update = self
-                .next_update
-                .max(environment.now + environment.budget_refill_time.saturating_sub(MAX_BUDGET_REFILL_TIME));
-        }
-        if !environment.poll_deadline(self.next_update) {
-            return false;
-        }
-        self.has_updated = true;
-        let samples: Vec<Sample<'_>> = self
-            .list_freshest_values(host)
+        let samples: Vec<Sample<'_>> = freshest
             .map(|Received { iterate, arrival, serial, .. }| Sample {
                 peer: iterate.units[0],
                 publisher: iterate.publisher,
@@ -214,7 +206,7 @@ impl Unit {
         (self.is_update_pending, self.seen_serial) = (!update.publications.is_empty(), host.inbox.serial);
         self.is_estimate_stale = true;
         if self.is_update_pending || plan.placement.is_per_device() {
-            self.next_update = environment.now + environment.timing.get_hop_time(1);
+            self.next_update = environment.now + compute_update_interval(environment);
         }
         if self.is_update_pending {
             environment.poll_deadline(self.next_update);
