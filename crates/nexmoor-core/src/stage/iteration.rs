@@ -128,6 +128,10 @@ pub trait Iteration: Send {
     /// start of each phase, when a value has arrived, and after an update that published, at a paced rate.
     fn update(&mut self, query: &Query, samples: &[Sample<'_>]) -> Result<Update, StageError>;
 
+    /// Called before an update once the host has used the iterations' part of its airtime budget. The unit should
+    /// then commit and publish no further iterates, and the stage should end, or later rounds may lack airtime.
+    fn stop_iterating(&mut self) {}
+
     /// Returns the value that the phase will check.
     fn get_commit(&self) -> Payload;
 

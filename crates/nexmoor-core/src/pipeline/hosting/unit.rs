@@ -22,22 +22,8 @@ use crate::{Instant, NodeId, Round, Version, ZoneId};
 
 /// The answer shows a new iterate after this many hop times, or after an eighth of the iteration's age if that is longer.
 const ESTIMATE_INTERVAL_HOPS: u32 = 32;
-/// Updates slow down once the airtime budget lacks this much refill time, of which the rounds may use 810 s.
-const THROTTLE_REFILL_TIME: Duration = Duration::from_secs(300);
-/// Their interval doubles with each further step of this size. A halt would look like a failed unit to the peers.
-const THROTTLE_DOUBLING_TIME: Duration = Duration::from_secs(30);
-/// A throttled peer must still acknowledge values. With at most 16 neighbors, it can be throttled once this device has
-/// used a sixteenth as much. From then on, the values for a slower peer back off.
-const BACKOFF_REFILL_TIME: Duration = THROTTLE_REFILL_TIME.checked_div(16).unwrap();
-/// Their interval doubles with each value that follows this many without one from the peer.
-const UNANSWERED_VALUE_COUNT: u32 = 4;
-
-/// Returns the least time between two updates.
-fn compute_update_interval(environment: &Environment) -> Duration {
-    let excess = environment.budget_refill_time.saturating_sub(THROTTLE_REFILL_TIME);
-    let exponent = excess.div_duration_f64(THROTTLE_DOUBLING_TIME) as u32;
-    environment.timing.get_hop_time(2_u32.saturating_pow(exponent))
-}
+/// An iteration stops once the airtime budget lacks this much refill time. The rounds may use 810 s.
+const MAX_BUDGET_REFILL_TIME: Duration = Duration::from_secs(540);
 
 /// What the units of one device share.
 #[derive(Default)]
@@ -75,10 +61,6 @@ struct Peer {
     /// The low bits of the incarnation in its latest value.
     incarnation: Option<u32>,
     is_send_due: bool,
-    /// The inbox's serial of its latest value, and the number of values sent to it since.
-    received_serial: Option<u64>,
-    unanswered_count: u32,
-    next_send: Instant,
     /// The latest value for it, if that was routed.
     routed: Option<(Digest, Item)>,
 }
@@ -142,16 +124,7 @@ impl Unit {
             (&runtime.environment, runtime.find_configuration(&evaluator.header));
         let build_peer = |unit| {
             let (host, _) = find_host(&environment.mesh, &configuration, evaluator, plan, unit)?;
-            Some(Peer {
-                unit,
-                host,
-                incarnation: None,
-                is_send_due: true,
-                received_serial: None,
-                unanswered_count: 0,
-                next_send: Instant(0),
-                routed: None,
-            })
+            Some(Peer { unit, host, incarnation: None, is_send_due: true, routed: None })
         };
         self.peers = self
             .iteration
@@ -199,6 +172,9 @@ impl Unit {
             })
             .collect();
         let Ok(iteration) = &mut self.iteration else { return false };
+        if environment.budget_refill_time > MAX_BUDGET_REFILL_TIME {
+            iteration.stop_iterating();
+        }
         let update = sanitize_result(iteration.update(&phase.query, &samples), |update| {
             update.publications.iter().all(|publication| publication.value.is_valid())
         });
@@ -206,7 +182,7 @@ impl Unit {
         (self.is_update_pending, self.seen_serial) = (!update.publications.is_empty(), host.inbox.serial);
         self.is_estimate_stale = true;
         if self.is_update_pending || plan.placement.is_per_device() {
-            self.next_update = environment.now + compute_update_interval(environment);
+            self.next_update = environment.now + environment.timing.get_hop_time(1);
         }
         if self.is_update_pending {
             environment.poll_deadline(self.next_update);
@@ -231,22 +207,12 @@ impl Unit {
             let has_restarted = received.is_some_and(|held| held.iterate.has_restarted);
             peer.is_send_due |=
                 core::mem::replace(&mut peer.incarnation, incarnation) != incarnation && has_restarted;
-            let serial = received.map(|held| held.serial);
-            if core::mem::replace(&mut peer.received_serial, serial) != serial {
-                (peer.unanswered_count, peer.next_send) = (0, Instant(0));
-            }
             if let Some(payload) = self
                 .published
                 .get(&Some(peer.unit))
                 .or(self.published.get(&None))
-                .filter(|_| peer.is_send_due && runtime.environment.poll_deadline(peer.next_send))
+                .filter(|_| core::mem::take(&mut peer.is_send_due))
             {
-                let environment = &runtime.environment;
-                peer.is_send_due = false;
-                peer.unanswered_count += u32::from(environment.budget_refill_time > BACKOFF_REFILL_TIME);
-                let exponent = peer.unanswered_count.saturating_sub(UNANSWERED_VALUE_COUNT);
-                peer.next_send =
-                    environment.now + environment.timing.get_hop_time(2_u32.saturating_pow(exponent) - 1);
                 host.version.sequence += 1;
                 let (version, payload, has_restarted) =
                     (host.version, payload.clone(), round < host.first_own_round);

@@ -198,7 +198,8 @@ impl<P: Processor> Adapter<P> {
                     && value.len() == dimension
                     && value.iter().all(|element| element.abs() <= MAX_COUPLED_MAGNITUDE)
             });
-            sums.summary.is_timed_out |= commit.as_ref().is_some_and(|commit| !commit.is_converged);
+            sums.summary.is_timed_out |= commit.as_ref().is_some_and(|commit| !commit.is_converged());
+            sums.summary.is_stopped |= commit.as_ref().is_some_and(Commit::is_stopped);
             sums.summary.missing.extend((commit.is_none() && dimension > 0).then_some(member.node.0));
             let value = commit.map_or_else(|| vec![0.0; dimension], |commit| commit.value);
             let candidate = Candidate { member, value: &value, neighbors: &[] };
@@ -310,7 +311,8 @@ impl<P: Processor> Algorithm for Adapter<P> {
         let upward = if !attempt.schedule.is_checking {
             let tallies = participants.iter().map(|(member, commit)| match commit {
                 Some(commit) => Tally {
-                    is_timed_out: !commit.is_converged,
+                    is_timed_out: !commit.is_converged(),
+                    is_stopped: commit.is_stopped(),
                     value_count: 1,
                     missing: Vec::new(),
                     median: if P::SCOPE == Scope::Common { commit.value.clone() } else { Vec::new() },
@@ -362,7 +364,10 @@ impl<P: Processor> Algorithm for Adapter<P> {
         let mut attempt = Attempt::from_payload(&query.data)?;
         let mut plan = query.iteration.clone().ok_or("the query has no iteration")?;
         if P::SCOPE != Scope::Coupled && !attempt.schedule.is_checking {
-            let Tally { is_timed_out, median, missing, .. } = Tally::from_payload(&total)?;
+            let Tally { is_timed_out, is_stopped, median, missing, .. } = Tally::from_payload(&total)?;
+            if is_stopped {
+                attempt.end_attempts();
+            }
             missing.into_iter().for_each(|unit| plan.move_unit(unit));
             attempt.schedule.is_checking = true;
             attempt.schedule.is_timed_out = is_timed_out;
@@ -402,6 +407,9 @@ impl<P: Processor> Algorithm for Adapter<P> {
         }
         if let Some(sums) = &verdict.sums {
             attempt.schedule.is_timed_out = sums.is_timed_out;
+            if sums.is_stopped {
+                attempt.end_attempts();
+            }
             let excess_at_largest = check.as_ref().map_or(excess, |Check { conclusion, .. }| {
                 excess.min(conclusion.absolute_error / (self.target_error * conclusion.largest))
             });

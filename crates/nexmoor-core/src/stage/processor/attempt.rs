@@ -7,7 +7,6 @@
 use alloc::vec::Vec;
 
 use super::{Inbox, Message, Processor, Residual, Scope};
-use crate::link::compute_airtime_budget;
 use crate::stage::{IterationPlan, PayloadValue, Placement, Query, Step};
 use crate::time::Duration;
 use crate::timing::Timing;
@@ -24,13 +23,6 @@ const LEGACY_CYCLE_FRACTION: f64 = 0.85;
 fn convert_to_hops(mesh: &Mesh, duration: Duration) -> u32 {
     let timing = Timing::new(mesh);
     duration.div_duration_f64(timing.add_contention(timing.get_hop_time(1))) as u32
-}
-
-/// Returns the time in which the busiest device's budget regains the airtime of one phase.
-fn compute_phase_refill_hops(mesh: &Mesh) -> u32 {
-    let refill_rate =
-        compute_airtime_budget(&mesh.get_manifest().radio, Duration::from_secs(1)).as_secs_f64();
-    convert_to_hops(mesh, Timing::new(mesh).get_round_airtime().div_f64(refill_rate))
 }
 
 /// The time for the attempts of one stage, in the hop times of [`IterationPlan::timeout_hops`].
@@ -115,6 +107,11 @@ impl Attempt {
         Step::Sweep(Query { data: self.to_payload(), iteration })
     }
 
+    /// Leaves no time for a further attempt.
+    pub fn end_attempts(&mut self) {
+        self.schedule.remaining_hops = 0;
+    }
+
     /// Returns the check of the zero vector, which follows the first attempt. `total` is that of the failed check.
     pub fn into_zero_check(mut self, total: Residual) -> Self {
         self.candidate.fill(0.0);
@@ -145,10 +142,7 @@ impl Attempt {
             spent_hops += SNAPSHOT_TIMEOUT_HOPS;
         }
         if schedule.is_timed_out {
-            // Phases cost airtime too. Within four attempts, they slow down to half of what the budget sustains.
-            let min_hops = (compute_phase_refill_hops(mesh) / 2)
-                .saturating_mul(phase_count * u32::from(schedule.index + 1).min(4));
-            schedule.timeout_hops = (schedule.timeout_hops + schedule.timeout_hops / 2).max(min_hops);
+            schedule.timeout_hops += schedule.timeout_hops / 2;
         } else {
             schedule.threshold *= (0.5 / excess).clamp(1e-3, 0.5) as f32;
         }

@@ -27,6 +27,8 @@ pub(super) struct SumSummary {
     pub largest_sum: f64,
     /// Whether a device committed at its timeout.
     pub is_timed_out: bool,
+    /// Whether the iteration has stopped for lack of airtime.
+    pub is_stopped: bool,
     /// The devices with the largest closed sums, worst first. None is a peer of a worse one.
     suspects: Vec<(f32, u32)>,
     /// The devices without a valid commit.
@@ -40,6 +42,7 @@ impl_payload_value!(SumSummary {
     largest_term,
     largest_sum,
     is_timed_out,
+    is_stopped,
     suspects,
     missing,
     error
@@ -125,6 +128,7 @@ impl<'a, P: Processor> ZoneSums<'a, P> {
         summary.largest_term = summary.largest_term.max(other.largest_term);
         summary.largest_sum = summary.largest_sum.max(other.largest_sum);
         summary.is_timed_out |= other.is_timed_out;
+        summary.is_stopped |= other.is_stopped;
         summary.suspects.extend(other.suspects);
         summary.missing.extend(other.missing);
         summary.error = summary.error.take().or(other.error);

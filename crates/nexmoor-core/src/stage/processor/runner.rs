@@ -18,11 +18,17 @@ use crate::stage::{
 
 pub(super) const MAX_ERROR_BYTES: usize = 150;
 /// The last byte of a publication holds the attempt's index below these flags.
+const IS_STOPPED: u8 = 0x20;
 const HAS_MESSAGE: u8 = 0x40;
 const HAS_SNAPSHOT: u8 = 0x80;
 
+/// The values of [`Commit::status`].
+const TIMED_OUT: u8 = 0;
+const CONVERGED: u8 = 1;
+const STOPPED: u8 = 2;
+
 pub(super) struct Commit {
-    pub is_converged: bool,
+    status: u8,
     /// The UTF-8 text of the error that stopped the iteration.
     pub error: Option<Vec<u8>>,
     pub value: Vec<f64>,
@@ -30,7 +36,18 @@ pub(super) struct Commit {
     pub neighbor_values: Vec<f64>,
 }
 
-crate::impl_payload_value!(Commit { is_converged, error, value, neighbor_values });
+crate::impl_payload_value!(Commit { status, error, value, neighbor_values });
+
+impl Commit {
+    pub fn is_converged(&self) -> bool {
+        self.status == CONVERGED
+    }
+
+    /// Returns whether the iteration has stopped because a device lacks airtime.
+    pub fn is_stopped(&self) -> bool {
+        self.status == STOPPED
+    }
+}
 
 /// The values of one check, which stay fixed while the iteration goes on.
 struct Snapshot {
@@ -50,6 +67,8 @@ pub(super) struct Runner<P: Processor> {
     neighbors: Vec<NodeId>,
     value: Vec<f64>,
     is_converged: bool,
+    /// Whether this device or another one lacks airtime. The flag spreads in the publications, so that all devices commit.
+    is_stopped: bool,
     attempt_index: u8,
     last_check: Option<Residual>,
     messages: BTreeMap<NodeId, Payload>,
@@ -104,6 +123,7 @@ impl<P: Processor> Runner<P> {
             neighbors,
             value: Vec::new(),
             is_converged: false,
+            is_stopped: false,
             attempt_index: 0,
             last_check: None,
             messages: BTreeMap::new(),
@@ -116,7 +136,7 @@ impl<P: Processor> Runner<P> {
     fn split_publication<'a>(&self, payload: &'a Payload) -> Option<PublicationParts<'a>> {
         let (flags, bytes) = payload.bytes.split_last()?;
         let (is_current, has_snapshot) =
-            (flags % HAS_MESSAGE == self.attempt_index, flags & HAS_SNAPSHOT != 0);
+            (flags % IS_STOPPED == self.attempt_index, flags & HAS_SNAPSHOT != 0);
         let snapshot_length = if has_snapshot { self.processor.get_dimension() } else { 0 };
         let (reals, snapshot) = payload.reals.split_at(payload.reals.len().checked_sub(snapshot_length)?);
         let message = (flags & HAS_MESSAGE != 0 && (is_current || P::SCOPE != Scope::Coupled))
@@ -147,7 +167,8 @@ impl<P: Processor> Runner<P> {
         for neighbor in &self.neighbors {
             let message = self.messages.get(neighbor).cloned();
             let flags = message.as_ref().map_or(0, |_| HAS_MESSAGE)
-                | self.snapshot.as_ref().map_or(0, |_| HAS_SNAPSHOT);
+                | self.snapshot.as_ref().map_or(0, |_| HAS_SNAPSHOT)
+                | if self.is_stopped { IS_STOPPED } else { 0 };
             let mut payload = message.unwrap_or_default();
             payload.reals.extend(self.snapshot.iter().flat_map(|snapshot| &snapshot.value));
             payload.bytes.push(flags | self.attempt_index);
@@ -173,6 +194,7 @@ impl<P: Processor> Iteration for Runner<P> {
         }
         let (mut decoded, mut snapshots) = (Vec::new(), Vec::new());
         for sample in samples.iter().filter(|sample| self.neighbors.contains(&NodeId(sample.peer))) {
+            self.is_stopped |= sample.value.bytes.last().is_some_and(|flags| flags & IS_STOPPED != 0);
             let (message, snapshot) = self.split_publication(sample.value).unwrap_or_default();
             decoded.extend(message.map(|values| (*sample, values)));
             snapshots.extend(snapshot.map(|values| (NodeId(sample.peer), values.to_vec())));
@@ -186,13 +208,14 @@ impl<P: Processor> Iteration for Runner<P> {
                 values,
             })
             .collect();
-        if let Err(error) = self.apply_rule(&attempt, &messages) {
+        let is_update_due = !self.is_stopped || self.value.is_empty();
+        if is_update_due && let Err(error) = self.apply_rule(&attempt, &messages) {
             self.state = Err(error);
             return Ok(Update { publications: Vec::new(), is_converged: true });
         }
         let is_frozen = attempt.schedule.is_checking && P::SCOPE == Scope::PerDevice;
         self.snapshot.take_if(|snapshot| !is_frozen || snapshot.attempt_index != attempt_index);
-        let mut is_converged = self.is_converged;
+        let mut is_converged = self.is_converged || self.is_stopped;
         if is_frozen {
             let snapshot = self.snapshot.get_or_insert_with(|| Snapshot {
                 attempt_index,
@@ -203,6 +226,10 @@ impl<P: Processor> Iteration for Runner<P> {
             is_converged = snapshot.neighbor_values.len() == self.neighbors.len();
         }
         Ok(Update { publications: self.build_publications(), is_converged })
+    }
+
+    fn stop_iterating(&mut self) {
+        self.is_stopped = true;
     }
 
     fn save_state(&self) -> Payload {
@@ -229,6 +256,11 @@ impl<P: Processor> Iteration for Runner<P> {
         let value = self.snapshot.as_ref().map_or(&self.value, |snapshot| &snapshot.value).clone();
         let snapshots = self.snapshot.iter().flat_map(|snapshot| snapshot.neighbor_values.values());
         let neighbor_values = snapshots.flatten().copied().collect();
-        Commit { is_converged: self.is_converged, error, value, neighbor_values }.to_payload()
+        let status = match (self.is_stopped, self.is_converged) {
+            (true, _) => STOPPED,
+            (false, true) => CONVERGED,
+            (false, false) => TIMED_OUT,
+        };
+        Commit { status, error, value, neighbor_values }.to_payload()
     }
 }

@@ -17,6 +17,8 @@ pub(super) const MAX_MISSING_COUNT: usize = 256;
 #[derive(Default)]
 pub(super) struct Tally {
     pub is_timed_out: bool,
+    /// Whether the iteration has stopped for lack of airtime.
+    pub is_stopped: bool,
     pub value_count: u32,
     /// A median of each element, so that a few devices that lag or have just restarted do not move it.
     pub median: Vec<f64>,
@@ -24,7 +26,7 @@ pub(super) struct Tally {
     pub missing: Vec<u32>,
 }
 
-impl_payload_value!(Tally { is_timed_out, value_count, median, missing });
+impl_payload_value!(Tally { is_timed_out, is_stopped, value_count, median, missing });
 
 impl Tally {
     pub fn merge(parts: &[Self]) -> Self {
@@ -42,6 +44,7 @@ impl Tally {
         });
         Self {
             is_timed_out: parts.iter().any(|part| part.is_timed_out),
+            is_stopped: parts.iter().any(|part| part.is_stopped),
             value_count,
             median: median.collect(),
             missing: parts.iter().flat_map(|part| &part.missing).copied().take(MAX_MISSING_COUNT).collect(),

@@ -71,6 +71,8 @@ pub(super) struct UnitIteration {
     /// Whether the iteration began with a solve without any terms of peers, whose ghosts have little influence.
     is_cold_start: bool,
     is_converged: bool,
+    /// Whether the host lacks airtime. It then commits at once in every attempt, until the round turns to `direct`.
+    is_stopped: bool,
 }
 
 fn get_max_difference(first: &[f64], second: &[f64]) -> f64 {
@@ -130,6 +132,7 @@ impl UnitIteration {
             restart_count: None,
             peer_target: 1.0,
             is_converged: false,
+            is_stopped: false,
             baseline: rows[..*own_count].iter().map(get_baseline).collect(),
             system: jacobi.system.clone(),
             plan,
@@ -240,6 +243,10 @@ impl Iteration for UnitIteration {
             self.accept_sample(&attempt, sample);
         }
         let (contractions, target) = (self.update_values(&attempt), self.compute_target(&attempt));
+        if self.is_stopped {
+            self.is_converged = false;
+            return Ok(Update { publications: Vec::new(), is_converged: true });
+        }
         let has_changed = attempt.restart_count >= UNPACED_RESTART_COUNT
             && get_max_difference(&self.values, &self.published_values)
                 > 0.1 * self.plan.error_budget * self.estimate_floor(&attempt);
@@ -266,6 +273,10 @@ impl Iteration for UnitIteration {
         }
         self.is_converged = get_max_magnitude(contractions) <= target;
         Ok(Update { publications, is_converged: self.is_converged })
+    }
+
+    fn stop_iterating(&mut self) {
+        self.is_stopped = true;
     }
 
     fn get_commit(&self) -> Payload {
