@@ -226,6 +226,10 @@ impl Iteration for MonitoredIteration {
         self.inner.update(query, samples)
     }
 
+    fn stop_iterating(&mut self) {
+        self.inner.stop_iterating();
+    }
+
     fn get_commit(&self) -> Payload {
         self.inner.get_commit()
     }

@@ -18,9 +18,10 @@ use crate::stage::{
 
 pub(super) const MAX_ERROR_BYTES: usize = 150;
 /// The last byte of a publication holds the attempt's index below these flags.
-const IS_STOPPED: u8 = 0x20;
 const HAS_MESSAGE: u8 = 0x40;
 const HAS_SNAPSHOT: u8 = 0x80;
+/// Takes the place of the message once the iteration has stopped. Garbled data could set a single flag.
+const STOP_MARKER: &[u8] = b"stop";
 
 /// The values of [`Commit::status`].
 const TIMED_OUT: u8 = 0;
@@ -67,7 +68,7 @@ pub(super) struct Runner<P: Processor> {
     neighbors: Vec<NodeId>,
     value: Vec<f64>,
     is_converged: bool,
-    /// Whether this device or another one lacks airtime. The flag spreads in the publications, so that all devices commit.
+    /// Whether this device or another one lacks airtime. That spreads in the publications, so that all devices commit.
     is_stopped: bool,
     attempt_index: u8,
     last_check: Option<Residual>,
@@ -136,7 +137,7 @@ impl<P: Processor> Runner<P> {
     fn split_publication<'a>(&self, payload: &'a Payload) -> Option<PublicationParts<'a>> {
         let (flags, bytes) = payload.bytes.split_last()?;
         let (is_current, has_snapshot) =
-            (flags % IS_STOPPED == self.attempt_index, flags & HAS_SNAPSHOT != 0);
+            (flags % HAS_MESSAGE == self.attempt_index, flags & HAS_SNAPSHOT != 0);
         let snapshot_length = if has_snapshot { self.processor.get_dimension() } else { 0 };
         let (reals, snapshot) = payload.reals.split_at(payload.reals.len().checked_sub(snapshot_length)?);
         let message = (flags & HAS_MESSAGE != 0 && (is_current || P::SCOPE != Scope::Coupled))
@@ -165,14 +166,16 @@ impl<P: Processor> Runner<P> {
     fn build_publications(&mut self) -> Vec<Publication> {
         let mut publications = Vec::new();
         for neighbor in &self.neighbors {
-            let message = self.messages.get(neighbor).cloned();
+            let message = self.messages.get(neighbor).filter(|_| !self.is_stopped).cloned();
             let flags = message.as_ref().map_or(0, |_| HAS_MESSAGE)
-                | self.snapshot.as_ref().map_or(0, |_| HAS_SNAPSHOT)
-                | if self.is_stopped { IS_STOPPED } else { 0 };
+                | self.snapshot.as_ref().map_or(0, |_| HAS_SNAPSHOT);
             let mut payload = message.unwrap_or_default();
             payload.reals.extend(self.snapshot.iter().flat_map(|snapshot| &snapshot.value));
+            if self.is_stopped {
+                payload.bytes.extend(STOP_MARKER);
+            }
             payload.bytes.push(flags | self.attempt_index);
-            if flags != 0 && self.published.get(neighbor) != Some(&payload) {
+            if (flags != 0 || self.is_stopped) && self.published.get(neighbor) != Some(&payload) {
                 self.published.insert(*neighbor, payload.clone());
                 publications.push(Publication { peer: Some(neighbor.0), value: payload });
             }
@@ -194,7 +197,11 @@ impl<P: Processor> Iteration for Runner<P> {
         }
         let (mut decoded, mut snapshots) = (Vec::new(), Vec::new());
         for sample in samples.iter().filter(|sample| self.neighbors.contains(&NodeId(sample.peer))) {
-            self.is_stopped |= sample.value.bytes.last().is_some_and(|flags| flags & IS_STOPPED != 0);
+            self.is_stopped |= sample
+                .value
+                .bytes
+                .split_last()
+                .is_some_and(|(flags, bytes)| flags & HAS_MESSAGE == 0 && bytes == STOP_MARKER);
             let (message, snapshot) = self.split_publication(sample.value).unwrap_or_default();
             decoded.extend(message.map(|values| (*sample, values)));
             snapshots.extend(snapshot.map(|values| (NodeId(sample.peer), values.to_vec())));
