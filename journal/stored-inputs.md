@@ -24,8 +24,8 @@ history 1 or a 200 in history 2. Our first guess was that an empty D escapes thi
 | Refuse submissions until the boot is confirmed. | An old copy does not know that it is one, so every restart without a mesh would refuse them. |
 | An empty disk always wins. | A later rollback to a copy of that disk loses a 200, with two disk faults. |
 | An empty disk wins only over the inputs of disks that it has replaced. | History 2 loses a 200, with right clocks. A mount that fails now and then produces it. |
-| The same, and only if X was not submitted before Y. | Chosen. With a right clock no history loses anything. With a wrong one, losing a 200 takes three disk faults and a boot in isolation. |
+| The same, and only if X was not submitted before Y. | Built, and removed. With a right clock no history lost anything. With a wrong one, history 2 [lost a 200](bug-K-A1.md). |
 | A logical clock for old copies too. | A wrong clock and two disk faults would lose a 200. An old copy has no sign of its fault, so the acknowledged input wins. |
 
-The entry first kept only the start time of the newest disk. The model checker found that a record without an input raises that time, after which the same disk's
-input lost. The entry now also notes whether its input is from before that disk.
+While that rule existed, the entry first kept only the start time of the newest disk. The model checker found that a record without an input raises that time, after which the same disk's
+input lost. The entry then also noted whether its input is from before that disk.
