@@ -5,10 +5,11 @@
 
 use alloc::sync::Arc;
 
+use super::send_challenge;
 use crate::Round;
 use crate::agreement::{Chain, MAX_PROOF_LENGTH};
 use crate::runtime::Runtime;
-use crate::wire::{Ballot, Certificate, Hello};
+use crate::wire::{Ballot, Certificate, Hello, HelloCause};
 
 fn request_hello(runtime: &mut Runtime, index: usize) {
     runtime.transport.forwarder.neighbors.request_challenge(index, runtime.environment.now);
@@ -21,11 +22,19 @@ pub(super) fn get_requested_round(runtime: &Runtime, index: usize) -> Round {
     chain.get_latest_proposal(&runtime.environment.mesh).configuration_round
 }
 
-/// Starts to fetch the proof of the neighbor at `index` if its `hello` states a shorter one that is as recent.
-pub(super) fn compare_proofs(runtime: &mut Runtime, index: usize, hello: &Hello) {
+pub(super) fn describe_proof(runtime: &Runtime) -> HelloCause {
     let length = runtime.get_chain().get_proof_length(&runtime.environment.mesh);
-    if length > MAX_PROOF_LENGTH
-        && (hello.proof_length as usize) < length
+    HelloCause::Proof(runtime.get_device_state().orders.hash_offered(), length as u32)
+}
+
+/// If the `hello` of the neighbor at `index` states the length of a proof, fetches a shorter one or offers this device's.
+pub(super) fn compare_proofs(runtime: &mut Runtime, index: usize, hello: &Hello) {
+    let HelloCause::Proof(_, stated_length) = hello.cause else { return };
+    let (length, stated_length) =
+        (runtime.get_chain().get_proof_length(&runtime.environment.mesh), stated_length as usize);
+    if stated_length > length.max(MAX_PROOF_LENGTH) {
+        send_challenge(runtime, index, describe_proof(runtime));
+    } else if length > stated_length.max(MAX_PROOF_LENGTH)
         && hello.configuration_round >= runtime.get_latest_proposal().configuration_round
         && !runtime.fetched_proofs.contains_key(&index)
     {
@@ -39,7 +48,7 @@ pub(in crate::protocol) fn adopt_chain(runtime: &mut Runtime, chain: Chain) {
     runtime.store.modify_state().member.chain = chain;
     runtime.fetched_proofs.clear();
     for index in 0..runtime.environment.mesh.get_neighbors(runtime.environment.node).len() {
-        request_hello(runtime, index);
+        send_challenge(runtime, index, describe_proof(runtime));
     }
 }
 
