@@ -10,7 +10,7 @@ The [floor](bug-small_head_rounded.md) applied to every processor. Iterations st
 
 Every element reports its true relative bound if that is within the tolerance.
 
-An iteration goes on until its smallest element is within the tolerance. If that would need an error below 1e-14 of the largest element, which a check cannot prove, it goes on to 1e-12, or until its bound stops falling. Above 1e-12, an element that is certainly not 0 gets no floor, and stays partial if time runs out. An element whose enclosure contains 0 keeps the floor, since it may be exactly 0, as with a lasso.
+An iteration goes on until its smallest element is within the tolerance. If that would need an error below 1e-14 of the largest element, which a check cannot prove, it goes on to 1e-12, or until its bound stops falling. Above 1e-12, an element that is certainly not 0 gets no floor, and stays partial if time runs out. An element whose enclosure contains 0 keeps the floor, since it may be exactly 0. One that is computed as exactly 0, as under a lasso, does not prolong the iteration.
 
 The searches without caps end at 1e-7 times the tolerance times the mean share. Under caps, the lossless second phase runs if a price is so close to one at which a share reaches its minimum that this share would miss the tolerance. It applies to [new plans](bug-small_head_rounded.md#earlier-manifests).
 
@@ -26,4 +26,4 @@ Without any floor, one share at the end of its demand ramp would keep every head
 
 ## Cost
 
-An iteration with an element near 0 reduces its error by a further factor of 1,000 or more, so `cola` with zeros fits fewer devices into a cycle; we did not measure how many. An allocation under caps sometimes takes a second phase. The existing limits on the number of phases still hold.
+An iteration with an element near 0 reduces its error by a further factor of 1,000 or more. An allocation under caps sometimes takes a second phase. The existing limits on the number of phases still hold.

@@ -28,7 +28,7 @@ A ledger recomputes recorded rounds bit for bit. So each change of a computed va
 
 ## Rejected and remaining
 
-At first the hosts of `block_jacobi` aimed at the lower floor whenever their values were far from the baseline. After a corrupt host's garbage the round then turned to `direct`, which an existing test caught. They now do so only if the solution may change sign.
+With the longer values, an existing test of a corrupt `block_jacobi` host ended in `direct`. We first blamed the lower floor. The cause was that honest hosts clamped garbage to the largest valid magnitude, quantization rounded that up, and their commits counted as silence. They now clamp to half of it.
 
 An answer does not say whether the floor was used.
 
