@@ -1,6 +1,7 @@
 //! The permanent loss of a whole committee or farm, in the middle of a round.
 
 mod chain;
+mod losses;
 mod repair;
 mod survivors;
 
