@@ -21,6 +21,8 @@ const MAX_SAMPLE_SIZE: usize = 12;
 const MIN_THOROUGH_PERIOD: Duration = Duration::from_secs(10);
 /// It exceeds the number of corrupt devices that a site tolerates.
 const DENIAL_COUNT: usize = 3;
+/// The most devices of a region that are asked at a time, once the first receipt has not decided it.
+const MAX_CONCURRENT_COUNT: usize = 16;
 /// The passes over a region's silent devices, which take over 8 minutes, after which its delivery is recorded as unknown.
 const MAX_PASS_COUNT: usize = 9;
 
@@ -175,27 +177,36 @@ impl ReceiptFetch {
         !self.pause_s.contains(&unix_s)
     }
 
-    /// Polls one witness, and returns whether the fetch has ended. It gives up on silent ones only if `has_cycle_ended`.
-    pub fn poll_receipt(
+    /// Polls up to `poll_budget` witnesses, subtracts their number from it, and returns whether the fetch has ended. It
+    /// gives up on silent ones only if `has_cycle_ended`.
+    pub fn poll_receipts(
         &mut self,
         source: &mut impl ArchiveSource,
         (mesh, round): (&Mesh, &CertifiedRound),
         (unix_s, has_cycle_ended): (f64, bool),
-        receipts: &mut Receipts,
+        (receipts, poll_budget): (&mut Receipts, &mut usize),
     ) -> Result<bool, LedgerError> {
-        let (Some(&node), Some(cycle)) = (self.witnesses.front(), round.binding_cycle) else {
-            return Ok(true);
-        };
-        let key = PartKey { cycle, region: Some(PartKey::RECEIPT_REGION) };
-        let receipt = match source.poll_part(&mesh.get_manifest().devices[node.to_index()].name, key)? {
-            PartStatus::Pending => return Ok(false),
-            PartStatus::Unavailable => None,
-            PartStatus::Complete(bytes) => decode_value(&bytes),
-        };
-        self.witnesses.pop_front();
-        if receipt.and_then(|receipt| receipts.insert_receipt(mesh, round, node, receipt)).unwrap_or(true) {
-            self.witnesses.push_back(node);
-            self.failure_count += 1;
+        let key =
+            PartKey { cycle: round.binding_cycle.unwrap_or_default(), region: Some(PartKey::RECEIPT_REGION) };
+        let is_thorough = mesh.get_policy().period >= MIN_THOROUGH_PERIOD;
+        let has_receipt = self.present_nodes.iter().any(|node| receipts.0.contains_key(node));
+        let concurrent_count = if is_thorough && has_receipt { MAX_CONCURRENT_COUNT } else { 1 };
+        // The witnesses that have failed in this pass are the last ones.
+        let poll_count = concurrent_count.min(*poll_budget).min(self.witnesses.len() - self.failure_count);
+        *poll_budget -= poll_count;
+        for index in (0..poll_count).rev() {
+            let node = self.witnesses[index];
+            let receipt = match source.poll_part(&mesh.get_manifest().devices[node.to_index()].name, key)? {
+                PartStatus::Pending => continue,
+                PartStatus::Unavailable => None,
+                PartStatus::Complete(bytes) => decode_value(&bytes),
+            };
+            self.witnesses.remove(index);
+            if receipt.and_then(|receipt| receipts.insert_receipt(mesh, round, node, receipt)).unwrap_or(true)
+            {
+                self.witnesses.push_back(node);
+                self.failure_count += 1;
+            }
         }
         let state = receipts.find_region_state(mesh, &self.present_nodes);
         if state == OfferState::Unknown && receipts.has_state(&self.present_nodes, OfferState::Confirmed) {
@@ -207,8 +218,7 @@ impl ReceiptFetch {
             (self.failure_count, self.pass_count) = (0, self.pass_count + 1);
         }
         Ok(state == OfferState::Confirmed
-            || (state == OfferState::Denied
-                && (has_pass_ended || mesh.get_policy().period < MIN_THOROUGH_PERIOD))
+            || (state == OfferState::Denied && (has_pass_ended || !is_thorough))
             || self.witnesses.is_empty()
             || (has_cycle_ended && self.pass_count >= MAX_PASS_COUNT))
     }

@@ -358,16 +358,12 @@ impl Recorder {
             || Some(report.finished_cycle) > round.binding_cycle;
         for index in (0..receipt_fetches.len()).rev() {
             let receipt_fetch = &mut receipt_fetches[index];
-            if *poll_budget > 0 && receipt_fetch.is_due(report.mesh_unix_s) {
-                *poll_budget -= 1;
-                if receipt_fetch.poll_receipt(
-                    source,
-                    (&manifest.mesh, round),
-                    (report.mesh_unix_s, has_ended),
-                    receipts,
-                )? {
-                    receipt_fetches.remove(index);
-                }
+            let (time, context) = ((report.mesh_unix_s, has_ended), (&*manifest.mesh, round));
+            if *poll_budget > 0
+                && receipt_fetch.is_due(report.mesh_unix_s)
+                && receipt_fetch.poll_receipts(source, context, time, (receipts, poll_budget))?
+            {
+                receipt_fetches.remove(index);
             }
         }
         Ok(())
