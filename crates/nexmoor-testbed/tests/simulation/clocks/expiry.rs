@@ -105,6 +105,40 @@ fn known_issue_a_step_of_all_clocks_keeps_the_input_of_an_absent_device() {
     assert_eq!(get_total(&simulation, NodeId(0)), Some(7.0), "the input of the absent device has expired");
 }
 
+/// Steps all clocks by `offset_s` 35 s after a round has found a device missing, with an `absence_timeout` of 200 s.
+fn assert_absence_timeout(offset_s: f64, has_restart: bool) {
+    let mut scenario = create_ring(7).add_readings(0, |_| vec![1.0]);
+    let policy = &mut scenario.deployment.workflow.policy;
+    (policy.input_replicas, policy.absence_timeout) = (0, Some(Duration::from_secs(200)));
+    let mut simulation = start_settled_mesh(&scenario);
+    let nodes = list_devices(&simulation);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes[6..], PERMANENT_S);
+    simulation.run_until(100.0);
+    assert_eq!(simulation.get_agent(NodeId(0)).unwrap().get_answers()[0].missing, nodes[6..]);
+    inject_fault(&mut simulation, FaultKind::Crash, if has_restart { &nodes } else { &[] }, 0.1);
+    step_clocks(&mut simulation, &nodes, offset_s);
+    let is_suspended = |mesh: &Simulation| get_total(mesh, NodeId(0)) == Some(6.0);
+    assert!(!simulation.wait_until(160.0, is_suspended), "the device was suspended early");
+    assert!(simulation.wait_until(PERIOD_S, is_suspended));
+    step_clocks(&mut simulation, &nodes, -36_000.0);
+    simulation.run_for(2.0 * PERIOD_S);
+    assert!(is_suspended(&simulation));
+}
+
+#[test]
+fn a_step_of_all_clocks_neither_shortens_nor_ends_an_absence_timeout() {
+    for (offset_s, has_restart) in [(7200.0, false), (7200.0, true), (2.0 * PERIOD_S, false)] {
+        assert_absence_timeout(offset_s, has_restart);
+    }
+}
+
+/// See `journal/bug-clock_step_suspends_early.md`.
+#[test]
+#[should_panic(expected = "the device was suspended early")]
+fn known_issue_a_step_of_half_a_period_does_not_shorten_an_absence_timeout() {
+    assert_absence_timeout(PERIOD_S / 2.0, false);
+}
+
 #[test]
 fn a_site_signs_no_summary_with_a_false_time() {
     let links = (0..7).flat_map(|second| (0..second).map(move |first| (first, second)));
