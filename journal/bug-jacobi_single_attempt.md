@@ -8,7 +8,7 @@ The first attempt aims at the smallest head that the planner expects, so it fail
 
 ## Fix
 
-A coupled attempt is charged one phase. Hosts count as corrupt after a first check only if the error is too large for the largest element as well. If the time still runs out, the round turns to `direct`.
+A first coupled attempt that converged is charged one phase. Charging every attempt only one left too little time for `direct` beside a replaying relay, as an existing test showed. Hosts count as corrupt after a first check only if the error is too large for the largest element as well. If the time still runs out, the round turns to `direct`.
 
 ## Test
 

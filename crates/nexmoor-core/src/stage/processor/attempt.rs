@@ -134,9 +134,11 @@ impl Attempt {
         total: Option<Residual>,
     ) -> Option<Self> {
         let schedule = &mut self.schedule;
-        let phase_count = if scope == Scope::Coupled { 1 } else { 2 };
-        let check_hops = IterationLimits::new(mesh).phase_hops * phase_count;
-        let mut spent_hops = check_hops
+        let phase_hops = IterationLimits::new(mesh).phase_hops;
+        let check_hops = 2 * phase_hops;
+        // A coupled attempt has one phase. After a fault that phase can take twice as long, and a fallback follows.
+        let is_undisturbed = scope == Scope::Coupled && schedule.index == 0 && !schedule.is_timed_out;
+        let mut spent_hops = if is_undisturbed { phase_hops } else { check_hops }
             + if schedule.is_timed_out { schedule.timeout_hops } else { schedule.timeout_hops / 2 };
         if total.is_none() {
             spent_hops += SNAPSHOT_TIMEOUT_HOPS;
