@@ -153,8 +153,21 @@ impl Clock {
         let Runtime { environment, transport, clock_checks, .. } = runtime;
         let offset_us = transport.forwarder.neighbors.compute_median_offset_us(environment);
         let previous_us = core::mem::replace(&mut self.local_offset_us, offset_us);
-        clock_checks.has_jumped |=
-            previous_us != 0 && previous_us.abs_diff(offset_us) > 3 * CLOCK_TOLERANCE_US;
+        let has_jumped = previous_us != 0 && previous_us.abs_diff(offset_us) > 3 * CLOCK_TOLERANCE_US;
+        clock_checks.has_jumped |= has_jumped;
+        // Too few neighbors answer to outvote a step of this device's own clock. While they confirm the former mesh time,
+        // that holds until a poll has replaced it.
+        let neighbors = &transport.forwarder.neighbors;
+        if has_jumped
+            && environment.has_clock_jumped
+            && neighbors.as_slice().iter().any(|neighbor| !neighbor.is_failed())
+            && !neighbors.has_no_clock_reading()
+            && !neighbors.has_other_mesh_time(environment, environment.timing.get_timeout(0) * 3)
+        {
+            let offset_us = environment.get_mesh_offset_us();
+            self.reference =
+                Some(Reference { offset_us, local_offset_us: previous_us, time: environment.now });
+        }
         environment.set_mesh_offset_us(self.find_correction().unwrap_or(self.local_offset_us));
         if core::mem::take(&mut environment.has_clock_jumped) {
             transport.forwarder.neighbors.record_clock_jump();

@@ -89,8 +89,8 @@ fn a_leaf_with_a_wrong_clock_follows_the_majority_until_its_clock_is_right_again
     let mut simulation = start_settled_mesh(&create_scenario(7, links).add_readings(0, |_| vec![1.0]));
     for offset_s in [7200.0, -7200.0] {
         inject_fault(&mut simulation, FaultKind::ClockJump { offset_s }, &[NodeId(6)], 10.0);
-        for _ in 0..2 {
-            simulation.run_for(9.0);
+        for _ in 0..90 {
+            simulation.run_for(0.2);
             assert_mesh_time(&mut simulation, 0.0);
         }
     }
