@@ -57,7 +57,7 @@ fn a_fixed_head_with_a_penalty_row_settles() {
 
 #[test]
 fn jacobi_gets_a_second_attempt_in_a_short_period() {
-    let problem = Problem { period: Duration::from_secs(60), ..build_drawdown("jacobi", 1e-3) };
+    let problem = Problem { period: Duration::from_secs(65), ..build_drawdown("jacobi", 1e-3) };
     assert_eq!(assert_settles(problem, "jacobi").queries.len(), 2);
 }
 
