@@ -8,13 +8,14 @@ use alloc::vec::Vec;
 
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
+use crate::log::find_expired_cycle;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::table::Table;
 use crate::wire::{
     Batch, BatchHeader, Certificate, Certified, ChunkId, ConfirmationStatus, Dependency, Item, Record,
     RecordChunk, Signed, Statement, Threshold,
 };
-use crate::{Mesh, NodeId, Round, ZoneId};
+use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
 /// The records in one chunk, which then fills about one frame.
 pub(super) const CHUNK_SIZE: usize = 10;
@@ -47,6 +48,7 @@ pub(super) struct HeldBatch {
     /// The index of the site that signed it.
     site_index: usize,
     record_count: u32,
+    arrival: Instant,
 }
 
 impl HeldBatch {
@@ -70,13 +72,14 @@ impl Batches {
         Self { region, round: Round(0), chunks: BTreeMap::new(), certified: Vec::new() }
     }
 
-    /// Drops the state of decided rounds. A chunk stays for one more, since its batch may have missed its round.
+    /// Drops the state of decided rounds, and expired batches. A chunk stays for one more, since its batch may have missed its round.
     pub fn follow_log(&mut self, runtime: &Runtime) {
         if self.round != runtime.get_next_round() {
             let previous = core::mem::replace(&mut self.round, runtime.get_next_round());
             self.chunks.values_mut().for_each(|held| held.retain(|(_, _, round)| *round >= previous));
             self.certified.clear();
         }
+        self.certified.retain(|held| find_expired_cycle(&runtime.environment, held.arrival).is_none());
     }
 
     /// Stores a chunk of a leader, which is this device itself if it has verified the records already.
@@ -214,7 +217,12 @@ impl Batches {
             let latest =
                 self.certified.extract_if(.., is_same).max_by_key(|held| held.batch.header.closed_ms);
             self.certified.extend(latest.filter(|held| held.batch.header.closed_ms > batch.header.closed_ms));
-            self.certified.push(HeldBatch { batch, site_index, record_count });
+            self.certified.push(HeldBatch {
+                batch,
+                site_index,
+                record_count,
+                arrival: runtime.environment.now,
+            });
         }
         Verdict::Done
     }

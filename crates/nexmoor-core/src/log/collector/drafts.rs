@@ -7,9 +7,11 @@
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::RollCall;
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::log::batches::{Batches, build_item};
+use crate::log::find_expired_cycle;
 use crate::log::pool::RecordPool;
 use crate::manifest::Sites;
 use crate::runtime::Runtime;
@@ -30,6 +32,7 @@ struct Draft {
     certified: Option<(Digest, Item)>,
     /// Whether it repeats a table that the signers hold, and so does not count against their limit.
     is_repeated: bool,
+    close_time: Instant,
 }
 
 /// The records with a demand that the latest batch lacks.
@@ -61,12 +64,21 @@ pub(super) struct Drafts {
     summarizer: Option<NodeId>,
 }
 
-/// Returns whether `batch` is a roll call, and no window has ended since it closed.
-fn is_current_roll_call(environment: &Environment, batch: &Batch) -> bool {
-    let position = environment.get_cycle_position();
-    let cycle = position.cycle.saturating_sub(position.is_in_window.into());
-    let window_end = environment.mesh.get_policy().get_window_end(cycle);
-    batch.header.is_roll_call && u128::from(batch.header.closed_ms) >= window_end.as_millis()
+/// Returns the latest cycle whose input window has ended at the Unix time `time`.
+pub(super) fn find_ended_cycle(mesh: &Mesh, time: Duration) -> Option<u64> {
+    let (cycle, elapsed) = mesh.get_policy().locate_cycle(time);
+    cycle.checked_sub((elapsed < mesh.get_policy().get_cycle_lengths(cycle).0).into())
+}
+
+/// Returns the latest cycle whose window the roll call of `batch` covers, if it has one.
+fn find_roll_call_cycle(mesh: &Mesh, batch: &Batch) -> Option<Option<u64>> {
+    batch.header.is_roll_call.then(|| find_ended_cycle(mesh, Duration::from_millis(batch.header.closed_ms)))
+}
+
+/// Returns whether `batch` is a roll call that covers the window of `cycle`, and no window has ended since it closed.
+fn is_current_roll_call(environment: &Environment, batch: &Batch, cycle: Option<u64>) -> bool {
+    let mesh = &environment.mesh;
+    find_roll_call_cycle(mesh, batch) >= Some(find_ended_cycle(mesh, environment.get_mesh_time()).max(cycle))
 }
 
 /// Returns whether two tables have the same boots and inputs, and without replicas the same present devices. Each poll
@@ -74,7 +86,7 @@ fn is_current_roll_call(environment: &Environment, batch: &Batch) -> bool {
 fn has_same_content(mesh: &Mesh, first: &Table, second: &Table) -> bool {
     let get_content = |entry: &Entry| {
         let presence = Some(entry.record_round).filter(|_| mesh.get_policy().input_replicas == 0);
-        (entry.stamp.boot, entry.input.as_ref().map(|input| input.id), presence)
+        (entry.stamp.boot, entry.input.as_ref().map(|input| (input.id, input.submitted_s)), presence)
     };
     first.get_entries().iter().map(get_content).eq(second.get_entries().iter().map(get_content))
 }
@@ -101,6 +113,18 @@ impl Drafts {
             .is_some_and(|draft| runtime.get_latest_proposal().tables.contains(&draft.batch.table))
     }
 
+    /// Starts anew if the latest batch has expired, and returns whether it has.
+    pub fn poll_expiry(&mut self, environment: &Environment) -> bool {
+        let is_expired = self
+            .latest
+            .take_if(|draft| find_expired_cycle(environment, draft.close_time).is_some())
+            .is_some();
+        if is_expired {
+            self.clear_demand();
+        }
+        is_expired
+    }
+
     pub fn is_certified(&self) -> bool {
         self.latest.as_ref().is_some_and(|draft| draft.certified.is_some())
     }
@@ -123,12 +147,16 @@ impl Drafts {
         self.demand
     }
 
-    /// Returns the tables of the other leaders' roll calls since the latest window.
-    pub fn list_other_roll_calls<'a>(&'a self, runtime: &'a Runtime) -> impl Iterator<Item = &'a Arc<Table>> {
+    /// Returns the tables of the other leaders' roll calls since the latest window, and since that of `cycle`.
+    pub fn list_other_roll_calls<'a>(
+        &'a self,
+        runtime: &'a Runtime,
+        cycle: Option<u64>,
+    ) -> impl Iterator<Item = &'a Arc<Table>> {
         let environment = &runtime.environment;
         let others = self.rivals.iter().filter(|batch| batch.header.leader != environment.node);
         others
-            .filter(|batch| is_current_roll_call(environment, batch))
+            .filter(move |batch| is_current_roll_call(environment, batch, cycle))
             .filter_map(|batch| runtime.find_table(self.region, batch.table))
     }
 
@@ -205,7 +233,10 @@ impl Drafts {
             return None;
         }
         if !has_same_content(&runtime.environment.mesh, &united, runtime.find_table(self.region, best.table)?)
-            || own.is_some_and(|own| own.header.is_roll_call && !best.header.is_roll_call)
+            || own.is_some_and(|own| {
+                find_roll_call_cycle(&runtime.environment.mesh, &own)
+                    > find_roll_call_cycle(&runtime.environment.mesh, &best)
+            })
         {
             // These records have already waited for others, and the scheduled round waits for those of a roll call.
             let has_roll_call = own.is_some_and(|own| own.header.is_roll_call);
@@ -234,8 +265,9 @@ impl Drafts {
         let quiet_time = transit_time.max(environment.mesh.get_policy().min_round_interval);
         Some(match demand {
             _ if remaining_count == 0 && self.latest.is_some() => return None,
-            // The round may be far off, so the last batch is kept for the final records.
-            _ if remaining_count == 1 => latest + quiet_time * 2,
+            // The round may be far off, so the last batches are kept for the final records. A pause in a stream of
+            // them, as in a crash loop, may use up one.
+            _ if (1..=2).contains(&remaining_count) => latest + quiet_time * 2,
             Demand::None | Demand::Input => environment.get_due_cycle().and(Some(latest + quiet_time))?,
             Demand::Straggler | Demand::Recovery => (latest + transit_time / 2).min(first + transit_time * 4),
             Demand::Client | Demand::RollCall if remaining_count == 0 => first,
@@ -269,18 +301,21 @@ impl Drafts {
         runtime: &mut Runtime,
         batches: &Batches,
         pool: &RecordPool,
-        (has_roll_call, is_roll_call_open): (bool, bool),
+        roll_call: Option<&RollCall>,
     ) -> Option<()> {
         let (environment, mut merged) = (&runtime.environment, self.list_merged());
-        let is_repeated = !is_roll_call_open && self.count >= get_batch_limit(has_roll_call);
+        let is_repeated = roll_call.is_none_or(|roll_call| roll_call.is_closed)
+            && self.count >= get_batch_limit(roll_call.is_some());
         if is_repeated {
             merged.truncate(1);
         }
         let table = batches.build_table(runtime, &merged, pool.list_records().filter(|_| !is_repeated))?;
-        let is_roll_call = match is_repeated {
-            true => self.rivals.first().is_some_and(|best| is_current_roll_call(environment, best)),
-            false => has_roll_call || self.list_other_roll_calls(runtime).next().is_some(),
-        };
+        let has_inherited = self.rivals[..merged.len()].iter().any(|batch| {
+            (is_repeated || batch.header.leader != environment.node)
+                && is_current_roll_call(environment, batch, None)
+        });
+        let is_roll_call = has_inherited
+            || (!is_repeated && roll_call.is_some_and(|roll_call| roll_call.is_current(environment)));
         let header = BatchHeader {
             leader: environment.node,
             closed_ms: environment.get_mesh_time().as_millis() as u64,
@@ -290,7 +325,8 @@ impl Drafts {
         };
         let batch = Batch { round: self.round, region: self.region, table: table.get_digest(), header };
         let chunks = if is_repeated { Vec::new() } else { pool.get_chunks().to_vec() };
-        self.latest = Some(Draft { batch, merged, chunks, certified: None, is_repeated });
+        self.latest =
+            Some(Draft { batch, merged, chunks, certified: None, is_repeated, close_time: environment.now });
         (self.pending, self.count) = (None, self.count + usize::from(!is_repeated));
         (self.announced_demand, self.is_awaited) = (Demand::None, self.demand > Demand::None);
         let tables = &mut runtime.store.modify_state().member.tables;

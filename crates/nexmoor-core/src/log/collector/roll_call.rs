@@ -1,5 +1,6 @@
 //! Decides whom a collecting leader polls, and when its roll call has heard enough.
 
+use super::drafts::find_ended_cycle;
 use super::{Collector, RollCall};
 use crate::crypto::Digest;
 
@@ -50,7 +51,10 @@ impl Collector {
         let entries = self
             .attempt
             .drafts
-            .list_other_roll_calls(runtime)
+            .list_other_roll_calls(
+                runtime,
+                self.attempt.roll_call.as_ref().and_then(|roll_call| roll_call.cycle),
+            )
             .flat_map(|table| nodes.iter().zip(table.get_entries()));
         entries.filter(|(_, entry)| entry.record_round == self.attempt.round).map(|(node, _)| *node).collect()
     }
@@ -88,11 +92,23 @@ impl Collector {
         );
         self.called_cycle = self.called_cycle.max(cycle);
         // A roll call that closed before this window ended has missed some of its inputs.
-        self.attempt.roll_call.take_if(|current| !remaining.is_zero() && end > current.end + transit_time);
+        let ended_cycle =
+            find_ended_cycle(&environment.mesh, environment.get_mesh_time() + (end - environment.now));
+        let replaced = self.attempt.roll_call.take_if(|current| {
+            (!remaining.is_zero() && end > current.end + transit_time)
+                || !current.is_current(environment)
+                || (current.is_closed && current.cycle < cycle.min(ended_cycle))
+        });
+        // Under a period that is shorter than a roll call, none would end if each started without records.
+        let first_cycle = replaced
+            .filter(|replaced| !replaced.is_closed && !polls_provisional(&environment.mesh))
+            .map_or(environment.get_cycle_position().cycle, |replaced| replaced.first_cycle);
         if !self.attempt.drafts.is_exhausted() {
             self.attempt.roll_call.get_or_insert(RollCall {
                 poll_time,
                 end,
+                cycle: ended_cycle,
+                first_cycle,
                 is_closed: false,
                 was_first: false,
             });
@@ -126,20 +142,22 @@ impl Collector {
                     && polls_provisional(&mesh)
                     && self.pool.find_record(node).is_some_and(|record| record.is_provisional)
             };
-            let heard = self.list_heard_elsewhere(runtime);
+            let (heard, cycle) =
+                (self.list_heard_elsewhere(runtime), runtime.environment.get_cycle_position().cycle);
             let list_awaited = || {
                 mesh.get_zone_nodes(self.region)
                     .iter()
                     .copied()
                     .filter(|node| {
-                        (!self.is_heard(*node) || is_provisional(*node))
+                        (!self.is_heard(*node, cycle) || is_provisional(*node))
                             && is_lacking(*node)
                             && !heard.contains(node)
                     })
                     .collect()
             };
             let quiet_end = self.attempt.last_arrival + self.attempt.transit_time.unwrap_or_default() / 2;
-            let id = Digest::compute("poll", &(round, is_open));
+            let roll_call = self.attempt.roll_call.as_ref().filter(|_| is_open);
+            let id = Digest::compute("poll", &(round, roll_call.map(|roll_call| roll_call.cycle)));
             let slot = runtime.publish_request(
                 Topic::Poll(self.region),
                 id,
@@ -170,10 +188,11 @@ impl Collector {
             (self.get_transit_time(runtime), runtime.get_latest_proposal().clone());
         let (nodes, base) =
             (runtime.environment.mesh.get_zone_nodes(self.region), runtime.find_decided_table(self.region)?);
-        let heard = self.list_heard_elsewhere(runtime);
+        let (heard, cycle) =
+            (self.list_heard_elsewhere(runtime), runtime.environment.get_cycle_position().cycle);
         let is_awaited = |(node, entry): (&NodeId, &Entry)| {
             let was_present = entry.record_round >= previous.roll_call_round && !entry.is_faulty;
-            !self.is_heard(*node)
+            !self.is_heard(*node, cycle)
                 && !heard.contains(node)
                 && (was_present
                     || !self.has_replicas

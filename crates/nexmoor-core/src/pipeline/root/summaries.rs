@@ -9,6 +9,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::environment::Environment;
+use crate::log::find_expired_cycle;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::time::Duration;
 use crate::wire::{
@@ -29,6 +30,11 @@ pub(super) struct HeldSummary {
 }
 
 impl HeldSummary {
+    /// Returns whether it holds a batch of an earlier cycle.
+    fn is_expired(&self, environment: &Environment) -> bool {
+        self.summary.batch.is_some() && find_expired_cycle(environment, self.arrival).is_some()
+    }
+
     pub fn to_item(&self) -> Item {
         Item::Summary(self.summary.to_certificate(), self.leader)
     }
@@ -132,7 +138,10 @@ impl Summaries {
                 && summary.answers_query(query)
                 && is_recent(environment, summary.read_s, 3)
         };
-        self.held.iter().filter(|held| is_usable(&held.summary)).max_by_key(|held| held.summary.get_rank())
+        self.held
+            .iter()
+            .filter(|held| is_usable(&held.summary) && !held.is_expired(environment))
+            .max_by_key(|held| held.summary.get_rank())
     }
 
     pub fn handle_endorse(

@@ -1,8 +1,10 @@
 //! Faults and load at a region's collecting site, which must neither cost a reading nor delay a round for long.
 
 mod binding_answers;
+mod failover;
 mod records;
 mod table_limit;
+mod undecided_rounds;
 
 use nexmoor_core::NodeId;
 use nexmoor_testbed::scenario::Scenario;

@@ -1,0 +1,77 @@
+//! A partition leaves a scheduled round undecided until the next window, whose readings the binding round must hold.
+
+use std::time::Duration;
+
+use nexmoor_core::NodeId;
+use nexmoor_core::input::SignedSuspension;
+use nexmoor_core::manifest::Medium;
+use nexmoor_testbed::simulator::Simulation;
+
+use super::super::{SHARE, has_binding_answers};
+use super::create_dense_ring;
+use crate::schedules::isolate_nodes;
+
+const NODE_COUNT: u32 = 30;
+const PERIOD_S: f64 = 45.0;
+const WINDOW_S: f64 = 20.0;
+const SUSPENDED_NODES: [u32; 3] = [4, 12, 24];
+
+fn submit_readings(simulation: &mut Simulation, value: f64) {
+    (0..NODE_COUNT).for_each(|node| simulation.submit_input(NodeId(node), &[value]).unwrap());
+}
+
+/// Returns the devices that are present in the binding round and get the share of the previous cycle's reading. The
+/// partition heals and the readings are stored at `heal_s` and `submit_s` into the cycle.
+fn list_stale_nodes(first_node: u32, (heal_s, submit_s): (f64, f64), has_suspension: bool) -> Vec<NodeId> {
+    let mut scenario = create_dense_ring(NODE_COUNT);
+    scenario.deployment.radio.medium = Medium::Hopping;
+    let policy = &mut scenario.deployment.workflow.policy;
+    (policy.period, policy.input_window) =
+        (Duration::from_secs_f64(PERIOD_S), Duration::from_secs_f64(WINDOW_S));
+    policy.region_size = 15;
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(PERIOD_S + 1.0);
+    submit_readings(&mut simulation, 2.0);
+    simulation.run_until(PERIOD_S + WINDOW_S - 0.1);
+    let side = Vec::from_iter((first_node..first_node + 13).map(|node| NodeId(node % NODE_COUNT)));
+    isolate_nodes(&mut simulation, &side, PERIOD_S - WINDOW_S + heal_s);
+    simulation.run_for(10.0);
+    if has_suspension {
+        let names = SUSPENDED_NODES.iter().map(u32::to_string).collect();
+        let suspension = SignedSuspension::sign(&simulation.get_plan().operator_key, 1, names);
+        simulation.update_agent(NodeId(14), |agent, now| agent.submit_suspension(now, suspension).unwrap());
+    }
+    simulation.run_until(2.0 * PERIOD_S + submit_s);
+    submit_readings(&mut simulation, 3.0);
+    simulation.run_until(3.0 * PERIOD_S - 0.1);
+    let served = Vec::from_iter(
+        simulation.get_mesh().get_nodes().filter(|node| has_binding_answers(&simulation, *node)),
+    );
+    assert!(!served.is_empty(), "the cycle has no binding round");
+    let is_stale = |node: &NodeId| {
+        let answer = &simulation.get_agent(*node).unwrap().get_binding_answers()[SHARE];
+        answer.value != Some(vec![3.0]) && !answer.absent.contains(node) && !answer.suspended.contains(node)
+    };
+    served.into_iter().filter(is_stale).collect()
+}
+
+#[test]
+fn the_next_roll_call_polls_the_devices_that_only_the_previous_one_has_heard() {
+    for (first_node, times) in [(0, (12.0, 4.0)), (5, (12.0, 4.0)), (5, (12.0, 11.0)), (20, (15.0, 10.0))] {
+        assert_eq!(
+            list_stale_nodes(first_node, times, false),
+            [],
+            "from device {first_node}, at {times:?} s"
+        );
+    }
+}
+
+/// A single device may be present with a record from before its reading, if the later one is delayed past the roll call.
+#[test]
+fn no_region_is_counted_on_a_batch_from_before_the_end_of_the_window() {
+    let cases = [(10, 12.0, true), (25, 11.0, true), (5, 11.0, true), (15, 11.0, true), (5, 13.5, false)];
+    for (first_node, heal_s, has_suspension) in cases {
+        let stale = list_stale_nodes(first_node, (heal_s, 17.0), has_suspension);
+        assert!(stale.len() < 5, "{stale:?} from device {first_node}, healed at {heal_s} s");
+    }
+}
