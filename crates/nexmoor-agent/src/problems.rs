@@ -17,6 +17,7 @@ pub(crate) fn find_problems(
     workflow: &Workflow,
     is_input_superseded: bool,
     awaited_devices: &[DeviceName],
+    members_with_disk_faults: &[DeviceName],
 ) -> Vec<Problem> {
     let mut problems = Vec::new();
     let mut add_problem = |code: &str, explanation: String, remedy: &str| {
@@ -32,6 +33,16 @@ pub(crate) fn find_problems(
             format!("The manifest's first decision waits for some of these devices: {names}."),
             "If this lasts, restore them, or plan a new epoch with `--lost` for them and for the earlier lost devices. \
              A wiped device joins an epoch once `nexmoor update-manifest` has reached an agent that still runs.",
+        );
+    }
+    if !members_with_disk_faults.is_empty() {
+        let names = members_with_disk_faults.iter().map(ToString::to_string).collect::<Vec<_>>().join(" ");
+        add_problem(
+            "member_disk_failed",
+            format!(
+                "These committee members cannot sign, since their writes fail or take too long: {names}."
+            ),
+            "Free disk space on them, make their data directories writable or replace their disks.",
         );
     }
     if is_input_superseded {
@@ -133,7 +144,7 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
             "log_stalled",
             format!(
                 "No round is being decided. The council ({names}) may have lost its quorum of {quorum}: a member \
-                 cannot vote if it is dead, cut off from this device, or has a wiped disk or no first-start token."
+                 cannot vote if it is dead, cut off from this device, or has a full or wiped disk or no first-start token."
             ),
             "Restore the members' power and links. If that cannot give a quorum with intact disks, start a new epoch: \
              `nexmoor plan --new-epoch`, with `--lost` for the dead devices, and then `nexmoor update-manifest`.",

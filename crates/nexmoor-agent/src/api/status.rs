@@ -139,6 +139,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         &mesh.get_manifest().workflow,
         driver.submissions.is_input_superseded,
         &DeviceName::from_nodes(mesh, &status.awaited_devices),
+        &DeviceName::from_nodes(mesh, &status.members_with_disk_faults),
     );
     report
 }

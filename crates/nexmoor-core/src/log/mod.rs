@@ -5,6 +5,7 @@
 mod batches;
 mod client;
 mod collector;
+mod disk_monitor;
 mod expiry;
 mod order_status;
 mod orders;
@@ -16,6 +17,7 @@ mod tables;
 pub(crate) use self::batches::Batches;
 pub(crate) use self::client::{Client, EntryView};
 pub(crate) use self::collector::Collector;
+pub(crate) use self::disk_monitor::DiskMonitor;
 pub(crate) use self::expiry::find_expired_cycle;
 pub(crate) use self::order_status::OrderView;
 pub(crate) use self::orders::PendingOrders;

@@ -20,6 +20,8 @@ pub(super) struct Disk {
     /// The copies for stale disk faults, by fault index.
     snapshots: BTreeMap<usize, Option<Vec<u8>>>,
     pub write_count: u64,
+    /// What each write takes beyond the usual latency.
+    pub write_delay: Microseconds,
 }
 
 impl Disk {
@@ -31,6 +33,7 @@ impl Disk {
             unsynced_state: None,
             snapshots: BTreeMap::new(),
             write_count: 0,
+            write_delay: 0,
         }
     }
 
@@ -38,7 +41,7 @@ impl Disk {
     pub fn start_write(&mut self, state: Vec<u8>) -> Microseconds {
         self.unsynced_state = Some(state);
         self.write_count += 1;
-        self.generator.random_range(WRITE_LATENCY_US)
+        self.generator.random_range(WRITE_LATENCY_US) + self.write_delay
     }
 
     pub fn complete_write(&mut self, is_durable: bool) {

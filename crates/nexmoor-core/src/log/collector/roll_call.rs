@@ -99,6 +99,10 @@ impl Collector {
                 || !current.is_current(environment)
                 || (current.is_closed && current.cycle < cycle.min(ended_cycle))
         });
+        // An overdue roll call keeps its poll, or a period shorter than the poll's timeouts would restart it for ever.
+        let overdue =
+            replaced.as_ref().filter(|replaced| !replaced.is_closed && replaced.end <= environment.now);
+        let poll_time = overdue.map_or(poll_time, |replaced| replaced.poll_time);
         // Under a period that is shorter than a roll call, none would end if each started without records.
         let first_cycle = replaced
             .filter(|replaced| !replaced.is_closed && !polls_provisional(&environment.mesh))
@@ -157,7 +161,7 @@ impl Collector {
             };
             let quiet_end = self.attempt.last_arrival + self.attempt.transit_time.unwrap_or_default() / 2;
             let roll_call = self.attempt.roll_call.as_ref().filter(|_| is_open);
-            let id = Digest::compute("poll", &(round, roll_call.map(|roll_call| roll_call.cycle)));
+            let id = Digest::compute("poll", &(round, roll_call.map(|roll_call| roll_call.first_cycle)));
             let slot = runtime.publish_request(
                 Topic::Poll(self.region),
                 id,

@@ -1,6 +1,7 @@
 //! Faults and load at a region's collecting site, which must neither cost a reading nor delay a round for long.
 
 mod binding_answers;
+mod disk_faults;
 mod failover;
 mod records;
 mod table_limit;
