@@ -82,8 +82,9 @@ class MeshState:
         status = agent.get_status()
         self.offset_s = status.mesh_time_unix_s - boot_s
         # An agent that has caught up knows every round that it has offered, in this boot or an earlier one.
-        if self.used_round == math.inf and not status.is_catching_up:
-            self.used_round = status.round
+        # Its round falls only if the device has been installed in a new mesh.
+        if not status.is_catching_up:
+            self.used_round = min(self.used_round, status.round)
 
     def get_time_s(self) -> float:
         """Returns the mesh's Unix time. It keeps running while the agent is down, or this process is paused."""
@@ -126,8 +127,11 @@ def request_allocation(
             return 0.0
         # The wait also ends if the mesh's time steps back by more than a cycle.
         start_s, end_s = schedule.get_cycle_start(cycle - 1), schedule.get_cycle_start(cycle + 1) - margin_s
-        while start_s <= (now_s := mesh.get_time_s()) < end_s:
-            timeout_s = min(end_s - now_s, schedule.period_s / 4, RETRY_INTERVAL_S)
+        is_waiting = True
+        while is_waiting:
+            # The last request follows the end of the wait, which a pause may have skipped.
+            is_waiting = start_s <= (now_s := mesh.get_time_s()) < end_s
+            timeout_s = min(end_s - now_s, schedule.period_s / 4, RETRY_INTERVAL_S) if is_waiting else 0.0
             try:
                 answer = agent.wait_for_binding_answer("allocation", timeout_s=timeout_s, min_cycle=cycle)
             except nexmoor.WaitTimeoutError as error:

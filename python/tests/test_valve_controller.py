@@ -121,7 +121,7 @@ class ScriptedSite:
     def __init__(self, monkeypatch):
         self.true_s, self.end_s, self.clock_error_s, self.mesh_error_s = 100_050.0, 0.0, 0.0, 0.0
         self.allocation_m3, self.has_rounds, self.is_disk_full = 1.0, True, False
-        self.events, self.deliveries, self.pause_s = [], [], 0.0
+        self.events, self.deliveries, self.pause_s, self.first_round = [], [], 0.0, 0
         self.schedule = nexmoor.Schedule(100.0, 0.0, 10.0)
         clock = SimpleNamespace(
             time=lambda: self.true_s + self.clock_error_s,
@@ -149,7 +149,9 @@ class ScriptedSite:
 
     def get_status(self):
         mesh_time_s, latest_round = self.true_s + self.mesh_error_s, int(self.true_s - 20) // 100
-        return SimpleNamespace(mesh_time_unix_s=mesh_time_s, round=latest_round, is_catching_up=False)
+        return SimpleNamespace(
+            mesh_time_unix_s=mesh_time_s, round=self.first_round + latest_round, is_catching_up=False
+        )
 
     def submit_input(self, values, timeout_s):
         if self.is_disk_full:
@@ -159,7 +161,7 @@ class ScriptedSite:
         cycle, elapsed_s = divmod(int(self.true_s), 100)
         is_offered = self.has_rounds and elapsed_s >= 20 and self.mesh_error_s == 0
         return SimpleNamespace(
-            round=cycle,
+            round=self.first_round + cycle,
             binding_cycle=cycle if is_offered else None,
             get_settled_scalar=lambda: self.allocation_m3,
             explanation="",
@@ -221,3 +223,14 @@ def test_outage_water_is_delivered_within_its_own_cycle(site):
     site.has_rounds = False
     site.run_until(100_490, (100_410, {"has_rounds": True}), outage_m3=2.0)
     assert site.deliveries == [(1002, 2.0), (1003, 2.0), (1004, 1.0)]
+
+
+def test_a_pause_until_the_end_of_a_bound_cycle_delivers_no_outage_water(site):
+    site.has_rounds, site.allocation_m3 = False, 0.0
+    site.run_until(100_450, (100_299, {"true_s": 100_397, "has_rounds": True}), outage_m3=2.0)
+    assert site.deliveries == [(1002, 2.0)]
+
+
+def test_deliveries_resume_in_a_new_mesh_whose_rounds_start_again(site):
+    site.run_until(100_390, (100_150, {"first_round": -1000}))
+    assert site.deliveries == [(1001, 1.0), (1002, 1.0), (1003, 1.0)]
