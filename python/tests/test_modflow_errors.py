@@ -57,6 +57,21 @@ def test_a_stage_that_hardly_changes_leaves_a_wide_range(tmp_path):
     assert aquifer.measure_error_m(allocations_m3) < TOLERANCE_M
 
 
+def add_small_stream(model):
+    """Its inflow just exceeds its leakage at the model's own pumping."""
+    reach = (0, BOUNDARY_CELLS[4], 250, 2, 0.001, 24, 5, 1e-4, 0.03, 0, 1, 0)
+    flopy.mf6.ModflowGwfsfr(
+        model, nreaches=1, packagedata=[reach], connectiondata=[[0]], perioddata=[(0, "inflow", 0.003)]
+    )
+
+
+def test_heads_are_out_of_range_before_a_stream_runs_dry(tmp_path):
+    aquifer = import_with(add_small_stream, tmp_path)
+    cases = [dict.fromkeys(GRAPH, volume_m3) for volume_m3 in (0.505, 0.6, 0.8, 1, 1.5)]
+    assert aquifer.is_in_range(cases[0])
+    assert max(aquifer.measure_error_m(case) for case in cases if aquifer.is_in_range(case)) < TOLERANCE_M
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the mesh solves the tangent of an unconfined model"
 )

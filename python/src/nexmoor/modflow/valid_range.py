@@ -3,6 +3,7 @@
 A range is a row of two heads in the model's units, and no limit is infinite.
 """
 
+import contextlib
 from collections.abc import Callable, Iterable, Mapping
 
 import numpy
@@ -10,11 +11,16 @@ import scipy
 from numpy.typing import NDArray
 
 from .equations import Equations
+from .errors import ModflowError
 
 Vector = NDArray[numpy.float64]
 
 PROBE_RISE_M = 0.1
 """The largest rise of a head in the run that measures the response of the stages."""
+MAX_PROBE_SCALE = 512
+"""The widest range of a routed boundary, as a multiple of its rise in that run."""
+MAX_CONFIRMATION_COUNT = 16
+"""The most runs for each limit. Each halves the range."""
 MIN_RISE_FRACTION = 0.01
 """The least rise of a routed boundary's cell in that run, relative to the largest, so that no range is a point."""
 
@@ -51,25 +57,44 @@ def compute_stage_ranges(
 ) -> Vector:
     """Limits the heads at routed boundaries, so that their fixed stages move no head by more than `tolerance`.
 
-    `run_model` runs MODFLOW once with added inflows, by node number, that raise the heads by up to `probe_rise`.
-    The error grows with each of those heads, so changes within a multiple of that rise cause at most that multiple of its error.
+    `run_model` runs MODFLOW with added inflows, by node number. A run that raises the heads by up to `probe_rise`
+    proposes the limits. A stream that runs dry or a weir that stops is not linear, so runs at both limits then confirm them.
+    The error grows with each of those heads, so smaller changes cause less.
     """
-    changes, is_routed = numpy.full(len(equations.heads), numpy.inf), equations.has_routed_flow
-    if is_routed.any() and is_pumped.any():
-        factors = scipy.sparse.linalg.splu(equations.matrix.tocsc())
-        rises = abs(factors.solve(is_pumped.astype(float)))
-        rises += MIN_RISE_FRACTION * (rises[is_routed].max() or 1)
-        rises *= probe_rise / rises.max()
-        probe = run_model(
-            dict(zip(equations.nodes.tolist(), (equations.matrix @ rises).tolist(), strict=True))
-        )
+    ranges, is_routed = (
+        numpy.tile([-numpy.inf, numpy.inf], (len(equations.heads), 1)),
+        equations.has_routed_flow,
+    )
+    if not (is_routed.any() and is_pumped.any()):
+        return ranges
+    factors = scipy.sparse.linalg.splu(equations.matrix.tocsc())
+    rises = abs(factors.solve(is_pumped.astype(float)))
+    rises += MIN_RISE_FRACTION * (rises[is_routed].max() or 1)
+    rises *= probe_rise / rises.max()
+
+    def measure_error(scale: float) -> float:
+        inflows = scale * (equations.matrix @ rises)
+        probe = run_model(dict(zip(equations.nodes.tolist(), inflows.tolist(), strict=True)))
         _, rows, probe_rows = numpy.intersect1d(equations.nodes, probe.nodes, return_indices=True)
         modeled_changes = equations.routed_slopes[rows] * (probe.heads[probe_rows] - equations.heads[rows])
-        neglected = numpy.zeros(len(changes))
+        neglected = numpy.zeros(len(rises))
         neglected[rows] = probe.routed_inflows[probe_rows] - equations.routed_inflows[rows] - modeled_changes
-        if error := abs(factors.solve(abs(neglected))).max():
-            changes[is_routed] = rises[is_routed] * tolerance / error
-    return equations.heads[:, None] + numpy.outer(changes, [-1, 1])
+        return float(abs(factors.solve(abs(neglected))).max())
+
+    def confirm_scale(scale: float) -> float:
+        for _ in range(MAX_CONFIRMATION_COUNT):
+            # MODFLOW may not converge so far from the model's own heads.
+            with contextlib.suppress(ModflowError):
+                if measure_error(scale) <= tolerance:
+                    return scale
+            scale /= 2
+        return 0.0
+
+    scale = tolerance / max(measure_error(1), tolerance / MAX_PROBE_SCALE)
+    ranges[is_routed] = equations.heads[is_routed, None] + numpy.outer(
+        rises[is_routed], [confirm_scale(-scale), confirm_scale(scale)]
+    )
+    return ranges
 
 
 def intersect_ranges(first: Vector, second: Vector) -> Vector:
