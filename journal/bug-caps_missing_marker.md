@@ -9,3 +9,5 @@ Found by a model tester, with the exports of R, SQL and German Excel.
 **Test.** `a_missing_value_marker_is_no_group_under_caps_unless_it_has_a_row`, in `nexmoor-plan/tests/planner/ambiguities.rs`.
 
 **Cost.** A real farm named `NA` needs a row, with the cap `none` if it has no cap.
+
+A model tester later pointed out that pandas writes `<NA>`, which is now a marker too.

@@ -27,7 +27,7 @@ fn list_caps(farms: [&str; 3], caps: &str) -> Result<Vec<f64>, PlanError> {
 #[test]
 fn a_data_row_above_the_header_is_refused_and_other_skipped_rows_are_noted() {
     for (caps, line) in [
-        ("group_by,group,cap_m3\nfarm,East,1\ngroup_by,group,cap_m3,parameter\nfarm,North,3,north", "line 2"),
+        ("group_by,group,cap_m3\nfarm,East,1\ngroup_by,group,cap_m3,parameter\nfarm,North,3,north", "line 1"),
         ("farm,East,1\ngroup_by,group,cap_m3\nfarm,North,3", "line 1"),
     ] {
         assert_error(list_caps(FARMS, caps).unwrap_err(), &[line, "above the header"]);
@@ -42,7 +42,7 @@ fn a_data_row_above_the_header_is_refused_and_other_skipped_rows_are_noted() {
 #[test]
 fn a_missing_value_marker_is_no_group_under_caps_unless_it_has_a_row() {
     let caps = "group_by,group,cap_m3\nfarm,East,1\n";
-    for marker in ["NA", "n/a", "NULL", "NaN", "#NV", "None"] {
+    for marker in ["NA", "n/a", "NULL", "NaN", "#NV", "None", "<NA>"] {
         assert_error(list_caps(["East", marker, "East"], caps).unwrap_err(), &["line 3", "escape the caps"]);
     }
     assert_eq!(list_caps(["East", "NA", "#2"], &format!("{caps}farm,na,2")).unwrap(), [1.0, 2.0]);
@@ -172,4 +172,36 @@ fn a_setting_that_a_file_states_too_is_refused() {
 #[test]
 fn a_share_may_exceed_1_as_far_as_a_sum_may() {
     read_with("wells.csv", "node_id,row,share\nV-1,1,1.0000000000000002\nV-2,2,1\nV-3,3,1").unwrap();
+}
+
+#[test]
+fn a_split_number_with_a_sign_a_fraction_or_a_unit_is_refused() {
+    for number in ["-1,200", "1,200.5", "1,200 m3"] {
+        let recharge = format!("node_id,recharge,note\nV-1,{number},\nV-2,2,\nV-3,3,");
+        assert_error(read_with("recharge.csv", &recharge).unwrap_err(), &["line 2", "4 cells"]);
+    }
+}
+
+#[test]
+fn an_earlier_export_with_other_columns_or_another_delimiter_is_refused() {
+    for first in ["cap_m3,group,group_by\n2,North,farm", "group_by;group;cap_m3\nfarm;North;2"] {
+        let caps = format!("{first}\ngroup_by,group,cap_m3,parameter\nfarm,East,1,east");
+        assert_error(list_caps(FARMS, &caps).unwrap_err(), &["line 1", "another header", "line 3"]);
+    }
+}
+
+#[test]
+fn totals_titles_and_other_columns_that_only_resemble_data_are_accepted() {
+    assert_equals_clean_file(
+        "recharge.csv",
+        "node_id,row,recharge\nV-1,1,1.5\nV-2,2,2.5\nV-3,3,3.5\nTotal,,7.5",
+    );
+    for title in ["Exported,8 Jan 2027", "Season,2027"] {
+        assert_equals_clean_file("recharge.csv", &format!("{title}\n{}", crate::files::RECHARGE));
+    }
+    for heading in ["mean_head_m", "Main header"] {
+        read_with("wells.csv", &format!("node_id,row,{heading}\nV-1,1,3\nV-2,2,3\nV-3,3,3")).unwrap();
+    }
+    let nodes = "node_id;x_m;y_m;capacity_m3\nV-1;10.125;1.250;1.5\nV-2;0;0;\nV-3;0;0;";
+    assert_eq!(read_with("nodes.csv", nodes).unwrap().devices[0].position, [10.125, 1.25]);
 }

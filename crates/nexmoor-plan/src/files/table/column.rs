@@ -146,7 +146,11 @@ impl Column {
             && stem.len() > 1
             && self.has_unit_suffix()
         {
-            return stem.iter().all(|expected| words.iter().any(|word| is_similar(word, expected)));
+            // Too many words are within one edit of `min` or `max`.
+            let is_match = |word: &String, expected: &String| {
+                word.starts_with(expected) || expected.len() > 3 && is_similar(word, expected)
+            };
+            return stem.iter().all(|expected| words.iter().any(|word| is_match(word, expected)));
         }
         let is_limit = words.iter().any(|word| LIMIT_WORDS.contains(&word.as_str()));
         let first_word = self.words.first().map_or("", String::as_str);

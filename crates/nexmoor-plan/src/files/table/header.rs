@@ -53,7 +53,23 @@ impl Header {
             let roles: Vec<_> = matched.map(|column| column.role).collect();
             (roles.iter().filter(|role| **role == Role::Required).count(), roles.len())
         };
-        let best = candidates.into_iter().min_by_key(|header| (Reverse(count_matches(header)), header.line));
+        let best_index = (0..candidates.len())
+            .min_by_key(|index| (Reverse(count_matches(&candidates[*index])), candidates[*index].line));
+        let best = best_index.map(|index| candidates.swap_remove(index));
+        // A title may hold one heading, but a row with several required ones and rows below it starts another table.
+        let starts_table = |other: &&Self, best: &Self| {
+            count_matches(other).0 >= count_matches(best).0.max(2)
+                && candidates.iter().any(|row| (other.line + 1..best.line).contains(&row.line))
+        };
+        if let Some(best) = &best
+            && let Some(other) = candidates.iter().find(|other| starts_table(other, best))
+        {
+            let message = format!(
+                "this row and those below it are above the header on line {}, as another header; keep one, in the first line",
+                best.line
+            );
+            return Err(PlanError::from_line(path, other.line, message));
+        }
         best.filter(|header| first_error.is_none() || count_matches(header).0 > 0)
             .ok_or_else(|| first_error.unwrap_or_else(|| PlanError::from_file(path, "the file is empty")))
     }

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 pub use self::column::Column;
 use self::column::{MatchRank, Role};
 use self::header::{Binding, Header};
-use self::number::{NumberFormat, has_any_reading};
+use self::number::{NumberFormat, has_any_reading, is_quantity};
 pub use self::reader::{Encoding, TableReader};
 use self::records::{Cells, Record, check_line_lengths, split_records};
 pub use self::row::Row;
@@ -103,7 +103,6 @@ impl<'a> Table<'a> {
         columns.into_iter().try_for_each(|column| table.add_column(column))?;
         let mut numeric = table.bindings.iter().filter(|binding| binding.column.is_numeric());
         numeric.try_for_each(|binding| table.check_split_numbers(binding.index))?;
-        table.check_title_rows(|_| false)?;
         Ok(table)
     }
 
@@ -122,16 +121,17 @@ impl<'a> Table<'a> {
         PlanError::from_line(&self.path, record.line, message)
     }
 
-    /// Refuses a row above the header that could be data: its required cells are numbers and names, or else devices.
-    pub(crate) fn check_title_rows(&self, is_device: impl Fn(&str) -> bool) -> Result<(), PlanError> {
-        let required = self.bindings.iter().filter(|binding| binding.column.role == Role::Required);
-        let has_number = required.clone().any(|binding| binding.column.is_numeric());
+    /// Refuses a row above the header that could be data: its required cells are numbers, and names that pass `is_name`.
+    pub(crate) fn check_title_rows(&self, is_name: impl Fn(&str) -> bool) -> Result<(), PlanError> {
+        let is_required = |binding: &Binding| binding.column.role == Role::Required;
         let is_value = |record: &Record, binding: &Binding| match self.cells.get_cell(record, binding.index) {
-            cell if binding.column.is_numeric() => has_any_reading(split_quantity(cell).0),
-            cell => !cell.is_empty() && (has_number || is_device(cell)),
+            "" => !is_required(binding),
+            cell if binding.column.is_numeric() => !is_required(binding) || is_quantity(cell),
+            cell => is_name(cell),
         };
         let is_data = |record: &&Record| {
-            required.clone().next().is_some() && required.clone().all(|binding| is_value(record, binding))
+            self.bindings.iter().any(is_required)
+                && self.bindings.iter().all(|binding| is_value(record, binding))
         };
         self.title_records.iter().find(is_data).map_or(Ok(()), |record| {
             let message = format!(
@@ -147,12 +147,14 @@ impl<'a> Table<'a> {
     fn check_split_numbers(&self, index: usize) -> Result<(), PlanError> {
         let min_cell_count = self.records.iter().map(|record| record.cell_count).min().unwrap_or(0);
         let is_next_read = self.bindings.iter().any(|binding| binding.index == index + 1);
-        let is_digits = |cell: &str| !cell.is_empty() && cell.bytes().all(|byte| byte.is_ascii_digit());
+        let is_joinable = |[first, second]: [&str; 2]| {
+            [first, second].into_iter().all(is_quantity) && is_quantity(&format!("{first},{second}"))
+        };
         let is_split = |record: &&Record| {
             self.header.delimiter == b','
                 && record.cell_count > self.header.cell_count
                 && (record.cell_count > min_cell_count || !is_next_read)
-                && [index, index + 1].iter().all(|index| is_digits(self.cells.get_cell(record, *index)))
+                && is_joinable([index, index + 1].map(|index| self.cells.get_cell(record, index)))
         };
         self.records.iter().find(is_split).map_or(Ok(()), |record| Err(self.build_width_error(record)))
     }

@@ -54,6 +54,11 @@ impl NumberFormat {
         self.read_marks.add_cells(cells);
     }
 
+    /// Returns the format for a column that sets no volume or limit, for which any cell may prove the decimal point.
+    pub(super) fn trust_any_point(self) -> Self {
+        Self { read_marks: DecimalMarks { has_point: self.all_marks.has_point, ..self.read_marks }, ..self }
+    }
+
     /// Parses `text`, or returns the cause as the rest of a sentence about it.
     pub(super) fn parse_number(self, text: &str) -> Result<f64, String> {
         // Spreadsheets use semicolons where the decimal mark is a comma.
@@ -77,6 +82,12 @@ impl NumberFormat {
             _ => Err("which is not a number".into()),
         }
     }
+}
+
+/// Returns whether `cell` is a number with either decimal mark, and with a known unit if it has one.
+pub(super) fn is_quantity(cell: &str) -> bool {
+    let (number, unit) = split_quantity(cell);
+    has_any_reading(number) && is_unit_or_empty(unit)
 }
 
 /// Returns whether `text` is a number with either decimal mark.

@@ -12,7 +12,7 @@ use super::unit::{Conversion, split_quantity, split_words};
 use crate::PlanError;
 use crate::files::{DeviceIndex, quote_text};
 
-const MISSING_VALUE_MARKERS: [&str; 8] = ["-", "–", "—", "n/a", "#n/a", "na", "null", "none"];
+const MISSING_VALUE_MARKERS: [&str; 9] = ["-", "–", "—", "n/a", "#n/a", "na", "<na>", "null", "none"];
 
 pub(crate) fn is_missing_value(cell: &str) -> bool {
     MISSING_VALUE_MARKERS.iter().any(|marker| cell.eq_ignore_ascii_case(marker))
@@ -74,7 +74,11 @@ impl<'a> Row<'a> {
         let (binding, text) = self.require_cell(column)?;
         let describe = |cause: &str| self.build_error(format!("{column} is {}, {cause}", quote_text(text)));
         let (number, unit) = split_quantity(text);
-        let value = self.table.number_format.parse_number(number).map_err(|cause| describe(&cause))?;
+        let format = match binding.column.role {
+            Role::Optional => self.table.number_format.trust_any_point(),
+            _ => self.table.number_format,
+        };
+        let value = format.parse_number(number).map_err(|cause| describe(&cause))?;
         let conversion = match (unit, binding.conversion) {
             ("", Some(conversion)) => conversion,
             ("", None) if binding.column.role == Role::Optional => Conversion::IDENTITY,

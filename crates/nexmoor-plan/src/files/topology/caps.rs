@@ -76,6 +76,7 @@ impl Topology<'_> {
             let columns =
                 columns.chain([Column::new_number("cap_m3"), Column::new_name("parameter").make_optional()]);
             let mut table = reader.read_table_with_summary_rows(&path, columns)?;
+            table.check_title_rows(|_| true)?;
             // A row with a group is a cap, even if that group's name resembles `Total`.
             let caps = table
                 .get_rows()

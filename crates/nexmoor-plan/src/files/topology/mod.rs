@@ -43,6 +43,7 @@ impl<'a> Topology<'a> {
         links_table.check_title_rows(|name| listed_names.contains(name))?;
         links_table.remove_summary_rows(|name| listed_names.contains(name));
         let linked_names = collect_names(&links_table, &["node_a", "node_b"]);
+        nodes_table.check_title_rows(|name| linked_names.contains(name))?;
         nodes_table.remove_summary_rows(|name| linked_names.contains(name));
 
         check_row_count(&nodes_table)?;

@@ -52,6 +52,7 @@ pub(super) fn read_constant(
         periods.add_period(path, record.get_optional_number("period_s")?);
     }
     let is_by_row = header.has_column("row");
+    let has_names = header.has_column("node_id");
     let is_by_position = !is_by_row && wells.is_none();
     if is_by_position
         && !header.get_rows().flat_map(|record| record.get_device("node_id", devices)).is_sorted()
@@ -62,7 +63,7 @@ pub(super) fn read_constant(
     }
     drop(header);
     let table = match is_by_row {
-        true => read_table(&[keys[1].clone(), keys[0].clone().make_optional()])?,
+        true => read_table(if has_names { &keys } else { &keys[1..] })?,
         false => read_table(&keys[..1])?,
     };
     let mut entries = vec![None; if is_by_position { devices.get_names().len() } else { row_count }];
