@@ -16,7 +16,7 @@ A first coupled attempt that converged is charged one phase. Charging every atte
 
 ## Rejected and remaining
 
-Charging the elapsed time is not possible, since every committee member must compute the same next query.
+Charging the elapsed time is not possible, since every committee member must compute the same next query. So the charges are estimates: beside relays that replay messages, `per_device_jacobi::tolerates_a_short_replay` misses a cycle of 90 s on 2 of the 8 further seeds that we ran, without a wrong value. We did not run those seeds before the change.
 
 ## Cost
 

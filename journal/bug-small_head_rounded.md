@@ -34,4 +34,4 @@ An answer does not say whether the floor was used.
 
 ## Cost
 
-`direct` sends 8 bytes for each value between regions, where it sent 5, 6 or 8. A cell with a small head sends up to 8 bytes for each answer. `block_jacobi` sends values 1 or 2 bytes longer. If the solution may change sign, both Jacobi methods reduce their error by a further factor of 1,000.
+`direct` sends 8 bytes for each value between regions, where it sent 5, 6 or 8. In one simulated cycle of `calm` at 1,000 devices, the slowest head took 12.6 s with 8 bytes and 12.1 s with 5; we did not measure 4,000 devices. A cell with a small head sends up to 8 bytes for each answer. `block_jacobi` sends values 1 or 2 bytes longer. If the solution may change sign, both Jacobi methods reduce their error by a further factor of 1,000.
