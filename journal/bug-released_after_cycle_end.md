@@ -13,14 +13,14 @@ Denials are given after the cycle's end. If most of a sample of 12 deny, the reg
 A device that nothing decides is `absent`, and `verify` exits with 3, since it cannot tell that from deleted receipts.
 
 At first, one confirmation or three denials always decided a region. In two seasons that billed 34 unoffered devices in one cycle, and left 24 offered ones unbilled in another. Asking more devices in turn
-left 0 of 90 cycles recorded in a saturated mesh with 4 s cycles, so periods below 10 s keep the first rule.
+left 0 of 90 cycles recorded in a saturated mesh with 4 s cycles, so periods below 10 s keep the first rule. At the pace of full chunks, 48 receipts took over a minute, so they have their own pace, and a timeout.
 
 | rejected | reason |
 | --- | --- |
 | Compare `duration_s` with the cycle's end | It misses the fleet change, and a region that is cut off while the computing sites finish. It includes an iteration that follows the allocation. |
 | Let the holder of a region's part state its own offer | Two of three sites lie outside the region. If the collecting site's farm loses power, nobody could confirm the other farms' water. |
 | An unsigned statement | Anyone who can edit the file could cancel a region's bill. |
-| A receipt from every device | By estimate 8 times the bytes of a cycle, and longer than a period at 4,000 devices. See [K-B14](bug-K-B14.md). |
+| A receipt from every device | By estimate 8 times the bytes of a cycle. See [K-B14](bug-K-B14.md). |
 
 ## Test
 

@@ -23,8 +23,8 @@ const MIN_THOROUGH_PERIOD: Duration = Duration::from_secs(10);
 const DENIAL_COUNT: usize = 3;
 /// The most devices of a region that are asked at a time, once the first receipt has not decided it.
 const MAX_CONCURRENT_COUNT: usize = 16;
-/// The passes over a region's silent devices, which take over 8 minutes, after which its delivery is recorded as unknown.
-const MAX_PASS_COUNT: usize = 9;
+/// The time after which the delivery at a region's remaining devices is recorded as unknown, so that the cycle is not lost.
+const TIMEOUT_S: f64 = 500.0;
 
 /// Whether an agent offered a round's water within its cycle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -158,6 +158,8 @@ pub(crate) struct ReceiptFetch {
     /// The witnesses that the current pass has asked in vain.
     failure_count: usize,
     pass_count: usize,
+    /// The Unix time of the first poll.
+    start_s: Option<f64>,
     /// The Unix times between which no witness is asked.
     pause_s: std::ops::Range<f64>,
 }
@@ -170,7 +172,15 @@ impl ReceiptFetch {
         let others = list_sample(&present_nodes).filter(|node| !is_agent(node));
         let witnesses = VecDeque::from_iter(present_nodes.iter().copied().filter(is_agent).chain(others));
         let further_nodes = present_nodes.iter().copied().filter(|node| !witnesses.contains(node)).collect();
-        Self { present_nodes, witnesses, further_nodes, failure_count: 0, pass_count: 0, pause_s: 0.0..0.0 }
+        Self {
+            present_nodes,
+            witnesses,
+            further_nodes,
+            failure_count: 0,
+            pass_count: 0,
+            start_s: None,
+            pause_s: 0.0..0.0,
+        }
     }
 
     pub fn is_due(&self, unix_s: f64) -> bool {
@@ -217,9 +227,10 @@ impl ReceiptFetch {
             self.pause_s = unix_s..unix_s + compute_pause_s(self.pass_count);
             (self.failure_count, self.pass_count) = (0, self.pass_count + 1);
         }
+        let elapsed_s = (unix_s - *self.start_s.get_or_insert(unix_s)).abs();
         Ok(state == OfferState::Confirmed
             || (state == OfferState::Denied && (has_pass_ended || !is_thorough))
             || self.witnesses.is_empty()
-            || (has_cycle_ended && self.pass_count >= MAX_PASS_COUNT))
+            || (has_cycle_ended && elapsed_s > TIMEOUT_S))
     }
 }

@@ -22,6 +22,8 @@ const MAX_OUTSTANDING_COUNT: usize = 96;
 /// Generous estimates of the sizes of parts. A request past the end of a part costs only its turn.
 const CERTIFICATE_BYTES: usize = 3600;
 const RECORD_BYTES: usize = 20;
+/// The receipts, each with its route, that take the airtime of one chunk.
+const RECEIPTS_PER_CHUNK: u32 = 6;
 const MAX_REQUEST_COUNT: u32 = 3;
 
 /// The progress of fetching one part from one device.
@@ -158,7 +160,8 @@ impl Downloads {
             let timeout = transport.estimate_transit_time(environment, &[holder]) * 4
                 + environment.timing.get_local_timeout();
             chunks.record_request(index, environment.now + timeout, ());
-            self.next_request_time = Some(environment.now + get_chunk_interval(&environment.mesh));
+            let divisor = if key.region == Some(PartKey::RECEIPT_REGION) { RECEIPTS_PER_CHUNK } else { 1 };
+            self.next_request_time = Some(environment.now + get_chunk_interval(&environment.mesh) / divisor);
             environment.request_pass();
             runtime.send_reply(holder, &Item::FetchChunk(key, index));
         }
