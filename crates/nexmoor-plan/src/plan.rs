@@ -1,5 +1,7 @@
 //! Turns a deployment into a signed manifest whose every stage is known to build.
 
+mod summary_size;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
@@ -87,8 +89,10 @@ pub fn build_plan(
     let mut manifest = mesh.into_manifest();
     manifest.workflow.stages = specs;
     let mesh = Arc::new(index_manifest(manifest)?);
+    let stages = registry.build_stages(&mesh).map_err(locate)?;
+    summary_size::check_summary_size(&mesh, &stages)?;
     Ok(Plan {
-        stages: registry.build_stages(&mesh).map_err(locate)?,
+        stages,
         signed_manifest: Arc::new(sign_manifest(mesh.get_manifest(), &keys.operator_key)?),
         operator_key: keys.operator_key,
         issued_keys: keys.issued_keys,

@@ -3,6 +3,7 @@
 mod binding_answers;
 mod disk_faults;
 mod failover;
+mod limits;
 mod records;
 mod table_limit;
 mod undecided_rounds;

@@ -1,0 +1,88 @@
+//! What the log cannot carry, order or do in time.
+
+use nexmoor_core::NodeId;
+use nexmoor_core::manifest::Medium;
+use nexmoor_core::table::{BootState, Entry};
+use nexmoor_core::wire::{Ancestry, Boot};
+use nexmoor_plan::{Deployment, KeySource, build_plan, parse_workflow};
+use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::generate::{GenerateOptions, Kind};
+use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
+
+use super::super::{SHARE, generate_with, list_ring_links};
+use crate::schedules::{SETTLE_S, inject_fault, is_acknowledgment};
+
+#[test]
+fn the_planner_refuses_statistics_that_exceed_one_summary() {
+    let plan_stages = |stage_count: usize| {
+        let mut text = String::from("input = [{ name = 'x', length = 256, minimum = 0, maximum = 100 }]\n");
+        for index in 0..stage_count {
+            text += &format!("[[stage]]\nname = 's{index}'\nprocessor = 'variance'\nfield = 'x'\n");
+        }
+        let deployment = Deployment::from_edges(6, list_ring_links(6), parse_workflow(&text).unwrap());
+        build_plan(&deployment, &nexmoor_processors::build_registry(), KeySource::Seeded(1)).err()
+    };
+    assert!(plan_stages(16).is_none());
+    assert!(plan_stages(40).unwrap().to_string().contains("the limit is 250000"));
+}
+
+/// Every replaced table has the same reserved boot id.
+#[test]
+#[should_panic(expected = "a replaced table admits a record from before its replacement")]
+fn known_issue_a_replaced_table_admits_a_record_for_an_earlier_replacement() {
+    let mut ancestry = Ancestry::default();
+    let mut boot = BootState::new(Boot([1; 6]), &mut ancestry);
+    let earlier = Entry::create_blank(true);
+    boot.advance_stamp();
+    let record = boot.build_record(None, &ancestry, [earlier.stamp.boot]);
+    assert!(earlier.admits_record(&record));
+    let later = Entry::create_blank(true);
+    assert!(!later.admits_record(&record), "a replaced table admits a record from before its replacement");
+}
+
+fn start_calm_mesh(node_count: usize, overrides: &[(&str, &str)], has_waiting_clients: bool) -> Simulation {
+    let options = GenerateOptions {
+        cycle_count: 1,
+        corrupt_fraction: Some(0.0),
+        ..GenerateOptions::new(Kind::Calm, node_count, 2)
+    };
+    let mut scenario = generate_with(options, overrides);
+    scenario.deployment.radio.medium = Medium::Hopping;
+    Simulation::with_options(
+        &scenario,
+        SimulationOptions { has_waiting_clients, ..SimulationOptions::new(2) },
+    )
+    .unwrap()
+}
+
+#[test]
+#[should_panic(expected = "waited for the airtime budget")]
+fn known_issue_a_client_that_waits_again_and_again_is_held_back() {
+    let mut simulation = start_calm_mesh(10, &[], true);
+    simulation.run_until(40.0);
+    for index in 0..14 {
+        let start_index = simulation.get_history().len();
+        simulation.submit_input(NodeId(3), &[0.01 * f64::from(index), 1.0, 0.0, 2.0]).unwrap();
+        let is_acknowledged =
+            |mesh: &Simulation| mesh.get_history()[start_index..].iter().any(is_acknowledgment);
+        assert!(
+            simulation.wait_until(15.0, is_acknowledged),
+            "submission {index} waited for the airtime budget"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the boot waited for the iteration")]
+fn known_issue_a_late_input_keeps_a_restarted_host_from_its_binding_allocation() {
+    let (mut simulation, host) = (start_calm_mesh(20, &[("groundwater.method", "jacobi")], false), NodeId(8));
+    let has_allocation = |mesh: &Simulation| {
+        let answer = mesh.get_agent(host).and_then(|agent| agent.get_binding_answers().get(SHARE));
+        answer.is_some_and(|answer| answer.reason.is_none())
+    };
+    assert!(simulation.wait_until(100.0, has_allocation));
+    inject_fault(&mut simulation, FaultKind::Crash, &[host], 0.5);
+    simulation.submit_input(NodeId(0), &[0.25, 1.0, 0.0, 2.0]).unwrap();
+    simulation.run_for(1.0);
+    assert!(simulation.wait_until(SETTLE_S, has_allocation), "the boot waited for the iteration");
+}
