@@ -46,6 +46,6 @@ Under the log, the root leader put 98 kB of messages into 220 kB of frames in a 
 | **it costs 1 + 4 times the radio's load** | 21.3 s | 13.8 s | under 400 kB |
 | **at most one copy** | no change in `storm` and `blackout` | 14.8 s, with one outlier | 416 kB |
 
-Both were kept for their bytes. Larger savings came from sending less: one multicast asks all regions to advance, and a site no longer repeats its summary once it holds the proposal, which had drawn 17 copies of the decision
+Both were kept at first for their bytes, and then left out of release 0.4.0, which only corrects errors. Larger savings came from sending less: one multicast asks all regions to advance, and a site no longer repeats its summary once it holds the proposal, which had drawn 17 copies of the decision
 onto the root's radio during the release. Together they took the busiest device of `valley` from 279 to 236 kB. With the other changes of [recovery](recovery.md), `wisun_fsk_50` went from about 200 s to 68 s.
 Computing sites 3 hops from the root, collecting sites nearer to it, and chains in place of stars for multicasts each changed the time by less than 1 s.

@@ -124,8 +124,8 @@ CASES = {
     "external_blocks": {
         "m.tdis": format_timing("OPEN/CLOSE periods.txt"),
         "periods.txt": "180 1 1\n185 1 1\n",
-        "m.npf": format_conductivity("OPEN/CLOSE '../shared data/k.txt' FACTOR 2"),
-        "../shared data/k.txt": "1 2 3 4\r\n" * 4,
+        "m.npf": format_conductivity("OPEN/CLOSE '../common data/k.txt' FACTOR 2"),
+        "../common data/k.txt": "1 2 3 4\r\n" * 4,
     },
     "model_in_subdirectory": {
         "mfsim.nam": format_simulation("flow/m.nam"),

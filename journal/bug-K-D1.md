@@ -1,0 +1,5 @@
+# Not reproduced: no round for 105 s after five leading council members lost their disks
+
+Seen once by the audit on 40 agents, with `python3 -m nexmoor_audit --phase committees --seed 3`. The five members returned on old or empty disks, and were confirmed only by the next scheduled round.
+
+It did not recur in 3 runs or 12 simulated seeds, so it has no trace and no test. The council's repair and the collector's failover have since changed, but nothing shows that either was its cause.

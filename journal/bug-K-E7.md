@@ -1,0 +1,7 @@
+# Open: long chains and slow radios miss the 30 s deadline
+
+Found by the project's own benchmark: 58 s on a chain of 301 devices, and 113 s on `wisun_fsk_50`. With 60 ms for each hop, that chain took 78 s without any outage.
+
+**Cause.** A round crosses the mesh several times, and one crossing of that chain is 18 s of delay alone. No fix was attempted.
+
+**Test.** `known_issue_a_long_chain_misses_the_deadline`, expected to fail.
