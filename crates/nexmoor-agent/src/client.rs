@@ -172,7 +172,11 @@ impl Client {
         options: ManifestOptions,
     ) -> Result<ManifestReport, ClientError> {
         // An earlier release refuses the parameters, so the defaults are left out.
-        let flags = [(options.renumber, "renumber=true"), (options.restore_devices, "restore_devices=true")];
+        let flags = [
+            (options.renumber, "renumber=true"),
+            (options.restore_devices, "restore_devices=true"),
+            (options.start_epoch, "start_epoch=true"),
+        ];
         let query = Vec::from_iter(flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)));
         let path = format!("/v1/manifest?{}", query.join("&"));
         self.send_request(Method::PUT, &path, "application/octet-stream", signed_manifest).await

@@ -71,6 +71,18 @@ pub(crate) enum StoreError {
          --restore-devices"
     )]
     RestoredDevices(String, u32),
+    #[error(
+        "the manifest does not continue version {1}, and would retire these devices of it: {0}. If you have added any \
+         of them, save `GET /v1/archive/manifest` as manifest.bin in the plan directory, and rotate again. If only a \
+         stolen key has, pass --restore-devices"
+    )]
+    OmittedDevices(String, u32),
+    #[error(
+        "the manifest inherits the new epoch of version {0}, which this agent has not run. Unless the rest of the mesh \
+         has, it starts that epoch, and every device that will not get it must be off, or both sides may allocate the \
+         quota. Make sure of that, and pass --start-epoch"
+    )]
+    InheritedEpoch(u32),
     #[error(transparent)]
     NotReady(#[from] ReadinessError),
 }
@@ -80,15 +92,31 @@ struct SubmissionCheck {
     schedule: Option<ScheduleCheck>,
     readiness: Option<Readiness>,
     restores_devices: bool,
+    starts_epoch: bool,
 }
 
 impl SubmissionCheck {
     fn check_mesh(self, mesh: &Mesh, newest: &Mesh) -> Result<(), StoreError> {
         let restored = mesh.get_manifest().list_restored_devices(newest.get_manifest());
+        let omitted = mesh.get_manifest().list_omitted_devices(newest.get_manifest());
+        let format_names = |mesh: &Mesh, nodes: &Vec<_>| {
+            Vec::from_iter(DeviceName::from_nodes(mesh, nodes).iter().map(ToString::to_string)).join(" ")
+        };
+        let version = newest.get_manifest().version;
         if !restored.is_empty() && !self.restores_devices {
-            let names =
-                Vec::from_iter(DeviceName::from_nodes(mesh, &restored).iter().map(ToString::to_string));
-            return Err(StoreError::RestoredDevices(names.join(" "), newest.get_manifest().version));
+            return Err(StoreError::RestoredDevices(format_names(mesh, &restored), version));
+        }
+        if !omitted.is_empty() && !self.restores_devices {
+            return Err(StoreError::OmittedDevices(format_names(newest, &omitted), version));
+        }
+        // Only `nexmoor plan --new-epoch` tells the operator to stop the other devices.
+        let [epoch_version, known_epoch_version] = [mesh, newest]
+            .map(|mesh| mesh.get_manifest().lineage.epoch.map_or(0, |epoch| epoch.first_version));
+        if epoch_version > known_epoch_version
+            && epoch_version < mesh.get_manifest().version
+            && !self.starts_epoch
+        {
+            return Err(StoreError::InheritedEpoch(epoch_version));
         }
         self.schedule.map(|check| check.check_mesh(mesh)).transpose()?;
         self.readiness.map(|readiness| readiness.check_mesh(mesh)).transpose()?;
@@ -96,14 +124,13 @@ impl SubmissionCheck {
     }
 }
 
-/// A running mesh, and the Unix time at which a client submitted its next manifest.
-struct ScheduleCheck(Arc<Mesh>, Duration);
+/// A running mesh, and the Unix times at which a client submitted its next manifest and at which it will have switched.
+struct ScheduleCheck(Arc<Mesh>, [Duration; 2]);
 
 impl ScheduleCheck {
-    /// Refuses `mesh` unless it has the running mesh's cycles until the switch, which takes about two round timeouts.
+    /// Refuses `mesh` unless it has the running mesh's cycles until the switch.
     fn check_mesh(self, mesh: &Mesh) -> Result<(), StoreError> {
-        let Self(running, unix_time) = self;
-        let times = [unix_time, unix_time + running.get_round_timeout() * 2];
+        let Self(running, times) = self;
         let is_same = times.iter().all(|time| running.get_policy().has_same_cycle(mesh.get_policy(), *time));
         is_same.then_some(()).ok_or(StoreError::LateSchedule(running.get_manifest().version))
     }
@@ -293,13 +320,16 @@ impl Driver {
         match self.agent.check_manifest(signed.get_header()) {
             Ok(true) if self.fleet.writes.is_empty() => {
                 let unix_time = self.agent.get_mesh_time(self.get_now());
+                let times =
+                    [unix_time, unix_time + self.agent.estimate_switch_delay(self.get_now(), &signed)];
                 let running = self.agent.get_mesh();
                 let is_repeated =
                     self.fleet.stored.iter().any(|stored| stored.signed.get_header() == signed.get_header());
                 let check = SubmissionCheck {
-                    schedule: (!options.renumber).then(|| ScheduleCheck(running.clone(), unix_time)),
+                    schedule: (!options.renumber).then(|| ScheduleCheck(running.clone(), times)),
                     readiness: self.agent.get_readiness(self.get_now()).filter(|_| !is_repeated),
                     restores_devices: options.restore_devices,
+                    starts_epoch: options.start_epoch,
                 };
                 self.fleet.start_write(running, Arc::new(signed), Some(reply), Some(check), Duration::ZERO);
             }

@@ -21,7 +21,7 @@ mod workflow;
 pub use deployment::{Deployment, DeviceSpec, MAX_DEVICE_COUNT};
 pub use error::PlanError;
 pub use group_name::{GroupNames, build_group_key};
-pub use keys::{KeyRole, KeySource, Rotation, rotate_daily_key, rotate_operator_key};
+pub use keys::{KeyRole, KeySource, Rotation, RunningState, rotate_daily_key, rotate_operator_key};
 pub use layout::{LayoutSettings, RowPartition, partition_rows};
 pub use lineage::NewEpoch;
 pub use plan::{Plan, build_plan};

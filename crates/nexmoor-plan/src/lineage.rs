@@ -17,6 +17,14 @@ pub struct NewEpoch {
     pub lost: Vec<String>,
 }
 
+/// Returns the latest version up to that of `manifest` with `input_replicas = 0`, or 0.
+pub(crate) fn find_last_unreplicated_version(manifest: &Manifest) -> u32 {
+    match manifest.workflow.policy.input_replicas {
+        0 => manifest.version,
+        _ => manifest.lineage.last_unreplicated_version,
+    }
+}
+
 /// Returns the lineage of `manifest`, which follows `previous`. `avoided` names devices that are down.
 pub(crate) fn build_lineage(
     previous: &Manifest,
@@ -71,10 +79,7 @@ pub(crate) fn build_lineage(
         order_rules,
         founders: Some(founders),
         avoided,
-        last_unreplicated_version: match previous.workflow.policy.input_replicas {
-            0 => previous.version,
-            _ => previous.lineage.last_unreplicated_version,
-        },
+        last_unreplicated_version: find_last_unreplicated_version(previous),
         cycle_reset: select_cycle_reset(&previous_mesh, manifest, new_epoch.is_some()),
         placement_version: Lineage::PLACEMENT_VERSION,
         ..Lineage::default()

@@ -118,7 +118,10 @@ impl From<StoreError> for ApiError {
             StoreError::Diverged(_) | StoreError::Refused(UpdateError::Descent(_)) => {
                 (StatusCode::CONFLICT, "diverged_plan")
             }
-            StoreError::RestoredDevices(..) => (StatusCode::CONFLICT, "restored_devices"),
+            StoreError::InheritedEpoch(_) => (StatusCode::CONFLICT, "inherited_epoch"),
+            StoreError::RestoredDevices(..) | StoreError::OmittedDevices(..) => {
+                (StatusCode::CONFLICT, "restored_devices")
+            }
             StoreError::NotReady(_) => (StatusCode::CONFLICT, "members_unavailable"),
             StoreError::Refused(_) => (StatusCode::CONFLICT, "stale_version"),
             StoreError::LateSchedule(_) => (StatusCode::CONFLICT, "late_schedule"),

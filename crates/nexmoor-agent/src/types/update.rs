@@ -34,6 +34,8 @@ pub struct ManifestReport {
 pub struct ManifestOptions {
     /// Accepts a manifest that numbers the current cycle differently, as at a device that missed a change of period.
     pub renumber: bool,
-    /// Accepts a manifest of a new operator key that lists device keys which the running one has revoked.
+    /// Accepts a manifest of a new operator key that undoes changes of the running one's devices.
     pub restore_devices: bool,
+    /// Accepts a manifest that inherits a new epoch which the agent has not run.
+    pub start_epoch: bool,
 }

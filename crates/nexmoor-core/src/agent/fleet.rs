@@ -39,6 +39,18 @@ impl Agent {
         self.distribution.check_header(header)
     }
 
+    /// Returns the time in which the mesh would switch to `manifest`: its transfer, and two round timeouts. If it is
+    /// already stored, the transfer has begun.
+    pub fn estimate_switch_delay(&self, now: Instant, manifest: &SignedManifest) -> Duration {
+        let round_timeout = self.get_mesh().get_round_timeout();
+        let status =
+            self.get_update_status().filter(|status| status.version == manifest.get_header().version);
+        match status.and_then(|status| status.activation_time) {
+            Some(activation_time) => activation_time.max(now) - now,
+            None => self.distribution.compute_transfer_time(manifest) + round_timeout * 2,
+        }
+    }
+
     /// Spreads `manifest` and schedules its activation. It must be durable and signed by this mesh's operator.
     /// Repeating the running manifest makes this the operator's agent, which invites the empty disks to an epoch.
     pub fn accept_manifest(

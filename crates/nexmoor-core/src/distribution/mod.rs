@@ -318,6 +318,13 @@ impl Distribution {
         }
     }
 
+    /// Returns the part of the activation delay that the changed chunks of `manifest` take.
+    pub fn compute_transfer_time(&self, manifest: &SignedManifest) -> Duration {
+        let (chunk_count, byte_count) = manifest.measure_difference(&self.running);
+        self.timing.get_hop_time(chunk_count)
+            + self.mesh.get_manifest().radio.get_airtime(byte_count) * DELAY_AIRTIME_FACTOR
+    }
+
     pub fn accept_manifest(
         &mut self,
         now: Instant,
@@ -327,11 +334,8 @@ impl Distribution {
         if self.check_header(&header)? && header != self.get_newest_header() {
             self.start_update(now, header, None);
         }
-        let (chunk_count, byte_count) = manifest.measure_difference(&self.running);
         let min_delay = self.timing.get_phase_timeout() * DELAY_SWEEP_COUNT;
-        let delay = min_delay
-            + self.timing.get_hop_time(chunk_count)
-            + self.mesh.get_manifest().radio.get_airtime(byte_count) * DELAY_AIRTIME_FACTOR;
+        let delay = min_delay + self.compute_transfer_time(&manifest);
         if let Some(update) = &mut self.update {
             if matches!(update.phase, Phase::Downloading(_)) {
                 update.record_progress(now, min_delay);

@@ -99,6 +99,15 @@ impl Manifest {
         }
     }
 
+    /// Returns the devices of `earlier` that this manifest lacks, and may never have known, by their ids in `earlier`.
+    pub fn list_omitted_devices(&self, earlier: &Self) -> Vec<NodeId> {
+        if self.descends_from(earlier) {
+            return Vec::new();
+        }
+        let nodes = (0..).map(NodeId).zip(earlier.map_nodes(self));
+        nodes.filter(|(_, other)| other.is_none()).map(|(node, _)| node).collect()
+    }
+
     /// Returns the devices whose keys `earlier` or one of its ancestors may have revoked.
     pub fn list_restored_devices(&self, earlier: &Self) -> Vec<NodeId> {
         if self.descends_from(earlier) {

@@ -33,7 +33,7 @@ impl OrderRules {
     /// Returns the rules of `manifest`, which follows `previous`.
     pub fn from_predecessor(previous: &Manifest, manifest: &Manifest, starts_epoch: bool) -> Self {
         let mut rules = previous.lineage.order_rules.clone();
-        let raised_floor = rules.version_floor.saturating_add(FLOOR_STEP);
+        let raised_floor = rules.compute_raised_floor(&[]);
         let mut may_forget_versions = starts_epoch;
         for ParameterField { name, minimum, maximum, .. } in &previous.workflow.parameters {
             let field = manifest.workflow.parameters.iter().find(|field| field.name == *name);
@@ -49,14 +49,29 @@ impl OrderRules {
         rules
     }
 
-    /// Keeps the decided values in force across a rotation, whichever key signed them.
-    pub fn retain_values(&mut self) {
+    /// Keeps the decided values in force across a rotation, whichever key signed them. If one of the `order_versions` in
+    /// force is implausible, the mesh forgets it, and with it the versions that it has superseded.
+    pub fn retain_values(&mut self, order_versions: &[u64]) {
         self.first_retained_manifest.get_or_insert(0);
+        if order_versions.iter().any(|version| *version > MAX_PLAUSIBLE_VERSION) {
+            self.version_floor = self.compute_raised_floor(order_versions);
+        }
     }
 
-    /// Drops every order and decided value from before the manifest with `manifest_version`.
-    pub fn drop_values(&mut self, manifest_version: u32) {
-        let version_floor = self.version_floor.saturating_add(FLOOR_STEP);
+    fn compute_raised_floor(&self, order_versions: &[u64]) -> u64 {
+        let plausible = order_versions.iter().copied().filter(|version| *version <= MAX_PLAUSIBLE_VERSION);
+        plausible.fold(self.version_floor, u64::max).saturating_add(FLOOR_STEP)
+    }
+
+    /// Returns whether a rotation after `manifest_version` has dropped the values of that manifest.
+    pub fn drops_values_of(&self, manifest_version: u32) -> bool {
+        self.first_retained_manifest > Some(manifest_version)
+    }
+
+    /// Drops every order and decided value from before the manifest with `manifest_version`. The
+    /// `order_versions` in force may lie far above the floor.
+    pub fn drop_values(&mut self, manifest_version: u32, order_versions: &[u64]) {
+        let version_floor = self.compute_raised_floor(order_versions);
         *self = Self {
             version_floor,
             revoked_version: Some(version_floor),

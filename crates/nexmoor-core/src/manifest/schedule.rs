@@ -134,6 +134,34 @@ impl Policy {
         self.segments.push(ScheduleSegment { manifest_version, first_cycle, start_time, ..initial });
     }
 
+    /// Continues the cycle numbers of `running`, which a stolen key may have chosen, under `manifest_version`. Its cycles
+    /// go on until `change_time` unless they are longer than `period`, which could stop the binding rounds for any time.
+    /// Then only their numbers are skipped. Numbers that no period of 1 s can have reached are ignored.
+    pub fn take_over_schedule(
+        &mut self,
+        running: &Self,
+        manifest_version: u32,
+        [unix_time, change_time]: [Duration; 2],
+    ) {
+        let last_cycle = running.locate_cycle(change_time).0;
+        if last_cycle > change_time.as_secs()
+            || [unix_time, change_time].iter().all(|time| self.has_same_cycle(running, *time))
+        {
+            return;
+        }
+        if running.get_cycle_lengths(last_cycle).1 <= self.period {
+            self.continue_schedule(running, manifest_version, change_time, true);
+        } else if let (cycle, elapsed) = self.locate_cycle(unix_time)
+            && cycle <= last_cycle
+        {
+            let start_time = unix_time - elapsed;
+            let first = ScheduleSegment { first_cycle: last_cycle, start_time, ..self.get_segment(cycle) };
+            let previous =
+                Self { segments: [ScheduleSegment { manifest_version: 0, ..first }].into(), ..self.clone() };
+            self.continue_schedule(&previous, manifest_version, unix_time, true);
+        }
+    }
+
     /// Returns whether the segments follow each other and end in this policy's schedule. `period` must be valid.
     pub(super) fn has_valid_segments(&self) -> bool {
         let is_valid = |segment: &ScheduleSegment| {
@@ -198,6 +226,35 @@ mod tests {
                 assert_eq!(last.get_cycle_start(previous_cycle).as_secs() % second.0, second.1);
             }
         }
+    }
+
+    #[test]
+    fn a_takeover_repeats_no_number_and_waits_for_no_long_cycle() {
+        let own = create_policy(300, 0);
+        let short = change_schedule(&own, create_policy(4, 0), 2, NOW_S - 9000);
+        let long = change_schedule(&own, create_policy(86_400, 0), 2, NOW_S - 9000);
+        let short_then_long = change_schedule(&short, create_policy(86_400, 0), 3, NOW_S - 1000);
+        for (running, is_continued) in
+            [(&own, true), (&short, true), (&long, false), (&short_then_long, false)]
+        {
+            let (mut policy, times) = (own.clone(), [NOW_S, NOW_S + 300].map(Duration::from_secs));
+            policy.take_over_schedule(running, 100_001, times);
+            assert!(policy.has_valid_segments(), "{policy:?}");
+            assert_eq!(times.iter().all(|time| policy.has_same_cycle(running, *time)), is_continued);
+            assert!(times.iter().all(|time| policy.locate_cycle(*time).0 >= running.locate_cycle(*time).0));
+            let cycle = policy.locate_cycle(Duration::from_secs(NOW_S + 900)).0;
+            assert_eq!(policy.get_cycle_lengths(cycle).1, own.period);
+        }
+    }
+
+    #[test]
+    fn a_takeover_ignores_numbers_that_would_soon_overflow() {
+        let mut running = change_schedule(&create_policy(300, 0), create_policy(4, 0), 2, NOW_S - 9000);
+        running.segments.remove(0);
+        running.segments[0].first_cycle = u64::MAX - 5000;
+        let mut policy = create_policy(300, 0);
+        policy.take_over_schedule(&running, 100_001, [NOW_S, NOW_S + 300].map(Duration::from_secs));
+        assert_eq!(policy.segments, []);
     }
 
     #[test]

@@ -1,17 +1,20 @@
 //! Reads the stored state of format version 3. Its log continues, since its decisions and tables keep their encodings.
 
 use alloc::string::String;
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use serde::Deserialize;
 
 use super::{DeviceState, EarlierLog, ManifestIndex, MemberState, StoredState};
-use crate::Round;
 use crate::agreement::{AcceptorState, Chain};
-use crate::crypto::{PublicKey, decode_value};
+use crate::crypto::{Digest, PublicKey, decode_value};
 use crate::input::Order;
+use crate::manifest::{Committee, Configuration, KeyPrefix};
 use crate::table::TableStore;
-use crate::wire::{Ancestry, Input, RecordStamp};
+use crate::time::Duration;
+use crate::wire::{Ancestry, CarriedTable, Checkpoint, Input, RecordStamp};
+use crate::{NodeId, Round, ZoneId};
 
 #[derive(Deserialize)]
 struct Device {
@@ -24,10 +27,34 @@ struct Device {
     submitted_version: u32,
 }
 
-/// [`EarlierLog`] and [`AcceptorState`] held at most one prepared value, and an `Option` decodes as such a list.
+#[derive(Deserialize)]
+struct Index {
+    digest: Digest,
+    version: u32,
+    operator_keys: Digest,
+    schedule: (Duration, Duration),
+    parameter_names: Vec<String>,
+    first_configuration: Option<Configuration>,
+    council: Vec<(NodeId, KeyPrefix)>,
+    regions: Vec<(ZoneId, Vec<(NodeId, KeyPrefix)>)>,
+    has_all_regions: bool,
+}
+
+#[derive(Deserialize)]
+struct Log {
+    index: Index,
+    decided_round: Option<Round>,
+    councils: Vec<Committee>,
+    held_checkpoints: Vec<Checkpoint>,
+    prepared_checkpoint: Option<Checkpoint>,
+    tables: Vec<Arc<CarriedTable>>,
+    has_unlogged_state: bool,
+}
+
+/// [`AcceptorState`] held at most one prepared value, and an `Option` decodes as such a list.
 #[derive(Deserialize)]
 struct Member {
-    earlier_logs: Vec<EarlierLog>,
+    earlier_logs: Vec<Log>,
     chain: Chain,
     is_founder: bool,
     complete_from: Option<Round>,
@@ -53,10 +80,41 @@ impl From<Device> for DeviceState {
     }
 }
 
+impl From<Index> for ManifestIndex {
+    fn from(index: Index) -> Self {
+        Self {
+            digest: index.digest,
+            version: index.version,
+            operator_keys: index.operator_keys,
+            schedule: index.schedule,
+            parameter_names: index.parameter_names,
+            first_configuration: index.first_configuration,
+            council: index.council,
+            regions: index.regions,
+            has_all_regions: index.has_all_regions,
+            site_members: Vec::new(),
+        }
+    }
+}
+
+impl From<Log> for EarlierLog {
+    fn from(log: Log) -> Self {
+        Self {
+            index: log.index.into(),
+            decided_round: log.decided_round,
+            councils: log.councils,
+            held_checkpoints: log.held_checkpoints,
+            prepared_checkpoints: log.prepared_checkpoint.into_iter().collect(),
+            tables: log.tables,
+            has_unlogged_state: log.has_unlogged_state,
+        }
+    }
+}
+
 impl From<Member> for MemberState {
     fn from(member: Member) -> Self {
         Self {
-            earlier_logs: member.earlier_logs,
+            earlier_logs: member.earlier_logs.into_iter().map(EarlierLog::from).collect(),
             chain: member.chain,
             is_founder: member.is_founder,
             complete_from: member.complete_from,
@@ -70,6 +128,6 @@ impl From<Member> for MemberState {
 
 /// Decodes what lies between the version byte and the checksum.
 pub(super) fn decode_state(content: &[u8]) -> Option<(StoredState, ManifestIndex)> {
-    let (device, member, later_state, index) = decode_value::<(Device, Member, _, _)>(content)?;
-    Some((StoredState { device: device.into(), member: member.into(), later_state }, index))
+    let (device, member, later_state, index) = decode_value::<(Device, Member, _, Index)>(content)?;
+    Some((StoredState { device: device.into(), member: member.into(), later_state }, index.into()))
 }

@@ -82,15 +82,17 @@ fn select_agreed(copies: Vec<Vec<Entry>>, Agreement { holder_count, quorum }: Ag
     entry
 }
 
-/// Returns the newest entry of `copies` that is not refuted, as an unknown one. The last decided entry is absent only
-/// from the disks of members that did not sign it, and of corrupt ones. So an entry is refuted if it would take more
-/// corrupt members to deny it than to forge it.
-fn select_unrefuted(mut copies: Vec<Vec<Entry>>, non_signer_count: usize) -> Entry {
-    copies.retain(|copy| !copy.is_empty());
+/// Returns the newest entry of `copies` that is not refuted, as an unknown one. Apart from the first `stale_count`
+/// copies, the last decided entry is absent only from the disks of members that did not sign it, and of corrupt ones. So
+/// an entry is refuted if it would take more corrupt members to deny it than to forge it.
+fn select_unrefuted(copies: Vec<Vec<Entry>>, stale_count: usize, non_signer_count: usize) -> Entry {
+    let current = copies.iter().skip(stale_count).filter(|copy| !copy.is_empty()).map(Vec::as_slice);
+    let (current_count, current_holder_counts) = (current.clone().count(), count_holders(current));
     let holder_counts = count_holders(copies.iter().map(Vec::as_slice));
     let is_unrefuted = |entry: &&Entry| {
-        let holder_count = holder_counts[&hash_input(entry)];
-        copies.len() - holder_count <= non_signer_count + holder_count
+        let input = hash_input(entry);
+        let denier_count = current_count - current_holder_counts.get(&input).unwrap_or(&0);
+        denier_count <= non_signer_count + holder_counts[&input]
     };
     Entry { is_unknown: true, ..select_newest(copies.iter().flatten().filter(is_unrefuted).cloned()) }
 }
@@ -112,7 +114,7 @@ pub(super) fn derive_table(
             let entries = copies.tables.iter().map(read_copy).collect();
             match copies.agreement {
                 Some(agreement) => select_agreed(entries, agreement),
-                None => select_unrefuted(entries, non_signer_count),
+                None => select_unrefuted(entries, copies.stale_count, non_signer_count),
             }
         };
         let entries =

@@ -94,14 +94,18 @@ impl<'a> Translation<'a> {
 }
 
 /// Returns the members that have to say which tables they hold. With `is_recovery`, any of them may be the only one.
-fn list_site_members(checkpoints: &[Arc<Checkpoint>], is_recovery: bool) -> NodeSet {
+fn list_site_members(
+    checkpoints: &[Arc<Checkpoint>],
+    indexed_members: Vec<NodeId>,
+    is_recovery: bool,
+) -> NodeSet {
     let sources = checkpoints.iter().flat_map(|checkpoint| &checkpoint.sources);
     let committees = sources.filter_map(|(_, source)| match source {
         Source::Table { site_members, .. } if is_recovery => Some(site_members),
         Source::Replicas { committee, .. } => Some(&committee.members),
         _ => None,
     });
-    committees.flat_map(NodeSet::iter).collect()
+    committees.flat_map(NodeSet::iter).chain(indexed_members.into_iter().filter(|_| is_recovery)).collect()
 }
 
 /// Returns the round after the latest decision of the earlier logs in `member`, or round 0.
@@ -120,9 +124,12 @@ pub(super) fn build_report(
     let keys = mesh.get_manifest().devices.iter().map(|device| device.get_key_prefix());
     let nodes_by_key: BTreeMap<_, _> = keys.zip(mesh.get_nodes()).collect();
     let (mut councils, mut checkpoints, mut held_ids) = (BTreeSet::new(), Vec::new(), Vec::new());
+    let mut indexed_members = Vec::new();
     for log in &member.earlier_logs {
         let translation = Translation::new(mesh, log, &nodes_by_key);
         councils.extend(log.councils.iter().map(|council| translation.convert_committee(&council.into())));
+        let site_members = log.index.site_members.iter().map(|(member, _)| *member).collect();
+        indexed_members.extend(translation.convert_members(&site_members).iter());
         let convert_checkpoint = |checkpoint| translation.convert_checkpoint(checkpoint);
         held_ids.extend(log.held_checkpoints.iter().map(|held| convert_checkpoint(held).compute_id()));
         checkpoints
@@ -136,6 +143,11 @@ pub(super) fn build_report(
     let next_round = get_next_round(member);
     let is_recovery = mesh.get_manifest().is_epoch_pending(next_round)
         || councils.iter().any(FormerCommittee::is_dissolved);
+    let has_left_site = |log: &EarlierLog| {
+        let (members, key) =
+            (&log.index.site_members, mesh.get_manifest().devices[node.to_index()].get_key_prefix());
+        !members.is_empty() && members.iter().all(|(_, other)| *other != key)
+    };
     let report = Report {
         node,
         complete_from: if member.is_founder && next_round == Round(0) {
@@ -150,7 +162,12 @@ pub(super) fn build_report(
         checkpoints: checkpoints.iter().map(|checkpoint| checkpoint.compute_id()).collect(),
         has_unlogged_state: member.earlier_logs.iter().any(|log| log.has_unlogged_state),
         tables: member.earlier_logs.iter().flat_map(|log| &log.tables).map(describe_table).collect(),
-        site_members: list_site_members(&checkpoints, is_recovery),
+        is_former_member: member
+            .earlier_logs
+            .iter()
+            .rfind(|log| !log.tables.is_empty())
+            .is_some_and(has_left_site),
+        site_members: list_site_members(&checkpoints, indexed_members, is_recovery),
     };
     (report, checkpoints)
 }

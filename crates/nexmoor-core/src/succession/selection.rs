@@ -101,8 +101,8 @@ impl<'a> ReportSet<'a> {
     }
 
     /// Returns the endorsers, the first council and the devices that `mention_count` reports name, except lost ones. In a
-    /// recovery no council member may remain to name the earlier sites, so the planned ones, which are mostly the same,
-    /// are added. So are the founders, while no report knows a decision.
+    /// recovery no council member may remain to name the earlier sites, so the planned ones are added, whose reports name
+    /// those of their regions. So are the founders, while no report knows a decision.
     pub(super) fn list_named_devices(&self, mention_count: usize) -> NodeSet {
         let list_mentions = |report: &&Report| {
             let councils = report.councils.iter().map(|council| &council.members);
@@ -237,8 +237,11 @@ impl<'a> ReportSet<'a> {
 
     /// Returns the tables of `region` that each of `members` holds. Nothing proves them complete.
     fn recover_copies(&self, region: ZoneId, devices: NodeSet, members: &NodeSet) -> Copies {
-        let tables = self.list_reports(members).map(|report| list_tables(report, region));
-        Copies { devices, tables: tables.filter(|ids| !ids.is_empty()).collect(), agreement: None }
+        let holders = self.list_reports(members).filter(|report| !list_tables(report, region).is_empty());
+        let (stale, current): (Vec<_>, Vec<_>) =
+            holders.partition(|report| report.is_former_member || report.complete_from.is_none());
+        let tables = stale.iter().chain(&current).map(|report| list_tables(report, region)).collect();
+        Copies { devices, tables, stale_count: stale.len(), agreement: None }
     }
 
     /// Returns `None` if further reports are needed.
@@ -252,7 +255,7 @@ impl<'a> ReportSet<'a> {
             }
             Source::Table { id, .. } => {
                 let agreement = Some(Agreement { holder_count: 1, quorum: 1 });
-                Copies { devices, tables: Vec::from([Vec::from([*id])]), agreement }
+                Copies { devices, tables: Vec::from([Vec::from([*id])]), stale_count: 0, agreement }
             }
             Source::Replicas { first_round, committee } => {
                 let is_complete = |report: &Report| is_complete_from(report, *first_round);
@@ -264,7 +267,12 @@ impl<'a> ReportSet<'a> {
                 let reports = self.list_reports(&committee.members).filter(|report| is_complete(report));
                 let quorum = holder_count.saturating_add(committee.spare_count);
                 let tables = reports.map(|report| list_tables(report, region)).collect();
-                Copies { devices, tables, agreement: Some(Agreement { holder_count, quorum }) }
+                Copies {
+                    devices,
+                    tables,
+                    stale_count: 0,
+                    agreement: Some(Agreement { holder_count, quorum }),
+                }
             }
         })
     }

@@ -215,8 +215,12 @@ fn a_recovery_takes_the_newest_input_unless_too_many_disks_lack_it() {
     let tables = BTreeMap::from([&older, &newer].map(|table| (table.get_id(), table.clone())));
     let recover_sequence = |(newer_count, older_count)| {
         let ids = [vec![vec![newer.get_id()]; newer_count], vec![vec![older.get_id()]; older_count]].concat();
-        let copies =
-            vec![Copies { devices: [NodeId(0)].into_iter().collect(), tables: ids, agreement: None }];
+        let copies = vec![Copies {
+            devices: [NodeId(0)].into_iter().collect(),
+            tables: ids,
+            stale_count: 0,
+            agreement: None,
+        }];
         let plan = DerivationPlan { region: ZoneId::ROOT, copies, locations: Vec::new() };
         let entry =
             derive_table(&create_ring(40, create_epoch()), &plan, &tables).unwrap().get_entries()[0].clone();
@@ -226,6 +230,35 @@ fn a_recovery_takes_the_newest_input_unless_too_many_disks_lack_it() {
     // Of 15 site members, 9 need not have signed a decided table.
     assert_eq!([(1, 0), (1, 9), (4, 11)].map(recover_sequence), [9; 3]);
     assert_eq!([(1, 11), (2, 13)].map(recover_sequence), [5; 2]);
+}
+
+#[test]
+fn former_members_and_emptied_disks_refute_no_input() {
+    let [older, newer] = [5, 9].map(create_table);
+    let tables = BTreeMap::from([&older, &newer].map(|table| (table.get_id(), table.clone())));
+    let mesh = create_ring(40, create_epoch());
+    let recover_sequence = |(is_former_member, complete_from)| {
+        let create_report = |index| {
+            let site_members = mesh.get_nodes().collect();
+            let report = Report { node: NodeId(index), site_members, ..Report::default() };
+            let list_table = |table: &CarriedTable| vec![(table.get_id(), vec![ZoneId::ROOT])];
+            match index {
+                0..2 => Report { complete_from: Some(Round(1)), tables: list_table(&newer), ..report },
+                2..17 => Report { is_former_member, complete_from, tables: list_table(&older), ..report },
+                _ => report,
+            }
+        };
+        let mut reports = Vec::from_iter((0..40).map(create_report));
+        reports.iter_mut().for_each(|report| report.latest = Some((Round(9), older.get_id())));
+        let inheritance =
+            ReportSet { mesh: &mesh, reports: reports.iter().collect() }.select_inheritance(|_| None);
+        let table = derive_table(&mesh, &inheritance.unwrap().plans[0], &tables).unwrap();
+        table.get_entries()[0].input.as_ref().unwrap().id.sequence
+    };
+    assert_eq!(
+        [(true, Some(Round(1))), (false, None), (false, Some(Round(1)))].map(recover_sequence),
+        [9, 9, 5]
+    );
 }
 
 #[test]
@@ -274,6 +307,7 @@ fn a_plan_with_thousands_of_empty_copies_is_refused() {
         let copies = Copies {
             devices: mesh.get_nodes().collect(),
             tables: vec![Vec::new(); copy_count],
+            stale_count: 0,
             agreement: None,
         };
         is_plan_bounded(

@@ -145,6 +145,8 @@ pub struct Report {
     pub tables: Vec<(Digest, Vec<ZoneId>)>,
     /// The site members whose reports may be needed, since the councils cannot name every table.
     pub site_members: NodeSet,
+    /// Whether the device had left its site, so that its tables may be of any age.
+    pub is_former_member: bool,
 }
 
 impl Signable for Report {
@@ -162,6 +164,8 @@ pub struct Copies {
     pub devices: NodeSet,
     /// The ids of the tables of each copy.
     pub tables: Vec<Vec<Digest>>,
+    /// How many leading copies are of former members or of emptied disks. That these lack an entry says nothing about it.
+    pub stale_count: usize,
     /// `None` in a recovery, whose entries are all unknown.
     pub agreement: Option<Agreement>,
 }

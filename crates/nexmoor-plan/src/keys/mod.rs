@@ -13,7 +13,7 @@ use nexmoor_core::crypto::{DeviceKeys, PublicKey, SigningKey, encode_value};
 use nexmoor_core::link::derive_link_public_key;
 use nexmoor_core::manifest::{Delegation, OperatorCertificate};
 
-pub use self::rotation::{Rotation, rotate_daily_key, rotate_operator_key};
+pub use self::rotation::{Rotation, RunningState, rotate_daily_key, rotate_operator_key};
 use crate::{DeviceSpec, PlanError};
 
 /// Where a plan's keys come from.

@@ -1,13 +1,26 @@
 //! Signs the next manifest of a mesh with nothing changed but the operator's keys.
 
+use std::time::SystemTime;
+
 use nexmoor_core::Manifest;
 use nexmoor_core::crypto::{Digest, SigningKey};
 use nexmoor_core::manifest::{OperatorCertificate, SignedManifest, VERSIONS_PER_GENERATION};
 
 use super::{KeyRole, compute_next_version, generate_key, get_public_key};
-use crate::PlanError;
-use crate::lineage::build_available_lineage;
+use crate::lineage::{build_available_lineage, find_last_unreplicated_version};
 use crate::plan::sign_manifest;
+use crate::{DEFAULT_SCHEDULE_DELAY, PlanError};
+
+/// What an agent has reported about the running mesh. The default stands for no agent.
+#[derive(Default)]
+pub struct RunningState {
+    /// The manifest, which a stolen operator key or a later copy of the plan directory may have signed.
+    pub manifest: Option<Manifest>,
+    /// The names of the devices that are down.
+    pub unavailable: Vec<String>,
+    /// The versions of the parameters and of the suspension list.
+    pub order_versions: Vec<u64>,
+}
 
 /// The result of a key rotation.
 pub struct Rotation {
@@ -18,23 +31,24 @@ pub struct Rotation {
 }
 
 /// Replaces the daily key. Of the signatures by former keys, only `retained_signatures` stay valid. The decided values
-/// stay in force, unless that is `None`. `unavailable` names the devices that are down.
+/// stay in force, unless that is `None`.
 pub fn rotate_daily_key(
     previous: &Manifest,
     operator_key: &SigningKey,
     retained_signatures: Option<Vec<Digest>>,
-    unavailable: &[String],
+    running: &RunningState,
 ) -> Result<Rotation, PlanError> {
     let manifest = Manifest { version: compute_next_version(operator_key, previous)?, ..previous.clone() };
-    issue_daily_key(previous, manifest, operator_key, retained_signatures, unavailable)
+    issue_daily_key(previous, manifest, operator_key, retained_signatures, running)
 }
 
-/// Replaces the operator key and the daily key. The other parameters are as for [`rotate_daily_key`].
+/// Replaces the operator key and the daily key, and continues the cycle numbers of `running`.
+/// The other parameters are as for [`rotate_daily_key`].
 pub fn rotate_operator_key(
     previous: &Manifest,
     recovery_key: &SigningKey,
     retained_signatures: Option<Vec<Digest>>,
-    unavailable: &[String],
+    running: &RunningState,
 ) -> Result<Rotation, PlanError> {
     if get_public_key(recovery_key) != previous.get_recovery_key() {
         return Err(PlanError::new(
@@ -50,9 +64,14 @@ pub fn rotate_operator_key(
         operator_key: get_public_key(&operator_key),
         ..previous.clone()
     };
+    if let Some(Manifest { workflow, .. }) = &running.manifest {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let times = [unix_time, unix_time + DEFAULT_SCHEDULE_DELAY];
+        manifest.workflow.policy.take_over_schedule(&workflow.policy, manifest.version, times);
+    }
     manifest.delegation.certificate =
         Some(OperatorCertificate::sign(recovery_key, manifest.operator_key, generation));
-    let mut rotation = issue_daily_key(previous, manifest, &operator_key, retained_signatures, unavailable)?;
+    let mut rotation = issue_daily_key(previous, manifest, &operator_key, retained_signatures, running)?;
     rotation.issued_keys.push((KeyRole::Operator, operator_key));
     if previous.delegation.certificate.is_none() {
         rotation.issued_keys.push((KeyRole::Recovery, recovery_key.clone()));
@@ -65,15 +84,19 @@ fn issue_daily_key(
     mut manifest: Manifest,
     operator_key: &SigningKey,
     retained_signatures: Option<Vec<Digest>>,
-    unavailable: &[String],
+    running: &RunningState,
 ) -> Result<Rotation, PlanError> {
     let daily_key = generate_key()?;
     manifest.delegation.daily_key = Some(get_public_key(&daily_key));
     manifest.workflow.policy.absence_timeout = previous.get_absence_timeout();
-    manifest.lineage = build_available_lineage(previous, &manifest, unavailable)?;
+    manifest.lineage = build_available_lineage(previous, &manifest, &running.unavailable)?;
+    if let Some(running) = &running.manifest {
+        let last_version = &mut manifest.lineage.last_unreplicated_version;
+        *last_version = find_last_unreplicated_version(running).min(running.version).max(*last_version);
+    }
     match retained_signatures {
-        Some(_) => manifest.lineage.order_rules.retain_values(),
-        None => manifest.lineage.order_rules.drop_values(manifest.version),
+        Some(_) => manifest.lineage.order_rules.retain_values(&running.order_versions),
+        None => manifest.lineage.order_rules.drop_values(manifest.version, &running.order_versions),
     }
     manifest.delegation.retained_signatures = retained_signatures.unwrap_or_default();
     let signed_manifest = sign_manifest(&manifest, operator_key)?;

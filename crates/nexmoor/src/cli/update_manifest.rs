@@ -25,15 +25,18 @@ pub(super) struct Arguments {
     /// Accept other numbers for the current cycles, at a device that missed a change of period
     #[arg(long)]
     renumber: bool,
-    /// After `rotate-key operator`, accept the keys of devices that a stolen operator key has retired or replaced
+    /// After `rotate-key operator`, undo the additions, retirements and replacements of devices by a stolen operator key
     #[arg(long)]
     restore_devices: bool,
+    /// Accept the new epoch of an earlier plan that the agent has not run; every device that will not get it must be off
+    #[arg(long)]
+    start_epoch: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let Arguments { path, wait, renumber, restore_devices, connection } = arguments;
+    let Arguments { path, wait, renumber, restore_devices, start_epoch, connection } = arguments;
     let path = if path.is_dir() { DeviceDirectory::new(path).get_manifest_path() } else { path };
     let mut bytes = Vec::new();
     File::open(&path)
@@ -43,7 +46,8 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     // The agent would refuse a key file, but by then it has crossed the network.
     ensure!(!bytes.starts_with(b"{"), "{} is not a manifest.bin; it may be a key file", path.display());
     let report = connection.call_agent(async |client| {
-        let report = client.submit_manifest(bytes, ManifestOptions { renumber, restore_devices }).await?;
+        let report =
+            client.submit_manifest(bytes, ManifestOptions { renumber, restore_devices, start_epoch }).await?;
         let Some(delay_s) = report.activation_in_s.filter(|_| wait) else { return anyhow::Ok(report) };
         eprintln!("manifest version {} is stored; waiting {delay_s:.0} s for the switch", report.version);
         let describe_failure =

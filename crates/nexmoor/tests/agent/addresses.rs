@@ -28,3 +28,22 @@ async fn a_device_that_cannot_bind_its_new_address_gets_the_corrected_plan() {
     mesh.update_manifest("plan", &agents, 3).await;
     assert_settled(&agents[3].wait_for_fresh_answer().await, 0.25, 1);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the device keeps the former manifest")]
+async fn known_issue_a_device_that_was_off_does_not_reach_a_neighbor_with_a_new_address() {
+    let mesh = TestMesh::new(2);
+    let mut agents = mesh.install_devices();
+    agents[0].submit_moisture(0.25).await;
+    agents.pop();
+    let nodes = fs::read_to_string(mesh.get_path("nodes.csv")).unwrap();
+    let address = mesh.plan.mesh.get_manifest().devices[0].address.as_deref().unwrap();
+    let moved_nodes = nodes.replace(&format!("0,{address}"), &format!("0,{}", address.replace(".2:", ".3:")));
+    fs::write(mesh.get_path("nodes.csv"), moved_nodes).unwrap();
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    let returned = mesh.start_device("device1");
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    let version = returned.client.get_status().await.unwrap().manifest_version;
+    assert_eq!(version, 2, "the device keeps the former manifest");
+}

@@ -228,3 +228,28 @@ async fn a_plan_whose_new_period_has_begun_is_refused_until_it_is_planned_again(
     mesh.run_checked(&update, 1, "--running-version 4");
     mesh.run_checked(&format!("{update} --renumber"), 0, "is stored");
 }
+
+#[tokio::test]
+async fn a_plan_whose_transfer_outlasts_its_schedule_delay_is_refused() {
+    let mesh = TestMesh::new(2);
+    let plan = "plan . --out plan --set radio_profile=wisun_fsk_50";
+    mesh.run_checked(&format!("{plan} --set period=20s"), 0, "Wrote plan");
+    let agent = mesh.install_device("0", "device0");
+    // The keys of 1,000 further devices take minutes to spread.
+    let append_rows = |name, rows: String| {
+        let path = mesh.get_path(name);
+        std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + &rows).unwrap();
+    };
+    append_rows(
+        "nodes.csv",
+        (2..1002).map(|index| format!("{index},127.0.0.1:{}\n", 20_000 + index)).collect(),
+    );
+    append_rows("links.csv", (2..1002).map(|index| format!("{},{index},0,1\n", index / 2)).collect());
+    let update = format!("update-manifest plan --agent {}", agent.address);
+    for (delay, expected_code, expected_text) in [("100s", 1, "--running-version 1"), ("24h", 0, "is stored")]
+    {
+        let options = format!("--set period=40s --schedule-delay {delay} --running-version 1");
+        mesh.run_checked(&format!("{plan} {options}"), 0, "Wrote plan");
+        mesh.run_checked(&update, expected_code, expected_text);
+    }
+}

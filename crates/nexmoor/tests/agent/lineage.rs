@@ -129,3 +129,86 @@ async fn a_change_that_needs_a_device_which_is_down_is_refused() {
     run_at_agent(&mesh, &agents[0], "update-manifest plan", 1, "the remaining ones that are down: 3;");
     assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
 }
+
+async fn check_continued_schedule(rotation_options: &str) {
+    let mesh = TestMesh::new(1);
+    mesh.run_checked("plan . --out plan --set period=4s", 0, "Wrote plan");
+    mesh.copy_directory("plan", "stolen");
+    let agents = [mesh.install_device("0", "device0")];
+    agents[0].submit_moisture(0.25).await;
+    mesh.run_checked("plan . --out stolen --set period=1s --schedule-delay 0s", 0, "Wrote stolen");
+    run_at_agent(&mesh, &agents[0], "update-manifest stolen --renumber --wait", 0, "runs manifest version 2");
+    agents[0].wait_for_fresh_answer().await;
+    let stolen_segments = agents[0].client.get_mesh().await.unwrap().workflow.segments;
+    rotate_key(&mesh, &agents, rotation_options, "plan", 100_001).await;
+    let segments = agents[0].client.get_mesh().await.unwrap().workflow.segments;
+    let (last, earlier) = segments.split_last().unwrap();
+    assert_eq!((earlier, last.period_s), (&stolen_segments[..], 4.0));
+}
+
+#[tokio::test]
+async fn a_rotation_continues_the_cycle_numbers_of_a_stolen_keys_shorter_period() {
+    check_continued_schedule("operator").await;
+}
+
+#[tokio::test]
+async fn a_rotation_that_drops_the_parameters_reads_the_running_mesh_too() {
+    check_continued_schedule("operator --drop-parameters").await;
+}
+
+#[tokio::test]
+async fn a_rotation_from_a_backup_retires_an_added_device_only_on_request() {
+    let (mesh, mut agents) = start_mesh(3).await;
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    for (name, row) in
+        [("nodes.csv", format!("3,{}\n", socket.local_addr().unwrap())), ("links.csv", "0,3,0,1\n".into())]
+    {
+        fs::write(mesh.get_path(name), fs::read_to_string(mesh.get_path(name)).unwrap() + &row).unwrap();
+    }
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    drop(socket);
+    agents.push(mesh.install_device("3", "device3"));
+    mesh.update_manifest("plan", &agents, 2).await;
+    agents[0].wait_for_fresh_answer().await;
+    run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 0, "version 100001");
+    run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "would retire these devices of it: 3.");
+    run_at_agent(&mesh, &agents[0], "update-manifest backup --restore-devices", 0, "is stored");
+}
+
+#[tokio::test]
+async fn a_plan_starts_the_epoch_of_an_unsubmitted_one_only_on_request() {
+    let (mesh, agents) = start_mesh(1).await;
+    mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    run_at_agent(&mesh, &agents[0], "update-manifest plan", 1, "inherits the new epoch of version 2");
+    run_at_agent(
+        &mesh,
+        &agents[0],
+        "update-manifest plan --start-epoch --wait",
+        0,
+        "runs manifest version 3",
+    );
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 4).await;
+}
+
+#[tokio::test]
+async fn a_rotation_from_a_backup_counts_no_silent_device_of_a_mesh_without_replicas() {
+    let (mesh, mut agents) = start_mesh(4).await;
+    mesh.run_checked("plan . --out plan --set input_replicas=0", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    agents[0].wait_for_fresh_answer().await;
+    run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 0, "version 100001");
+    agents.pop();
+    mesh.update_manifest("backup", &agents, 100_001).await;
+    let deadline = std::time::Instant::now() + crate::harness::TIMEOUT;
+    loop {
+        let answer = serde_json::json!(agents[0].client.get_answer("mean").await.unwrap());
+        if answer["missing"] == serde_json::json!([3]) {
+            return;
+        }
+        assert!(answer["label"] != "settled" && std::time::Instant::now() < deadline, "{answer}");
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+}

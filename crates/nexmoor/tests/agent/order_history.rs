@@ -194,3 +194,74 @@ async fn an_agent_that_missed_a_fleet_change_does_not_resume_an_added_device() {
     }
     assert_eq!(json!(agents[0].wait_for_fresh_answer().await.suspended), json!([3, 6]), "{output:?}");
 }
+
+#[track_caller]
+fn rotate_daily_key(mesh: &TestMesh, agent: &TestAgent, options: &str, expected_text: &str) {
+    mesh.run_checked(&format!("rotate-key daily plan{options} --agent {}", agent.address), 0, expected_text);
+}
+
+#[tokio::test]
+async fn a_rotation_reports_what_a_pending_one_drops() {
+    let mesh = TestMesh::new(1);
+    let agents = start_mesh(&mesh).await;
+    acknowledge_order(&mesh, &agents[0], "set-parameter quota_m3=7", "daily");
+    rotate_daily_key(&mesh, &agents[0], " --drop-parameters", "Retained parameters: none");
+    rotate_daily_key(&mesh, &agents[0], "", "to be set again after the switch: quota_m3=7");
+}
+
+#[tokio::test]
+async fn drop_parameters_drops_a_version_far_above_the_floor() {
+    let mesh = TestMesh::new(1);
+    let agents = start_mesh(&mesh).await;
+    let command = "set-parameter quota_m3=7 --parameter-version 20270108183000";
+    acknowledge_order(&mesh, &agents[0], command, "operator");
+    rotate_daily_key(&mesh, &agents[0], " --drop-parameters", "Retained parameters: none");
+    mesh.update_manifest("plan", &agents, 2).await;
+    assert_eq!(agents[0].wait_for_fresh_answer().await.parameters["quota_m3"], None);
+}
+
+#[tokio::test]
+async fn a_quota_after_a_dropped_implausible_version_outranks_the_superseded_ones() {
+    let mesh = TestMesh::new(1);
+    let agents = start_mesh(&mesh).await;
+    let command = format!("set-parameter quota_m3=99 --parameter-version {}", u64::MAX);
+    acknowledge_order(&mesh, &agents[0], &command, "daily");
+    rotate_daily_key(&mesh, &agents[0], "", "to be set again after the switch: quota_m3=99");
+    mesh.update_manifest("plan", &agents, 2).await;
+    acknowledge_order(&mesh, &agents[0], "set-parameter quota_m3=2", "daily");
+    let version = agents[0].client.get_status().await.unwrap().parameters[0].version;
+    assert!(version > 1 << 43, "version {version} is below that of a superseded order");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replaced device is resumed")]
+async fn known_issue_a_replacement_resumes_a_device_that_was_suspended_during_a_rotation() {
+    let mesh = TestMesh::new(4);
+    let mut agents = start_mesh(&mesh).await;
+    fs::copy(mesh.get_path("plan/daily.key"), mesh.get_path("plan/former.key")).unwrap();
+    rotate_daily_key(&mesh, &agents[0], "", "Wrote manifest");
+    acknowledge_order(&mesh, &agents[0], "suspend 3", "former");
+    mesh.update_manifest("plan", &agents, 2).await;
+    assert_eq!(json!(agents[0].wait_for_fresh_answer().await.suspended), json!([3]));
+    agents.pop();
+    mesh.run_checked("plan . --out plan --replace 3", 0, "Replaced: 3");
+    agents.push(mesh.install_device("3", "replacement3"));
+    mesh.update_manifest("plan", &agents, 3).await;
+    let suspended = json!(agents[0].wait_for_fresh_answer().await.suspended);
+    assert_eq!(suspended, json!([3]), "the replaced device is resumed");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the dropped quota stays")]
+async fn known_issue_drop_parameters_without_an_agent_keeps_a_version_far_above_the_floor() {
+    let mesh = TestMesh::new(1);
+    let mut agents = start_mesh(&mesh).await;
+    let command = "set-parameter quota_m3=7 --parameter-version 20270108183000";
+    acknowledge_order(&mesh, &agents[0], command, "operator");
+    agents[0].kill_process();
+    rotate_daily_key(&mesh, &agents[0], " --drop-parameters", "Retained parameters: none");
+    agents[0] = mesh.start_device("device0");
+    mesh.update_manifest("plan", &agents, 2).await;
+    let quota = agents[0].wait_for_fresh_answer().await.parameters["quota_m3"];
+    assert_eq!(quota, None, "the dropped quota stays");
+}

@@ -217,3 +217,58 @@ fn unchanged_chunks_are_not_sent() {
     let total_bytes = transfer_bytes.load(Ordering::Relaxed);
     assert!((1..16_000 * DEVICE_COUNT as usize).contains(&total_bytes), "{total_bytes}");
 }
+
+/// Submits `deployment`, and returns the devices that are missing in the first answer under it.
+fn list_missing_after_switch(simulation: &mut Simulation, deployment: &Deployment) -> Vec<NodeId> {
+    let base_round = u64::from(submit_update(simulation, deployment, 0) - 1) * ROUNDS_PER_MANIFEST;
+    let find_missing = |simulation: &Simulation| {
+        let answer = simulation.get_agent(NodeId(0))?.get_answers().first()?;
+        (answer.round.0 > base_round).then(|| answer.missing.to_vec())
+    };
+    assert!(simulation.wait_until(200.0, |simulation| find_missing(simulation).is_some()));
+    simulation.run_for(20.0);
+    find_missing(simulation).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "the absence timeout has restarted")]
+fn known_issue_a_switch_restarts_the_absence_timeout() {
+    let mut scenario = create_small_scenario(7);
+    let policy = &mut scenario.deployment.workflow.policy;
+    (policy.input_replicas, policy.absence_timeout) = (0, Some(std::time::Duration::from_secs(200)));
+    let mut simulation = start_simulation(&scenario, 1);
+    add_fault(&mut simulation, FaultKind::Crash, 6, 1e6);
+    wait_for_value(&mut simulation, 1, 2.5, 400.0);
+    let missing = list_missing_after_switch(&mut simulation, &scenario.deployment);
+    assert_eq!(missing, [], "the absence timeout has restarted");
+}
+
+#[test]
+#[should_panic(expected = "the absent device is missing")]
+fn known_issue_an_unsubmitted_plan_without_replicas_makes_an_absent_device_missing() {
+    let scenario = create_small_scenario(7);
+    let (mut simulation, mut draft) = (start_simulation(&scenario, 1), scenario.deployment.clone());
+    add_fault(&mut simulation, FaultKind::Crash, 6, 1e6);
+    draft.workflow.policy.input_replicas = 0;
+    simulation.plan_update(&draft, &[]).unwrap();
+    let missing = list_missing_after_switch(&mut simulation, &scenario.deployment);
+    assert_eq!(missing, [], "the absent device is missing");
+}
+
+#[test]
+#[should_panic(expected = "the neighbor serves no further copy")]
+fn known_issue_a_leaf_gets_the_manifest_only_three_times_in_an_hour() {
+    let edges = [(0, 1), (1, 2), (2, 3), (3, 0), (3, 4)];
+    let scenario = crate::support::create_scenario(5, edges).add_readings(0, |index| vec![index.into()]);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
+    pad_deployment(&mut deployment, 20_000);
+    submit_update(&mut simulation, &deployment, 0);
+    wait_for_value(&mut simulation, 2, 2.0, 200.0);
+    for wipe_count in 1..8 {
+        add_fault(&mut simulation, FaultKind::WipeDisk, 4, 1.0);
+        simulation.run_for(1.1);
+        let has_switched = simulation.wait_until(200.0, |mesh| mesh.get_manifest_version(NodeId(4)) == 2);
+        assert!(has_switched || wipe_count > 2);
+        assert!(has_switched, "the neighbor serves no further copy");
+    }
+}

@@ -2,6 +2,7 @@
 
 use nexmoor_core::Reason;
 use nexmoor_core::input::SignedSuspension;
+use nexmoor_core::manifest::Committee;
 use nexmoor_core::wire::{Item, RequestBody, UsedCycles};
 use nexmoor_plan::NewEpoch;
 
@@ -229,4 +230,68 @@ fn a_recovery_counts_every_cycle_since_its_plan_as_used() {
         (0..3).all(|index| used_cycles.contains(simulation.get_first_cycle() + index)),
         "{used_cycles:?}"
     );
+}
+
+/// With `is_immediate`, the empty disks switch before they have fetched any decision or table.
+fn check_moved_site(is_immediate: bool) {
+    let scenario = create_ring(60).add_readings(0, |_| vec![1.0]);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 12), scenario.deployment);
+    wait_for_value(&mut simulation, 1, 1.0, 60.0);
+    let planned = simulation.get_mesh().get_first_configuration().clone();
+    let count_council_members =
+        |site: &&Committee| site.members.iter().filter(|node| planned.council.contains(**node)).count();
+    let site = planned.regions[0].0.iter().min_by_key(count_council_members).unwrap();
+    let suspended = Vec::from_iter(site.members.iter().filter(|node| !planned.council.contains(**node)));
+    let names = suspended.iter().map(|member| member.0.to_string()).collect();
+    let suspension = SignedSuspension::sign(&simulation.get_plan().operator_key, 1, names);
+    let receipt = simulation.update_agent(NodeId(0), |agent, now| agent.submit_suspension(now, suspension));
+    receipt.unwrap().unwrap();
+    simulation.run_for(150.0);
+    let members = simulation.get_status(NodeId(0)).unwrap().configuration.regions[0].list_members();
+    assert!(members.into_iter().any(|node| !planned.has_member(node)));
+    let device = planned.council.members[0];
+    acknowledge_input(&mut simulation, device, 8.0);
+    simulation.run_for(5.0);
+
+    for node in (0..60).map(NodeId).filter(|node| planned.has_member(*node) && !suspended.contains(&node)) {
+        add_fault(&mut simulation, FaultKind::WipeDisk, node.0, 1.0);
+    }
+    simulation.run_for(1.1);
+    deployment.new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost: Vec::new() });
+    simulation.plan_update(&deployment, &[]).unwrap();
+    if is_immediate {
+        restart_under_manifest(&mut simulation, 2, 0..60);
+    } else {
+        simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    }
+    let has_answer = |simulation: &Simulation| {
+        let answers = simulation.get_agent(device).into_iter().flat_map(|agent| agent.get_answers());
+        answers.into_iter().any(|answer| answer.round.0 > ROUNDS_PER_MANIFEST)
+    };
+    assert!(simulation.wait_until(200.0, has_answer));
+    simulation.run_for(20.0);
+    assert_eq!(simulation.get_status(device).unwrap().input, Some(vec![8.0]));
+}
+
+#[test]
+fn an_epoch_asks_a_moved_site_that_no_council_member_names() {
+    check_moved_site(true);
+}
+
+#[test]
+fn outdated_tables_do_not_refute_the_input_that_a_moved_site_holds() {
+    check_moved_site(false);
+}
+
+#[test]
+fn an_epoch_starts_at_a_second_agent_that_gets_it_before_the_switch() {
+    let scenario = create_small_scenario(4);
+    let mut simulation = start_simulation(&scenario, 9);
+    wipe_disks(&mut simulation, 2..4);
+    start_epoch(&mut simulation, &scenario.deployment, 0..0);
+    simulation.run_for(5.0);
+    wipe_disks(&mut simulation, 0..1);
+    assert_eq!(simulation.get_manifest_version(NodeId(1)), 1);
+    assert_eq!(simulation.submit_manifest(NodeId(1), 2), Some(Ok(())));
+    wait_for_value(&mut simulation, 2, 1.5, 120.0);
 }

@@ -204,7 +204,13 @@ fn a_rotation_avoids_the_devices_that_are_down_only_if_its_committees_need_that(
     let plan = simulation.get_plan();
     for (down, expected_count) in [(&dead[..3], 0), (&dead[..], 6)] {
         let names = Vec::from_iter(down.iter().map(|node| node.0.to_string()));
-        let rotation = rotate_daily_key(plan.mesh.get_manifest(), &plan.operator_key, None, &names).unwrap();
+        let rotation = rotate_daily_key(
+            plan.mesh.get_manifest(),
+            &plan.operator_key,
+            None,
+            &nexmoor_plan::RunningState { unavailable: names, ..Default::default() },
+        )
+        .unwrap();
         let mesh = Mesh::new(rotation.signed_manifest.to_manifest().unwrap()).unwrap();
         assert!(mesh.can_start_without(&down.iter().copied().collect()));
         assert_eq!(mesh.get_manifest().lineage.avoided.get_count(), expected_count);
@@ -216,6 +222,6 @@ fn a_rotation_keeps_the_former_default_absence_timeout_off() {
     let (simulation, _) = start_upgrade("0.1.0");
     let (previous, key) = (simulation.get_mesh().get_manifest(), &simulation.get_plan().operator_key);
     assert_eq!(previous.workflow.policy.absence_timeout, Some(Duration::from_secs(300)));
-    let rotation = rotate_daily_key(previous, key, None, &[]).unwrap();
+    let rotation = rotate_daily_key(previous, key, None, &Default::default()).unwrap();
     assert_eq!(rotation.signed_manifest.to_manifest().unwrap().get_absence_timeout(), None);
 }

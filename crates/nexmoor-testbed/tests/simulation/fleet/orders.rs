@@ -124,3 +124,22 @@ fn an_order_that_only_lost_devices_hold_returns_with_them() {
     run_fresh_round(&mut simulation, NodeId(0));
     assert_eq!(get_used_limit(&simulation, 0), Some(15.0));
 }
+
+#[test]
+#[should_panic(expected = "the acknowledged limit is lost")]
+fn known_issue_an_epoch_lacks_a_parameter_that_an_unsubmitted_plan_has_removed() {
+    let scenario = create_small_scenario(9);
+    let (mut simulation, mut draft) = (start_simulation(&scenario, 1), scenario.deployment.clone());
+    acknowledge_limit(&mut simulation, 0, 1, 10.0);
+    draft.workflow.parameters.clear();
+    simulation.plan_update(&draft, &[]).unwrap();
+    let version = submit_update(&mut simulation, &scenario.deployment, 0);
+    wait_for_value(&mut simulation, version, 4.0, 120.0);
+    assert_eq!(get_used_limit(&simulation, 0), Some(10.0));
+    (2..9).for_each(|device| add_fault(&mut simulation, FaultKind::WipeDisk, device, 1.0));
+    simulation.run_for(1.1);
+    let new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost: Vec::new() });
+    let version = submit_update(&mut simulation, &Deployment { new_epoch, ..scenario.deployment }, 0);
+    wait_for_value(&mut simulation, version, 4.0, 200.0);
+    assert_eq!(get_used_limit(&simulation, 0), Some(10.0), "the acknowledged limit is lost");
+}

@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Context as _, ensure};
 use nexmoor_agent::types::{ParameterReport, StatusReport};
 use nexmoor_agent::{DeviceDirectory, DeviceName, MAX_PLAUSIBLE_VERSION, read_operator_key};
-use nexmoor_core::Manifest;
 use nexmoor_core::crypto::{Digest, Signature, SoftwareVerifier};
 use nexmoor_core::input::{SignedParameter, SignedSuspension};
-use nexmoor_core::manifest::Delegation;
-use nexmoor_plan::{KeyRole, rotate_daily_key, rotate_operator_key};
+use nexmoor_core::manifest::{Delegation, SignedManifest};
+use nexmoor_core::{Manifest, Mesh};
+use nexmoor_plan::{KeyRole, RunningState, rotate_daily_key, rotate_operator_key};
 use serde::Serialize;
 
 use super::connection::ConnectionArguments;
@@ -33,7 +33,7 @@ pub(super) struct Arguments {
     /// The recovery key's file, if it is not in the plan directory. It is only read
     #[arg(long, value_name = "FILE")]
     recovery_key: Option<PathBuf>,
-    /// Contact no agent, and retain no parameter value or suspension
+    /// Retain no parameter value or suspension, and proceed even if no agent answers
     #[arg(long)]
     drop_parameters: bool,
     #[command(flatten)]
@@ -45,7 +45,7 @@ struct Summary {
     manifest_version: u32,
     key_files: Vec<String>,
     retained_parameters: Vec<ParameterReport>,
-    /// The agent's parameters whose versions exceed [`MAX_PLAUSIBLE_VERSION`].
+    /// The agent's parameters whose versions exceed [`MAX_PLAUSIBLE_VERSION`], or that a pending rotation drops.
     dropped_parameters: Vec<ParameterReport>,
     /// The devices that stay suspended.
     retained_suspensions: Vec<DeviceName>,
@@ -70,7 +70,26 @@ fn compute_retention_digest(
     .then(|| Delegation::compute_retention_digest(digest, &signature))
 }
 
-fn fetch_status(connection: ConnectionArguments) -> anyhow::Result<StatusReport> {
+/// Returns the status of an agent of the mesh of `previous`, and what the rotation continues of it.
+fn fetch_running_state(
+    connection: &ConnectionArguments,
+    previous: &Manifest,
+) -> anyhow::Result<(StatusReport, RunningState)> {
+    let status = fetch_status(connection)?;
+    let bytes = connection.call_agent(async |client| client.get_signed_manifest().await)?;
+    let running = SignedManifest::decode(bytes, &previous.get_recovery_key())?.to_manifest()?;
+    let versions = status.parameters.iter().map(|parameter| parameter.version);
+    let state = RunningState {
+        manifest: Some(Mesh::new(running)?.get_manifest().clone()),
+        unavailable: status.unavailable_devices.iter().map(|DeviceName(name)| name.clone()).collect(),
+        order_versions: versions
+            .chain(status.suspension.iter().map(|suspension| suspension.version))
+            .collect(),
+    };
+    Ok((status, state))
+}
+
+fn fetch_status(connection: &ConnectionArguments) -> anyhow::Result<StatusReport> {
     let status = connection.call_agent(async |client| client.get_status().await)?;
     ensure!(status.is_in_contact && !status.is_catching_up, "the agent is out of contact or catching up");
     ensure!(
@@ -95,11 +114,29 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         DeviceDirectory::new(&plan_directory).read_manifest(signing_key.verifying_key().as_bytes())?;
 
     let (mut summary, mut retained_signatures) = (Summary::default(), Vec::new());
-    let mut unavailable = Vec::new();
-    if !drop_parameters {
-        let status = fetch_status(connection)
-            .context("cannot read the parameters to retain; pass another --agent, or --drop-parameters")?;
-        unavailable.extend(status.unavailable_devices.into_iter().map(|DeviceName(name)| name));
+    let (status, running) = match fetch_running_state(&connection, &previous) {
+        Ok((status, running)) => (Some(status), running),
+        Err(error) if drop_parameters => {
+            eprintln!(
+                "warning: no agent reports the devices that are down, the schedule and the order versions ({error:#}); \
+                 if the mesh runs, rotate again with --agent"
+            );
+            (None, RunningState::default())
+        }
+        Err(error) => {
+            return Err(error.context(
+                "cannot read the parameters to retain; pass another --agent, or --drop-parameters",
+            ));
+        }
+    };
+    if let Some(status) = status.filter(|_| !drop_parameters) {
+        let is_drop_pending = previous.lineage.order_rules.drops_values_of(status.manifest_version);
+        if is_drop_pending {
+            eprintln!(
+                "warning: the mesh has not switched to an earlier rotation with --drop-parameters, which still applies"
+            );
+        }
+        let is_retained = |version| version <= MAX_PLAUSIBLE_VERSION && !is_drop_pending;
         if let Some(SignedSuspension { version, devices, signature }) = status.suspension.map(Into::into) {
             let digest = SignedSuspension::compute_digest(version, &devices);
             retained_signatures.extend(compute_retention_digest(
@@ -108,7 +145,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
                 &signature.to_bytes(),
                 version,
             ));
-            if version <= MAX_PLAUSIBLE_VERSION {
+            if is_retained(version) {
                 summary.retained_suspensions = devices.into_iter().map(DeviceName).collect();
             }
         }
@@ -116,7 +153,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             let ParameterReport { name, version, value, signature } = &parameter;
             let digest = SignedParameter::compute_digest(name, *version, *value);
             retained_signatures.extend(compute_retention_digest(&previous, digest, signature, *version));
-            match *version <= MAX_PLAUSIBLE_VERSION {
+            match is_retained(*version) {
                 true => summary.retained_parameters.push(parameter),
                 false => summary.dropped_parameters.push(parameter),
             }
@@ -124,10 +161,8 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     }
     let retained_signatures = (!drop_parameters).then_some(retained_signatures);
     let rotation = match key {
-        RotatedKey::Daily => rotate_daily_key(&previous, &signing_key, retained_signatures, &unavailable),
-        RotatedKey::Operator => {
-            rotate_operator_key(&previous, &signing_key, retained_signatures, &unavailable)
-        }
+        RotatedKey::Daily => rotate_daily_key(&previous, &signing_key, retained_signatures, &running),
+        RotatedKey::Operator => rotate_operator_key(&previous, &signing_key, retained_signatures, &running),
     }?;
     directory
         .write_rotation(&rotation, &previous)
