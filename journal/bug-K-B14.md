@@ -13,9 +13,10 @@ Seasons of 48 agents with 15 s cycles, 20% loss and an outage in about every sec
 | --- | --- | --- | --- | --- | --- |
 | 0.3.0 | 24 | 1,655 | 1,066 | 588 | 0 |
 | the first rule for receipts | 2 x 24 | 2,137 | 2,041 | 149 | 52 |
-| the present rule, without 17 cycles that were not recorded when the runs ended | 3 x 24 | 2,444 | 2,402 | 47 | 4 |
+| asking every device where receipts differ, without 17 cycles that were not recorded when the runs ended | 3 x 24 | 2,444 | 2,402 | 47 | 4 |
+| with the receipts' own pace, without 1 such cycle | 2 x 12 | 896 | 865 | 32 | 1 |
 
-In the last row, every excess was in a cycle in which devices were paused or cut off during the round. This is the likely cause of the 3.2% that a model tester could not trace.
+In the last two rows, every excess was in a cycle in which devices were paused or cut off during the round. This is the likely cause of the 3.2% that a model tester could not trace.
 
 **`duration_s` rests on one member's word.** No certificate can prove a time, and no sum depends on it.
 

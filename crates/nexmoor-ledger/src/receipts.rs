@@ -120,11 +120,13 @@ impl Receipts {
                 _ => OfferState::Unknown,
             };
         }
-        let has_early_offer =
-            present_nodes.iter().filter_map(|node| self.0.get(node)).any(|verified| verified.is_early);
+        let mut own_receipts = present_nodes.iter().filter_map(|node| self.0.get(node)).peekable();
+        // A late offer beside an early one shows that the multicast was interrupted.
+        let has_only_early_offers =
+            own_receipts.peek().is_some() && own_receipts.all(|verified| verified.is_early);
         let sample = list_sample(present_nodes);
         let answer_count = sample.clone().filter(|node| self.0.contains_key(node)).count();
-        if has_early_offer && !self.has_state(present_nodes, OfferState::Denied) {
+        if has_only_early_offers {
             OfferState::Confirmed
         } else if !self.has_state(present_nodes, OfferState::Confirmed)
             && 3 * answer_count > 2 * sample.count()
