@@ -39,6 +39,14 @@ pub(super) struct Exposure {
     shortfall: usize,
 }
 
+impl Exposure {
+    /// Returns whether this exposure is worth longer routes than those with the `compact` one. Five devices in place of four are not,
+    /// since either is within the tolerated loss.
+    pub fn justifies_spreading(self, compact: Self) -> bool {
+        self < compact && (self.shortfall == 0 || compact.depends_on_farm || compact.shortfall > 2)
+    }
+}
+
 /// A device has an entry and an exit, between which one path fits. `true` is the exit.
 type Port = (NodeId, bool);
 

@@ -1,6 +1,8 @@
 //! The chain of councils stays short for any number of changes, and an empty disk can verify it.
 
 use nexmoor_core::NodeId;
+use nexmoor_core::archive::{PartStatus, verify_certificates};
+use nexmoor_core::wire::PartKey;
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::Topology;
 
@@ -16,6 +18,24 @@ impl Run {
         states.map(<[u8]>::len).max().unwrap()
     }
 
+    /// Verifies the current cycle's certificates from the manifest alone, as a ledger does.
+    fn verify_archived_cycle(&mut self) {
+        let cycle = self.mesh.get_policy().locate_cycle(self.simulation.get_unix_time()).0;
+        let key = PartKey { cycle, region: None };
+        let read_part = |node| match self
+            .simulation
+            .update_agent(node, |agent, now| agent.poll_archive_part(now, node, key))?
+        {
+            PartStatus::Complete(bytes) => Some(bytes),
+            _ => None,
+        };
+        let parts = Vec::from_iter(self.mesh.get_nodes().filter_map(read_part));
+        assert!(!parts.is_empty(), "no member has archived cycle {cycle}");
+        for part in parts {
+            assert_eq!(verify_certificates(&self.mesh, &part).unwrap().0.binding_cycle, Some(cycle));
+        }
+    }
+
     /// Suspends two council members for one cycle, `change_count` times. No council recurs soon.
     fn change_council(&mut self, change_count: usize) {
         for index in 0..change_count {
@@ -24,6 +44,7 @@ impl Run {
             self.suspend_nodes(&nodes);
             self.run_cycles(1);
             assert_ne!(self.get_configuration().council, council);
+            self.verify_archived_cycle();
         }
         self.simulation.run_for(1.0);
         self.suspend_nodes(&[]);
