@@ -6,15 +6,20 @@
 use std::collections::HashMap;
 use std::sync::{Arc, PoisonError, RwLock};
 
-use nexmoor_core::NodeId;
-use nexmoor_core::crypto::PublicKey;
+use nexmoor_core::crypto::{PublicKey, SigningKey};
 use nexmoor_core::distribution::UpdateError;
-use nexmoor_plan::{Deployment, KeySource, Plan, PlanError, build_plan};
+use nexmoor_core::manifest::{MAX_CHUNK_BYTES, ManifestError, SignedManifest};
+use nexmoor_core::{Mesh, NodeId};
+use nexmoor_plan::{
+    Deployment, KeyRole, KeySource, Plan, PlanError, RunningState, build_plan, rotate_daily_key,
+};
+use rand::Rng;
 
 use super::Simulation;
 use super::device::Device;
 use crate::fault::FaultKind;
 use crate::radio::DeviceRadio;
+use crate::random::create_generator;
 
 /// One plan, and the simulated device behind each of its ids.
 pub(super) struct Fleet {
@@ -73,7 +78,7 @@ impl Fleets {
 
     fn find_version(&self, version: u32) -> Arc<Fleet> {
         let fleet = self.list_fleets().into_iter().find(|fleet| fleet.get_version() == version);
-        fleet.expect("only `Simulation::plan_update` signs manifests")
+        fleet.expect("only `Simulation::plan_update` and `plan_rotation` sign manifests")
     }
 }
 
@@ -166,7 +171,46 @@ impl Simulation {
         let keys: HashMap<_, _> = keys.map(|(device, keys)| (device.signing_key, keys.clone())).collect();
         plan.device_keys =
             plan.mesh.get_manifest().devices.iter().map(|device| keys[&device.signing_key].clone()).collect();
-        let plan = Arc::new(plan);
+        Ok(self.add_fleet(previous, plan))
+    }
+
+    /// Plans the next version as `nexmoor rotate-key daily` does while the `unavailable` devices are down. The new key
+    /// follows from the version, so that a seed still decides the whole run.
+    pub fn plan_rotation(&mut self, unavailable: &[String]) -> Result<Arc<Plan>, PlanError> {
+        let fleets = self.environment.fleets.list_fleets();
+        let previous = &fleets[fleets.len() - 1];
+        let Plan { mesh, operator_key, device_keys, .. } = &*previous.plan;
+        let convert_error = |error: ManifestError| PlanError::new(error.to_string());
+        let state = RunningState { unavailable: unavailable.to_vec(), ..RunningState::default() };
+        let rotation = rotate_daily_key(mesh.get_manifest(), operator_key, Some(Vec::new()), &state)?;
+        let mut manifest = rotation.signed_manifest.to_manifest().map_err(convert_error)?;
+        let daily_key =
+            SigningKey::from_bytes(&create_generator(0, "daily key", manifest.version.into()).random());
+        manifest.delegation.daily_key = Some(daily_key.verifying_key().to_bytes());
+        let signed_manifest =
+            SignedManifest::sign(&manifest, operator_key, |bytes| bytes.len().min(MAX_CHUNK_BYTES));
+        let mesh = Arc::new(Mesh::new(manifest).map_err(convert_error)?);
+        let plan = Plan {
+            stages: self
+                .environment
+                .options
+                .registry
+                .build_stages(&mesh)
+                .map_err(|error| PlanError::new(error.to_string()))?,
+            signed_manifest: Arc::new(signed_manifest.map_err(convert_error)?),
+            operator_key: operator_key.clone(),
+            issued_keys: vec![(KeyRole::Daily, daily_key)],
+            device_keys: device_keys.clone(),
+            stage_notes: Vec::new(),
+            stage_costs: Vec::new(),
+            mesh,
+        };
+        Ok(self.add_fleet(previous, plan))
+    }
+
+    /// Makes `plan` the successor of `previous`, and boots its new devices.
+    fn add_fleet(&mut self, previous: &Fleet, plan: Plan) -> Arc<Plan> {
+        let (plan, manifest) = (Arc::new(plan), previous.plan.mesh.get_manifest());
         let known: HashMap<PublicKey, NodeId> =
             manifest.devices.iter().map(|device| device.signing_key).zip(previous.devices.clone()).collect();
         let device_count = self.scheduler.get_device_count() as u32;
@@ -182,7 +226,7 @@ impl Simulation {
                 self.scheduler.add_device(Device::new(self.environment.clone(), fleet.clone(), id, self.now));
             }
         }
-        Ok(plan)
+        plan
     }
 
     /// Hands the manifest with `version` to the agent of `device`. Returns `None` if it is killed or paused.
