@@ -69,7 +69,7 @@ earlier entries had recorded. The testers were models. The README lists the [ope
 | How do real processes run? | [process-cluster](process-cluster.md), [separate-machines](separate-machines.md) |
 | How is corrupt firmware injected? | [firmware-injector](firmware-injector.md) |
 | How is a run judged? | [history-checker](history-checker.md), [audit](audit.md) |
-| How are faults found? | [fault-search](fault-search.md), [protocol-review](protocol-review.md), [library-assumptions](library-assumptions.md) |
+| How are faults found? | [fault-search](fault-search.md), [endurance](endurance.md), [protocol-review](protocol-review.md), [library-assumptions](library-assumptions.md) |
 
 ## Replaced designs
 

@@ -8,8 +8,11 @@ A model tester found it on a generated mesh of 40 agents. Placement limited the 
 not of the council, the council is selected again, each time with the device that is least exposed. It is kept if it is better. The second root and each region's last site move outward in the same case.
 A repair of the council applies the same rule. Only a manifest with `placement_version` 1 does, since [the first configuration must not change](bug-K-B4.md).
 
-`resilience::committees::losses` searches for cuts by another method. In 32 generated meshes of 24 to 100 devices, no single device and no farm now cuts off a committee; that test was not run on the earlier placement.
+`resilience::committees::losses` searches for cuts by another method. In 32 generated meshes of 24 to 100 devices, no single device and no farm now cuts off a committee; that test fails with the compact placement.
 Its long form lost each farm, each site and the worst five devices of meshes of 24 to 1,000 devices, with two seeds. Every loss that left the council's quorum, a root and one site member of each region cost at most a cycle.
+
+The first version spread committees for any gain. That slowed two scripted tests on rings, which four devices stop either way. Now the council spreads only if that reaches five devices, or if a farm or three devices
+stop the compact one, and roots and sites move only while they are more exposed than the council. The long form and the figures below are from the first version.
 
 ## Open
 

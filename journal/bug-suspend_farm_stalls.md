@@ -10,7 +10,7 @@ If fewer than two sites work even then, the others are dissolved, and are formed
 ## Test
 
 `resilience::committees::repair::a_suspension_yields_only_sites_that_can_sign` suspends each farm of six meshes, among them the tester's. Its first version passed without the fix, because the simulator
-ignores an injected `Suspend` fault; it now submits the list. That version was not run on the earlier code. The tester's script passes with and without its trigger.
+ignores an injected `Suspend` fault; it now submits the list. It fails if the check of the threshold is removed. The tester's script passes with and without its trigger.
 
 ## Cost
 
