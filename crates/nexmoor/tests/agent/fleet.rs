@@ -246,7 +246,7 @@ async fn a_plan_whose_transfer_outlasts_its_schedule_delay_is_refused() {
     );
     append_rows("links.csv", (2..1002).map(|index| format!("{},{index},0,1\n", index / 2)).collect());
     let update = format!("update-manifest plan --agent {}", agent.address);
-    for (delay, expected_code, expected_text) in [("100s", 1, "--running-version 1"), ("24h", 0, "is stored")]
+    for (delay, expected_code, expected_text) in [("300s", 1, "--running-version 1"), ("24h", 0, "is stored")]
     {
         let options = format!("--set period=40s --schedule-delay {delay} --running-version 1");
         mesh.run_checked(&format!("{plan} {options}"), 0, "Wrote plan");
