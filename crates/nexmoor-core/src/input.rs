@@ -178,9 +178,27 @@ impl Order {
 
     /// Returns whether the decided `header` holds this order or has superseded it, or `None` if a later round may hold it.
     pub(crate) fn find_receipt(&self, mesh: &Mesh, header: &RoundHeader) -> Option<Receipt> {
-        let decided =
-            header.find_order_rank(mesh, self.get_key()).filter(|decided| decided.0 >= self.get_version())?;
-        Some(if decided == self.get_rank() { Receipt::Acknowledged } else { Receipt::Superseded })
+        let decided = header.find_order_rank(mesh, self.get_key());
+        if decided == Some(self.get_rank()) {
+            return Some(Receipt::Acknowledged);
+        }
+        (self.is_revoked(mesh) || decided.is_some_and(|decided| decided.0 >= self.get_version()))
+            .then_some(Receipt::Superseded)
+    }
+
+    /// Returns whether a manifest has revoked the version, so that no round takes this order.
+    pub(crate) fn is_revoked(&self, mesh: &Mesh) -> bool {
+        check_revocation(mesh, self.get_key(), self.get_version()).is_err()
+    }
+
+    /// Returns whether a device may store this order. That includes one that only the removal of its parameter has
+    /// revoked: if that manifest never ran, the value is still in force, and a recovery needs its signature.
+    pub(crate) fn is_storable(&self, mesh: &Mesh, verifier: &dyn Verifier) -> bool {
+        match self.validate(mesh, verifier) {
+            // `validate` checks the revocation last. `None` selects the revocation of all keys.
+            Err(InputError::BelowFloor { version, .. }) => check_revocation(mesh, None, version).is_ok(),
+            result => result.is_ok(),
+        }
     }
 
     /// Checks the content and the signature.
@@ -198,9 +216,19 @@ impl Order {
         check_revocation(mesh, None, *version)
     }
 
-    /// Returns the values of the first of `orders` for each key.
+    /// Returns the values of the first of `orders` for each key, unless that is revoked.
     pub(crate) fn collect_values(mesh: &Mesh, orders: &StoredOrders) -> OperatorValues {
-        let find_order = |key| Some(&orders.list_orders(key).first()?.order);
+        Self::select_values(mesh, orders, |order| !order.is_revoked(mesh))
+    }
+
+    /// Returns the values of the first of `orders` for each key, if `is_selected` holds for it.
+    pub(crate) fn select_values(
+        mesh: &Mesh,
+        orders: &StoredOrders,
+        is_selected: impl Fn(&Self) -> bool,
+    ) -> OperatorValues {
+        let find_order =
+            |key| Some(&orders.list_orders(key).first()?.order).filter(|order| is_selected(order));
         let get_value = |order: &Self| (order.get_version(), f64::from_bits(order.get_rank().1));
         let fields = mesh.get_manifest().workflow.parameters.iter();
         let parameters = fields.map(|field| find_order(Some(&field.name)).map(get_value)).collect();

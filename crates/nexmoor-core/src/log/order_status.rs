@@ -50,7 +50,9 @@ impl<'a> OrderView<'a> {
         let mut orders =
             self.runtime.get_device_state().orders.list_orders(key).iter().map(|held| &held.order);
         orders.find(|order| {
-            decided.is_none_or(|decided| order.get_version() > decided.0 || order.get_rank() == decided)
+            decided == Some(order.get_rank())
+                || (decided.is_none_or(|decided| order.get_version() > decided.0)
+                    && !order.is_revoked(&self.runtime.environment.mesh))
         })
     }
 

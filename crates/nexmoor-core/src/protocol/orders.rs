@@ -42,7 +42,7 @@ pub(super) fn handle_order(
     if receipt == Some(Receipt::Superseded) || !runtime.get_device_state().orders.is_order_new(&new) {
         return true;
     }
-    let is_valid = new.order.validate(&runtime.environment.mesh, &*runtime.environment.verifier).is_ok();
+    let is_valid = new.order.is_storable(&runtime.environment.mesh, &*runtime.environment.verifier);
     if is_valid {
         runtime.store.modify_state().device.orders.insert_order(new.clone());
         spread_order(runtime, &new.order, Some(index));

@@ -7,12 +7,13 @@ use alloc::vec::Vec;
 use super::selection::{Inheritance, ReportSet};
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
+use crate::input::Order;
 use crate::manifest::{Sites, get_log_version};
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::wire::{
-    DerivationCertificate, OperatorValues, Proposal, ProposalExtension, Report, Signed, Succession,
-    Threshold, UsedCycles,
+    Checkpoint, DerivationCertificate, OperatorValues, Proposal, ProposalExtension, Report, Signed,
+    Succession, Threshold, UsedCycles,
 };
 
 /// The sites that must store a table, in a region that has so many.
@@ -68,9 +69,13 @@ pub(super) fn select_derivations<'a>(
     })
 }
 
-/// Returns the values of the checkpoint, and of this device's orders where those are newer.
-fn merge_operator_values(runtime: &Runtime, inherited: &OperatorValues) -> OperatorValues {
-    let mut values = inherited.merge_values(&runtime.operator_values);
+/// Returns the values of `checkpoint`, and of this device's orders where those are newer.
+fn merge_operator_values(runtime: &Runtime, checkpoint: Option<&Checkpoint>) -> OperatorValues {
+    let Some(checkpoint) = checkpoint else {
+        // A revoked order stays stored only while no decision has shown that its value is out of force.
+        return Order::select_values(&runtime.environment.mesh, &runtime.get_device_state().orders, |_| true);
+    };
+    let mut values = checkpoint.operator_values.merge_values(&runtime.operator_values);
     // The order lists names, which a replaced device keeps.
     if values.suspension.0 == runtime.operator_values.suspension.0 {
         values.suspension.clone_from(&runtime.operator_values.suspension);
@@ -96,7 +101,7 @@ pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, table
         configuration: Some(mesh.get_first_configuration().clone()),
         configuration_round: mesh.get_base_round(),
         used_cycles: UsedCycles::from_intervals(policy, elapsed).merge_cycles(&checkpoint.used_cycles),
-        operator_values: merge_operator_values(runtime, &checkpoint.operator_values),
+        operator_values: merge_operator_values(runtime, inheritance.checkpoint.as_deref()),
         extension: ProposalExtension { empty_disks: inheritance.empty_disks.clone(), ..Default::default() },
         ..Proposal::clone(mesh.get_initial_proposal())
     }

@@ -16,6 +16,7 @@ mod limits;
 mod lineage;
 mod link_local;
 mod order_history;
+mod order_recovery;
 mod orders;
 mod power_failure;
 mod pubsub;
