@@ -1,8 +1,9 @@
 //! Relates a manifest to its predecessor: who endorses its first decision, who is new, and the epoch.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nexmoor_core::manifest::{Committee, CycleReset, Epoch, KeyHistory, Lineage, OrderRules};
+use nexmoor_core::manifest::{Committee, CycleReset, Epoch, KeyHistory, KeyPrefix, Lineage, OrderRules};
 use nexmoor_core::wire::{FormerCommittee, NodeSet, Threshold};
 use nexmoor_core::{Manifest, Mesh, NodeId};
 
@@ -82,11 +83,24 @@ pub(crate) fn build_lineage(
         last_unreplicated_version: find_last_unreplicated_version(previous),
         cycle_reset: select_cycle_reset(&previous_mesh, manifest, new_epoch.is_some()),
         placement_version: Lineage::PLACEMENT_VERSION,
+        replaced_keys: list_replaced_keys(previous, manifest),
         ..Lineage::default()
     };
     let key_history =
         KeyHistory::from_predecessor(previous, &Manifest { lineage: lineage.clone(), ..manifest.clone() });
     Ok(Lineage { key_history, ..lineage })
+}
+
+/// Returns [`Lineage::replaced_keys`]. It includes those of `previous`, which may never have run.
+fn list_replaced_keys(previous: &Manifest, manifest: &Manifest) -> Vec<(KeyPrefix, NodeId)> {
+    let names = manifest.devices.iter().map(|device| &device.name);
+    let nodes_by_name: BTreeMap<_, _> = names.zip((0..).map(NodeId)).collect();
+    let previous_keys = previous.devices.iter().map(|device| device.get_key_prefix()).zip((0..).map(NodeId));
+    let convert_entry = |(key, previous_node): (KeyPrefix, NodeId)| {
+        let node = *nodes_by_name.get(&previous.devices[previous_node.to_index()].name)?;
+        (manifest.devices[node.to_index()].get_key_prefix() != key).then_some((key, node))
+    };
+    previous.lineage.replaced_keys.iter().copied().chain(previous_keys).filter_map(convert_entry).collect()
 }
 
 /// Returns the lineage of `manifest`, which has its final zones. It avoids the `unavailable` devices if the committees

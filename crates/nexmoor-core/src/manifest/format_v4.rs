@@ -3,10 +3,13 @@
 //! As with those of version 3, each is `#[serde(skip)]` in its own struct, and they follow the earlier content. While
 //! all have their defaults, the manifest keeps its digest of version 3.
 
+use alloc::vec::Vec;
+
 use serde::{Deserialize, Serialize};
 
 use super::format_v3::FieldsV3;
-use super::{CycleReset, KeyHistory, Manifest, OrderRules};
+use super::{CycleReset, KeyHistory, KeyPrefix, Manifest, OrderRules};
+use crate::NodeId;
 use crate::crypto::Digest;
 use crate::wire::{FormerCommittee, NodeSet};
 
@@ -20,6 +23,7 @@ pub(super) struct FieldsV4 {
     key_history: KeyHistory,
     placement_version: u8,
     numerics_version: u8,
+    replaced_keys: Vec<(KeyPrefix, NodeId)>,
 }
 
 impl FieldsV4 {
@@ -33,6 +37,7 @@ impl FieldsV4 {
             key_history: manifest.lineage.key_history.clone(),
             placement_version: manifest.lineage.placement_version,
             numerics_version: manifest.workflow.policy.numerics_version,
+            replaced_keys: manifest.lineage.replaced_keys.clone(),
         }
     }
 
@@ -45,6 +50,7 @@ impl FieldsV4 {
         manifest.lineage.key_history = self.key_history;
         manifest.lineage.placement_version = self.placement_version;
         manifest.workflow.policy.numerics_version = self.numerics_version;
+        manifest.lineage.replaced_keys = self.replaced_keys;
         manifest
     }
 }

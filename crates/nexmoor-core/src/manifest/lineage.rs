@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{KeyHistory, Manifest, OrderRules, Policy};
+use super::{KeyHistory, KeyPrefix, Manifest, OrderRules, Policy};
 use crate::crypto::Digest;
 use crate::time::Duration;
 use crate::wire::{FormerCommittee, NodeSet, UsedCycles};
@@ -75,6 +75,9 @@ pub struct Lineage {
     /// first configuration, and otherwise [`Self::PLACEMENT_VERSION`].
     #[serde(skip)]
     pub placement_version: u8,
+    /// Each former key of a replaced device, with the device that now has its name and inherits its suspension.
+    #[serde(skip)]
+    pub replaced_keys: Vec<(KeyPrefix, NodeId)>,
 }
 
 impl Lineage {

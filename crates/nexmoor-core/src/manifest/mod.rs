@@ -98,7 +98,8 @@ pub struct Device {
 pub type KeyPrefix = [u8; 8];
 
 impl Device {
-    pub(crate) fn get_key_prefix(&self) -> KeyPrefix {
+    /// Returns the prefix of the signing key, by which earlier logs name this device.
+    pub fn get_key_prefix(&self) -> KeyPrefix {
         core::array::from_fn(|index| self.signing_key[index])
     }
 }

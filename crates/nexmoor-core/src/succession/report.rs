@@ -32,6 +32,15 @@ impl<'a> Translation<'a> {
         nodes.iter().filter_map(|node| self.nodes.get(&node).copied()).collect()
     }
 
+    /// Returns the `suspended` devices and their replacements, since a suspension applies to a name.
+    fn convert_suspended(&self, suspended: &NodeSet) -> NodeSet {
+        let devices = self.log.index.list_devices().filter(|(node, _)| suspended.contains(*node));
+        let keys: BTreeSet<_> = devices.map(|(_, key)| key).collect();
+        let replaced_keys = self.mesh.get_manifest().lineage.replaced_keys.iter();
+        let replacements = replaced_keys.filter(|(key, _)| keys.contains(key)).map(|(_, node)| *node);
+        self.convert_nodes(suspended).iter().chain(replacements).collect()
+    }
+
     /// Returns the devices that are neither retired nor lost.
     fn convert_members(&self, members: &NodeSet) -> NodeSet {
         let lost = &self.mesh.get_manifest().lineage.lost;
@@ -56,7 +65,7 @@ impl<'a> Translation<'a> {
         };
         let parameters = manifest.workflow.parameters.iter().map(find_value).collect();
         let (rank, suspended) = &values.suspension;
-        let suspension = is_retained(rank.0).then(|| (*rank, self.convert_nodes(suspended)));
+        let suspension = is_retained(rank.0).then(|| (*rank, self.convert_suspended(suspended)));
         OperatorValues { parameters, suspension: suspension.unwrap_or_default() }
     }
 

@@ -234,8 +234,7 @@ async fn a_quota_after_a_dropped_implausible_version_outranks_the_superseded_one
 }
 
 #[tokio::test]
-#[should_panic(expected = "the replaced device is resumed")]
-async fn known_issue_a_replacement_resumes_a_device_that_was_suspended_during_a_rotation() {
+async fn a_replacement_keeps_a_suspension_that_was_acknowledged_during_a_rotation() {
     let mesh = TestMesh::new(4);
     let mut agents = start_mesh(&mesh).await;
     fs::copy(mesh.get_path("plan/daily.key"), mesh.get_path("plan/former.key")).unwrap();
