@@ -13,7 +13,7 @@ The orders that `--drop-parameters` revokes are still deleted at the switch.
 
 ## Test
 
-`crates/nexmoor/tests/agent/order_recovery.rs`: `a_cap_survives_an_unsubmitted_removal_and_a_new_epoch`, which settled on 9 without the fix. The tester's script now gets 1, with and without its trigger.
+`crates/nexmoor/tests/agent/order_recovery.rs`: `a_cap_survives_an_unsubmitted_removal_and_a_new_epoch`, which settled on 9 without the fix. The simulation `an_epoch_keeps_a_parameter_that_an_unsubmitted_plan_has_removed` was an expected failure. The tester's script now gets 1, with and without its trigger.
 
 ## Rejected and remaining
 

@@ -13,44 +13,58 @@ use crate::NodeId;
 use crate::crypto::Digest;
 use crate::wire::{FormerCommittee, NodeSet};
 
+/// The lineage's `founders` and `replaced_keys`. An empty `replaced_keys` takes no byte.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+enum EarlierDevices {
+    #[default]
+    None,
+    Founders(FormerCommittee),
+    WithReplacements(Option<FormerCommittee>, Vec<(KeyPrefix, NodeId)>),
+}
+
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct FieldsV4 {
     order_rules: OrderRules,
-    founders: Option<FormerCommittee>,
+    earlier_devices: EarlierDevices,
     avoided: NodeSet,
     last_unreplicated_version: u32,
     cycle_reset: Option<CycleReset>,
     key_history: KeyHistory,
     placement_version: u8,
     numerics_version: u8,
-    replaced_keys: Vec<(KeyPrefix, NodeId)>,
 }
 
 impl FieldsV4 {
     pub(super) fn from_manifest(manifest: &Manifest) -> Self {
         Self {
             order_rules: manifest.lineage.order_rules.clone(),
-            founders: manifest.lineage.founders.clone(),
+            earlier_devices: match (manifest.lineage.founders.clone(), &manifest.lineage.replaced_keys[..]) {
+                (None, []) => EarlierDevices::None,
+                (Some(founders), []) => EarlierDevices::Founders(founders),
+                (founders, replaced_keys) => EarlierDevices::WithReplacements(founders, replaced_keys.into()),
+            },
             avoided: manifest.lineage.avoided.clone(),
             last_unreplicated_version: manifest.lineage.last_unreplicated_version,
             cycle_reset: manifest.lineage.cycle_reset,
             key_history: manifest.lineage.key_history.clone(),
             placement_version: manifest.lineage.placement_version,
             numerics_version: manifest.workflow.policy.numerics_version,
-            replaced_keys: manifest.lineage.replaced_keys.clone(),
         }
     }
 
     pub(super) fn apply_fields(self, mut manifest: Manifest) -> Manifest {
         manifest.lineage.order_rules = self.order_rules;
-        manifest.lineage.founders = self.founders;
+        (manifest.lineage.founders, manifest.lineage.replaced_keys) = match self.earlier_devices {
+            EarlierDevices::None => (None, Vec::new()),
+            EarlierDevices::Founders(founders) => (Some(founders), Vec::new()),
+            EarlierDevices::WithReplacements(founders, replaced_keys) => (founders, replaced_keys),
+        };
         manifest.lineage.avoided = self.avoided;
         manifest.lineage.last_unreplicated_version = self.last_unreplicated_version;
         manifest.lineage.cycle_reset = self.cycle_reset;
         manifest.lineage.key_history = self.key_history;
         manifest.lineage.placement_version = self.placement_version;
         manifest.workflow.policy.numerics_version = self.numerics_version;
-        manifest.lineage.replaced_keys = self.replaced_keys;
         manifest
     }
 }

@@ -126,8 +126,7 @@ fn an_order_that_only_lost_devices_hold_returns_with_them() {
 }
 
 #[test]
-#[should_panic(expected = "the acknowledged limit is lost")]
-fn known_issue_an_epoch_lacks_a_parameter_that_an_unsubmitted_plan_has_removed() {
+fn an_epoch_keeps_a_parameter_that_an_unsubmitted_plan_has_removed() {
     let scenario = create_small_scenario(9);
     let (mut simulation, mut draft) = (start_simulation(&scenario, 1), scenario.deployment.clone());
     acknowledge_limit(&mut simulation, 0, 1, 10.0);
