@@ -43,7 +43,7 @@ async fn a_cap_survives_an_unsubmitted_removal_and_a_new_epoch() {
 async fn known_issue_replacing_a_quorum_loses_a_quota_that_was_set_during_a_rotation() {
     let mesh = TestMesh::new(4);
     let mut agents = mesh.install_devices();
-    let address = agents[0].address.clone();
+    let address = agents[0].address;
     assert_eq!(fetch_parameter(&agents, "quota_m3").await, None);
     agents[0].wait_for_status(|status| status.is_in_contact && !status.is_catching_up).await;
     mesh.run_checked(&format!("rotate-key daily plan --agent {address}"), 0, "Wrote manifest");
