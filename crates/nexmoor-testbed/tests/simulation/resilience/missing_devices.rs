@@ -155,3 +155,15 @@ fn only_a_side_with_a_quorum_settles() {
         assert_total(&mut simulation, 0..10, 12.0);
     }
 }
+
+#[test]
+fn a_resumed_device_is_missing_until_its_absence_timeout_expires() {
+    let mut scenario = create_ring(10).add_fault(FaultKind::Crash, [9], 80.0, Fault::NEVER_S);
+    scenario.deployment.workflow.policy.absence_timeout = Some(Duration::from_secs(86_400));
+    let scenario = scenario.add_fault(FaultKind::Suspend, [9], 91.0, 150.0);
+    let mut simulation = start_waiting_without_replicas(scenario, Fault::NEVER_S);
+    assert_total(&mut simulation, 0..9, 10.0);
+    simulation.run_until(150.0 + SETTLE_S);
+    let answer = get_answer(&simulation, 0, MEAN);
+    assert_eq!((&answer.suspended[..], &answer.missing[..]), (&[][..], &[NodeId(9)][..]));
+}
