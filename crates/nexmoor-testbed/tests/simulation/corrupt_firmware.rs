@@ -133,10 +133,22 @@ fn assert_jacobi_mode(mode: FirmwareMode, placement: Placement, is_excluded: boo
 }
 
 #[test]
-#[should_panic(expected = "Some(Traffic(")]
+#[should_panic(expected = "an honest device has sent")]
 fn known_issue_an_item_flood_costs_per_device_jacobi_bounded_traffic() {
     let mode = ItemFlood { message_count: 5 };
-    assert_mode(1..2, false, |seed| create_scenario_with("jacobi", &mode, Placement::Central, seed));
+    let (scenario, corrupt_nodes) = create_scenario_with("jacobi", &mode, Placement::Central, 1);
+    let history = run_scenario(&scenario, 1);
+    let report = check_run(&scenario, &history);
+    assert!(report.violations.is_empty(), "{report}");
+    for event in &history {
+        if let HistoryEvent::Traffic(traffic) = event {
+            let is_bounded = (traffic.sent_bytes as f64) < 1e3 * MAX_SENT_KB;
+            assert!(
+                is_bounded || corrupt_nodes.contains(&traffic.node),
+                "an honest device has sent {traffic:?}"
+            );
+        }
+    }
 }
 
 macro_rules! test_modes {
