@@ -5,8 +5,8 @@ and under a period of 40 s no round was decided at all.
 
 ## Fix
 
-The council's quorum already excludes a second side, so a round now repairs without a quorum of devices. In that case it leaves the sites of a region alone while two of them can sign, so that a partition does not pull them away from their devices.
-If a roll call has had no quorum for three quarters of a round timeout, the root [probes](bug-dead_devices_elected.md) the site members of the unheard regions. Once it has certified that they cannot store a table, it carries them at once, and that round replaces the members.
+The council's quorum already excludes a second side, so a round now repairs without a quorum of devices. In that case it leaves the sites of a region alone while two of them can sign and no other is partly dead ([why](endurance.md)), so that a partition does not pull them away from their devices.
+If a roll call has had no quorum for three quarters of a round timeout, the root [probes](bug-dead_devices_elected.md) the site members of the unheard regions. Once it has certified that they are impaired in that way, it carries them at once, and that round replaces the members.
 
 If no site can sign, the one with the most live members is repaired, and fetches the table from any member. The others stay, so that a returning holder is still asked. Without a live member nothing changes.
 

@@ -8,11 +8,12 @@ that each total lies between the acknowledged and the submitted inputs, a state 
 
 ## Results
 
-Seeds 4, 6 and 8, which have one region, passed all 2,000 cycles. Seed 4 had 375 events, and its largest state 11,444 bytes. No run broke a safety rule.
+Of seeds 1 to 8, five passed all 2,000 cycles (1, 4, 6, 7 and 8), on builds before the last fix below. Seeds 2, 3 and 5 each stopped at a quiet cycle without a binding round. Seed 4 had 375 events, and its largest state 11,444 bytes. No run broke a safety rule.
 
 | finding | state |
 | --- | --- |
 | A member with a full disk answered probes, so it was never replaced (seeds 2, 3 and 7). | Seen before disk faults were handled. |
 | After `plan --replace`, a device whose up-to-date neighbors are all new knows none of their keys, and never gets the manifest. | Open. The test hands it the manifest, as the operator must. |
 | A device with a full disk cannot store a new manifest, and then relays nothing. | The test counts it as off. |
-| Seed 5, cycle 864: with 13 devices off and a collecting site that could not sign, eight live devices stayed unheard for two cycles, so no round had a quorum. | Not traced. Without a quorum, a region's sites stay while two can sign. |
+| Seed 2, cycle 118: the first proposer and collecting leader was cut off with one neighbor, and no later round had a quorum. The stand-in with the evidence lost its turn just before it would have carried the region. | Fixed: a site that cannot sign and has live members now counts as impaired, so its region is carried at once and repaired without a quorum. That seed then passed the cycle; there is no scripted test. |
+| Seed 2, cycle 163, with 13 of 48 devices dead. Seed 3, cycle 1,172, and seed 5, cycles 415 and 864, before that fix. | Open, not traced. No connected device had a binding answer. |

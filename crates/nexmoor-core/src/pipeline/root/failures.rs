@@ -132,15 +132,15 @@ impl FailureDetector {
         }
     }
 
-    /// Returns the stalled regions in which too few sites can sign, once one round can replace all failed members.
+    /// Returns the stalled regions whose sites are impaired, once one round can replace all failed members.
     pub fn list_disabled_regions(&self, runtime: &Runtime) -> Vec<ZoneId> {
         let (mesh, configuration) = (&runtime.environment.mesh, runtime.get_configuration());
         let Findings { stalled_regions, unresponsive, .. } = &self.findings;
         let is_disabled = |region: &ZoneId| {
             self.is_resolved
-                && !configuration
+                && configuration
                     .get_sites(mesh, *region)
-                    .can_store_table(mesh, &|node| unresponsive.contains(node))
+                    .is_impaired(mesh, &|node| unresponsive.contains(node))
         };
         stalled_regions.iter().copied().filter(is_disabled).collect()
     }
