@@ -15,3 +15,6 @@ readmitted [as after a crash loop](bug-crash_loop_shuts_link.md).
 Its silence proves nothing, since a flooder that is shut out sends little anyway. Readmitting every silent flooder made that test pass, and three tests of floods exceed their traffic limits, by 2.5 to 25 times.
 
 **Cost.** None beyond that of the crash loop's fix.
+
+**A corrected test.** The first test also asserted that no round had bound when the flood ended. But a flooder that is shut out pauses, is readmitted, and may get its record through, so that depended on the random streams. It now asserts
+that 10 s into the cycle, and runs with a flood that ends there as well as with the original one.

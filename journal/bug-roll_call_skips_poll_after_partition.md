@@ -22,3 +22,8 @@ The script passed once on running agents.
 ## Cost
 
 The stored input of a device that is cut off after an unbound cycle waits for its return, where the old record used to count.
+
+## What remains
+
+The fix for full disks shifted the random streams, and one case then had no binding round. The test was loosened to accept that. A second reader objected, and the strict test was restored, which showed [a real cause](bug-clock_poll_after_gap.md).
+With that fixed, the case binds, but one device is present with the reading before the one that it stored 16 s before the window's end. That is not traced, and is `known_issue_a_reading_that_is_stored_during_a_partition_misses_the_binding_round`.

@@ -77,16 +77,21 @@ pub(crate) struct ClockChecks {
     has_polled: bool,
     /// Whether that median has jumped since.
     has_jumped: bool,
+    /// Whether the log has bound a cycle while the mesh time was in it, which confirms that time as well as a poll.
+    has_matched_log: bool,
+}
+
+fn find_latest_binding_cycle(runtime: &Runtime) -> Option<u64> {
+    runtime.get_latest_proposal().get_header()?.get_latest_binding_cycle()
 }
 
 /// Returns whether a vote for `proposal` waits for a poll, since it binds a cycle after a jump of the clocks or after a
 /// gap. Most of the council may lie so deep in an area of wrong clocks that no neighbor has disagreed yet.
 pub(crate) fn poll_cycle_check(runtime: &mut Runtime, proposal: &Proposal) -> bool {
-    let ClockChecks { has_polled, has_jumped } = runtime.clock_checks;
-    let latest =
-        runtime.get_latest_proposal().get_header().and_then(|header| header.get_latest_binding_cycle());
+    let ClockChecks { has_polled, has_jumped, has_matched_log } = runtime.clock_checks;
+    let (latest, is_confirmed) = (find_latest_binding_cycle(runtime), has_polled || has_matched_log);
     let is_doubtful = proposal.get_binding_cycle().is_some_and(|cycle| {
-        has_jumped || (!has_polled && latest.is_some_and(|latest| cycle > latest.saturating_add(1)))
+        has_jumped || (!is_confirmed && latest.is_some_and(|latest| cycle > latest.saturating_add(1)))
     });
     let needs_poll = is_doubtful && runtime.environment.mesh.get_node_count() > SAMPLE_SIZE;
     if needs_poll {
@@ -172,6 +177,8 @@ impl Clock {
         if core::mem::take(&mut environment.has_clock_jumped) {
             transport.forwarder.neighbors.record_clock_jump();
         }
+        let cycle = environment.get_cycle_position().cycle;
+        runtime.clock_checks.has_matched_log |= find_latest_binding_cycle(runtime) == Some(cycle);
     }
 
     /// Returns the offset of the reference if it overrules the neighborhood.
@@ -314,7 +321,7 @@ impl Clock {
             self.backoff = (environment.now + interval, (self.backoff.1 + 1).min(MAX_DOUBLING_COUNT));
             (self.poll, environment.is_clock_poll_requested) = (None, false);
             environment.request_pass();
-            runtime.clock_checks = ClockChecks { has_polled: true, has_jumped: false };
+            runtime.clock_checks = ClockChecks { has_polled: true, ..ClockChecks::default() };
         }
     }
 }

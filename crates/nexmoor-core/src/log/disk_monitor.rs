@@ -26,13 +26,16 @@ pub(crate) struct DiskMonitor {
     next_test: Instant,
     /// Whether writes have failed ever since this device was a member.
     has_failed_as_member: bool,
+    /// Whether a round has listed this device as missing since its writes began to fail.
+    is_needed: bool,
 }
 
 impl DiskMonitor {
     /// Returns whether this device answers neither polls nor probes. A round then lists it as absent and counts its input,
-    /// its seats go to other devices, and it gets none until it can write again.
+    /// its seats go to other devices, and it gets none until it can write again. That ends once the mesh cannot spare it.
     pub fn is_withdrawn(&self, runtime: &Runtime) -> bool {
         self.has_failed_as_member
+            && !self.is_needed
             && runtime.environment.mesh.get_policy().input_replicas > 0
             && runtime.get_configuration().roots.len() > 1
     }
@@ -80,13 +83,14 @@ impl DiskMonitor {
         item
     }
 
-    /// States a member's fault once in each round, and its end.
-    pub fn advance_monitor(&mut self, runtime: &mut Runtime) {
+    /// States a member's fault once in each round, and its end. `is_missing` is whether the latest round lists it so.
+    pub fn advance_monitor(&mut self, runtime: &mut Runtime, is_missing: bool) {
         let (round, has_write_failed) = (runtime.get_next_round(), runtime.store.has_write_failed());
         runtime.transport.disk_faults.drop_expired(round);
         let is_failed = self.poll_slow_write(runtime) || has_write_failed;
         let is_member = is_failed && runtime.get_configuration().has_member(runtime.environment.node);
         self.has_failed_as_member = has_write_failed && (is_member || self.has_failed_as_member);
+        self.is_needed = self.has_failed_as_member && (is_missing || self.is_needed);
         if !is_failed && self.statement.take().is_some() {
             Self::send_status(runtime, false);
         }

@@ -62,6 +62,11 @@ fn jacobi_gets_a_second_attempt_in_a_short_period() {
 }
 
 #[test]
+fn direct_takes_over_if_the_first_attempt_of_jacobi_times_out_in_a_short_period() {
+    assert_settles(Problem { period: Duration::from_secs(60), ..build_drawdown("jacobi", 1e-3) }, "direct");
+}
+
+#[test]
 fn the_attempts_of_block_jacobi_end_within_the_cycle() {
     let matrix = Matrix::build_diffusion(12, 1e-5, || 3.0);
     let problem = Problem { period: Duration::from_secs(60), ..Problem::new(matrix, "block_jacobi") };

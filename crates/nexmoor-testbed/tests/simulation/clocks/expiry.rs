@@ -16,7 +16,7 @@ use super::{
 use crate::resilience::list_settled_answers;
 use crate::schedules::injector::Injector;
 use crate::schedules::{
-    SETTLE_S, acknowledge_input, drop_items, get_total, inject_fault, isolate_nodes, run_fresh_round,
+    acknowledge_input, drop_items, get_total, inject_fault, isolate_nodes, run_fresh_round,
 };
 use crate::support::{create_ring, create_scenario};
 
@@ -57,7 +57,7 @@ fn wrong_clocks_at_the_leaders_expire_no_input() {
     simulation.run_for(15.0);
     assert_contributor_count(&simulation, 16);
     drop_items(&mut simulation, |_| false);
-    assert!(simulation.wait_until(SETTLE_S, |mesh| get_total(mesh, nodes[0]) == Some(20.0)));
+    assert_eq!(run_fresh_round(&mut simulation, nodes[0]), 20.0);
     assert_contributor_count(&simulation, 16);
 }
 

@@ -75,6 +75,17 @@ fn wrong_clocks_around_most_of_the_council_are_still_a_minority() {
 }
 
 #[test]
+fn wrong_clocks_at_half_of_the_council_delay_no_binding_round() {
+    let mut simulation = start_settled_mesh(&create_grid(12));
+    let nodes = list_nearest_devices(&simulation, get_first_proposer(&simulation), 48);
+    let council = &simulation.get_mesh().get_first_configuration().council;
+    assert!(nodes.iter().filter(|node| council.contains(**node)).count() > 8, "{council:?}");
+    step_clocks(&mut simulation, &nodes, 3600.0);
+    assert_binding_cycles(&mut simulation, 2..3);
+    assert_mesh_time(&mut simulation, 0.0);
+}
+
+#[test]
 fn a_corner_of_wrong_clocks_and_a_right_clock_inside_it_follow_the_majority() {
     let mut simulation = start_settled_mesh(&create_grid(10));
     let corner = list_nearest_devices(&simulation, NodeId(0), 21);

@@ -70,18 +70,21 @@ fn a_collecting_site_fetches_the_decision_that_another_site_has_released() {
     assert_total(&mut simulation, 0..22, 26.0);
 }
 
+/// A flooder that is shut out sends little, so the longer flood has pauses in which it may be readmitted already.
 #[test]
 fn a_neighbor_whose_flood_has_stopped_is_readmitted_if_the_round_needs_it() {
-    let mut scenario = create_ring(6);
-    scenario.deployment.workflow.policy.input_replicas = 0;
-    let (flood, end_s) = (FirmwareMode::InterestFlood { message_count: 20 }, PERIOD_S + 30.0);
-    let scenario = scenario.add_fault(FaultKind::CorruptFirmware(flood), [4], PERIOD_S - 10.0, end_s);
-    let mut simulation = start_settled_mesh(&scenario);
-    simulation.run_until(PERIOD_S + 10.0);
-    assert_eq!(simulation.get_agent(NodeId(0)).unwrap().get_answers()[0].missing, [NodeId(4)]);
-    simulation.run_until(end_s);
-    assert!(!has_binding_answers(&simulation, NodeId(0)));
-    assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, NodeId(0))));
+    for end_s in [PERIOD_S + 10.0, PERIOD_S + 30.0] {
+        let mut scenario = create_ring(6);
+        scenario.deployment.workflow.policy.input_replicas = 0;
+        let flood = FirmwareMode::InterestFlood { message_count: 20 };
+        let scenario = scenario.add_fault(FaultKind::CorruptFirmware(flood), [4], PERIOD_S - 10.0, end_s);
+        let mut simulation = start_settled_mesh(&scenario);
+        simulation.run_until(PERIOD_S + 10.0);
+        assert_eq!(simulation.get_agent(NodeId(0)).unwrap().get_answers()[0].missing, [NodeId(4)]);
+        assert!(!has_binding_answers(&simulation, NodeId(0)));
+        simulation.run_until(end_s);
+        assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, NodeId(0))));
+    }
 }
 
 #[test]

@@ -84,3 +84,20 @@ fn the_status_of_a_proposer_names_the_members_that_cannot_write() {
     assert_total(&mut simulation, 0..12, 13.0);
     assert_eq!(simulation.get_status(members[0]).unwrap().members_with_disk_faults, []);
 }
+
+#[test]
+fn members_that_cannot_write_still_count_toward_the_quorum() {
+    let mut simulation = start_settled_mesh(&create_dense_ring(30));
+    let mesh = simulation.get_mesh().clone();
+    let configuration = mesh.get_first_configuration();
+    let is_victim = |node: &NodeId| configuration.has_member(*node) && !configuration.council.contains(*node);
+    let candidates = configuration.council.members[12..].iter().copied();
+    let victims = Vec::from_iter(candidates.chain(mesh.get_nodes().filter(is_victim)).take(11));
+    assert_eq!(victims.len(), 11);
+    inject_fault(&mut simulation, FaultKind::FailingWrites, &victims, 5.0 * PERIOD_S);
+    let observer = find_other_node(&simulation, &victims);
+    for cycle in 1..5 {
+        simulation.run_until(f64::from(cycle + 1) * PERIOD_S - 1.0);
+        assert!(has_binding_answers(&simulation, observer), "cycle {cycle}");
+    }
+}

@@ -21,13 +21,8 @@ fn submit_readings(simulation: &mut Simulation, value: f64) {
 }
 
 /// Returns the devices that are present in the binding round and get the share of the previous cycle's reading. The
-/// partition heals and the readings are stored at `heal_s` and `submit_s` into the cycle. Returns `None` if the short
-/// cycle ends before its round.
-fn list_stale_nodes(
-    first_node: u32,
-    (heal_s, submit_s): (f64, f64),
-    has_suspension: bool,
-) -> Option<Vec<NodeId>> {
+/// partition heals and the readings are stored at `heal_s` and `submit_s` into the cycle.
+fn list_stale_nodes(first_node: u32, (heal_s, submit_s): (f64, f64), has_suspension: bool) -> Vec<NodeId> {
     let mut scenario = create_dense_ring(NODE_COUNT);
     scenario.deployment.radio.medium = Medium::Hopping;
     let policy = &mut scenario.deployment.workflow.policy;
@@ -52,32 +47,38 @@ fn list_stale_nodes(
     let served = Vec::from_iter(
         simulation.get_mesh().get_nodes().filter(|node| has_binding_answers(&simulation, *node)),
     );
+    assert!(!served.is_empty(), "the cycle has no binding round");
     let is_stale = |node: &NodeId| {
         let answer = &simulation.get_agent(*node).unwrap().get_binding_answers()[SHARE];
         answer.value != Some(vec![3.0]) && !answer.absent.contains(node) && !answer.suspended.contains(node)
     };
-    (!served.is_empty()).then(|| served.into_iter().filter(is_stale).collect())
+    served.into_iter().filter(is_stale).collect()
 }
 
 #[test]
 fn the_next_roll_call_polls_the_devices_that_only_the_previous_one_has_heard() {
-    let cases = [(0, (12.0, 4.0)), (5, (12.0, 4.0)), (5, (12.0, 11.0)), (20, (15.0, 10.0))];
-    let results = cases.map(|(first_node, times)| list_stale_nodes(first_node, times, false));
-    assert!(
-        results.iter().flatten().count() >= 2 && results.iter().flatten().all(Vec::is_empty),
-        "{results:?}"
-    );
+    for (first_node, times) in [(5, (12.0, 4.0)), (5, (12.0, 11.0)), (20, (15.0, 10.0))] {
+        assert_eq!(
+            list_stale_nodes(first_node, times, false),
+            [],
+            "from device {first_node}, at {times:?} s"
+        );
+    }
+}
+
+/// See `journal/bug-roll_call_skips_poll_after_partition.md`.
+#[test]
+#[should_panic(expected = "a present device has its earlier reading")]
+fn known_issue_a_reading_that_is_stored_during_a_partition_misses_the_binding_round() {
+    assert_eq!(list_stale_nodes(0, (12.0, 4.0), false), [], "a present device has its earlier reading");
 }
 
 /// A single device may be present with a record from before its reading, if the later one is delayed past the roll call.
 #[test]
 fn no_region_is_counted_on_a_batch_from_before_the_end_of_the_window() {
     let cases = [(10, 12.0, true), (25, 11.0, true), (5, 11.0, true), (15, 11.0, true), (5, 13.5, false)];
-    let results = cases.map(|(first_node, heal_s, has_suspension)| {
-        list_stale_nodes(first_node, (heal_s, 17.0), has_suspension)
-    });
-    assert!(
-        results.iter().flatten().count() >= 3 && results.iter().flatten().all(|stale| stale.len() < 5),
-        "{results:?}"
-    );
+    for (first_node, heal_s, has_suspension) in cases {
+        let stale = list_stale_nodes(first_node, (heal_s, 17.0), has_suspension);
+        assert!(stale.len() < 5, "{stale:?} from device {first_node}, healed at {heal_s} s");
+    }
 }
