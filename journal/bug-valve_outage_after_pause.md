@@ -1,6 +1,6 @@
 # A paused valve controller delivered outage water beside a binding round
 
-Found by a model tester who read the [first fix](bug-valve_outage_beside_binding.md) of the controller. The controller of 4e73ac9 passes the case, so that fix caused it.
+Found by a model tester who read the [first fix](bug-valve_outage_despite_binding_round.md) of the controller. The controller of 4e73ac9 passes the case, so that fix caused it.
 
 **How it showed.** During an outage, the controller was paused until the last seconds of a cycle in which the mesh had recovered and allocated 0. It delivered the outage volume.
 
