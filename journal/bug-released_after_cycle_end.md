@@ -28,4 +28,4 @@ left 0 of 90 cycles recorded in a saturated mesh with 4 s cycles, so periods bel
 
 ## Cost
 
-One more request for each region and cycle, with a reply of under 100 bytes, and none where the recorder's own agent is in the only region. A region whose receipts differ costs one for each device. A cycle with a silent region waits over 8 minutes before it is recorded. Receipts belong to part format 3; cycles of earlier formats keep their rows, so their late rounds still count as released.
+One more request for each region and cycle, with a reply of under 100 bytes, and none where the recorder's own agent is in the only region. A region whose receipts differ costs one for each device. A cycle with a silent region waits over 8 minutes before it is recorded, and is [corrected](bug-region_unbilled.md) if the region returns. Receipts belong to part format 3; cycles of earlier formats keep their rows, so their late rounds still count as released.

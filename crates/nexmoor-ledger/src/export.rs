@@ -13,7 +13,10 @@ use rusqlite::types::Value;
 use crate::rows::format_variant;
 use crate::spreadsheet::protect_text;
 use crate::totals::Totals;
-use crate::{CycleRow, DeviceRow, Gap, Ledger, LedgerError, find_allocation_stage, list_cycles_and_gaps};
+use crate::{
+    CycleRow, DeviceRow, DeviceState, Gap, Ledger, LedgerError, LedgerManifest, find_allocation_stage,
+    list_cycles_and_gaps,
+};
 
 /// The last second that RFC 3339 can state.
 pub(crate) const MAX_UNIX_S: f64 = 253_402_300_799.0;
@@ -58,6 +61,43 @@ impl ExportOptions {
         self.device.as_ref().is_none_or(|name| name == device)
             && self.farm.as_ref().is_none_or(|name| build_group_key(name) == build_group_key(farm))
     }
+}
+
+/// A cycle with devices that took part in its round, and are `absent` only since no receipt decides them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnconfirmedCycle {
+    /// The cycle.
+    pub cycle: u64,
+    /// The names of those devices, as far as the export selects them.
+    pub devices: Vec<String>,
+}
+
+/// What an export lacks.
+#[derive(Clone, Debug)]
+pub struct ExportReport {
+    /// The cycles without rows.
+    pub gaps: Vec<Gap>,
+    /// The cycles whose sum `released` may be too low, oldest first.
+    pub unconfirmed_cycles: Vec<UnconfirmedCycle>,
+}
+
+/// Returns the selected ones of all `devices` of `cycle` that are `absent` although its certificates do not say so.
+fn list_unconfirmed_devices(
+    ledger: &Ledger,
+    manifest: &LedgerManifest,
+    options: &ExportOptions,
+    (cycle, devices): (u64, &[DeviceRow]),
+) -> Result<Vec<String>, LedgerError> {
+    let mut absent = Vec::from_iter(manifest.mesh.get_nodes().zip(devices).filter(|(_, device)| {
+        device.state == DeviceState::Absent && options.is_selected(&device.device, &device.farm)
+    }));
+    // Invalid certificates prove no absence.
+    if !absent.is_empty()
+        && let Ok((round, _)) = manifest.verify_certificates(&ledger.read_certificate_bytes(cycle)?)
+    {
+        absent.retain(|(node, _)| !round.absent.contains(*node));
+    }
+    Ok(absent.into_iter().map(|(_, device)| device.device.clone()).collect())
 }
 
 /// Formats `unix_s` as in `2027-01-08T03:40:00Z`.
@@ -173,13 +213,13 @@ fn convert_csv_error(error: csv::Error) -> io::Error {
 }
 
 /// Writes the selected rows of `ledger` to `output`, and a line for each gap. The columns are the union over the
-/// cycles' manifests. Returns the gaps.
+/// cycles' manifests.
 pub fn export_csv(
     ledger: &mut Ledger,
     registry: &Registry,
     options: &ExportOptions,
     mut output: impl Write,
-) -> Result<Vec<Gap>, LedgerError> {
+) -> Result<ExportReport, LedgerError> {
     let (cycles, gaps) = list_cycles_and_gaps(ledger, registry, &options.interval_s)?;
     let (mut columns, mut has_match) = (Vec::new(), false);
     // Gaps alone take their columns from the cycles around them.
@@ -214,15 +254,17 @@ pub fn export_csv(
         .chain(columns.clone())
         .chain(GAP_COLUMNS.map(String::from));
     write_line(&mut writer, header.map(Value::Text), options.is_plain)?;
-    let mut unwritten_gaps = gaps.iter().peekable();
+    let (mut unwritten_gaps, mut unconfirmed_cycles) = (gaps.iter().peekable(), Vec::new());
     for row @ &CycleRow { cycle, start_unix_s, .. } in &cycles {
         while let Some(gap) = unwritten_gaps.next_if(|gap| gap.start_unix_s < start_unix_s) {
             write_gap(&mut writer, gap, columns.len())?;
         }
-        let mesh = ledger.read_cycle_manifest(row)?.mesh.clone();
-        let workflow = &mesh.get_manifest().workflow;
+        let manifest = ledger.read_cycle_manifest(row)?;
+        let workflow = &manifest.mesh.get_manifest().workflow;
         let ((row, mut devices), own_columns) =
             (ledger.read_cycle(workflow, cycle)?, list_columns(workflow, options.grouping));
+        let names = list_unconfirmed_devices(ledger, &manifest, options, (cycle, &devices))?;
+        unconfirmed_cycles.extend((!names.is_empty()).then_some(UnconfirmedCycle { cycle, devices: names }));
         devices.retain(|device| options.is_selected(&device.device, &device.farm));
         let indexes =
             Vec::from_iter(columns.iter().map(|column| own_columns.iter().position(|own| own == column)));
@@ -234,7 +276,7 @@ pub fn export_csv(
     }
     unwritten_gaps.try_for_each(|gap| write_gap(&mut writer, gap, columns.len()))?;
     writer.flush()?;
-    Ok(gaps)
+    Ok(ExportReport { gaps, unconfirmed_cycles })
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ use nexmoor_core::archive::{RoundReplay, read_manifest_version};
 use nexmoor_core::crypto::PublicKey;
 use nexmoor_core::manifest::Workflow;
 use nexmoor_core::stage::Registry;
+use nexmoor_core::wire::PartKey;
 use nexmoor_core::{Reason, ZoneId};
 use rusqlite::types::Value;
 use rusqlite::{Connection, OptionalExtension, Params, Row, TransactionBehavior, params_from_iter};
@@ -28,7 +29,7 @@ const MAX_CYCLE_BYTES: usize = 128 << 20;
 /// The archived parts from which a cycle's rows are recomputed.
 pub(crate) struct Evidence {
     pub certificates: Vec<u8>,
-    /// The receipts are stored as the region [`PartKey::RECEIPT_REGION`](nexmoor_core::wire::PartKey::RECEIPT_REGION).
+    /// The receipts are stored as the region [`PartKey::RECEIPT_REGION`].
     pub regions: Vec<(ZoneId, Vec<u8>)>,
 }
 
@@ -64,6 +65,16 @@ fn insert_rows(
     let mut statement = connection
         .prepare(&format!("INSERT INTO {table} ({}) VALUES ({placeholders})", quote_columns(columns)))?;
     rows.into_iter().try_for_each(|values| statement.execute(params_from_iter(values)).map(drop))
+}
+
+fn insert_devices(
+    connection: &Connection,
+    workflow: &Workflow,
+    cycle: u64,
+    devices: &[DeviceRow],
+) -> rusqlite::Result<()> {
+    let values = devices.iter().enumerate().map(|(index, device)| device.list_values(cycle, index));
+    insert_rows(connection, "devices", &DeviceRow::list_columns(workflow), values)
 }
 
 impl Ledger {
@@ -288,7 +299,7 @@ impl Ledger {
         self.query_cycle_rows(query, cycle, |row| read_variant(row, 0))
     }
 
-    fn read_certificate_bytes(&self, cycle: u64) -> Result<Vec<u8>, LedgerError> {
+    pub(crate) fn read_certificate_bytes(&self, cycle: u64) -> Result<Vec<u8>, LedgerError> {
         self.query_cycle_rows("SELECT content FROM certificates WHERE cycle = ?", cycle, |row| row.get(0))?
             .pop()
             .ok_or_else(|| LedgerError::Invalid("the cycle has rows but no certificates".into()))
@@ -341,10 +352,35 @@ impl Ledger {
             transaction.execute("INSERT INTO regions VALUES (?, ?, ?)", (cycle, region.0, content))?;
         }
         insert_rows(&transaction, "cycles", &CycleRow::list_columns(workflow), [row.list_values()])?;
-        let device_values =
-            devices.iter().enumerate().map(|(index, device)| device.list_values(cycle, index));
-        insert_rows(&transaction, "devices", &DeviceRow::list_columns(workflow), device_values)?;
+        insert_devices(&transaction, workflow, cycle, devices)?;
         Ok(transaction.commit()?)
+    }
+
+    /// Returns the encoded receipts of `cycle` if it has an absent device, without which they decide every device.
+    pub(crate) fn read_incomplete_receipts(&self, cycle: u64) -> Result<Option<Vec<u8>>, LedgerError> {
+        let query = "SELECT content FROM regions WHERE cycle = ?1 AND region = ?2
+            AND EXISTS (SELECT * FROM devices WHERE cycle = ?1 AND state = 'absent')";
+        Ok(self.query_rows(query, (cycle, PartKey::RECEIPT_REGION.0), |row| row.get(0))?.pop())
+    }
+
+    /// Replaces the receipts and the devices' rows of `cycle`. Returns `false` if its receipts are not `expected_bytes`.
+    pub(crate) fn replace_receipts(
+        &mut self,
+        workflow: &Workflow,
+        cycle: u64,
+        [expected_bytes, new_bytes]: [&[u8]; 2],
+        devices: &[DeviceRow],
+    ) -> Result<bool, LedgerError> {
+        let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let statement = "UPDATE regions SET content = ? WHERE cycle = ? AND region = ? AND content IS ?";
+        if transaction.execute(statement, (new_bytes, cycle, PartKey::RECEIPT_REGION.0, expected_bytes))? == 0
+        {
+            return Ok(false);
+        }
+        transaction.execute("DELETE FROM devices WHERE cycle = ?", [cycle])?;
+        insert_devices(&transaction, workflow, cycle, devices)?;
+        transaction.commit()?;
+        Ok(true)
     }
 
     /// Deletes the cycles that began before `unix_s`.

@@ -3,6 +3,7 @@
 //! A [`Recorder`] fetches each round through any agent, verifies and recomputes it, and stores it in a [`Ledger`].
 
 mod connection;
+mod corrections;
 mod export;
 mod fetch;
 mod format1;
@@ -22,7 +23,9 @@ mod writer;
 
 use std::path::PathBuf;
 
-pub use self::export::{ExportOptions, Grouping, export_csv, format_time, parse_time};
+pub use self::export::{
+    ExportOptions, ExportReport, Grouping, UnconfirmedCycle, export_csv, format_time, parse_time,
+};
 pub use self::gaps::{Gap, GapState, list_cycles_and_gaps};
 pub use self::ledger::Ledger;
 pub use self::manifest::LedgerManifest;

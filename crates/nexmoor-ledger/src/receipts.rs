@@ -24,7 +24,10 @@ const DENIAL_COUNT: usize = 3;
 /// The most devices of a region that are asked at a time, once the first receipt has not decided it.
 const MAX_CONCURRENT_COUNT: usize = 16;
 /// The time after which the delivery at a region's remaining devices is recorded as unknown, so that the cycle is not lost.
+/// [`Corrections`](crate::corrections::Corrections) then continues to ask.
 const TIMEOUT_S: f64 = 500.0;
+/// The pause between passes stops growing at this pass, at 64 s, so that a region that returns is asked before its receipts expire.
+const MAX_PAUSE_INDEX: usize = 5;
 
 /// Whether an agent offered a round's water within its cycle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -185,6 +188,15 @@ impl ReceiptFetch {
         }
     }
 
+    /// Returns the fetch without the devices that are in `receipts`, or `None` if those decide every device.
+    pub fn resume_fetch(mut self, mesh: &Mesh, receipts: &Receipts) -> Option<Self> {
+        let lacks_receipt = |node: &NodeId| !receipts.0.contains_key(node);
+        self.witnesses.retain(lacks_receipt);
+        self.further_nodes.retain(lacks_receipt);
+        let is_undecided = receipts.find_region_state(mesh, &self.present_nodes) == OfferState::Unknown;
+        (is_undecided && self.present_nodes.iter().any(lacks_receipt)).then_some(self)
+    }
+
     pub fn is_due(&self, unix_s: f64) -> bool {
         !self.pause_s.contains(&unix_s)
     }
@@ -226,7 +238,7 @@ impl ReceiptFetch {
         }
         let has_pass_ended = self.failure_count >= self.witnesses.len();
         if has_pass_ended {
-            self.pause_s = unix_s..unix_s + compute_pause_s(self.pass_count);
+            self.pause_s = unix_s..unix_s + compute_pause_s(self.pass_count.min(MAX_PAUSE_INDEX));
             (self.failure_count, self.pass_count) = (0, self.pass_count + 1);
         }
         let elapsed_s = (unix_s - *self.start_s.get_or_insert(unix_s)).abs();

@@ -17,6 +17,7 @@ use nexmoor_core::wire::{PartKey, UsedCycles};
 use nexmoor_core::{Mesh, NodeId, ZoneId};
 use serde::Serialize;
 
+use crate::corrections::Corrections;
 use crate::fetch::PartFetch;
 use crate::ledger::{CycleRecord, Evidence};
 use crate::manifest::has_receipts;
@@ -34,6 +35,9 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub enum RecorderEvent {
     /// A cycle is in the ledger.
     Recorded(CycleRow),
+    /// Late receipts have been added to a cycle in the ledger, and its devices' rows recomputed.
+    #[allow(missing_docs)]
+    Corrected { cycle: u64 },
     /// A cycle's binding round cannot be fetched now. The recorder keeps trying while the sites may hold it.
     #[allow(missing_docs)]
     Delayed { cycle: u64, cause: String },
@@ -96,6 +100,7 @@ pub struct Recorder {
     /// The cycles that a verified round binds, or names as that of the binding round before it.
     bound_cycles: BTreeSet<u64>,
     fetches: BTreeMap<u64, CycleFetch>,
+    corrections: Corrections,
     events: VecDeque<RecorderEvent>,
 }
 
@@ -137,6 +142,7 @@ impl Recorder {
             used_cycles: BTreeMap::new(),
             bound_cycles: BTreeSet::new(),
             fetches: BTreeMap::new(),
+            corrections: Corrections::default(),
             events: VecDeque::new(),
         })
     }
@@ -403,7 +409,7 @@ impl Recorder {
         )
     }
 
-    /// Advances the fetches until one is complete.
+    /// Advances the fetches until one is complete. Corrections get the polls that those leave.
     fn poll_cycles(
         &mut self,
         (source, registry): (&mut impl ArchiveSource, &Registry),
@@ -441,7 +447,12 @@ impl Recorder {
             self.fetches.insert(cycle, fetch);
             result?;
         }
-        Ok(())
+        self.corrections.poll_cycles(
+            (source, registry),
+            report,
+            (&self.writer, &mut self.events),
+            poll_budget,
+        )
     }
 
     /// Returns the next event without polling, for a caller whose [`Self::advance_recording`] has failed.

@@ -219,7 +219,12 @@ pub fn verify_ledger(
         ledger.find_damage()?.map_or_else(|| find_schema_fault(ledger), |damage| Ok(Some(damage)))?;
     let (mut verification, mut cycles) = (Verification { damage, ..Verification::default() }, Vec::new());
     for cycle in ledger.query_rows(&format!("{query} ORDER BY cycle"), [], |row| row.get(0))? {
-        match verify_cycle(ledger, registry, &trusted, cycle) {
+        let result = match verify_cycle(ledger, registry, &trusted, cycle) {
+            // A recorder may have corrected the cycle between the reading of its receipts and of its rows.
+            Err(LedgerError::Invalid(_)) => verify_cycle(ledger, registry, &trusted, cycle),
+            result => result,
+        };
+        match result {
             Ok(verified) => cycles.push(verified),
             Err(error @ (LedgerError::Setting(_) | LedgerError::Locked)) => return Err(error),
             Err(error) => {

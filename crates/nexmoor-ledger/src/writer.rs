@@ -111,6 +111,16 @@ impl LedgerWriter {
         self.list_pending_cycles().map(|cycle| (cycle, None)).chain(self.rounds.clone()).collect()
     }
 
+    /// Returns the recent cycles of the file with their rounds, or `None` while it cannot be written.
+    pub fn get_stored_cycles(&self) -> Option<&BTreeMap<u64, Option<u64>>> {
+        self.failure.is_none().then_some(&self.rounds)
+    }
+
+    /// Opens the file for one access.
+    pub fn open_ledger(&self, is_writable: bool) -> Result<Ledger, LedgerError> {
+        Ledger::open(&self.path, is_writable, LOCK_TIMEOUT)
+    }
+
     /// Returns whether [`Self::enqueue_cycle`] may be called.
     pub fn has_capacity(&self) -> bool {
         self.unsaved_cycle.is_none()

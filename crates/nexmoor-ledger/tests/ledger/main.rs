@@ -7,6 +7,7 @@ mod forgeries;
 mod format1;
 mod gaps;
 mod holders;
+mod late_receipts;
 mod offers;
 mod reading;
 mod recording;

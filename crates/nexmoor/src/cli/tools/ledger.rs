@@ -9,8 +9,9 @@ use std::{fs, io};
 use anyhow::Context as _;
 use nexmoor_agent::ClientError;
 use nexmoor_ledger::{
-    AgentSource, ExportOptions, GapState, Grouping, Ledger, LedgerError, POLL_INTERVAL, Recorder,
-    RecorderEvent, Verification, export_csv, format_time, list_pending_cycles, parse_time,
+    AgentSource, ExportOptions, ExportReport, GapState, Grouping, Ledger, LedgerError, POLL_INTERVAL,
+    Recorder, RecorderEvent, UnconfirmedCycle, Verification, export_csv, format_time, list_pending_cycles,
+    parse_time,
 };
 
 use super::connection::ConnectionArguments;
@@ -41,6 +42,7 @@ fn format_event(event: &RecorderEvent) -> String {
         RecorderEvent::Recorded(row) => {
             format!("recorded cycle {}, which began at {}", row.cycle, format_time(row.start_unix_s))
         }
+        RecorderEvent::Corrected { cycle } => format!("corrected cycle {cycle} with late receipts"),
         RecorderEvent::Delayed { cycle, cause } => format!("cycle {cycle} is delayed: {cause}"),
         RecorderEvent::NoRound { first_cycle, last_cycle } => {
             format_roundless_cycles([*first_cycle, *last_cycle])
@@ -167,15 +169,27 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
         is_plain: arguments.plain,
     };
     let mut ledger = Ledger::open_for_reading(&arguments.ledger)?;
-    let gaps = match export_csv(&mut ledger, &context.registry, &options, io::stdout().lock()) {
-        // Only an unwrapped I/O error is recognized as a closed pipe.
-        Err(LedgerError::System(error)) => return Err(error.into()),
-        result => result?,
-    };
+    let ExportReport { gaps, unconfirmed_cycles } =
+        match export_csv(&mut ledger, &context.registry, &options, io::stdout().lock()) {
+            // Only an unwrapped I/O error is recognized as a closed pipe.
+            Err(LedgerError::System(error)) => return Err(error.into()),
+            result => result?,
+        };
     let unrecorded = Vec::from_iter(gaps.iter().filter(|gap| gap.state == GapState::NotRecorded));
     let has_pending_cycles = report_pending_cycles(&arguments.ledger, &options.interval_s);
+    for UnconfirmedCycle { cycle, devices } in &unconfirmed_cycles {
+        eprintln!(
+            "the export is incomplete: cycle {cycle} lacks the receipts of {} devices, which count as absent although \
+             they may have had their water: {devices:?}",
+            devices.len()
+        );
+    }
     let Some(first) = unrecorded.first() else {
-        return Ok(if has_pending_cycles { Outcome::Unmet } else { Outcome::Success });
+        return Ok(if has_pending_cycles || !unconfirmed_cycles.is_empty() {
+            Outcome::Unmet
+        } else {
+            Outcome::Success
+        });
     };
     eprintln!(
         "the export is incomplete: the ledger lacks {} of its cycles, the first at {}; see the column gap_state",

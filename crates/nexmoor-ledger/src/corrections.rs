@@ -1,0 +1,153 @@
+//! Fetches the receipts that stored cycles lack, for as long as the devices keep them, and corrects those cycles' rows.
+//!
+//! It starts from the file, so a restarted recorder continues.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use nexmoor_agent::types::ArchiveReport;
+use nexmoor_core::archive::CertifiedRound;
+use nexmoor_core::stage::Registry;
+use nexmoor_core::wire::PartKey;
+
+use crate::receipts::{ReceiptFetch, Receipts};
+use crate::record::compute_rows;
+use crate::writer::LedgerWriter;
+use crate::{ArchiveSource, Ledger, LedgerError, LedgerManifest, RecorderEvent};
+
+/// The time after which a cycle that could not be read or written is read again.
+const RETRY_INTERVAL_S: f64 = 30.0;
+
+/// A stored cycle with devices that its receipts do not decide.
+struct Correction {
+    manifest: Arc<LedgerManifest>,
+    round: CertifiedRound,
+    /// The encoded receipts that the file held.
+    stored_bytes: Vec<u8>,
+    receipts: Receipts,
+    fetches: Vec<ReceiptFetch>,
+}
+
+enum CorrectionState {
+    /// The cycle is read from the file at a Unix time outside `pause_s`.
+    Unread {
+        pause_s: Range<f64>,
+    },
+    Fetching(Box<Correction>),
+    /// No device can give a further receipt that is needed.
+    Finished,
+}
+
+impl CorrectionState {
+    fn schedule_retry(unix_s: f64) -> Self {
+        Self::Unread { pause_s: unix_s..unix_s + RETRY_INTERVAL_S }
+    }
+}
+
+impl Correction {
+    /// Returns `None` if `cycle` lacks no receipt. `agent` is the name of the recorder's device.
+    fn read_cycle(ledger: &mut Ledger, cycle: u64, agent: &str) -> Result<Option<Box<Self>>, LedgerError> {
+        let Some(stored_bytes) = ledger.read_incomplete_receipts(cycle)? else { return Ok(None) };
+        let (manifest, certificates) = ledger.read_certificates(cycle)?;
+        let round = manifest.verify_certificates(&certificates)?.0;
+        let receipts = Receipts::decode_receipts(&manifest.mesh, &round, &stored_bytes)?;
+        let fetches = Vec::from_iter(round.holders.keys().filter_map(|region| {
+            ReceiptFetch::new(&manifest.mesh, &round, *region, agent).resume_fetch(&manifest.mesh, &receipts)
+        }));
+        Ok((!fetches.is_empty()).then(|| Box::new(Self { manifest, round, stored_bytes, receipts, fetches })))
+    }
+
+    /// Polls up to `poll_budget` devices, and returns whether a region's fetch or pass has ended with new receipts.
+    fn poll_receipts(
+        &mut self,
+        source: &mut impl ArchiveSource,
+        unix_s: f64,
+        poll_budget: &mut usize,
+    ) -> Result<bool, LedgerError> {
+        let (context, mut has_pass_ended) = ((&*self.manifest.mesh, &self.round), false);
+        for index in (0..self.fetches.len()).rev() {
+            let fetch = &mut self.fetches[index];
+            if *poll_budget == 0 || !fetch.is_due(unix_s) {
+                continue;
+            }
+            let has_ended =
+                fetch.poll_receipts(source, context, (unix_s, false), (&mut self.receipts, poll_budget))?;
+            has_pass_ended |= has_ended || !fetch.is_due(unix_s);
+            if has_ended {
+                self.fetches.remove(index);
+            }
+        }
+        Ok(has_pass_ended && self.receipts.encode_receipts() != self.stored_bytes)
+    }
+
+    /// Recomputes and stores the rows of `cycle`. Returns `false` if another recorder has changed it first.
+    fn write_cycle(&self, ledger: &mut Ledger, registry: &Registry, cycle: u64) -> Result<bool, LedgerError> {
+        let mut replay =
+            self.manifest.start_replay(registry, cycle, &ledger.read_certificate_bytes(cycle)?)?;
+        for (region, content) in ledger.read_regions(cycle)? {
+            if region != PartKey::RECEIPT_REGION {
+                replay.insert_region(region, &content)?;
+            }
+        }
+        let mesh = &self.manifest.mesh;
+        let devices = compute_rows(mesh, cycle, replay, Some(&self.receipts))?.1;
+        let bytes = [&self.stored_bytes[..], &self.receipts.encode_receipts()];
+        ledger.replace_receipts(&mesh.get_manifest().workflow, cycle, bytes, &devices)
+    }
+}
+
+/// The state of each recent cycle of the file.
+#[derive(Default)]
+pub(crate) struct Corrections(BTreeMap<u64, CorrectionState>);
+
+impl Corrections {
+    /// Reads at most one cycle from the file, polls up to `poll_budget` devices, and stores the receipts that they gave.
+    pub fn poll_cycles(
+        &mut self,
+        (source, registry): (&mut impl ArchiveSource, &Registry),
+        report: &ArchiveReport,
+        (writer, events): (&LedgerWriter, &mut VecDeque<RecorderEvent>),
+        mut poll_budget: usize,
+    ) -> Result<(), LedgerError> {
+        let Some(stored) = writer.get_stored_cycles() else { return Ok(()) };
+        let (unix_s, mut may_read) = (report.mesh_unix_s, true);
+        self.0.retain(|cycle, _| stored.contains_key(cycle));
+        for &cycle in stored.keys() {
+            let state = self.0.entry(cycle).or_insert(CorrectionState::Unread { pause_s: 0.0..0.0 });
+            match state {
+                CorrectionState::Unread { pause_s } if may_read && !pause_s.contains(&unix_s) => {
+                    may_read = false;
+                    let read_cycle =
+                        |mut ledger| Correction::read_cycle(&mut ledger, cycle, &report.device.0);
+                    *state = match writer.open_ledger(false).and_then(read_cycle) {
+                        Ok(correction) => {
+                            correction.map_or(CorrectionState::Finished, CorrectionState::Fetching)
+                        }
+                        // The writer reports a file that is unavailable, and `verify` a cycle that is invalid.
+                        Err(_) => CorrectionState::schedule_retry(unix_s),
+                    };
+                }
+                CorrectionState::Fetching(correction) => {
+                    if correction.poll_receipts(source, unix_s, &mut poll_budget)? {
+                        let write_cycle = |mut ledger| correction.write_cycle(&mut ledger, registry, cycle);
+                        match writer.open_ledger(true).and_then(write_cycle) {
+                            Ok(is_written) => {
+                                events.extend(is_written.then_some(RecorderEvent::Corrected { cycle }))
+                            }
+                            Err(error) => events.push_back(RecorderEvent::Delayed {
+                                cycle,
+                                cause: format!("its late receipts cannot be stored: {error}"),
+                            }),
+                        }
+                        *state = CorrectionState::schedule_retry(unix_s);
+                    } else if correction.fetches.is_empty() {
+                        *state = CorrectionState::Finished;
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! Records cycles whose receipts are unavailable for some time, or for good.
+
+use nexmoor_core::NodeId;
+use nexmoor_ledger::{ExportOptions, Grouping, RecorderEvent, UnconfirmedCycle, export_csv};
+use nexmoor_processors::build_registry;
+use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
+use nexmoor_testbed::simulator::Simulation;
+
+use crate::simulated_agent::SimulatedAgent;
+use crate::{TemporaryLedger, build_options, build_short_scenario};
+
+/// Returns a simulation with 300 s cycles, 10 s after a region has begun to have `fault`.
+/// It also returns that region's devices, and a device of another region.
+fn start_simulation(fault: FaultKind, start_s: f64, end_s: f64) -> (Simulation, Vec<NodeId>, NodeId) {
+    let overrides = vec![("region_size".into(), "12".into())];
+    let options = GenerateOptions { cycle_duration_s: 300.0, input_window_s: 2.0, ..build_options(36, 19) };
+    let scenario = generate_scenario(&GenerateOptions { overrides, ..options }).unwrap();
+    let mesh = Simulation::new(&scenario, 1).unwrap().get_mesh().clone();
+    let root = &mesh.get_first_configuration().roots[0];
+    let regions = mesh.get_regions().iter().map(|region| mesh.get_zone_nodes(*region));
+    let nodes = regions.min_by_key(|nodes| nodes.iter().filter(|node| root.members.contains(node)).count());
+    let nodes = nodes.unwrap().to_vec();
+    let agent = *root.members.iter().find(|node| !nodes.contains(node)).unwrap();
+    let scenario = scenario.add_fault(fault, nodes.iter().map(|node| node.0), start_s, end_s);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(start_s + 10.0);
+    (simulation, nodes, agent)
+}
+
+fn build_export_options(device: Option<String>) -> ExportOptions {
+    ExportOptions { grouping: Grouping::Cycle, interval_s: 0.0..f64::MAX, farm: None, device, is_plain: true }
+}
+
+fn list_unconfirmed_cycles(file: &TemporaryLedger, device: Option<String>) -> Vec<UnconfirmedCycle> {
+    let options = build_export_options(device);
+    export_csv(&mut file.open_ledger(), &build_registry(), &options, Vec::new()).unwrap().unconfirmed_cycles
+}
+
+#[test]
+fn export_names_the_devices_whose_receipts_a_restart_has_erased() {
+    let ((mut simulation, nodes, agent), file) =
+        (start_simulation(FaultKind::Crash, 400.0, 405.0), TemporaryLedger::new());
+    SimulatedAgent::new(&mut simulation, agent).record_until(&mut file.create_recorder(), 590.0);
+    let get_name =
+        |node: &NodeId| simulation.get_mesh().get_manifest().devices[node.to_index()].name.to_string();
+    let mut expected = Vec::from_iter(nodes.iter().map(get_name));
+    let [mut unconfirmed] = list_unconfirmed_cycles(&file, None).try_into().unwrap();
+    expected.sort();
+    unconfirmed.devices.sort();
+    assert_eq!((unconfirmed.cycle, unconfirmed.devices), (simulation.get_first_cycle(), expected));
+    assert_eq!(list_unconfirmed_cycles(&file, Some(get_name(&agent))), []);
+}
+
+#[test]
+fn export_does_not_name_a_device_that_was_silent_in_the_round() {
+    let scenario = build_short_scenario(9, 2, 60.0).add_fault(FaultKind::Crash, [8], 40.0, 200.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 119.0);
+    assert_eq!(file.export_column(&build_export_options(None), "absent_count"), ["0", "1"]);
+    assert_eq!(list_unconfirmed_cycles(&file, None), []);
+}
+
+#[test]
+fn receipts_that_arrive_after_80_minutes_correct_the_stored_cycle() {
+    let ((mut simulation, nodes, agent), file) =
+        (start_simulation(FaultKind::Pause, 100.0, 4800.0), TemporaryLedger::new());
+    let (first_cycle, options) = (simulation.get_first_cycle(), build_export_options(None));
+    SimulatedAgent::new(&mut simulation, agent).record_until(&mut file.create_recorder(), 1190.0);
+    let absent_counts = file.export_column(&options, "absent_count");
+    assert_eq!((absent_counts.len(), &absent_counts[0]), (4, &nodes.len().to_string()));
+    assert_eq!(list_unconfirmed_cycles(&file, None)[0].cycle, first_cycle);
+
+    // A restarted recorder continues, and asks in vain for more than 10 minutes.
+    simulation.run_until(4100.0);
+    let events =
+        SimulatedAgent::new(&mut simulation, agent).record_until(&mut file.create_recorder(), 5000.0);
+    assert_eq!(file.export_column(&options, "settled_count")[0], "36", "{events:?}");
+    assert!(events.iter().any(|(_, event)| *event == RecorderEvent::Corrected { cycle: first_cycle }));
+    assert_eq!(list_unconfirmed_cycles(&file, None), []);
+    let verification = file.verify_against(&simulation).unwrap();
+    assert!(
+        verification.failures.is_empty() && verification.unconfirmed_cycles.is_empty(),
+        "{verification:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the water of a region that restarted does not count as released")]
+fn known_issue_a_restart_erases_the_receipts_of_a_region() {
+    let ((mut simulation, _, agent), file) =
+        (start_simulation(FaultKind::Crash, 400.0, 405.0), TemporaryLedger::new());
+    SimulatedAgent::new(&mut simulation, agent).record_until(&mut file.create_recorder(), 590.0);
+    let settled_count = file.export_column(&build_export_options(None), "settled_count").remove(0);
+    assert_eq!(settled_count, "36", "the water of a region that restarted does not count as released");
+}
+
+#[test]
+#[should_panic(expected = "a device that failed in the input window counts as released")]
+fn known_issue_a_device_that_fails_in_the_input_window_counts_as_released() {
+    let options = GenerateOptions { cycle_duration_s: 60.0, input_window_s: 20.0, ..build_options(25, 2) };
+    let scenario = generate_scenario(&options).unwrap();
+    let planned = Simulation::new(&scenario, 1).unwrap().get_mesh().get_first_configuration().clone();
+    let node = (1..25).map(NodeId).find(|node| !planned.regions[0].contains(*node)).unwrap();
+    let scenario = scenario.add_fault(FaultKind::Crash, [node.0], 79.0, 200.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 119.0);
+    let (workflow, cycle) =
+        (&simulation.get_mesh().get_manifest().workflow, simulation.get_first_cycle() + 1);
+    let devices = file.open_ledger().read_cycle(workflow, cycle).unwrap().1;
+    assert!(
+        !devices[node.to_index()].can_act(),
+        "a device that failed in the input window counts as released"
+    );
+}
