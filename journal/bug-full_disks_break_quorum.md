@@ -4,7 +4,7 @@ Found by a model tester who read the [fix for full disks](bug-full_disks_in_site
 
 **Cause.** A member that cannot write ignores polls so that it is replaced. It therefore counted against `quorum`, like a dead device, also after it had lost its seat.
 
-**Fix.** Once a round lists it as `missing`, the mesh cannot spare it, and it answers again until its disk works.
+**Fix.** Once a round without a quorum lists it as `missing`, the mesh cannot spare it, and it answers again until its disk works.
 
 **Not chosen.** Answering as soon as it has no seat. A present device is a candidate, so it would be elected and withdraw in turns.
 

@@ -26,7 +26,7 @@ pub(crate) struct DiskMonitor {
     next_test: Instant,
     /// Whether writes have failed ever since this device was a member.
     has_failed_as_member: bool,
-    /// Whether a round has listed this device as missing since its writes began to fail.
+    /// Whether a round has lacked this device for its quorum since its writes began to fail.
     is_needed: bool,
 }
 
@@ -83,14 +83,14 @@ impl DiskMonitor {
         item
     }
 
-    /// States a member's fault once in each round, and its end. `is_missing` is whether the latest round lists it so.
-    pub fn advance_monitor(&mut self, runtime: &mut Runtime, is_missing: bool) {
+    /// States a member's fault once in each round, and its end. `is_needed` is whether the latest round lacks it for its quorum.
+    pub fn advance_monitor(&mut self, runtime: &mut Runtime, is_needed: bool) {
         let (round, has_write_failed) = (runtime.get_next_round(), runtime.store.has_write_failed());
         runtime.transport.disk_faults.drop_expired(round);
         let is_failed = self.poll_slow_write(runtime) || has_write_failed;
         let is_member = is_failed && runtime.get_configuration().has_member(runtime.environment.node);
         self.has_failed_as_member = has_write_failed && (is_member || self.has_failed_as_member);
-        self.is_needed = self.has_failed_as_member && (is_missing || self.is_needed);
+        self.is_needed = self.has_failed_as_member && (is_needed || self.is_needed);
         if !is_failed && self.statement.take().is_some() {
             Self::send_status(runtime, false);
         }

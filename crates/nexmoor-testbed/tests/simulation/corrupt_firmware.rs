@@ -71,6 +71,16 @@ fn assert_outcome_within(scenario: &Scenario, history: &[HistoryEvent], seed: u6
     let report = check_run(scenario, history);
     let context = format!("replay with NEXMOOR_TEST_SEEDS={seed}..{}\n{report}", seed + 1);
     assert!(report.is_passed(), "{context}");
+    assert_recovery(scenario, history, (&report, &context), max_sent_kb);
+}
+
+/// Asserts the acknowledgments, the readmission and the last cycle, and then the traffic.
+fn assert_recovery(
+    scenario: &Scenario,
+    history: &[HistoryEvent],
+    (report, context): (&Report, &str),
+    max_sent_kb: f64,
+) {
     let Fault { nodes: corrupt_nodes, kind, .. } = scenario.faults.last().unwrap();
     // A device that the latest round excludes cannot promise that its input will count.
     let last_start_s = REPAIR_S + CYCLE_DURATION_S;
@@ -94,10 +104,10 @@ fn assert_outcome_within(scenario: &Scenario, history: &[HistoryEvent], seed: u6
         let is_limited = traffic.cycle >= first_limited_cycle || !corrupt_nodes.contains(&traffic.node);
         is_limited && traffic.sent_bytes as f64 >= 1e3 * max_sent_kb
     });
-    assert_eq!(excessive, None, "{context}");
     let last_answer = list_settled_answers(history).last().unwrap();
     assert!(last_answer.excluded.is_empty() && last_answer.absent.is_empty(), "{last_answer:?}; {context}");
     assert_eq!(report.cycles[CYCLE_COUNT - 1].settled_count, scenario.get_node_count(), "{context}");
+    assert_eq!(excessive, None, "{context}");
 }
 
 /// With `is_excluded`, the corrupt devices must also be excluded in the second cycle.
@@ -133,22 +143,14 @@ fn assert_jacobi_mode(mode: FirmwareMode, placement: Placement, is_excluded: boo
 }
 
 #[test]
-#[should_panic(expected = "an honest device has sent")]
+#[should_panic(expected = "Some(Traffic(")]
 fn known_issue_an_item_flood_costs_per_device_jacobi_bounded_traffic() {
     let mode = ItemFlood { message_count: 5 };
-    let (scenario, corrupt_nodes) = create_scenario_with("jacobi", &mode, Placement::Central, 1);
+    let (scenario, _) = create_scenario_with("jacobi", &mode, Placement::Central, 1);
     let history = run_scenario(&scenario, 1);
     let report = check_run(&scenario, &history);
     assert!(report.violations.is_empty(), "{report}");
-    for event in &history {
-        if let HistoryEvent::Traffic(traffic) = event {
-            let is_bounded = (traffic.sent_bytes as f64) < 1e3 * MAX_SENT_KB;
-            assert!(
-                is_bounded || corrupt_nodes.contains(&traffic.node),
-                "an honest device has sent {traffic:?}"
-            );
-        }
-    }
+    assert_recovery(&scenario, &history, (&report, ""), MAX_SENT_KB);
 }
 
 macro_rules! test_modes {
