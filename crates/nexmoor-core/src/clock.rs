@@ -152,6 +152,11 @@ impl Clock {
         self.reference = predecessor.reference;
     }
 
+    /// Returns whether the mesh time follows a reference.
+    pub fn has_reference(&self) -> bool {
+        self.reference.is_some()
+    }
+
     /// Sets the mesh time from the neighbors' clocks and the reference. After a jump, the neighbors and this device
     /// read each other again.
     pub fn update_mesh_time(&mut self, runtime: &mut Runtime) {

@@ -1,5 +1,6 @@
 //! Wrong clocks, and steps of all clocks. Cycles last 60 s, their input window 5 s, and every input starts at 1.
 
+mod areas;
 mod expiry;
 mod first_starts;
 mod mesh_time;
