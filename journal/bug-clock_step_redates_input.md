@@ -10,4 +10,6 @@ The table cannot simply refuse earlier dates: an input would then outlive its ag
 
 **Test.** `an_unconfirmed_step_of_an_area_expires_no_input`, which failed before. Its first version checked the time of the chain's last device, which holds its former mesh time after a step of its own clock.
 
+The tester's script then counted all 32 inputs, in one run with the step and one without.
+
 **Cost.** With `max_input_age`, a poll by each device after a step back. Until it is answered, the input keeps its later date. No format changes.
