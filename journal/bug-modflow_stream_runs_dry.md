@@ -9,3 +9,5 @@ Found by a model tester who tried to break this release's ranges for routed boun
 **Test.** `test_heads_are_out_of_range_before_a_stream_runs_dry`. Without the fix, heads in range were 0.735 m off.
 
 **Cost.** An import with routed boundaries runs MODFLOW 2 to 32 more times, and its ranges can be narrower.
+
+**A first version** let those runs pass the other limits, such as a seepage face. That error then narrowed ranges for no reason, which `test_the_ranges_end_at_the_levels_of_streams_lakes_seepage_and_reduced_wells` showed. The runs now stay within them.

@@ -137,6 +137,7 @@ def import_model(
     stage_ranges = compute_stage_ranges(
         equations,
         is_pumped,
+        ranges,
         model.compute_equations,
         PROBE_RISE_M / unit_length_m,
         boundary_tolerance_m / unit_length_m,

@@ -51,6 +51,7 @@ def compute_boundary_ranges(equations: Equations, tolerance: float) -> Vector:
 def compute_stage_ranges(
     equations: Equations,
     is_pumped: NDArray[numpy.bool_],
+    other_ranges: Vector,
     run_model: Callable[[Mapping[int, float]], Equations],
     probe_rise: float,
     tolerance: float,
@@ -59,7 +60,7 @@ def compute_stage_ranges(
 
     `run_model` runs MODFLOW with added inflows, by node number. A run that raises the heads by up to `probe_rise`
     proposes the limits. A stream that runs dry or a weir that stops is not linear, so runs at both limits then confirm them.
-    The error grows with each of those heads, so smaller changes cause less.
+    The error grows with each of those heads, so smaller changes cause less. No run leaves `other_ranges`, which limit the heads anyway.
     """
     ranges, is_routed = (
         numpy.tile([-numpy.inf, numpy.inf], (len(equations.heads), 1)),
@@ -73,7 +74,7 @@ def compute_stage_ranges(
     rises *= probe_rise / rises.max()
 
     def measure_error(scale: float) -> float:
-        inflows = scale * (equations.matrix @ rises)
+        inflows = equations.matrix @ (scale * rises).clip(*(other_ranges - equations.heads[:, None]).T)
         probe = run_model(dict(zip(equations.nodes.tolist(), inflows.tolist(), strict=True)))
         _, rows, probe_rows = numpy.intersect1d(equations.nodes, probe.nodes, return_indices=True)
         modeled_changes = equations.routed_slopes[rows] * (probe.heads[probe_rows] - equations.heads[rows])
