@@ -27,3 +27,7 @@ The proof's length in every hello cost a byte on all links and shifted four scri
 ## Cost
 
 One request to 16 devices and three decisions to each device, about every third change of the council.
+
+## The script after the new placement
+
+Once committees were spread, the script's default mesh had no farm with two council members whose loss leaves a quorum, so it ended with a set-up error. So did its seeds 2 and 4. With seeds 3 and 5 it ran, and passed: no change of the council in 20 cycles.
