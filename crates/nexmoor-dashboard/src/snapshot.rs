@@ -94,10 +94,11 @@ fn describe_status(layout: &Layout, observation: &Observation, states: &[State])
     let is_previous = observation.round.is_some_and(|round| round.is_binding)
         && !observation.cycles.contains_key(&locate_cycle(layout, observation.time_s).0);
     match observation.failure.as_ref().filter(|_| is_previous && status == "running") {
-        Some(failure) => (
-            "fault",
-            format!("{sentence} The previous one ended without a full result. {}", failure.describe_cause()),
-        ),
+        Some(failure) => {
+            let stage = describe_failed_stage(layout, observation, states).unwrap_or_default();
+            let cause = failure.describe_cause();
+            ("fault", format!("{sentence} The previous one ended without a full result. {cause}{stage}"))
+        }
         None => (status, sentence),
     }
 }
