@@ -40,7 +40,7 @@ struct StateFile<T> {
 pub(super) struct WorkDirectory {
     pub path: PathBuf,
     /// Excludes a second launcher.
-    _lock: File,
+    lock: File,
     temporary_directory: Option<TempDir>,
 }
 
@@ -59,6 +59,13 @@ fn sync_existing_file(path: &Path) -> io::Result<()> {
     match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         file => file?.sync_all(),
+    }
+}
+
+impl Drop for WorkDirectory {
+    /// Closing the file is not enough: a child that another thread has forked shares the lock until its `exec`.
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
     }
 }
 
@@ -83,7 +90,7 @@ impl WorkDirectory {
         lock.try_lock().map_err(|error| {
             ClusterError::Invalid(format!("{} is in use by another launcher: {error}", path.display()))
         })?;
-        Ok(Self { path, _lock: lock, temporary_directory })
+        Ok(Self { path, lock, temporary_directory })
     }
 
     pub fn is_temporary(&self) -> bool {
