@@ -215,5 +215,8 @@ fn a_test_cluster_shows_the_binding_answer_that_a_device_got_after_a_later_round
         get_json(url, "/api/snapshot")["water"]["devices"][8]
             == json!({ "amount": value, "release": "released" })
     });
-    assert!(!get_json(url, "/api/devices/8")["remedy"].as_str().unwrap().contains("its power"));
+    // The latest round's answers reach the device and the dashboard separately from the binding round's.
+    wait_until("the dashboard no longer suspects the device's power", || {
+        !get_json(url, "/api/devices/8")["remedy"].as_str().unwrap().contains("its power")
+    });
 }
