@@ -120,3 +120,32 @@ fn known_issue_a_biased_device_that_is_not_excluded_keeps_a_neighbor_iteration_p
     simulation.run_until(59.0);
     assert_eq!(get_answer(&simulation, 1, 0).reason, None, "the iteration is not settled");
 }
+
+#[test]
+fn a_failed_check_of_zero_does_not_replace_the_last_iterate() {
+    let mut scenario = build_scenario(&format!("processor = 'admm'\npenalty = 1e4\n{REGRESSION}"), 1);
+    scenario.deployment.workflow.policy.period = std::time::Duration::from_secs(12);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    wait_for_reason(&mut simulation, Some(Reason::NotConverged));
+    let answer = get_answer(&simulation, 1, 0);
+    assert!(answer.value.as_ref().unwrap()[0] > 0.0, "{answer:?}");
+}
+
+#[test]
+#[should_panic(expected = "the regression is not settled")]
+fn known_issue_a_feature_of_a_tiny_scale_keeps_a_regression_partial() {
+    let settings =
+        "processor = 'admm'\nfeatures = ['a', 'b', 1]\ntarget = 'y'\nridge = 0.003\nloss = 'logistic'";
+    for scale in [1.0, 1e-6] {
+        let mut scenario = set_readings(build_scenario(settings, 1), 0, |index| {
+            let input = get_input(0, index);
+            vec![input[0], scale * input[1], input[2]]
+        });
+        scenario.deployment.workflow.policy.period = std::time::Duration::from_secs(100);
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        let is_settled =
+            simulation.wait_until(99.0, |simulation| simulation.get_settled_value(NodeId(1), 0).is_some());
+        assert!(is_settled || scale < 1.0, "the control with scale = 1 failed");
+        assert!(is_settled, "the regression is not settled");
+    }
+}

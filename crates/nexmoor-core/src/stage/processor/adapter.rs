@@ -401,9 +401,15 @@ impl<P: Processor> Algorithm for Adapter<P> {
         if P::SCOPE == Scope::Common
             && attempt.schedule.index == 0
             && attempt.candidate.iter().any(|element| *element != 0.0)
-            && check.as_ref().is_ok_and(|check| check.conclusion.absolute_error >= check.conclusion.largest)
+            && let Ok(Check { conclusion, .. }) = &check
+            && conclusion.absolute_error >= conclusion.largest
         {
-            return Ok(attempt.into_zero_check(verdict.residual).into_step(P::SCOPE, plan.moves));
+            let mut step = attempt.into_zero_check(verdict.residual).into_step(P::SCOPE, plan.moves);
+            // The iterate's conclusion follows the attempt. It is the result if 0 fails and no time is left.
+            if let Step::Sweep(query) = &mut step {
+                conclusion.write_to(&mut query.data);
+            }
+            return Ok(step);
         }
         if let Some(sums) = &verdict.sums {
             attempt.schedule.is_timed_out = sums.is_timed_out;
@@ -436,7 +442,10 @@ impl<P: Processor> Algorithm for Adapter<P> {
             .filter(|next| next.schedule.index < self.processor.get_max_attempt_count())
         {
             Some(attempt) => Ok(attempt.into_step(P::SCOPE, plan.moves)),
-            None => check.map(build_result),
+            None => match <(Attempt, Conclusion)>::from_payload(&query.data) {
+                Ok((_, conclusion)) => Ok(Step::Done(conclusion.to_payload())),
+                Err(_) => check.map(build_result),
+            },
         }
     }
 
