@@ -10,6 +10,7 @@ mod forgeries;
 mod hosts;
 mod inputs;
 mod labels;
+mod lasting_failures;
 mod leaders;
 mod missing_devices;
 mod overload;
