@@ -2,10 +2,12 @@ import io
 
 import networkx
 import numpy
+import pandas
 import pytest
 import scipy
 
 from nexmoor.deployment import Deployment, format_array
+from nexmoor.values import flatten_input
 
 VALUES = numpy.array([0.5, 1.75, 2.875, 0.25])
 
@@ -41,3 +43,39 @@ def test_a_mapping_of_recharges_is_read_by_node():
     assert Deployment.from_irrigation(graph, aquifer, recharges).files == expected
     with pytest.raises(ValueError, match="no value for node 0"):
         Deployment.from_irrigation(graph, aquifer, dict.fromkeys(range(1, 5), 1.0))
+
+
+@pytest.mark.parametrize(("nodes", "index_name"), [(["b", "d", "a", "c"], None), ([1, 3, 0, 2], "node_id")])
+def test_pandas_objects_are_read_by_their_node_labels(nodes, index_name):
+    graph, matrix = networkx.path_graph(nodes), numpy.diag(VALUES) + numpy.eye(4, k=1)
+    index = pandas.Index(nodes, name=index_name)
+    series = pandas.Series(VALUES, index).sort_index()
+    frame = pandas.DataFrame(matrix, index, index).sort_index().iloc[:, ::-1]
+    expected = Deployment.from_irrigation(graph, matrix, VALUES)
+    assert Deployment.from_irrigation(graph, frame, series).files == expected.files
+    files = Deployment.from_workflow(graph, "", {"a.mtx": frame, "b.mtx": series}).files
+    assert (files["a.mtx"], files["b.mtx"]) == (format_array(matrix), format_array(VALUES))
+
+
+@pytest.mark.parametrize("nodes", ["badc", [1, 2, 3, 4], [0, 1, 2, 3]])
+def test_a_series_with_row_numbers_keeps_its_order(nodes):
+    graph, aquifer = networkx.path_graph(nodes), numpy.identity(4)
+    expected = Deployment.from_irrigation(graph, aquifer, VALUES)
+    assert Deployment.from_irrigation(graph, aquifer, pandas.Series(VALUES)).files == expected.files
+
+
+@pytest.mark.parametrize(
+    ("nodes", "labels", "cause"),
+    [([1, 3, 0, 2], None, "row numbers or nodes"), ("abcd", [*"abcc"], "exactly once")],
+)
+def test_ambiguous_labels_are_refused(nodes, labels, cause):
+    with pytest.raises(ValueError, match=cause):
+        Deployment.from_irrigation(
+            networkx.path_graph(nodes), numpy.identity(4), pandas.Series(VALUES, labels)
+        )
+
+
+@pytest.mark.parametrize("value", [{0: 0.5, 1: 0.25}, {0.5, 0.25}, pandas.DataFrame([[0.5, 0.25]])])
+def test_an_input_whose_iteration_yields_no_values_in_order_is_refused(value):
+    with pytest.raises(TypeError, match="input sun is a"):
+        flatten_input({"sun": value})

@@ -42,9 +42,31 @@ def format_array(array: Any, comment: str = "") -> bytes:
     return content.getvalue()
 
 
+def order_by_node(name: str, array: Any, graph: "networkx.Graph[Any]") -> Any:
+    """Reorders each axis of a pandas object whose labels are nodes. Other axes and arrays keep their order."""
+    node_names = [str(node) for node in graph]
+    for axis, index in enumerate(getattr(array, "axes", [])):
+        positions = {str(label): position for position, label in enumerate(index)}
+        has_all_nodes = len(index) == len(node_names) and positions.keys() == set(node_names)
+        if index.name is None and index.dtype.kind in "iu":
+            if has_all_nodes and list(positions) != node_names:
+                raise ValueError(
+                    f"the unnamed integer labels of {name} may be row numbers or nodes, and the orders differ; "
+                    "pass .loc[list(graph)] for nodes, or .to_numpy() for the order of the graph"
+                )
+        elif has_all_nodes:
+            array = array.take([positions[node_name] for node_name in node_names], axis=axis)
+        elif not positions.keys().isdisjoint(node_names):
+            raise ValueError(
+                f"some labels of {name} are nodes; expected every node of the graph exactly once"
+            )
+    return array
+
+
 @dataclass(frozen=True)
 class Deployment:
-    """The devices, links and workflow of a mesh. Row k of an array belongs to the k-th node of `graph`.
+    """The devices, links and workflow of a mesh. Row k of an array belongs to the k-th node of `graph`,
+    unless the array is a pandas object whose labels are the nodes.
 
     `str(node)` is a device's name. Node attributes become columns of nodes.csv, such as `x_m` or `capacity_m3`.
     The edge attributes `loss` and `delay_ms` describe links. `settings` override keys of the workflow.
@@ -65,7 +87,7 @@ class Deployment:
     ) -> Self:
         """Uses the built-in workflow, whose last stage solves aquifer * head = recharge - allocation.
 
-        `recharge` is a mapping by node, or has the order of the nodes.
+        `recharge` is a mapping or a pandas Series by node, or has the order of the nodes.
         """
         if isinstance(recharge, Mapping):
             if missing := [node for node in graph if node not in recharge]:
@@ -73,14 +95,14 @@ class Deployment:
             if unknown := [node for node in recharge if node not in graph]:
                 raise ValueError(f"recharge has a value for {unknown[0]!r}, which is no node of the graph")
             recharge = [recharge[node] for node in graph]
-        values = list(recharge)
+        values = list(order_by_node("recharge", recharge, graph))
         if len(values) != len(graph):
             raise ValueError(f"recharge has {len(values)} values; the graph has {len(graph)} nodes")
         rows = (
             {"node_id": node, "recharge": float(value)} for node, value in zip(graph, values, strict=True)
         )
         files = {
-            "aquifer.mtx": format_array(aquifer),
+            "aquifer.mtx": format_array(order_by_node("aquifer", aquifer, graph)),
             "recharge.csv": format_table(["node_id", "recharge"], rows),
         }
         return cls(graph, files, settings or {})
@@ -95,7 +117,9 @@ class Deployment:
         settings: Mapping[str, str | float] | None = None,
     ) -> Self:
         """Uses the text of a workflow.toml. `arrays` maps each .mtx file that it names to a matrix or vector."""
-        files = {name: format_array(array) for name, array in (arrays or {}).items()}
+        files = {
+            name: format_array(order_by_node(name, array, graph)) for name, array in (arrays or {}).items()
+        }
         return cls(graph, files | {"workflow.toml": workflow.encode()}, settings or {})
 
     def write_directory(self, directory: str | Path, addresses: Mapping[Hashable, str] | None = None) -> None:

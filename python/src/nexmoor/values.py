@@ -19,6 +19,8 @@ def flatten_input(values: InputValues) -> dict[str, float]:
     fields: dict[str, Any] = {}
     for name, value in values.items():
         plain = convert_to_builtin(value) if hasattr(value, "tolist") else value
+        if hasattr(plain, "keys") or isinstance(plain, set | frozenset):
+            raise TypeError(f"input {name} is a {type(plain).__name__}; expected a number, sequence or array")
         if isinstance(plain, Iterable) and not isinstance(plain, str):
             fields |= {f"{name}_{index}": element for index, element in enumerate(plain)}
         else:
