@@ -8,8 +8,8 @@ A summary holds the pre-aggregations of all stages, and the transport drops an i
 
 ## Fix
 
-`plan` evaluates each pre-aggregation on two sample inputs, and refuses a total above 250,000 bytes.
-Agents still drop an oversized item in silence. So an existing manifest, or a custom reducer whose terms grow with the number of devices, can still stall in this way.
+`plan` evaluates each pre-aggregation on [sample inputs](bug-summary_size_underestimated.md), and refuses a total above 250,000 bytes.
+Agents still drop an oversized item in silence. So an existing manifest, or a custom reducer whose terms exceed those of the samples, can still stall in this way.
 
 ## Test
 
