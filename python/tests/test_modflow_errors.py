@@ -5,7 +5,7 @@ import pytest
 from modflow_valley import GRAPH, Valley
 from test_modflow import BOUNDARY_CELLS, import_valley, pytestmark  # noqa: F401
 
-from nexmoor.modflow import import_model
+from nexmoor.modflow import ModflowError, import_model
 
 #: The default of `boundary_tolerance_m`.
 TOLERANCE_M = 0.05
@@ -70,6 +70,22 @@ def test_heads_are_out_of_range_before_a_stream_runs_dry(tmp_path):
     cases = [dict.fromkeys(GRAPH, volume_m3) for volume_m3 in (0.505, 0.6, 0.8, 1, 1.5)]
     assert aquifer.is_in_range(cases[0])
     assert max(aquifer.measure_error_m(case) for case in cases if aquifer.is_in_range(case)) < TOLERANCE_M
+
+
+def add_return_flow(model):
+    add_lake(model, pname="lake", mover=True)
+    _, cell, _ = next(iter(Valley().list_screens()))
+    flopy.mf6.ModflowGwfwel(
+        model, pname="farm", filename="farm.wel", mover=True, stress_period_data=[(cell, -1e-5)]
+    )
+    movers, packages = [("farm", 0, "lake", 0, "factor", 0.4)], [("farm",), ("lake",)]
+    flopy.mf6.ModflowGwfmvr(model, maxmvr=1, maxpackages=2, packages=packages, perioddata=movers)
+
+
+def test_a_well_with_a_return_flow_is_not_replaced(tmp_path):
+    with pytest.raises(ModflowError, match="its return flow would not follow the allocation"):
+        import_with(add_return_flow, tmp_path / "replaced")
+    assert not import_with(add_return_flow, tmp_path / "kept", replace_wells=False).replaced_pumping_m3.any()
 
 
 @pytest.mark.xfail(

@@ -26,6 +26,8 @@ class Equations:
     heads: NDArray[numpy.float64]
     pumping_rates: NDArray[numpy.float64]
     """The extraction by WEL packages, which `inflows` includes."""
+    has_mover_well: NDArray[numpy.bool_]
+    """Whether the cell has an entry of a WEL package that uses MVR."""
     boundary_conductances: NDArray[numpy.float64]
     """The part of the diagonal that a boundary can lose when it changes state."""
     boundary_ranges: NDArray[numpy.float64]

@@ -124,6 +124,11 @@ def import_model(
     rows = numpy.arange(len(equations.nodes))
     is_pumped = numpy.isin(rows, [well.row for well in well_rows if well.share > 0])
     is_replaced = is_pumped & replace_wells
+    if len(mover_nodes := equations.nodes[is_replaced & equations.has_mover_well]):
+        raise ModflowError(
+            f"the well in cell {model.get_cell(mover_nodes[0])} is in a WEL package with MOVER, and its return flow "
+            "would not follow the allocation; move it to a package without MOVER, or pass replace_wells=False"
+        )
     replaced_pumping_m3 = unit_flow_m3 * equations.pumping_rates * is_replaced
     matrix = unit_flow_m3 / unit_length_m * equations.matrix
     recharge = unit_flow_m3 * equations.inflows + replaced_pumping_m3

@@ -170,6 +170,7 @@ def summarize_boundaries(boundaries: list[Boundary], heads: Any) -> dict[str, An
     """Returns the fields of `Equations` that follow from the boundary packages."""
     pumping_rates, conductances = numpy.zeros(len(heads)), numpy.zeros(len(heads))
     minimums, maximums = numpy.full(len(heads), -numpy.inf), numpy.full(len(heads), numpy.inf)
+    has_mover_well = numpy.zeros(len(heads), bool)
     for boundary in boundaries:
         if boundary.package_type not in BOUNDARY_TYPES or not len(boundary.rows):
             continue
@@ -177,6 +178,7 @@ def summarize_boundaries(boundaries: list[Boundary], heads: Any) -> dict[str, An
         numpy.add.at(conductances, rows, abs(boundary.read_entries("HCOF")))
         if boundary.package_type == "WEL":
             numpy.add.at(pumping_rates, rows, boundary.read_entries("RHS").clip(min=0))
+            has_mover_well[rows] |= boundary.is_routed
         for starts, lengths, is_active in boundary.list_transitions():
             lows, highs = numpy.sort([starts, starts + lengths], axis=0)
             nearest = own_heads.clip(lows, highs)
@@ -186,6 +188,7 @@ def summarize_boundaries(boundaries: list[Boundary], heads: Any) -> dict[str, An
             )
     return {
         "pumping_rates": pumping_rates,
+        "has_mover_well": has_mover_well,
         "boundary_conductances": conductances,
         "boundary_ranges": numpy.column_stack([minimums, maximums]),
     }
