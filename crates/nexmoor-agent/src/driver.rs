@@ -159,7 +159,8 @@ impl Driver {
     /// acknowledgments share frames.
     fn receive_datagrams(&mut self, buffer: &mut [u8]) {
         for _ in 0..MAX_DATAGRAMS_PER_PASS {
-            match self.links.receive_frame(buffer) {
+            let now = self.get_now();
+            match self.links.receive_frame(buffer, |frame| self.agent.identify_neighbor(now, frame)) {
                 // The process may pause at any point, and the age of a value rests on a time after its frame's arrival.
                 Ok(Some((neighbor, byte_count))) => {
                     self.handle_datagram(self.get_now(), neighbor, &buffer[..byte_count])

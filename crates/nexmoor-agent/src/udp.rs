@@ -1,11 +1,13 @@
 //! The UDP socket and the neighbors' addresses.
 //!
 //! A datagram is one frame, and its source address names the neighbor; the link layer authenticates it. Any
-//! send or receive error is a lost frame.
+//! send or receive error is a lost frame. A neighbor that runs a later manifest may have another address, which is learned
+//! from its handshake and used beside the listed one.
 //!
 //! The zone of a link-local address, as in `[fe80::1%wpan0]:4700`, names an interface of the device that has the
 //! address. So a socket that is bound to an interface sends through it, whatever the neighbor's zone is.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::time::Duration;
@@ -25,6 +27,8 @@ pub(crate) struct UdpLinks {
     /// The text of the bound address, if it has a zone.
     zoned_address: Option<String>,
     neighbors: Vec<(NodeId, watch::Receiver<Option<SocketAddr>>)>,
+    /// The other source of each neighbor's handshake, until a datagram arrives from its listed address.
+    learned_addresses: BTreeMap<NodeId, SocketAddr>,
     /// One task for each neighbor that has a host name. Dropping the set aborts them.
     resolvers: JoinSet<()>,
 }
@@ -118,6 +122,7 @@ impl UdpLinks {
             zoned_address: split_zoned_address(address).map(|_| address.into()),
             socket: Some(socket),
             neighbors: Vec::new(),
+            learned_addresses: BTreeMap::new(),
             resolvers: JoinSet::new(),
         })
     }
@@ -158,6 +163,7 @@ impl UdpLinks {
     pub fn set_neighbors(&mut self, neighbors: impl Iterator<Item = (NodeId, String)>) {
         self.resolvers = JoinSet::new();
         self.neighbors.clear();
+        self.learned_addresses.clear();
         for (node, address) in neighbors {
             let unzoned = self.get_scope_id().and(split_zoned_address(&address)).map(|parts| parts.0);
             let literal = unzoned.or_else(|| address.parse().ok());
@@ -182,8 +188,10 @@ impl UdpLinks {
 
     /// Returns whether the kernel accepted the frame.
     pub fn send_frame(&mut self, neighbor: NodeId, frame: &[u8]) -> bool {
-        let route = self.socket.as_ref().zip(self.get_address(neighbor));
-        let is_sent = route.is_some_and(|(socket, address)| socket.send_to(frame, address).is_ok());
+        let mut is_sent = false;
+        for address in self.get_address(neighbor).iter().chain(self.learned_addresses.get(&neighbor)) {
+            is_sent |= self.socket.as_ref().is_some_and(|socket| socket.send_to(frame, address).is_ok());
+        }
         if !is_sent {
             // If the interface or its address is still missing, the next frame retries.
             let _ = self.rebind_socket();
@@ -192,12 +200,24 @@ impl UdpLinks {
     }
 
     /// Returns the sender and length of the next datagram, or `None` if no neighbor sent it. Fails if none is queued.
-    pub fn receive_frame(&self, buffer: &mut [u8]) -> std::io::Result<Option<(NodeId, usize)>> {
+    /// `identify_sender` gets a frame from an unknown address.
+    pub fn receive_frame(
+        &mut self,
+        buffer: &mut [u8],
+        identify_sender: impl FnOnce(&[u8]) -> Option<NodeId>,
+    ) -> std::io::Result<Option<(NodeId, usize)>> {
         let (byte_count, source) =
             self.socket.as_ref().ok_or(std::io::ErrorKind::NotConnected)?.recv_from(buffer)?;
         let is_source = |address: SocketAddr| address.ip() == source.ip() && address.port() == source.port();
         let neighbor = self.neighbors.iter().find(|(_, address)| address.borrow().is_some_and(is_source));
-        Ok(neighbor.map(|(node, _)| (*node, byte_count)))
+        if let Some((node, _)) = neighbor {
+            self.learned_addresses.remove(node);
+            return Ok(Some((*node, byte_count)));
+        }
+        let learned = self.learned_addresses.iter().find(|(_, address)| is_source(**address));
+        let sender = learned.map(|(node, _)| *node).or_else(|| identify_sender(&buffer[..byte_count]));
+        self.learned_addresses.extend(sender.map(|node| (node, source)));
+        Ok(sender.map(|node| (node, byte_count)))
     }
 }
 
@@ -206,10 +226,10 @@ mod tests {
     use super::*;
     use crate::poller::Poller;
 
-    fn wait_for_frame(links: &UdpLinks) -> Option<(NodeId, usize)> {
+    fn wait_for_frame(links: &mut UdpLinks) -> Option<(NodeId, usize)> {
         let socket = links.get_socket().unwrap();
         assert!(Poller::new().unwrap().wait_for_data(socket, Duration::from_secs(60)).unwrap());
-        links.receive_frame(&mut [0; 16]).unwrap()
+        links.receive_frame(&mut [0; 16], |_| None).unwrap()
     }
 
     async fn exchange_frame(bind_address: &str, host: &str) {
@@ -219,12 +239,12 @@ mod tests {
         first.set_neighbors([(NodeId(2), format_address(&second))].into_iter());
         first.neighbors[0].1.wait_for(Option::is_some).await.unwrap();
         assert!(first.send_frame(NodeId(2), b"unknown"));
-        assert_eq!(wait_for_frame(&second), None);
+        assert_eq!(wait_for_frame(&mut second), None);
 
         second.set_neighbors([(NodeId(1), format_address(&first))].into_iter());
         second.neighbors[0].1.wait_for(Option::is_some).await.unwrap();
         assert!(first.send_frame(NodeId(2), b"frame"));
-        assert_eq!(wait_for_frame(&second), Some((NodeId(1), 5)));
+        assert_eq!(wait_for_frame(&mut second), Some((NodeId(1), 5)));
         assert!(!first.send_frame(NodeId(3), b"no address"));
     }
 

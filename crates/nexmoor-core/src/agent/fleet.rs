@@ -111,6 +111,12 @@ impl Agent {
         index.is_some_and(|index| self.slots.links.get_link_statistics(index).has_rejected_handshake)
     }
 
+    /// Returns the unresponsive neighbor whose key has authenticated `frame`, if that starts a handshake. It finds a neighbor
+    /// that a later manifest has given another address. The frame may be a replay, and the attempts are rate-limited.
+    pub fn identify_neighbor(&mut self, now: Instant, frame: &[u8]) -> Option<NodeId> {
+        self.slots.links.identify_peer(now, frame).map(|index| self.slots.neighbors[index])
+    }
+
     /// Returns whether the accepted manifest should take effect.
     pub fn is_activation_due(&self, now: Instant) -> bool {
         self.distribution.is_activation_due(now, &self.slots.links)
@@ -129,8 +135,12 @@ impl Agent {
     }
 
     /// Takes over the sessions of `predecessor` if the radio and the neighbors are unchanged, which saves the handshakes.
+    /// A neighbor that lacks the manifest recognizes a new address only by a handshake.
     fn inherit_links(&mut self, now: Instant, predecessor: &mut Self) {
-        if self.get_mesh().get_manifest().radio != predecessor.get_mesh().get_manifest().radio
+        let [address, previous_address] = [&*self, predecessor]
+            .map(|agent| &agent.get_mesh().get_manifest().devices[agent.get_node().to_index()].address);
+        if address != previous_address
+            || self.get_mesh().get_manifest().radio != predecessor.get_mesh().get_manifest().radio
             || !self.list_link_keys().eq(predecessor.list_link_keys())
         {
             return;
@@ -155,7 +165,7 @@ impl Agent {
     ) -> Result<(), StartError> {
         let Runtime { store, environment, .. } = &self.protocol.runtime;
         let config = AgentConfig { stored_state: Some(store.get_state().encode(environment)), ..config };
-        let mut successor = Self::new(config, now, unix_time)?;
+        let mut successor = Self::from_config(config, now, unix_time)?;
         successor.run_protocol(now, |agent| {
             let Protocol { runtime, participant, .. } = &mut agent.protocol;
             runtime.store.inherit_tickets(store);

@@ -202,9 +202,22 @@ impl Handshake {
         self.bucket_full_time = self.bucket_full_time.max(now) + RESPONSE_INTERVAL;
     }
 
-    fn create_candidate(&self, initiation: &HandshakeFrame, identity: &mut Identity) -> Option<Candidate> {
+    /// Returns whether the peer's key has authenticated `initiation`.
+    pub fn verify_initiation(&self, initiation: &HandshakeFrame, identity: &mut Identity) -> bool {
+        self.read_initiation(initiation, identity).is_some()
+    }
+
+    fn read_initiation(
+        &self,
+        initiation: &HandshakeFrame,
+        identity: &mut Identity,
+    ) -> Option<HandshakeState> {
         let mut state = identity.create_builder(&self.remote_key).and_then(Builder::build_responder).ok()?;
-        read_frame(&mut state, initiation)?;
+        read_frame(&mut state, initiation).map(|()| state)
+    }
+
+    fn create_candidate(&self, initiation: &HandshakeFrame, identity: &mut Identity) -> Option<Candidate> {
+        let mut state = self.read_initiation(initiation, identity)?;
         let response = write_frame(&mut state, RESPONSE_TAG)?;
         let session = Session::new(state.into_stateless_transport_mode().ok()?);
         Some(Candidate { session, initiation: *initiation, response, is_response_due: true })

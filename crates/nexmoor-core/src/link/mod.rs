@@ -115,6 +115,8 @@ pub struct Links {
     scheduler: Scheduler,
     peers: Vec<Peer>,
     events: VecDeque<LinkEvent>,
+    /// The earliest time of the next attempt of [`Self::identify_peer`].
+    next_identification: Instant,
 }
 
 impl Links {
@@ -131,6 +133,7 @@ impl Links {
             pacer,
             scheduler: Scheduler::default(),
             events: VecDeque::new(),
+            next_identification: now,
         }
     }
 
@@ -183,6 +186,20 @@ impl Links {
         if let Some(peer) = self.peers.get_mut(peer) {
             peer.handle_frame(now, frame, &mut self.identity, &mut self.pacer, &mut self.events);
         }
+    }
+
+    /// Returns the unresponsive peer that has written the initiation `frame`, whose sender is unknown.
+    pub fn identify_peer(&mut self, now: Instant, frame: &[u8]) -> Option<usize> {
+        /// Bounds the key agreements that frames from unknown senders can cause.
+        const IDENTIFICATION_INTERVAL: Duration = Duration::from_millis(250);
+        let initiation @ [handshake::INITIATION_TAG, ..] =
+            <&handshake::HandshakeFrame>::try_from(frame).ok()?
+        else {
+            return None;
+        };
+        (now >= self.next_identification).then_some(())?;
+        self.next_identification = now + IDENTIFICATION_INTERVAL;
+        self.peers.iter().position(|peer| peer.is_unresponsive_initiator(initiation, &mut self.identity))
     }
 
     /// Handles the expiry of the time from [`Self::poll_timeout`]. An early call has no effect.

@@ -30,8 +30,7 @@ async fn a_device_that_cannot_bind_its_new_address_gets_the_corrected_plan() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the device keeps the former manifest")]
-async fn known_issue_a_device_that_was_off_does_not_reach_a_neighbor_with_a_new_address() {
+async fn a_device_that_was_off_reaches_a_neighbor_with_a_new_address() {
     let mesh = TestMesh::new(2);
     let mut agents = mesh.install_devices();
     agents[0].submit_moisture(0.25).await;
@@ -43,6 +42,18 @@ async fn known_issue_a_device_that_was_off_does_not_reach_a_neighbor_with_a_new_
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
     mesh.update_manifest("plan", &agents, 2).await;
     let returned = mesh.start_device("device1");
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    let version = returned.client.get_status().await.unwrap().manifest_version;
+    assert_eq!(version, 2, "the device keeps the former manifest");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the device keeps the former manifest")]
+async fn known_issue_a_device_that_was_off_does_not_reach_a_neighbor_with_a_new_key() {
+    let mesh = TestMesh::new(2);
+    drop(mesh.install_devices());
+    mesh.run_checked("plan . --out plan --replace 0", 0, "Replaced: 0");
+    let (_replacement, returned) = (mesh.install_device("0", "replacement0"), mesh.start_device("device1"));
     tokio::time::sleep(std::time::Duration::from_secs(5)).await;
     let version = returned.client.get_status().await.unwrap().manifest_version;
     assert_eq!(version, 2, "the device keeps the former manifest");
