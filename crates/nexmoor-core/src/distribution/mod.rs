@@ -33,7 +33,8 @@ const REQUEST_AIRTIME_FACTOR: u32 = 6;
 /// compares it with measured transfers.
 const DELAY_SWEEP_COUNT: u32 = 6;
 const DELAY_AIRTIME_FACTOR: u32 = 18;
-/// A neighbor is sent at most this many copies of a manifest in each [`BUDGET_PERIOD`].
+/// A neighbor is sent at most this many copies of a manifest in each [`BUDGET_PERIOD`]. A new session, as after
+/// the loss of its disk, ends that period once it has lasted [`REQUEST_AIRTIME_FACTOR`] airtimes of the served chunks.
 const BUDGET_COPY_COUNT: u32 = 3;
 const BUDGET_PERIOD: Duration = Duration::from_secs(3600);
 
@@ -71,6 +72,9 @@ struct Peer {
     reported_progress: (u32, u32),
     budget_start: Instant,
     served_chunk_count: u32,
+    served_byte_count: u32,
+    /// Whether a session has started since `budget_start`.
+    has_reconnected: bool,
     /// Whether it offered a validly signed manifest that has the running version and other content.
     has_conflict: bool,
     /// The summary of that manifest.
@@ -191,6 +195,7 @@ impl Distribution {
             progress: (0, 0),
             has_conflict: false,
             summary: None,
+            has_reconnected: true,
             ..self.peers[peer]
         };
         if let Some(Update { phase: Phase::Downloading(download), .. }) = &mut self.update {
@@ -281,14 +286,22 @@ impl Distribution {
             TransferMessage::Request { slot, version, index }
                 if version == newest.version && usize::from(slot) < WINDOW_SIZE =>
             {
-                let Peer { budget_start, served_chunk_count, .. } = &mut self.peers[peer];
-                if *budget_start + BUDGET_PERIOD <= now {
-                    (*budget_start, *served_chunk_count) = (now, 0);
+                let Peer { budget_start, served_chunk_count, served_byte_count, has_reconnected, .. } =
+                    &mut self.peers[peer];
+                let min_period =
+                    self.mesh.get_manifest().radio.get_airtime(*served_byte_count) * REQUEST_AIRTIME_FACTOR;
+                if *budget_start + BUDGET_PERIOD <= now
+                    || (*has_reconnected && *budget_start + min_period <= now)
+                {
+                    (*budget_start, *served_chunk_count, *served_byte_count, *has_reconnected) =
+                        (now, 0, 0, false);
                 }
                 *served_chunk_count = served_chunk_count.saturating_add(1);
                 if *served_chunk_count <= newest.chunk_count.saturating_mul(BUDGET_COPY_COUNT)
                     && let Some(bytes) = self.get_chunk(index).map(Vec::from)
                 {
+                    let served_byte_count = &mut self.peers[peer].served_byte_count;
+                    *served_byte_count = served_byte_count.saturating_add(bytes.len() as u32);
                     self.outbox.push((peer, TransferMessage::Chunk { slot, version, index, bytes }));
                 }
             }
