@@ -19,7 +19,7 @@ What can be kept is kept. The order takes effect again when a device that holds 
 ## Rejected and remaining
 
 Leaving every parameter unset after such an epoch is not built. It would drop the acknowledged value of the first history, and a cap would fall back to its default without notice.
-A value that was acknowledged between `rotate-key` and the switch, and not set since, has no valid signature. Such an epoch loses it too.
+Two losses beside it could be fixed: [a value that only a former key has signed](bug-replace_loses_rotated_quota.md), and [a removal that one remaining device has missed](bug-recovery_revives_removed_parameter.md).
 
 ## Cost
 

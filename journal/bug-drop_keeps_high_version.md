@@ -1,4 +1,4 @@
-# `--drop-parameters` kept an order with a large version (open without an agent)
+# `--drop-parameters` kept an order with a large version
 
 Found by a model tester on running agents. `operator.key` had signed a quota with a date and time as its version. The rotation printed that all values were dropped, and the quota stayed.
 
@@ -8,16 +8,16 @@ It revoked only the versions up to the new floor, 2⁴³.
 
 ## Fix
 
-The floor rises by that step above the highest plausible version that the agent holds.
+The floor rises by that step above the highest plausible version that the agent holds. That first fix missed the tester's run, which named no agent, and versions above 2⁶².
+So each device also deletes every stored order when it passes such a manifest, whatever its version and however late the device returns. Orders never cross a link between two manifests. A client that waits for one is refused.
 
 ## Test
 
-`drop_parameters_drops_a_version_far_above_the_floor` in `crates/nexmoor/tests/agent/order_history.rs`.
+`drop_parameters_drops_a_version_far_above_the_floor` and `drop_parameters_without_an_agent_drops_a_version_far_above_the_floor` in `crates/nexmoor/tests/agent/order_history.rs`. The second was an expected failure.
 
 ## Remaining
 
-The tester's run named no agent, and still fails: the command then cannot know the version, and only warns. `known_issue_drop_parameters_without_an_agent_keeps_a_version_far_above_the_floor` shows it.
-An order of `operator.key` above 2⁶² also stays until that key is rotated. A full fix would sign the floor with each order, which changes what clients sign.
+Without an agent, the signature of such an order stays valid, so whoever has kept a copy can submit it again until `operator.key` is rotated. Signing the floor with each order would end that, but changes what clients sign.
 
 ## Cost
 

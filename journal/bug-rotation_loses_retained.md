@@ -18,7 +18,7 @@ The decided values cross a rotation in the checkpoint, like any fleet change, un
 ## Rejected and remaining
 
 Putting the retained orders into the manifest would restore the printed values, and still lose the later, acknowledged ones. Refusing the manifest while the values differ would let a thief block the rotation.
-A value from inside the window has no valid signature, so an epoch that loses the checkpoint [loses it](bug-K-A13.md).
+A value from inside the window has no valid signature, so an epoch that had lost the checkpoint [lost it](bug-replace_loses_rotated_quota.md) at first.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The orders that `--drop-parameters` revokes are still deleted at the switch.
 ## Rejected and remaining
 
 Taking unsigned values from the reports would let one corrupt device choose the quota of a recovery.
-By reading, a recovery can now take a cap whose removal did run, in place of the default. That needs a corrupt device, or one that has seen no round since before the removal and takes part in the recovery. The README's row on epochs names it. It has no test.
+This version let a recovery [take a cap whose removal did run](bug-recovery_revives_removed_parameter.md). Such an order now travels in the reports.
 
 ## Cost
 

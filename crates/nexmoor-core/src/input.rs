@@ -7,7 +7,9 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{Digest, Signature, SigningKey, Verifier, sign_digest};
+use crate::environment::Environment;
 use crate::interface::Receipt;
+use crate::manifest::MAX_PLAUSIBLE_VERSION;
 use crate::storage::StoredOrders;
 use crate::wire::{OperatorValues, RoundHeader};
 use crate::{Mesh, NodeId};
@@ -182,23 +184,58 @@ impl Order {
         if decided == Some(self.get_rank()) {
             return Some(Receipt::Acknowledged);
         }
-        (self.is_revoked(mesh) || decided.is_some_and(|decided| decided.0 >= self.get_version()))
+        (self.has_revoked_version(mesh) || decided.is_some_and(|decided| decided.0 >= self.get_version()))
             .then_some(Receipt::Superseded)
     }
 
-    /// Returns whether a manifest has revoked the version, so that no round takes this order.
-    pub(crate) fn is_revoked(&self, mesh: &Mesh) -> bool {
+    /// Returns the id by which reports name the order.
+    pub fn compute_id(&self) -> Digest {
+        Digest::compute("order", &(self.get_key(), self.get_rank()))
+    }
+
+    /// Returns whether a manifest has revoked the version.
+    fn has_revoked_version(&self, mesh: &Mesh) -> bool {
         check_revocation(mesh, self.get_key(), self.get_version()).is_err()
     }
 
-    /// Returns whether a device may store this order. That includes one that only the removal of its parameter has
-    /// revoked: if that manifest never ran, the value is still in force, and a recovery needs its signature.
-    pub(crate) fn is_storable(&self, mesh: &Mesh, verifier: &dyn Verifier) -> bool {
-        match self.validate(mesh, verifier) {
-            // `validate` checks the revocation last. `None` selects the revocation of all keys.
-            Err(InputError::BelowFloor { version, .. }) => check_revocation(mesh, None, version).is_ok(),
-            result => result.is_ok(),
-        }
+    /// Returns whether a manifest has revoked the version or the key of this storable order, so that no round takes it.
+    pub(crate) fn is_revoked(&self, environment: &Environment) -> bool {
+        let Environment { mesh, verifier, .. } = environment;
+        self.has_revoked_version(mesh)
+            || (!mesh.get_manifest().lineage.order_rules.former_keys.is_empty()
+                && self.validate(mesh, &**verifier).is_err())
+    }
+
+    /// Returns whether a device may store this order, which a rotation or the removal of its parameter may have revoked.
+    /// If it was decided before that rotation, or that removal never ran, its value is still in force, and a recovery
+    /// needs its signature.
+    pub(crate) fn is_storable(&self, environment: &Environment, is_decided: bool) -> bool {
+        let Environment { mesh, verifier, .. } = environment;
+        let has_former_signature = || {
+            let (digest, signature) = match self {
+                Self::Parameter(SignedParameter { name, version, value, signature }) => {
+                    (SignedParameter::compute_digest(name, *version, *value), signature)
+                }
+                Self::Suspension(SignedSuspension { version, devices, signature }) => {
+                    (SignedSuspension::compute_digest(*version, devices), signature)
+                }
+            };
+            mesh.get_manifest().verify_former_signature(digest, signature, &**verifier)
+        };
+        // `None` selects the revocation of all keys. `validate` checks the signature after the content, and the version last.
+        check_revocation(mesh, None, self.get_version()).is_ok()
+            && match self.validate(mesh, &**verifier) {
+                Ok(()) | Err(InputError::BelowFloor { .. }) => true,
+                Err(InputError::BadSignature(_)) => {
+                    is_decided && self.get_version() <= MAX_PLAUSIBLE_VERSION && has_former_signature()
+                }
+                Err(_) => false,
+            }
+    }
+
+    /// Returns whether `values` hold this order.
+    pub(crate) fn is_held_by(&self, mesh: &Mesh, values: &OperatorValues) -> bool {
+        values.to_header().find_order_rank(mesh, self.get_key()) == Some(self.get_rank())
     }
 
     /// Checks the content and the signature.
@@ -216,19 +253,22 @@ impl Order {
         check_revocation(mesh, None, *version)
     }
 
-    /// Returns the values of the first of `orders` for each key, unless that is revoked.
-    pub(crate) fn collect_values(mesh: &Mesh, orders: &StoredOrders) -> OperatorValues {
-        Self::select_values(mesh, orders, |order| !order.is_revoked(mesh))
+    /// Returns the values of the first of `orders` for each key that is not revoked.
+    pub(crate) fn collect_values(environment: &Environment, orders: &StoredOrders) -> OperatorValues {
+        Self::select_values(&environment.mesh, |key| {
+            orders
+                .list_orders(key)
+                .iter()
+                .map(|held| &held.order)
+                .find(|order| !order.is_revoked(environment))
+        })
     }
 
-    /// Returns the values of the first of `orders` for each key, if `is_selected` holds for it.
-    pub(crate) fn select_values(
+    /// Returns the values of the order that `find_order` returns for each key.
+    pub(crate) fn select_values<'a>(
         mesh: &Mesh,
-        orders: &StoredOrders,
-        is_selected: impl Fn(&Self) -> bool,
+        find_order: impl Fn(Option<&str>) -> Option<&'a Self>,
     ) -> OperatorValues {
-        let find_order =
-            |key| Some(&orders.list_orders(key).first()?.order).filter(|order| is_selected(order));
         let get_value = |order: &Self| (order.get_version(), f64::from_bits(order.get_rank().1));
         let fields = mesh.get_manifest().workflow.parameters.iter();
         let parameters = fields.map(|field| find_order(Some(&field.name)).map(get_value)).collect();

@@ -72,6 +72,13 @@ pub(crate) fn build_lineage(
     });
     founders.members =
         founders.members.iter().filter_map(convert_node).filter(|node| !lost.contains(*node)).collect();
+    let epoch_version = previous.lineage.epoch.map_or(0, |epoch| epoch.first_version);
+    let formerly_lost = (previous.lineage.formerly_lost.iter().copied())
+        .chain(previous.lineage.lost.iter().map(|node| (node, epoch_version)))
+        .filter_map(|(node, version)| {
+            Some((convert_node(node).filter(|node| !lost.contains(*node))?, version))
+        })
+        .collect();
     let lineage = Lineage {
         endorsers,
         added,
@@ -81,6 +88,7 @@ pub(crate) fn build_lineage(
         founders: Some(founders),
         avoided,
         last_unreplicated_version: find_last_unreplicated_version(previous),
+        formerly_lost,
         cycle_reset: select_cycle_reset(&previous_mesh, manifest, new_epoch.is_some()),
         placement_version: Lineage::PLACEMENT_VERSION,
         replaced_keys: list_replaced_keys(previous, manifest),

@@ -8,7 +8,7 @@ use crate::input::{Order, SignedParameter, SignedSuspension};
 use crate::runtime::Runtime;
 use crate::wire::RoundHeader;
 
-/// Stands for the signature of a decided value whose order this device lacks, as after a key rotation.
+/// Stands for the signature of a decided value whose order this device lacks.
 const NO_SIGNATURE: [u8; 64] = [0; 64];
 
 pub(crate) struct OrderView<'a> {
@@ -21,13 +21,8 @@ pub(crate) struct OrderView<'a> {
 
 impl<'a> OrderView<'a> {
     pub fn new(runtime: &'a Runtime, header: Option<&'a RoundHeader>) -> Self {
-        let values = &runtime.get_latest_proposal().operator_values;
-        let (parameters, suspension_rank) = (values.parameters.clone(), values.suspension.0);
-        Self {
-            runtime,
-            header,
-            decision: RoundHeader { parameters, suspension_rank, ..RoundHeader::default() },
-        }
+        let decision = runtime.get_latest_proposal().operator_values.to_header();
+        Self { runtime, header, decision }
     }
 
     /// Returns the rank of the latest order with `key` that is known to be decided.
@@ -52,7 +47,7 @@ impl<'a> OrderView<'a> {
         orders.find(|order| {
             decided == Some(order.get_rank())
                 || (decided.is_none_or(|decided| order.get_version() > decided.0)
-                    && !order.is_revoked(&self.runtime.environment.mesh))
+                    && !order.is_revoked(&self.runtime.environment))
         })
     }
 

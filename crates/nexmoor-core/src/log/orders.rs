@@ -17,6 +17,8 @@ struct PendingOrder {
     order: Order,
     /// Whether the running manifest accepts the order. If not, only the succession can still hold it.
     is_valid: bool,
+    /// The version of the manifest under which it was stored.
+    manifest_version: u32,
 }
 
 #[derive(Default)]
@@ -30,16 +32,19 @@ impl PendingOrders {
     /// Continues from the orders of the previous manifest.
     pub fn inherit_orders(&mut self, environment: &Environment, predecessor: &Self) {
         self.orders.clone_from(&predecessor.orders);
-        for PendingOrder { order, is_valid, .. } in &mut self.orders {
-            *is_valid &= order.validate(&environment.mesh, &*environment.verifier).is_ok();
+        let rules = &environment.mesh.get_manifest().lineage.order_rules;
+        for PendingOrder { order, is_valid, manifest_version, .. } in &mut self.orders {
+            *is_valid &= !rules.drops_values_of(*manifest_version)
+                && order.validate(&environment.mesh, &*environment.verifier).is_ok();
         }
     }
 
     /// Records that `order` is durable.
-    pub fn insert_order(&mut self, ticket: Ticket, order: Order) {
+    pub fn insert_order(&mut self, environment: &Environment, ticket: Ticket, order: Order) {
         /// Bounds the memory of a client that retries while the mesh is cut off.
         const MAX_TICKET_COUNT: usize = 256;
-        self.orders.push(PendingOrder { ticket, order, is_valid: true });
+        let manifest_version = environment.mesh.get_manifest().version;
+        self.orders.push(PendingOrder { ticket, order, is_valid: true, manifest_version });
         self.orders.drain(..self.orders.len().saturating_sub(MAX_TICKET_COUNT));
         self.compared_round = None;
     }
@@ -50,7 +55,7 @@ impl PendingOrders {
         if self.compared_round.replace(header.round) == Some(header.round) {
             return false;
         }
-        self.orders.retain(|PendingOrder { ticket, order, is_valid }| {
+        self.orders.retain(|PendingOrder { ticket, order, is_valid, .. }| {
             let receipt =
                 order.find_receipt(&environment.mesh, header).or((!is_valid).then_some(Receipt::Superseded));
             environment.events.extend(receipt.map(|receipt| Event::Submission { ticket: *ticket, receipt }));

@@ -81,11 +81,26 @@ impl Manifest {
         signature: &Signature,
         verifier: &dyn Verifier,
     ) -> bool {
-        let Delegation { daily_key, retained_signatures, .. } = &self.delegation;
-        retained_signatures.contains(&Delegation::compute_retention_digest(digest, signature))
-            || daily_key
-                .iter()
-                .chain([&self.operator_key])
-                .any(|key| verifier.verify_signature(key, digest, signature))
+        self.delegation.retained_signatures.contains(&Delegation::compute_retention_digest(digest, signature))
+            || self.list_order_keys().any(|key| verifier.verify_signature(key, digest, signature))
+    }
+
+    /// Returns whether `signature` on `digest` is by a key that a rotation without `--drop-parameters` has revoked.
+    pub fn verify_former_signature(
+        &self,
+        digest: Digest,
+        signature: &Signature,
+        verifier: &dyn Verifier,
+    ) -> bool {
+        self.lineage
+            .order_rules
+            .former_keys
+            .iter()
+            .any(|key| verifier.verify_signature(key, digest, signature))
+    }
+
+    /// Returns the keys that may sign parameters and suspensions.
+    pub(super) fn list_order_keys(&self) -> impl Iterator<Item = &PublicKey> {
+        self.delegation.daily_key.iter().chain([&self.operator_key])
     }
 }

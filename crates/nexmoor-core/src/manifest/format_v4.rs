@@ -4,14 +4,15 @@
 //! all have their defaults, the manifest keeps its digest of version 3.
 
 use alloc::vec::Vec;
+use core::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
 use super::format_v3::FieldsV3;
 use super::{CycleReset, KeyHistory, KeyPrefix, Manifest, OrderRules};
 use crate::NodeId;
-use crate::crypto::Digest;
-use crate::wire::{FormerCommittee, NodeSet};
+use crate::crypto::{Digest, PublicKey};
+use crate::wire::{ExtendedOption, FormerCommittee, NodeSet};
 
 /// The lineage's `founders` and `replaced_keys`. An empty `replaced_keys` takes no byte.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -22,13 +23,21 @@ enum EarlierDevices {
     WithReplacements(Option<FormerCommittee>, Vec<(KeyPrefix, NodeId)>),
 }
 
+/// Fields of the lineage that take no byte while they are empty.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct LineageExtension {
+    former_keys: Vec<PublicKey>,
+    replicated_versions: Vec<RangeInclusive<u32>>,
+    formerly_lost: Vec<(NodeId, u32)>,
+}
+
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct FieldsV4 {
     order_rules: OrderRules,
     earlier_devices: EarlierDevices,
     avoided: NodeSet,
     last_unreplicated_version: u32,
-    cycle_reset: Option<CycleReset>,
+    cycle_reset: ExtendedOption<CycleReset, LineageExtension>,
     key_history: KeyHistory,
     placement_version: u8,
     numerics_version: u8,
@@ -36,6 +45,11 @@ pub(super) struct FieldsV4 {
 
 impl FieldsV4 {
     pub(super) fn from_manifest(manifest: &Manifest) -> Self {
+        let extension = LineageExtension {
+            former_keys: manifest.lineage.order_rules.former_keys.clone(),
+            replicated_versions: manifest.lineage.replicated_versions.clone(),
+            formerly_lost: manifest.lineage.formerly_lost.clone(),
+        };
         Self {
             order_rules: manifest.lineage.order_rules.clone(),
             earlier_devices: match (manifest.lineage.founders.clone(), &manifest.lineage.replaced_keys[..]) {
@@ -45,7 +59,7 @@ impl FieldsV4 {
             },
             avoided: manifest.lineage.avoided.clone(),
             last_unreplicated_version: manifest.lineage.last_unreplicated_version,
-            cycle_reset: manifest.lineage.cycle_reset,
+            cycle_reset: ExtendedOption::new(manifest.lineage.cycle_reset, extension),
             key_history: manifest.lineage.key_history.clone(),
             placement_version: manifest.lineage.placement_version,
             numerics_version: manifest.workflow.policy.numerics_version,
@@ -61,7 +75,11 @@ impl FieldsV4 {
         };
         manifest.lineage.avoided = self.avoided;
         manifest.lineage.last_unreplicated_version = self.last_unreplicated_version;
-        manifest.lineage.cycle_reset = self.cycle_reset;
+        let (cycle_reset, extension) = self.cycle_reset.into_parts();
+        manifest.lineage.cycle_reset = cycle_reset;
+        manifest.lineage.order_rules.former_keys = extension.former_keys;
+        manifest.lineage.replicated_versions = extension.replicated_versions;
+        manifest.lineage.formerly_lost = extension.formerly_lost;
         manifest.lineage.key_history = self.key_history;
         manifest.lineage.placement_version = self.placement_version;
         manifest.workflow.policy.numerics_version = self.numerics_version;

@@ -2,6 +2,7 @@
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
+use core::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +66,13 @@ pub struct Lineage {
     /// The latest earlier version with `input_replicas = 0`, or 0. Its devices have acknowledged inputs that no table holds.
     #[serde(skip)]
     pub last_unreplicated_version: u32,
+    /// The earlier versions with replicas that precede one without, ascending. No input is acknowledged under that one
+    /// until a later log has a decision.
+    #[serde(skip)]
+    pub replicated_versions: Vec<RangeInclusive<u32>>,
+    /// Each device that was lost and is no longer, with the first version of the latest epoch that declared it lost.
+    #[serde(skip)]
+    pub formerly_lost: Vec<(NodeId, u32)>,
     /// The latest reset of the used cycles.
     #[serde(skip)]
     pub cycle_reset: Option<CycleReset>,
@@ -87,6 +95,12 @@ impl Lineage {
     /// Returns whether `node` may be a member of a committee.
     pub fn is_eligible(&self, node: NodeId) -> bool {
         !self.lost.contains(node) && !self.avoided.contains(node)
+    }
+
+    /// Returns whether an epoch may have ended the log of `version` without `node`, which is no longer lost. Its disk then
+    /// cannot show how far that log has been continued.
+    pub(crate) fn was_lost_after(&self, node: NodeId, version: u32) -> bool {
+        self.formerly_lost.iter().any(|(other, epoch_version)| *other == node && version < *epoch_version)
     }
 
     /// Returns the number of devices that are members of no committee.

@@ -4,15 +4,21 @@
 
 use alloc::collections::BTreeMap;
 use alloc::string::String;
+use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Manifest, ParameterField};
+use crate::crypto::PublicKey;
 
 /// No sequence of increments reaches a higher version, so one comes from a stolen key or a corrupt agent.
 pub const MAX_PLAUSIBLE_VERSION: u64 = 1 << 62;
 /// It exceeds any number of increments, and the Unix times in milliseconds that serve as versions too.
 const FLOOR_STEP: u64 = 1 << 43;
+/// Higher versions do not raise the floor, which must leave plausible versions above it.
+const MAX_FLOOR_BASE: u64 = MAX_PLAUSIBLE_VERSION / 2;
+/// It bounds the verifications that one order can cause.
+const MAX_FORMER_KEY_COUNT: usize = 16;
 
 /// What a manifest says about the orders of the earlier ones. A mesh's first manifest has the default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +33,10 @@ pub struct OrderRules {
     /// The first manifest version whose decided values stay in force under this manifest's keys. It is `None` if no
     /// rotation has said so, and only the retained signatures count.
     first_retained_manifest: Option<u32>,
+    /// The latest keys that a rotation has revoked, newest first. No round takes their orders, but a recovery needs the
+    /// signature on a value that was decided before the switch.
+    #[serde(skip)]
+    pub(crate) former_keys: Vec<PublicKey>,
 }
 
 impl OrderRules {
@@ -46,6 +56,9 @@ impl OrderRules {
         if may_forget_versions {
             rules.version_floor = raised_floor;
         }
+        let is_revoked = |key: &PublicKey| manifest.list_order_keys().all(|other| other != key);
+        rules.former_keys.splice(..0, previous.list_order_keys().copied().filter(is_revoked));
+        rules.former_keys.truncate(MAX_FORMER_KEY_COUNT);
         rules
     }
 
@@ -59,8 +72,8 @@ impl OrderRules {
     }
 
     fn compute_raised_floor(&self, order_versions: &[u64]) -> u64 {
-        let plausible = order_versions.iter().copied().filter(|version| *version <= MAX_PLAUSIBLE_VERSION);
-        plausible.fold(self.version_floor, u64::max).saturating_add(FLOOR_STEP)
+        let versions = order_versions.iter().copied().filter(|version| *version <= MAX_FLOOR_BASE);
+        versions.fold(self.version_floor, u64::max).saturating_add(FLOOR_STEP)
     }
 
     /// Returns whether a rotation after `manifest_version` has dropped the values of that manifest.
@@ -77,6 +90,7 @@ impl OrderRules {
             revoked_version: Some(version_floor),
             removed_parameters: BTreeMap::new(),
             first_retained_manifest: Some(manifest_version),
+            former_keys: Vec::new(),
         };
     }
 
@@ -89,5 +103,23 @@ impl OrderRules {
     pub(crate) fn is_value_retained(&self, manifest_version: u32, version: u64) -> bool {
         version <= MAX_PLAUSIBLE_VERSION
             && self.first_retained_manifest.is_some_and(|first| first <= manifest_version)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_version_of_a_stolen_key_raises_the_floor_past_the_plausible_ones() {
+        for version in [MAX_PLAUSIBLE_VERSION / 2, MAX_PLAUSIBLE_VERSION - 1, MAX_PLAUSIBLE_VERSION, u64::MAX]
+        {
+            let mut rules = OrderRules::default();
+            for manifest_version in 2..1000 {
+                rules.retain_values(&[version, u64::MAX]);
+                rules.drop_values(manifest_version, &[version, rules.version_floor + 1]);
+                assert!(rules.version_floor < MAX_PLAUSIBLE_VERSION, "version {version}");
+            }
+        }
     }
 }

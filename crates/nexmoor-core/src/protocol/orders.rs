@@ -18,8 +18,7 @@ pub(super) fn build_order_message(held: &StoredOrder) -> Message {
 }
 
 fn update_values(runtime: &mut Runtime) {
-    runtime.operator_values =
-        Order::collect_values(&runtime.environment.mesh, &runtime.get_device_state().orders);
+    runtime.operator_values = Order::collect_values(&runtime.environment, &runtime.get_device_state().orders);
 }
 
 /// Floods an order that has just been stored, unless it is neither the first of its key nor the decided one.
@@ -27,6 +26,32 @@ pub(super) fn spread_order(runtime: &mut Runtime, order: &Order, sender_index: O
     update_values(runtime);
     if let Some(message) = runtime.get_device_state().orders.find_offered(order).map(build_order_message) {
         runtime.flood_message(&message, sender_index);
+    }
+}
+
+/// Returns whether `order` is revoked, and the latest decision does not show that its value is in force.
+fn is_void(runtime: &Runtime, order: &Order) -> bool {
+    order.is_revoked(&runtime.environment)
+        && !order.is_held_by(&runtime.environment.mesh, &runtime.get_latest_proposal().operator_values)
+}
+
+fn request_orders(runtime: &mut Runtime) {
+    for index in 0..runtime.transport.forwarder.neighbors.as_slice().len() {
+        send_hello(runtime, index, true);
+    }
+}
+
+/// Follows the first decision that this device holds of a log with a succession. Only that can have kept the value of a
+/// revoked order in force, so the other revoked orders are dropped, and those that this device lacks are fetched.
+pub(super) fn apply_succession(runtime: &mut Runtime) {
+    let orders =
+        runtime.get_device_state().orders.clone().retain_valid(|held| !is_void(runtime, &held.order));
+    let stored =
+        Order::select_values(&runtime.environment.mesh, |key| Some(&orders.list_orders(key).first()?.order));
+    let lacks_order = stored.merge_values(&runtime.get_latest_proposal().operator_values) != stored;
+    runtime.store.modify_state().device.orders = orders;
+    if lacks_order {
+        request_orders(runtime);
     }
 }
 
@@ -42,8 +67,8 @@ pub(super) fn handle_order(
     if receipt == Some(Receipt::Superseded) || !runtime.get_device_state().orders.is_order_new(&new) {
         return true;
     }
-    let is_valid = new.order.is_storable(&runtime.environment.mesh, &*runtime.environment.verifier);
-    if is_valid {
+    let is_valid = new.order.is_storable(&runtime.environment, new.is_decided);
+    if is_valid && !is_void(runtime, &new.order) {
         runtime.store.modify_state().device.orders.insert_order(new.clone());
         spread_order(runtime, &new.order, Some(index));
     }
@@ -62,8 +87,6 @@ pub(super) fn apply_decision(runtime: &mut Runtime, header: &RoundHeader) {
     update_values(runtime);
     winners.iter().flatten().for_each(|message| runtime.flood_message(message, None));
     if winners.iter().any(Option::is_none) {
-        for index in 0..runtime.transport.forwarder.neighbors.as_slice().len() {
-            send_hello(runtime, index, true);
-        }
+        request_orders(runtime);
     }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Mesh;
 use crate::crypto::Digest;
+use crate::environment::Environment;
 use crate::input::Order;
 use crate::interface::Receipt;
 use crate::wire::RoundHeader;
@@ -31,7 +32,7 @@ impl StoredOrder {
     }
 }
 
-/// Valid orders, ascending by key, and then descending by precedence.
+/// Storable orders, ascending by key, and then descending by precedence.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct StoredOrders(Vec<StoredOrder>);
 
@@ -62,6 +63,15 @@ impl StoredOrders {
     /// Returns the orders with `key`. The next round takes the first, if its version exceeds the decided one.
     pub fn list_orders(&self, key: Option<&str>) -> &[StoredOrder] {
         &self.0[self.find_range(key)]
+    }
+
+    /// Returns the first revoked order of each key.
+    pub fn list_revoked(&self, environment: &Environment) -> Vec<Order> {
+        let mut revoked = Vec::from_iter(
+            self.0.iter().map(|held| &held.order).filter(|order| order.is_revoked(environment)).cloned(),
+        );
+        revoked.dedup_by(|later, first| later.get_key() == first.get_key());
+        revoked
     }
 
     /// Returns the orders that the neighbors get.
@@ -115,8 +125,8 @@ impl StoredOrders {
         other.0.into_iter().for_each(|held| self.insert_order(held));
     }
 
-    pub fn retain_valid(mut self, is_valid: impl Fn(&Order) -> bool) -> Self {
-        self.0.retain(|held| is_valid(&held.order));
+    pub fn retain_valid(mut self, is_valid: impl Fn(&StoredOrder) -> bool) -> Self {
+        self.0.retain(is_valid);
         self
     }
 

@@ -122,13 +122,15 @@ impl SuccessionLeader {
                 return None;
             }
         };
-        let proposal = Arc::new(build_proposal(runtime, inheritance, tables));
+        let revoked_orders = collector.list_revoked_orders(inheritance);
+        let proposal = Arc::new(build_proposal(runtime, inheritance, &revoked_orders, tables));
         if self.proposer.get_candidate().is_none_or(|candidate| *candidate.get_proposal() != proposal) {
             let (reports, checkpoint) = (reports.clone(), inheritance.checkpoint.clone());
             self.proposer.set_candidate(Justification::Succession(Arc::new(Succession {
                 proposal,
                 reports,
                 checkpoint,
+                revoked_orders,
                 derivations,
             })));
         }

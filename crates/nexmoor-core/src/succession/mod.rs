@@ -26,6 +26,7 @@ use self::report::{build_report, get_next_round};
 pub use self::selection::{Inheritance, ReportSet};
 use crate::NodeId;
 use crate::crypto::Digest;
+use crate::input::Order;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::{Audience, Publication, Slot, Topic};
 use crate::wire::{Ballot, Certificate, Item, RequestBody, SuccessionReply, SuccessionRequest};
@@ -130,8 +131,10 @@ impl SuccessionRoles {
             .earlier_ballot
             .clone()
             .filter(|_| report.latest.is_some() && !is_lock_void);
-        let reply =
-            SuccessionReply::Report(Arc::new(runtime.environment.sign_value(report)), checkpoints, ballot);
+        let orders = runtime.get_device_state().orders.list_revoked(&runtime.environment);
+        report.revoked_orders = orders.iter().map(Order::compute_id).collect();
+        let signed = Arc::new(runtime.environment.sign_value(report));
+        let reply = SuccessionReply::Report(signed, checkpoints, ballot, orders);
         runtime.send_reply(recipient, &Item::Succession(reply));
         Verdict::Done
     }
@@ -164,9 +167,13 @@ impl SuccessionRoles {
 
     pub fn handle_reply(&mut self, runtime: &Runtime, reply: &SuccessionReply) -> Verdict {
         match reply {
-            SuccessionReply::Report(report, checkpoints, ballot) => {
-                self.collector.handle_report(&runtime.environment, report, checkpoints, ballot.as_ref())
-            }
+            SuccessionReply::Report(report, checkpoints, ballot, orders) => self.collector.handle_report(
+                &runtime.environment,
+                report,
+                checkpoints,
+                ballot.as_ref(),
+                orders,
+            ),
             SuccessionReply::Table(table) => self.deriver.handle_table(table),
             SuccessionReply::Derivation(certificate) => self.leader.handle_derivation(runtime, certificate),
         }

@@ -12,8 +12,8 @@ use crate::manifest::{Sites, get_log_version};
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::wire::{
-    Checkpoint, DerivationCertificate, OperatorValues, Proposal, ProposalExtension, Report, Signed,
-    Succession, Threshold, UsedCycles,
+    DerivationCertificate, OperatorValues, Proposal, ProposalExtension, Report, Signed, Succession,
+    Threshold, UsedCycles,
 };
 
 /// The sites that must store a table, in a region that has so many.
@@ -40,13 +40,15 @@ pub(super) fn verify_derivation(
 }
 
 pub(super) fn verify_report(environment: &Environment, signed: &Signed<Report>) -> bool {
-    let (mesh, Report { councils, checkpoints, site_members, .. }) = (&environment.mesh, &signed.content);
+    let (mesh, Report { councils, checkpoints, site_members, missing_for, .. }) =
+        (&environment.mesh, &signed.content);
     councils.len().max(checkpoints.len()) <= MAX_LIST_LENGTH
         && encode_value(signed).len() <= MAX_REPORT_BYTES
         && councils
             .iter()
             .map(|council| &council.members)
             .chain([site_members])
+            .chain(missing_for.iter().map(|(_, devices)| devices))
             .all(|members| members.is_within(mesh))
         && environment.verify_value(signed)
 }
@@ -69,11 +71,39 @@ pub(super) fn select_derivations<'a>(
     })
 }
 
-/// Returns the values of `checkpoint`, and of this device's orders where those are newer.
-fn merge_operator_values(runtime: &Runtime, checkpoint: Option<&Checkpoint>) -> OperatorValues {
-    let Some(checkpoint) = checkpoint else {
-        // A revoked order stays stored only while no decision has shown that its value is out of force.
-        return Order::select_values(&runtime.environment.mesh, &runtime.get_device_state().orders, |_| true);
+/// Returns whether `orders` have the `ids`, and the signature of a present or a former key.
+pub(super) fn verify_revoked_orders<'a>(
+    environment: &Environment,
+    orders: &[Order],
+    ids: impl IntoIterator<Item = &'a Digest>,
+) -> bool {
+    orders.iter().map(Order::compute_id).eq(ids.into_iter().copied())
+        && orders.iter().all(|order| order.is_storable(environment, true))
+}
+
+/// Returns the values of the `revoked_orders` of `inheritance`. A former key may be stolen, so its order must be corroborated.
+fn recover_revoked_values(
+    environment: &Environment,
+    inheritance: &Inheritance,
+    revoked_orders: &[Order],
+) -> OperatorValues {
+    let orders = revoked_orders.iter().zip(inheritance.revoked_orders.values());
+    let trusted = orders.filter(|(order, is_corroborated)| order.is_storable(environment, **is_corroborated));
+    let trusted = Vec::from_iter(trusted.map(|(order, _)| order));
+    Order::select_values(&environment.mesh, |key| {
+        trusted.iter().copied().filter(|order| order.get_key() == key).max_by_key(|order| order.get_rank())
+    })
+}
+
+/// Returns the values of the checkpoint, or else of the `revoked_orders`, and of this device's orders where those are newer.
+fn merge_operator_values(
+    runtime: &Runtime,
+    inheritance: &Inheritance,
+    revoked_orders: &[Order],
+) -> OperatorValues {
+    let Some(checkpoint) = &inheritance.checkpoint else {
+        return recover_revoked_values(&runtime.environment, inheritance, revoked_orders)
+            .merge_values(&runtime.operator_values);
     };
     let mut values = checkpoint.operator_values.merge_values(&runtime.operator_values);
     // The order lists names, which a replaced device keeps.
@@ -84,7 +114,12 @@ fn merge_operator_values(runtime: &Runtime, checkpoint: Option<&Checkpoint>) -> 
 }
 
 /// Returns the proposal with `tables`. It also depends on this device's orders and, in a recovery, on its clock.
-pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, tables: Vec<Digest>) -> Proposal {
+pub(super) fn build_proposal(
+    runtime: &Runtime,
+    inheritance: &Inheritance,
+    revoked_orders: &[Order],
+    tables: Vec<Digest>,
+) -> Proposal {
     let (mesh, checkpoint) = (&runtime.environment.mesh, inheritance.checkpoint.clone().unwrap_or_default());
     let policy = mesh.get_policy();
     let is_reset = mesh.get_manifest().lineage.cycle_reset.is_some_and(|reset| {
@@ -101,18 +136,21 @@ pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, table
         configuration: Some(mesh.get_first_configuration().clone()),
         configuration_round: mesh.get_base_round(),
         used_cycles: UsedCycles::from_intervals(policy, elapsed).merge_cycles(&checkpoint.used_cycles),
-        operator_values: merge_operator_values(runtime, inheritance.checkpoint.as_deref()),
+        missing_since: inheritance.missing_for.clone(),
+        operator_values: merge_operator_values(runtime, inheritance, revoked_orders),
         extension: ProposalExtension { empty_disks: inheritance.empty_disks.clone(), ..Default::default() },
         ..Proposal::clone(mesh.get_initial_proposal())
     }
 }
 
 fn recompute_proposal(runtime: &Runtime, succession: &Succession) -> Option<Proposal> {
-    let (mesh, Succession { reports, checkpoint, derivations, .. }) =
+    let (mesh, Succession { reports, checkpoint, revoked_orders, derivations, .. }) =
         (&*runtime.environment.mesh, succession);
     reports.is_sorted_by(|first, second| first.content.node < second.content.node).then_some(())?;
     let find_checkpoint = |id| checkpoint.clone().filter(|checkpoint| checkpoint.compute_id() == id);
     let inheritance = ReportSet::new(mesh, reports).select_inheritance(find_checkpoint)?;
+    verify_revoked_orders(&runtime.environment, revoked_orders, inheritance.revoked_orders.keys())
+        .then_some(())?;
     let mut tables = Vec::new();
     for (plan, sites) in inheritance.plans.iter().zip(&mesh.get_first_configuration().regions) {
         let selected = select_derivations(sites, plan.compute_digest(), derivations)?;
@@ -122,7 +160,7 @@ fn recompute_proposal(runtime: &Runtime, succession: &Succession) -> Option<Prop
             .then_some(())?;
         tables.push(selected.first()?.content.table);
     }
-    Some(build_proposal(runtime, &inheritance, tables))
+    Some(build_proposal(runtime, &inheritance, revoked_orders, tables))
 }
 
 /// Returns whether this device computes the proposal of `succession` from its signed parts.

@@ -11,7 +11,7 @@ use crate::ids::collect_unique_ids;
 use crate::manifest::{KeyPrefix, ParameterField};
 use crate::storage::{EarlierLog, MemberState};
 use crate::wire::{
-    CarriedTable, Checkpoint, FormerCommittee, NodeSet, OperatorValues, Report, Source, UsedCycles,
+    CarriedTable, Checkpoint, FormerCommittee, NodeSet, OperatorValues, Proposal, Report, Source, UsedCycles,
 };
 use crate::{Mesh, NodeId, Round};
 
@@ -48,7 +48,11 @@ impl<'a> Translation<'a> {
     }
 
     fn convert_committee(&self, committee: &FormerCommittee) -> FormerCommittee {
-        FormerCommittee { members: self.convert_members(&committee.members), ..*committee }
+        let (lineage, members) =
+            (&self.mesh.get_manifest().lineage, self.convert_members(&committee.members));
+        let members =
+            members.iter().filter(|member| !lineage.was_lost_after(*member, self.log.index.version));
+        FormerCommittee { members: members.collect(), ..*committee }
     }
 
     /// Returns those of the decided `values` that stay in force.
@@ -78,6 +82,17 @@ impl<'a> Translation<'a> {
             }
             _ => manifest.convert_cycles(cycles, index.version, index.schedule),
         }
+    }
+
+    /// Returns [`Report::missing_for`]. A succession has no header, and holds those durations already.
+    fn convert_missing_devices(&self, proposal: &Proposal) -> Vec<(u64, NodeSet)> {
+        let convert_group = |(since_s, devices): &(u64, NodeSet)| {
+            let elapsed_s = proposal
+                .get_header()
+                .map_or(*since_s, |header| header.inputs_fixed_s.saturating_sub(*since_s));
+            (elapsed_s, self.convert_nodes(devices))
+        };
+        proposal.missing_since.iter().map(convert_group).filter(|(_, devices)| !devices.is_empty()).collect()
     }
 
     fn convert_checkpoint(&self, checkpoint: &Checkpoint) -> Arc<Checkpoint> {
@@ -155,8 +170,17 @@ pub(super) fn build_report(
     let has_left_site = |log: &EarlierLog| {
         let (members, key) =
             (&log.index.site_members, mesh.get_manifest().devices[node.to_index()].get_key_prefix());
-        !members.is_empty() && members.iter().all(|(_, other)| *other != key)
+        (!members.is_empty() && members.iter().all(|(_, other)| *other != key))
+            || mesh.get_manifest().lineage.was_lost_after(node, log.index.version)
     };
+    let ballot = member
+        .earlier_ballot
+        .as_ref()
+        .filter(|_| !is_lock_void && mesh.get_manifest().get_absence_timeout().is_some());
+    let ballot_log = member.earlier_logs.iter().rfind(|log| !log.held_checkpoints.is_empty());
+    let missing_for = ballot.zip(ballot_log).map(|(ballot, log)| {
+        Translation::new(mesh, log, &nodes_by_key).convert_missing_devices(&ballot.content.proposal)
+    });
     let report = Report {
         node,
         complete_from: if member.is_founder && next_round == Round(0) {
@@ -177,6 +201,8 @@ pub(super) fn build_report(
             .rfind(|log| !log.tables.is_empty())
             .is_some_and(has_left_site),
         site_members: list_site_members(&checkpoints, indexed_members, is_recovery),
+        revoked_orders: Vec::new(),
+        missing_for: missing_for.unwrap_or_default(),
     };
     (report, checkpoints)
 }

@@ -28,6 +28,10 @@ pub struct Inheritance {
     pub starts_epoch: bool,
     /// The empty disks of the first council that may vote for it.
     pub empty_disks: Vec<u64>,
+    /// Without a checkpoint: the id of each revoked order that may be in force, and whether it is corroborated.
+    pub revoked_orders: BTreeMap<Digest, bool>,
+    /// [`Report::missing_for`] of the checkpoint. It is empty unless the councils vouch for it.
+    pub missing_for: Vec<(u64, NodeSet)>,
     /// The plan of each region.
     pub plans: Vec<Arc<DerivationPlan>>,
 }
@@ -229,10 +233,46 @@ impl<'a> ReportSet<'a> {
 
     /// Returns whether the devices may have acknowledged inputs that the tables of `checkpoint` lack.
     fn has_unlogged_inputs(&self, checkpoint: Option<&Checkpoint>) -> bool {
-        let Lineage { last_unreplicated_version, .. } = self.mesh.get_manifest().lineage;
-        let version = checkpoint.map_or(1, |checkpoint| get_log_version(checkpoint.round));
-        (self.mesh.get_policy().input_replicas > 0 && version <= last_unreplicated_version.into())
+        let Lineage { last_unreplicated_version, replicated_versions, .. } =
+            &self.mesh.get_manifest().lineage;
+        let version = checkpoint.map_or(1, |checkpoint| get_log_version(checkpoint.round)) as u32;
+        let is_replicated = version > *last_unreplicated_version
+            || replicated_versions.iter().any(|versions| versions.contains(&version));
+        (self.mesh.get_policy().input_replicas > 0 && !is_replicated)
             || (checkpoint.is_none() && self.reports.iter().any(|report| report.has_unlogged_state))
+    }
+
+    /// Returns the revoked orders of the reporters that know the latest log. Only its succession can have ended their
+    /// values, and a device that holds that decision drops them. One is corroborated if half of those reporters list it.
+    fn list_revoked_orders(&self) -> BTreeMap<Digest, bool> {
+        let get_version = |report: &Report| get_log_version(report.next_round);
+        let informed =
+            self.reports.iter().copied().filter(|report| {
+                !report.councils.is_empty() && report.next_round <= self.mesh.get_base_round()
+            });
+        let latest_version = informed.clone().map(get_version).max();
+        let latest = Vec::from_iter(informed.filter(|report| Some(get_version(report)) == latest_version));
+        let ids = latest.iter().flat_map(|report| collect_unique_ids(report.revoked_orders.iter().copied()));
+        let mut ids = Vec::from_iter(ids);
+        ids.sort_unstable();
+        ids.chunk_by(PartialEq::eq).map(|equal| (equal[0], 2 * equal.len() >= latest.len())).collect()
+    }
+
+    /// Returns the [`Report::missing_for`] of `checkpoint`, if its reporters alone would vouch for `checkpoint`.
+    fn select_missing_devices(&self, checkpoint: CheckpointId) -> Option<Vec<(u64, NodeSet)>> {
+        let find_claim = |report: &'a Report| {
+            Some(&report.missing_for).filter(|groups| report.latest == Some(checkpoint) && !groups.is_empty())
+        };
+        let is_vouched = |claim: &&Vec<(u64, NodeSet)>| {
+            let restrict_report = |report: &&'a Report| Report {
+                checkpoints: Vec::from_iter((find_claim(report) == Some(*claim)).then_some(checkpoint)),
+                ..Report::clone(report)
+            };
+            let reports = Vec::from_iter(self.reports.iter().map(restrict_report));
+            ReportSet { mesh: self.mesh, reports: reports.iter().collect() }
+                .proves_checkpoint(Some(checkpoint))
+        };
+        self.reports.iter().copied().filter_map(find_claim).find(is_vouched).cloned()
     }
 
     /// Returns the tables of `region` that each of `members` holds. Nothing proves them complete.
@@ -350,7 +390,18 @@ impl<'a> ReportSet<'a> {
         let (starts_epoch, council) = (self.starts_epoch(), &self.mesh.get_first_configuration().council);
         let voters = self.reports.iter().filter(|report| starts_epoch && council.contains(report.node));
         let empty_disks = voters.filter_map(|report| report.disk_nonce).collect();
-        Some(Inheritance { checkpoint, is_complete, starts_epoch, empty_disks, plans })
+        let revoked_orders = if checkpoint.is_none() { self.list_revoked_orders() } else { BTreeMap::new() };
+        let missing_for =
+            selected.flatten().and_then(|id| self.select_missing_devices(id)).unwrap_or_default();
+        Some(Inheritance {
+            checkpoint,
+            is_complete,
+            starts_epoch,
+            empty_disks,
+            revoked_orders,
+            missing_for,
+            plans,
+        })
     }
 }
 

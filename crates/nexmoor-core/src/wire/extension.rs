@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 /// Takes the position of an `Option<T>` in an encoding, and equals it while the extension `E` has its default.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ExtendedOption<T, E> {
+    #[default]
     None,
     Some(T),
     Extended(Option<T>, E),

@@ -10,6 +10,7 @@ use super::{
     Ballot, Certificate, NodeSet, OperatorValues, Proposal, Signable, Signed, Statement, UsedCycles,
 };
 use crate::crypto::Digest;
+use crate::input::Order;
 use crate::manifest::{Committee, KeyPrefix};
 use crate::table::{Entry, Table};
 use crate::{NodeId, Round, ZoneId};
@@ -147,6 +148,10 @@ pub struct Report {
     pub site_members: NodeSet,
     /// Whether the device had left its site, so that its tables may be of any age.
     pub is_former_member: bool,
+    /// The id of each stored order that the running manifest has revoked, and whose value may still be in force.
+    pub revoked_orders: Vec<Digest>,
+    /// The devices that `absence_timeout` tracks in the proposal of `latest`, by the seconds that have elapsed.
+    pub missing_for: Vec<(u64, NodeSet)>,
 }
 
 impl Signable for Report {
@@ -238,6 +243,8 @@ pub struct Succession {
     pub reports: Vec<Arc<Signed<Report>>>,
     /// The checkpoint that the reports select.
     pub checkpoint: Option<Arc<Checkpoint>>,
+    /// The orders of [`Inheritance::revoked_orders`](crate::succession::Inheritance::revoked_orders), in that order.
+    pub revoked_orders: Vec<Order>,
     /// The certificates of the sites that store the proposal's tables.
     pub derivations: Vec<DerivationCertificate>,
 }
@@ -264,8 +271,8 @@ pub enum SuccessionRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum SuccessionReply {
-    /// A report, the checkpoints that it names, and the lock or decision of [`Report::latest`].
-    Report(Arc<Signed<Report>>, Vec<Arc<Checkpoint>>, Option<Arc<Certificate<Ballot>>>),
+    /// A report, the checkpoints that it names, the lock or decision of [`Report::latest`], and its revoked orders.
+    Report(Arc<Signed<Report>>, Vec<Arc<Checkpoint>>, Option<Arc<Certificate<Ballot>>>, Vec<Order>),
     Table(Arc<EncodedCarriedTable>),
     Derivation(DerivationCertificate),
 }

@@ -93,6 +93,10 @@ fn issue_daily_key(
     if let Some(running) = &running.manifest {
         let last_version = &mut manifest.lineage.last_unreplicated_version;
         *last_version = find_last_unreplicated_version(running).min(running.version).max(*last_version);
+        // The versions of another copy of the plan directory may stand for other manifests.
+        if find_last_unreplicated_version(running) > 0 && !previous.descends_from(running) {
+            manifest.lineage.replicated_versions.clear();
+        }
     }
     match retained_signatures {
         Some(_) => manifest.lineage.order_rules.retain_values(&running.order_versions),

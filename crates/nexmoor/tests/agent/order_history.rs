@@ -251,8 +251,7 @@ async fn a_replacement_keeps_a_suspension_that_was_acknowledged_during_a_rotatio
 }
 
 #[tokio::test]
-#[should_panic(expected = "the dropped quota stays")]
-async fn known_issue_drop_parameters_without_an_agent_keeps_a_version_far_above_the_floor() {
+async fn drop_parameters_without_an_agent_drops_a_version_far_above_the_floor() {
     let mesh = TestMesh::new(1);
     let mut agents = start_mesh(&mesh).await;
     let command = "set-parameter quota_m3=7 --parameter-version 20270108183000";

@@ -39,8 +39,7 @@ async fn a_cap_survives_an_unsubmitted_removal_and_a_new_epoch() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the quota is lost")]
-async fn known_issue_replacing_a_quorum_loses_a_quota_that_was_set_during_a_rotation() {
+async fn replacing_a_quorum_keeps_a_quota_that_was_set_during_a_rotation() {
     let mesh = TestMesh::new(4);
     let mut agents = mesh.install_devices();
     let address = agents[0].address;

@@ -231,8 +231,7 @@ fn list_missing_after_switch(simulation: &mut Simulation, deployment: &Deploymen
 }
 
 #[test]
-#[should_panic(expected = "the absence timeout has restarted")]
-fn known_issue_a_switch_restarts_the_absence_timeout() {
+fn a_switch_does_not_restart_the_absence_timeout() {
     let mut scenario = create_small_scenario(7);
     let policy = &mut scenario.deployment.workflow.policy;
     (policy.input_replicas, policy.absence_timeout) = (0, Some(std::time::Duration::from_secs(200)));
@@ -256,8 +255,7 @@ fn known_issue_an_unsubmitted_plan_without_replicas_makes_an_absent_device_missi
 }
 
 #[test]
-#[should_panic(expected = "the neighbor serves no further copy")]
-fn known_issue_a_leaf_gets_the_manifest_only_three_times_in_an_hour() {
+fn a_leaf_gets_the_manifest_after_each_loss_of_its_disk() {
     let edges = [(0, 1), (1, 2), (2, 3), (3, 0), (3, 4)];
     let scenario = crate::support::create_scenario(5, edges).add_readings(0, |index| vec![index.into()]);
     let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
@@ -270,5 +268,21 @@ fn known_issue_a_leaf_gets_the_manifest_only_three_times_in_an_hour() {
         let has_switched = simulation.wait_until(200.0, |mesh| mesh.get_manifest_version(NodeId(4)) == 2);
         assert!(has_switched || wipe_count > 2);
         assert!(has_switched, "the neighbor serves no further copy");
+    }
+}
+
+/// A site leader passes its own record to itself, so one that it signs under another boot id would displace the later ones.
+#[test]
+fn the_first_round_after_a_switch_without_replicas_misses_no_device() {
+    for seed in 0..16 {
+        let mut scenario = create_scenario().add_fault(FaultKind::Crash, [19], 0.0, Fault::NEVER_S);
+        scenario.deployment.workflow.policy.input_replicas = 0;
+        let (mut simulation, mut deployment) = (start_simulation(&scenario, seed), scenario.deployment);
+        remove_device(&mut deployment, 19);
+        submit_update(&mut simulation, &deployment, 5);
+        let get_answer =
+            |simulation: &Simulation| simulation.get_agent(NodeId(0)).unwrap().get_answers()[0].clone();
+        assert!(simulation.wait_until(120.0, |mesh| get_answer(mesh).round.0 > ROUNDS_PER_MANIFEST));
+        assert_eq!(get_answer(&simulation).missing, [], "seed {seed}");
     }
 }

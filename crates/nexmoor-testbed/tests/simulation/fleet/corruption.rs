@@ -116,6 +116,7 @@ fn a_member_cannot_report_a_later_checkpoint_without_inputs() {
             Arc::new(Signed::sign(mesh, key, report)),
             vec![checkpoint],
             None,
+            Vec::new(),
         )))
     });
 }

@@ -5,12 +5,14 @@ mod reports;
 use std::time::Duration;
 
 use nexmoor_core::distribution::ReadinessError;
+use nexmoor_core::input::SignedSuspension;
 use nexmoor_core::{Mesh, Reason};
 use nexmoor_plan::{NewEpoch, rotate_daily_key};
 
 use super::epochs::{start_epoch, suspend_devices, wipe_disks};
 use super::upgrade::start_upgrade;
 use super::*;
+use crate::schedules::acknowledge_input;
 
 fn crash_devices(simulation: &mut Simulation, devices: Range<u32>, duration_s: f64) {
     devices.for_each(|device| add_fault(simulation, FaultKind::Crash, device, duration_s));
@@ -224,4 +226,31 @@ fn a_rotation_keeps_the_former_default_absence_timeout_off() {
     assert_eq!(previous.workflow.policy.absence_timeout, Some(Duration::from_secs(300)));
     let rotation = rotate_daily_key(previous, key, None, &Default::default()).unwrap();
     assert_eq!(rotation.signed_manifest.to_manifest().unwrap().get_absence_timeout(), None);
+}
+
+/// Devices 0 to 6 are a quorum of the first council, and return with its log when the second epoch no longer lists them.
+#[test]
+fn a_second_epoch_does_not_resume_the_log_from_before_the_first() {
+    let scenario = create_small_scenario(10);
+    let mut simulation = start_simulation(&scenario, 1);
+    crash_devices(&mut simulation, 0..7, 180.0);
+    let create_epoch = |simulation: &Simulation, lost: Range<u32>| {
+        let lost = lost.map(|index| index.to_string()).collect();
+        let new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost });
+        Deployment { new_epoch, ..scenario.deployment.clone() }
+    };
+    let first_epoch = create_epoch(&simulation, 0..7);
+    submit_update(&mut simulation, &first_epoch, 7);
+    let names = (0..7).map(|index| index.to_string()).collect();
+    let suspension = SignedSuspension::sign(&simulation.get_plan().operator_key, 1, names);
+    simulation.update_agent(NodeId(7), |agent, now| agent.submit_suspension(now, suspension).unwrap());
+    wait_for_value(&mut simulation, 2, 8.0, 100.0);
+    acknowledge_input(&mut simulation, NodeId(9), 99.0);
+    crash_devices(&mut simulation, 9..10, 1e6);
+    let second_epoch = create_epoch(&simulation, 9..10);
+    submit_update(&mut simulation, &second_epoch, 7);
+    simulation.run_until(320.0);
+    let answer = &simulation.get_agent(NodeId(7)).unwrap().get_answers()[0];
+    assert!(answer.round.0 > 2 * ROUNDS_PER_MANIFEST, "{answer:?}");
+    check_settled_values(&simulation, 3, 38.0);
 }

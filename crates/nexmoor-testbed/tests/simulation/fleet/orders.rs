@@ -1,8 +1,10 @@
 //! Orders that overlap each other, a partition or an epoch. Each sets the parameter `limit`.
 
-use nexmoor_core::Event;
 use nexmoor_core::agent::Receipt;
-use nexmoor_core::input::SignedParameter;
+use nexmoor_core::crypto::SigningKey;
+use nexmoor_core::input::{Order, SignedParameter};
+use nexmoor_core::wire::{Envelope, Item, Report, Signed, SuccessionReply};
+use nexmoor_core::{Event, Mesh};
 use nexmoor_plan::NewEpoch;
 
 use super::*;
@@ -141,4 +143,104 @@ fn an_epoch_keeps_a_parameter_that_an_unsubmitted_plan_has_removed() {
     let version = submit_update(&mut simulation, &Deployment { new_epoch, ..scenario.deployment }, 0);
     wait_for_value(&mut simulation, version, 4.0, 200.0);
     assert_eq!(get_used_limit(&simulation, 0), Some(10.0), "the acknowledged limit is lost");
+}
+
+/// Wipes the disks of the `wiped` devices, and waits for the first round of an epoch.
+fn recover_wiped_devices(simulation: &mut Simulation, deployment: &Deployment, wiped: Range<u32>) {
+    let entry = wiped.start;
+    wiped.for_each(|device| add_fault(simulation, FaultKind::WipeDisk, device, 1.0));
+    simulation.run_for(15.0);
+    let new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost: Vec::new() });
+    let version = submit_update(simulation, &Deployment { new_epoch, ..deployment.clone() }, entry);
+    wait_for_value(simulation, version, 4.0, 200.0);
+}
+
+/// Device 1 is off while the parameter is removed and added again, and returns once the council has lost its quorum.
+#[test]
+fn an_epoch_does_not_revive_a_removed_parameter_that_one_device_holds() {
+    let scenario = create_small_scenario(9);
+    let (mut simulation, mut reduced) = (start_simulation(&scenario, 1), scenario.deployment.clone());
+    acknowledge_limit(&mut simulation, 0, 1, 10.0);
+    let return_s = simulation.get_time_s() + 205.0;
+    add_fault(&mut simulation, FaultKind::Crash, 1, 205.0);
+    reduced.workflow.parameters.clear();
+    for deployment in [&reduced, &scenario.deployment] {
+        let version = submit_update(&mut simulation, deployment, 0);
+        wait_for_value(&mut simulation, version, 4.0, 90.0);
+    }
+    let default = get_used_limit(&simulation, 0);
+    assert_ne!(default, Some(10.0));
+    simulation.run_until(return_s - 5.0);
+    recover_wiped_devices(&mut simulation, &scenario.deployment, 2..9);
+    assert_eq!(get_used_limit(&simulation, 0), default, "the removed limit is in force");
+}
+
+/// Returns a mesh that has rotated the returned daily key, which had set the limit 10 after the rotation was planned.
+fn rotate_key_after_limit(scenario: &Scenario) -> (Simulation, SigningKey) {
+    let mut simulation = start_simulation(scenario, 1);
+    let former_key = simulation.plan_rotation(&[]).unwrap().issued_keys[0].1.clone();
+    assert_eq!(simulation.submit_manifest(NodeId(0), 2), Some(Ok(())));
+    wait_for_value(&mut simulation, 2, 4.0, 90.0);
+    simulation.plan_rotation(&[]).unwrap();
+    simulation.update_agent(NodeId(0), |agent, now| {
+        agent.submit_parameter(now, SignedParameter::sign(&former_key, "limit", 1, 10.0)).unwrap();
+        agent.request_round(now);
+    });
+    assert!(simulation.wait_until(30.0, |mesh| has_receipt(mesh, 0, Receipt::Acknowledged)));
+    assert_eq!(simulation.submit_manifest(NodeId(0), 3), Some(Ok(())));
+    wait_for_value(&mut simulation, 3, 4.0, 90.0);
+    (simulation, former_key)
+}
+
+/// The only remaining disk was empty after the rotation, so it has the order from its neighbors.
+#[test]
+fn an_epoch_keeps_a_parameter_that_only_a_former_key_has_signed() {
+    let scenario = create_small_scenario(9);
+    let (mut simulation, _) = rotate_key_after_limit(&scenario);
+    add_fault(&mut simulation, FaultKind::WipeDisk, 0, 1.0);
+    simulation.run_for(120.0);
+    recover_wiped_devices(&mut simulation, &scenario.deployment, 1..9);
+    assert_eq!(get_used_limit(&simulation, 0), Some(10.0), "the acknowledged limit is lost");
+}
+
+/// Firmware that floods and reports `order` as a decided one.
+struct OrderForger {
+    order: Order,
+    mesh: Arc<Mesh>,
+    device_key: SigningKey,
+}
+
+impl OutboundFilter for OrderForger {
+    fn filter_message(&mut self, _: Instant, _: NodeId, mut message: Message) -> Vec<Message> {
+        if let Message::Routed(Envelope {
+            item: Item::Succession(SuccessionReply::Report(signed, .., orders)),
+            ..
+        }) = &mut message
+        {
+            let report = Report { revoked_orders: vec![self.order.compute_id()], ..signed.content.clone() };
+            *signed = Arc::new(Signed::sign(&self.mesh, &self.device_key, report));
+            *orders = vec![self.order.clone()];
+        }
+        vec![message, Message::DecidedOrder(self.order.clone())]
+    }
+}
+
+#[test]
+fn a_corrupt_device_with_a_former_key_does_not_choose_the_parameter_of_an_epoch() {
+    let scenario = create_small_scenario(9);
+    let (mut simulation, former_key) = rotate_key_after_limit(&scenario);
+    (3..9).for_each(|device| add_fault(&mut simulation, FaultKind::WipeDisk, device, 1.0));
+    simulation.run_for(1.1);
+    let new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost: Vec::new() });
+    let plan = simulation.plan_update(&Deployment { new_epoch, ..scenario.deployment }, &[]).unwrap();
+    restart_under_manifest(&mut simulation, 4, 0..9);
+    let forger = OrderForger {
+        order: Order::Parameter(SignedParameter::sign(&former_key, "limit", 2, 100.0)),
+        mesh: plan.mesh.clone(),
+        device_key: plan.device_keys[2].to_signing_key(),
+    };
+    simulation.update_agent(NodeId(2), |agent, _| agent.set_outbound_filter(Box::new(forger))).unwrap();
+    assert_eq!(simulation.submit_manifest(NodeId(0), 4), Some(Ok(())));
+    wait_for_value(&mut simulation, 4, 4.0, 200.0);
+    assert_eq!(get_used_limit(&simulation, 0), Some(10.0));
 }

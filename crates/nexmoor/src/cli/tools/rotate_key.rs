@@ -56,7 +56,7 @@ fn format_parameters(parameters: &[ParameterReport]) -> String {
     assignments.reduce(|list, item| list + ", " + &item).unwrap_or_else(|| "none".into())
 }
 
-/// Returns `None` if the signature is invalid under `manifest`, or if the version exceeds [`MAX_PLAUSIBLE_VERSION`]
+/// Returns `None` if no present or former key of `manifest` has signed, or if the version exceeds [`MAX_PLAUSIBLE_VERSION`]
 /// and could thus block later values.
 fn compute_retention_digest(
     manifest: &Manifest,
@@ -66,7 +66,8 @@ fn compute_retention_digest(
 ) -> Option<Digest> {
     let signature = Signature::from_bytes(signature.try_into().ok()?);
     (version <= MAX_PLAUSIBLE_VERSION
-        && manifest.verify_daily_signature(digest, &signature, &SoftwareVerifier))
+        && (manifest.verify_daily_signature(digest, &signature, &SoftwareVerifier)
+            || manifest.verify_former_signature(digest, &signature, &SoftwareVerifier)))
     .then(|| Delegation::compute_retention_digest(digest, &signature))
 }
 
