@@ -8,12 +8,12 @@ use alloc::vec::Vec;
 
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
-use crate::log::find_expired_cycle;
+use crate::log::{find_expired_cycle, rank_batch};
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::table::Table;
 use crate::wire::{
-    Batch, BatchHeader, Certificate, Certified, ChunkId, ConfirmationStatus, Dependency, Item, Record,
-    RecordChunk, Signed, Statement, Threshold,
+    Batch, BatchHeader, Certificate, Certified, ChunkId, ConfirmationStatus, Dependency, Item, NodeSet,
+    Record, RecordChunk, Signed, Statement, Threshold,
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
@@ -47,14 +47,14 @@ pub(super) struct HeldBatch {
     pub batch: Certified<Batch>,
     /// The index of the site that signed it.
     site_index: usize,
-    record_count: u32,
+    pub record_count: u32,
+    absent_count: usize,
     arrival: Instant,
 }
 
 impl HeldBatch {
-    /// Orders batches as [`Summary::get_rank`](crate::wire::Summary::get_rank) orders their summaries.
-    fn get_rank(&self) -> (u32, u8, u64) {
-        (self.record_count, self.batch.header.depth, self.batch.header.closed_ms)
+    fn get_rank(&self, environment: &Environment) -> impl Ord + use<> {
+        rank_batch(environment, Some(self.batch.header), self.record_count, self.absent_count)
     }
 }
 
@@ -146,7 +146,7 @@ impl Batches {
         runtime: &mut Runtime,
         request: &RequestHeader,
         header: BatchHeader,
-        (merged, ids): (&[Digest], &[ChunkId]),
+        (merged, ids, unheard): (&[Digest], &[ChunkId], &NodeSet),
     ) -> Verdict {
         let (mesh, Self { region, round, .. }) = (runtime.environment.mesh.clone(), &*self);
         let find_chunk =
@@ -158,10 +158,11 @@ impl Batches {
         let lacking = Vec::from_iter(lacking_chunks.chain(lacking_batches.map(Dependency::Batch)));
         let records =
             ids.iter().filter_map(find_chunk).flat_map(|chunk| chunk.iter()).map(|signed| &signed.content);
-        let Some(table) = lacking.is_empty().then(|| self.build_table(runtime, merged, records)).flatten()
-        else {
+        let table = lacking.is_empty().then(|| self.build_table(runtime, merged, records)).flatten();
+        let Some((table, base)) = table.zip(runtime.find_decided_table(*region)) else {
             return Verdict::Lacking(lacking);
         };
+        let table = table.revert_presence(&mesh, *region, base, unheard);
         let statement =
             Batch { round: *round, region: *region, table: table.get_digest(), header }.get_digest(&mesh);
         if (statement, header.leader) != (request.statement, request.author) {
@@ -204,7 +205,10 @@ impl Batches {
         let Some(table) = base.apply_delta(delta).filter(|table| table.get_digest() == batch.table) else {
             return Verdict::Garbled;
         };
-        let (record_count, leader) = (table.count_records(self.round), Some(batch.header.leader));
+        let (record_count, leader) =
+            (table.count_records(&environment.mesh, self.round, base), Some(batch.header.leader));
+        let absent_count =
+            table.get_entries().iter().filter(|entry| entry.record_round != self.round).count();
         if runtime.store.modify_state().member.tables.insert_table(
             Arc::new(table),
             self.region,
@@ -221,6 +225,7 @@ impl Batches {
                 batch,
                 site_index,
                 record_count,
+                absent_count,
                 arrival: runtime.environment.now,
             });
         }
@@ -236,15 +241,15 @@ impl Batches {
             .filter(move |held| sites.may_summarize(runtime.environment.node, held.site_index))
     }
 
-    /// Returns the eligible batch with the most records, and of those the latest.
-    pub(super) fn find_best(&self, runtime: &Runtime) -> Option<&Certified<Batch>> {
-        Some(&self.list_eligible(runtime).max_by_key(|held| held.get_rank())?.batch)
+    /// Returns the eligible batch with the highest rank.
+    pub(super) fn find_best(&self, runtime: &Runtime) -> Option<&HeldBatch> {
+        self.list_eligible(runtime).max_by_key(|held| held.get_rank(&runtime.environment))
     }
 
     /// Returns the best batch of each leader, the best of all first.
-    pub(super) fn list_rivals(&self) -> Vec<Batch> {
+    pub(super) fn list_rivals(&self, environment: &Environment) -> Vec<Batch> {
         let mut batches = Vec::from_iter(&self.certified);
-        batches.sort_by_key(|held| core::cmp::Reverse(held.get_rank()));
+        batches.sort_by_key(|held| core::cmp::Reverse(held.get_rank(environment)));
         let mut leaders = BTreeSet::new();
         batches
             .into_iter()

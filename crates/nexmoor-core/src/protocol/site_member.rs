@@ -121,10 +121,15 @@ impl SiteMember {
                 );
             }
             _ if !sites.contains(node) => return Verdict::Done,
-            RequestBody::SignBatch { header: batch_header, merged, chunks, .. }
+            RequestBody::SignBatch { header: batch_header, merged, chunks, unheard, .. }
                 if is_from_site && merged.len() <= sites.list_members().len() =>
             {
-                return self.batches.handle_sign_batch(runtime, header, *batch_header, (merged, chunks));
+                return self.batches.handle_sign_batch(
+                    runtime,
+                    header,
+                    *batch_header,
+                    (merged, chunks, unheard),
+                );
             }
             RequestBody::SignSummary { query, batch, read_s, .. } if is_from_site => {
                 return self.summarizer.handle_sign_summary(

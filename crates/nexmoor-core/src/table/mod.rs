@@ -13,7 +13,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
-use crate::wire::Record;
+use crate::wire::{NodeSet, Record};
 use crate::{Mesh, NodeId, Round, ZoneId};
 
 pub use self::boot::BootState;
@@ -81,7 +81,7 @@ impl Table {
     pub fn merge_table(&self, other: &Self, base: &Self) -> Self {
         let select_entry = |((own, other), base): ((&Entry, &Entry), &Entry)| {
             let is_other_later = match own.stamp.boot == other.stamp.boot {
-                true => other.stamp.sequence > own.stamp.sequence,
+                true => (other.stamp.sequence, other.record_round) > (own.stamp.sequence, own.record_round),
                 false => own.stamp.boot == base.stamp.boot,
             };
             if is_other_later { other.clone() } else { own.clone() }
@@ -104,9 +104,28 @@ impl Table {
         )
     }
 
-    /// Returns the number of entries that took a record in `round`.
-    pub fn count_records(&self, round: Round) -> u32 {
-        self.entries.iter().filter(|entry| entry.record_round == round).count() as u32
+    /// Returns this table of `region`, in which the `unheard` devices keep their records and are only as present as in `base`.
+    pub fn revert_presence(self, mesh: &Mesh, region: ZoneId, base: &Self, unheard: &NodeSet) -> Self {
+        if unheard.is_empty() {
+            return self;
+        }
+        let mut entries = self.entries;
+        for ((node, entry), base) in mesh.get_zone_nodes(region).iter().zip(&mut entries).zip(&base.entries) {
+            if unheard.contains(*node) {
+                entry.record_round = base.record_round;
+            }
+        }
+        Self::new(entries)
+    }
+
+    /// Returns the number of entries that took a record in `round`, which follows `base`. Without replicas, only the answers
+    /// to its poll count.
+    pub fn count_records(&self, mesh: &Mesh, round: Round, base: &Self) -> u32 {
+        let has_record = |(entry, base): &(&Entry, &Entry)| match mesh.get_policy().input_replicas {
+            0 => entry.record_round == round,
+            _ => entry.stamp != base.stamp,
+        };
+        self.entries.iter().zip(&base.entries).filter(has_record).count() as u32
     }
 }
 

@@ -67,11 +67,11 @@ fn classify_devices(mesh: &Mesh, region: ZoneId, table: &Table, query: &SummaryQ
     Membership { excluded, suspended: query.suspended.clone(), absent, missing, contributor_count: 0 }
 }
 
-/// Returns the summary of `table`, which `batch` has produced or the previous round has decided.
+/// Returns the summary of `table`, which `batch`, a header and its number of records, has produced or the previous round has decided.
 pub(crate) fn compute_summary(
     environment: &Environment,
     (region, table): (ZoneId, &Table),
-    batch: Option<BatchHeader>,
+    batch: Option<(BatchHeader, u32)>,
     query: &SummaryQuery,
     read_s: u64,
 ) -> Summary {
@@ -103,9 +103,9 @@ pub(crate) fn compute_summary(
         round: query.round,
         roll_call_round: query.roll_call_round,
         region,
-        batch,
+        batch: batch.map(|(header, _)| header),
         table: table.get_digest(),
-        record_count: table.count_records(query.round),
+        record_count: batch.map_or(0, |(_, record_count)| record_count),
         read_s,
         polled_s,
         inputs: Digest::compute("inputs", &(region, inputs, counted, &query.suspended)),

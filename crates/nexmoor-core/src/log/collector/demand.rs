@@ -31,8 +31,13 @@ pub(super) fn has_new_input(entry: &Entry, record: &Record) -> bool {
 
 /// Returns whether the input of `record` was submitted in the window of this cycle, which has ended.
 fn is_straggler(environment: &Environment, record: &Record) -> bool {
-    let policy = environment.mesh.get_policy();
-    environment.get_due_cycle().zip(record.input.as_ref()).is_some_and(|(cycle, input)| {
+    environment.get_due_cycle().is_some() && has_window_reading(environment, record)
+}
+
+/// Returns whether the input of `record` was submitted in the window of this cycle.
+pub(super) fn has_window_reading(environment: &Environment, record: &Record) -> bool {
+    let (policy, cycle) = (environment.mesh.get_policy(), environment.get_cycle_position().cycle);
+    record.input.as_ref().is_some_and(|input| {
         (policy.get_cycle_start(cycle).as_secs()..policy.get_window_end(cycle).as_secs())
             .contains(&input.reading.submitted_s)
     })

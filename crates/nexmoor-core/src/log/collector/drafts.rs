@@ -4,6 +4,7 @@
 //! The root takes one batch of a region. So each batch unites the pool with the other leaders' batches, or every further
 //! leader would cost a further round.
 
+use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -13,14 +14,15 @@ use crate::environment::Environment;
 use crate::log::batches::{Batches, build_item};
 use crate::log::find_expired_cycle;
 use crate::log::pool::RecordPool;
+use crate::log::rank::{find_roll_call_cycle, is_current_roll_call};
 use crate::manifest::Sites;
 use crate::runtime::Runtime;
 use crate::table::{Entry, Table, TableStore};
 use crate::time::Duration;
 use crate::transport::{Audience, Publication, Topic};
 use crate::wire::{
-    Batch, BatchHeader, ChunkId, Demand, Dependency, Item, Notice, RecordChunk, RequestBody, Statement,
-    Threshold,
+    Batch, BatchHeader, ChunkId, Demand, Dependency, Item, NodeSet, Notice, RecordChunk, RequestBody,
+    Statement, Threshold,
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
@@ -29,6 +31,7 @@ struct Draft {
     batch: Batch,
     merged: Vec<Digest>,
     chunks: Vec<(ChunkId, Arc<RecordChunk>)>,
+    unheard: NodeSet,
     certified: Option<(Digest, Item)>,
     /// Whether it repeats a table that the signers hold, and so does not count against their limit.
     is_repeated: bool,
@@ -58,27 +61,12 @@ pub(super) struct Drafts {
     /// The best certified batch of each leader, the best of all first.
     rivals: Vec<Batch>,
     latest: Option<Draft>,
+    /// The digests of the tables of the batches so far.
+    tables: BTreeSet<Digest>,
     /// The batches of this round, also of earlier boots.
     count: usize,
     /// The member that has the latest offer.
     summarizer: Option<NodeId>,
-}
-
-/// Returns the latest cycle whose input window has ended at the Unix time `time`.
-pub(super) fn find_ended_cycle(mesh: &Mesh, time: Duration) -> Option<u64> {
-    let (cycle, elapsed) = mesh.get_policy().locate_cycle(time);
-    cycle.checked_sub((elapsed < mesh.get_policy().get_cycle_lengths(cycle).0).into())
-}
-
-/// Returns the latest cycle whose window the roll call of `batch` covers, if it has one.
-fn find_roll_call_cycle(mesh: &Mesh, batch: &Batch) -> Option<Option<u64>> {
-    batch.header.is_roll_call.then(|| find_ended_cycle(mesh, Duration::from_millis(batch.header.closed_ms)))
-}
-
-/// Returns whether `batch` is a roll call that covers the window of `cycle`, and no window has ended since it closed.
-fn is_current_roll_call(environment: &Environment, batch: &Batch, cycle: Option<u64>) -> bool {
-    let mesh = &environment.mesh;
-    find_roll_call_cycle(mesh, batch) >= Some(find_ended_cycle(mesh, environment.get_mesh_time()).max(cycle))
 }
 
 /// Returns whether two tables have the same boots and inputs, and without replicas the same present devices. Each poll
@@ -106,8 +94,13 @@ impl Drafts {
         Self { region, round, is_awaited, count, ..Self::default() }
     }
 
+    /// Returns whether the latest decision holds any of this round's batches.
+    pub fn has_decided_batch(&self, runtime: &Runtime) -> bool {
+        self.tables.iter().any(|table| runtime.get_latest_proposal().tables.contains(table))
+    }
+
     /// Returns whether the latest decision holds the latest batch.
-    pub fn is_decided(&self, runtime: &Runtime) -> bool {
+    fn is_decided(&self, runtime: &Runtime) -> bool {
         self.latest
             .as_ref()
             .is_some_and(|draft| runtime.get_latest_proposal().tables.contains(&draft.batch.table))
@@ -156,7 +149,7 @@ impl Drafts {
         let environment = &runtime.environment;
         let others = self.rivals.iter().filter(|batch| batch.header.leader != environment.node);
         others
-            .filter(move |batch| is_current_roll_call(environment, batch, cycle))
+            .filter(move |batch| is_current_roll_call(environment, &batch.header, cycle))
             .filter_map(|batch| runtime.find_table(self.region, batch.table))
     }
 
@@ -223,7 +216,8 @@ impl Drafts {
         pool: &RecordPool,
     ) -> Option<()> {
         runtime.find_decided_table(self.region)?;
-        let is_changed = core::mem::replace(&mut self.rivals, batches.list_rivals()) != self.rivals;
+        let is_changed =
+            core::mem::replace(&mut self.rivals, batches.list_rivals(&runtime.environment)) != self.rivals;
         let best = *self.rivals.first().filter(|_| is_changed && pool.list_records().next().is_some())?;
         let united = batches.build_table(runtime, &self.list_merged(), pool.list_records())?;
         self.demand = self.rivals.iter().map(|batch| batch.header.demand).fold(self.demand, Demand::max);
@@ -234,8 +228,8 @@ impl Drafts {
         }
         if !has_same_content(&runtime.environment.mesh, &united, runtime.find_table(self.region, best.table)?)
             || own.is_some_and(|own| {
-                find_roll_call_cycle(&runtime.environment.mesh, &own)
-                    > find_roll_call_cycle(&runtime.environment.mesh, &best)
+                find_roll_call_cycle(&runtime.environment.mesh, &own.header)
+                    > find_roll_call_cycle(&runtime.environment.mesh, &best.header)
             })
         {
             // These records have already waited for others, and the scheduled round waits for those of a roll call.
@@ -294,14 +288,39 @@ impl Drafts {
         (self.latest.is_none() || self.is_certified()) && runtime.environment.poll_deadline(time)
     }
 
+    /// Returns the devices that are present in `table`, although neither `is_confirmed` nor a current roll call has heard them.
+    /// Without replicas, the time of a device's answer serves that purpose.
+    fn list_unheard(
+        &self,
+        runtime: &Runtime,
+        table: &Table,
+        is_confirmed: impl Fn(NodeId) -> bool,
+    ) -> NodeSet {
+        let (environment, mesh) = (&runtime.environment, &runtime.environment.mesh);
+        let current =
+            self.rivals.iter().filter(|batch| is_current_roll_call(environment, &batch.header, None));
+        let roll_calls =
+            Vec::from_iter(current.filter_map(|batch| runtime.find_table(self.region, batch.table)));
+        let is_unheard = |node: &NodeId| {
+            let is_present = |table: &Table| table.get_entry(mesh, *node).record_round == self.round;
+            mesh.get_policy().input_replicas > 0
+                && is_present(table)
+                && !is_confirmed(*node)
+                && !roll_calls.iter().any(|table| is_present(table))
+        };
+        mesh.get_zone_nodes(self.region).iter().copied().filter(is_unheard).collect()
+    }
+
     /// Closes a batch of `pool`, all of whose records are in chunks. At the limit, the batch only repeats the best stored
-    /// table, so that its demand starts a round, whose decision resets the limit.
+    /// table, so that its demand starts a round, whose decision resets the limit. In a roll call, only the devices that
+    /// `is_confirmed` accepts, and those of the other current roll calls, are present.
     pub fn close_batch(
         &mut self,
         runtime: &mut Runtime,
         batches: &Batches,
         pool: &RecordPool,
         roll_call: Option<&RollCall>,
+        is_confirmed: impl Fn(NodeId) -> bool,
     ) -> Option<()> {
         let (environment, mut merged) = (&runtime.environment, self.list_merged());
         let is_repeated = roll_call.is_none_or(|roll_call| roll_call.is_closed)
@@ -312,10 +331,20 @@ impl Drafts {
         let table = batches.build_table(runtime, &merged, pool.list_records().filter(|_| !is_repeated))?;
         let has_inherited = self.rivals[..merged.len()].iter().any(|batch| {
             (is_repeated || batch.header.leader != environment.node)
-                && is_current_roll_call(environment, batch, None)
+                && is_current_roll_call(environment, &batch.header, None)
         });
         let is_roll_call = has_inherited
             || (!is_repeated && roll_call.is_some_and(|roll_call| roll_call.is_current(environment)));
+        let unheard = match is_roll_call && !is_repeated {
+            true => self.list_unheard(runtime, &table, is_confirmed),
+            false => NodeSet::default(),
+        };
+        let table = table.revert_presence(
+            &environment.mesh,
+            self.region,
+            runtime.find_decided_table(self.region)?,
+            &unheard,
+        );
         let header = BatchHeader {
             leader: environment.node,
             closed_ms: environment.get_mesh_time().as_millis() as u64,
@@ -324,9 +353,17 @@ impl Drafts {
             demand: self.demand,
         };
         let batch = Batch { round: self.round, region: self.region, table: table.get_digest(), header };
+        self.tables.insert(batch.table);
         let chunks = if is_repeated { Vec::new() } else { pool.get_chunks().to_vec() };
-        self.latest =
-            Some(Draft { batch, merged, chunks, certified: None, is_repeated, close_time: environment.now });
+        self.latest = Some(Draft {
+            batch,
+            merged,
+            chunks,
+            unheard,
+            certified: None,
+            is_repeated,
+            close_time: environment.now,
+        });
         (self.pending, self.count) = (None, self.count + usize::from(!is_repeated));
         (self.announced_demand, self.is_awaited) = (Demand::None, self.demand > Demand::None);
         let tables = &mut runtime.store.modify_state().member.tables;
@@ -362,7 +399,7 @@ impl Drafts {
         sites: &Sites,
         threshold: Threshold,
     ) -> Option<()> {
-        let (Draft { batch, merged, chunks, certified, .. }, node) =
+        let (Draft { batch, merged, chunks, unheard, certified, .. }, node) =
             (self.latest.as_mut()?, runtime.environment.node);
         let (Batch { round, region, header, .. }, timing) = (*batch, runtime.environment.timing);
         let is_other_site =
@@ -374,6 +411,7 @@ impl Drafts {
                 header,
                 merged: merged.clone(),
                 chunks: chunks.iter().map(|(id, _)| *id).collect(),
+                unheard: unheard.clone(),
             };
             let signed = runtime.poll_certificate(Topic::SignBatch(region), threshold, batch, build_body)?;
             *certified = Some((batch.get_digest(&runtime.environment.mesh), build_item(runtime, &signed)?));

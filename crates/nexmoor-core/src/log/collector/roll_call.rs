@@ -1,9 +1,9 @@
 //! Decides whom a collecting leader polls, and when its roll call has heard enough.
 
-use super::drafts::find_ended_cycle;
 use super::{Collector, RollCall};
 use crate::crypto::Digest;
 
+use crate::log::rank::find_ended_cycle;
 use crate::manifest::Sites;
 use crate::runtime::Runtime;
 use crate::table::{Entry, TableStore};
@@ -199,6 +199,7 @@ impl Collector {
             !self.is_heard(*node, cycle)
                 && !heard.contains(node)
                 && (was_present
+                    || self.pool.find_record(*node).is_some()
                     || !self.has_replicas
                     || previous.get_header().is_some_and(|header| header.membership.missing.contains(*node)))
                 && !previous.operator_values.suspension.1.contains(*node)

@@ -4,7 +4,7 @@ use super::failures::verify_report;
 use super::limiter::RoundLimiter;
 use super::notices::{HeldNotice, Notices};
 use super::proposal::build_proposal;
-use crate::log::is_recent;
+use crate::log::{is_recent, rank_batch};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -138,10 +138,16 @@ impl Summaries {
                 && summary.answers_query(query)
                 && is_recent(environment, summary.read_s, 3)
         };
-        self.held
-            .iter()
-            .filter(|held| is_usable(&held.summary) && !held.is_expired(environment))
-            .max_by_key(|held| held.summary.get_rank())
+        self.held.iter().filter(|held| is_usable(&held.summary) && !held.is_expired(environment)).max_by_key(
+            |HeldSummary { summary, .. }| {
+                rank_batch(
+                    environment,
+                    summary.batch,
+                    summary.record_count,
+                    summary.membership.absent.get_count(),
+                )
+            },
+        )
     }
 
     pub fn handle_endorse(

@@ -5,11 +5,12 @@ use std::time::Duration;
 use nexmoor_core::NodeId;
 use nexmoor_core::input::SignedSuspension;
 use nexmoor_core::manifest::Medium;
+use nexmoor_core::wire::Item;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::super::{SHARE, has_binding_answers};
 use super::create_dense_ring;
-use crate::schedules::isolate_nodes;
+use crate::schedules::{drop_items, isolate_nodes};
 
 const NODE_COUNT: u32 = 30;
 const PERIOD_S: f64 = 45.0;
@@ -66,10 +67,8 @@ fn the_next_roll_call_polls_the_devices_that_only_the_previous_one_has_heard() {
     }
 }
 
-/// See `journal/bug-roll_call_skips_poll_after_partition.md`.
 #[test]
-#[should_panic(expected = "a present device has its earlier reading")]
-fn known_issue_a_reading_that_is_stored_during_a_partition_misses_the_binding_round() {
+fn a_reading_that_is_stored_during_a_partition_counts_or_its_device_is_absent() {
     assert_eq!(list_stale_nodes(0, (12.0, 4.0), false), [], "a present device has its earlier reading");
 }
 
@@ -80,5 +79,31 @@ fn no_region_is_counted_on_a_batch_from_before_the_end_of_the_window() {
     for (first_node, heal_s, has_suspension) in cases {
         let stale = list_stale_nodes(first_node, (heal_s, 17.0), has_suspension);
         assert!(stale.len() < 5, "{stale:?} from device {first_node}, healed at {heal_s} s");
+    }
+}
+
+/// The leader has only a record from `loss_s` before the window's end, or earlier, and the reading follows that.
+#[test]
+fn a_device_whose_records_are_lost_before_its_reading_is_absent() {
+    // The first record is from the end of the previous cycle, and the second answers the poll.
+    for loss_s in [WINDOW_S + 0.1, 0.2] {
+        let mut scenario = create_dense_ring(12);
+        let policy = &mut scenario.deployment.workflow.policy;
+        (policy.period, policy.input_window) =
+            (Duration::from_secs_f64(PERIOD_S), Duration::from_secs_f64(WINDOW_S));
+        let (mut simulation, node) = (Simulation::new(&scenario, 1).unwrap(), NodeId(7));
+        simulation.run_until(PERIOD_S - 0.6);
+        simulation.submit_input(node, &[2.0]).unwrap();
+        simulation.run_until(PERIOD_S + WINDOW_S - loss_s);
+        drop_items(
+            &mut simulation,
+            move |item| matches!(item, Item::Record { record, .. } if record.content.node == node),
+        );
+        simulation.run_until(PERIOD_S + WINDOW_S - 0.1);
+        simulation.submit_input(node, &[3.0]).unwrap();
+        assert!(simulation.wait_until(20.0, |mesh| has_binding_answers(mesh, NodeId(0))));
+        let answers = simulation.get_agent(NodeId(0)).unwrap().get_binding_answers();
+        assert_eq!(answers[SHARE].absent, [node], "loss_s {loss_s}");
+        assert!((answers[0].value.as_ref().unwrap()[0] - 13.0 / 12.0).abs() < 1e-6, "loss_s {loss_s}");
     }
 }
