@@ -13,6 +13,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{error, info, warn};
 
+use crate::archive_files::ArchiveWriter;
 use crate::fleet::Fleet;
 use crate::handle::Command;
 use crate::poller::Poller;
@@ -69,6 +70,7 @@ pub(crate) struct Driver {
     pub fleet: Fleet,
     pub hooks: Box<dyn Hooks>,
     writer: Writer,
+    archive_writer: ArchiveWriter,
     /// [`read_boot_time`] at `Instant(0)`.
     origin: Duration,
     /// The Unix time at `origin`, as the state machine last learned it.
@@ -78,7 +80,13 @@ pub(crate) struct Driver {
 
 impl Driver {
     /// Wraps `agent`, which must have been started at `Instant(0)`.
-    pub fn new(agent: Agent, fleet: Fleet, links: UdpLinks, writer: Writer, hooks: Box<dyn Hooks>) -> Self {
+    pub fn new(
+        agent: Agent,
+        fleet: Fleet,
+        links: UdpLinks,
+        (writer, archive_writer): (Writer, ArchiveWriter),
+        hooks: Box<dyn Hooks>,
+    ) -> Self {
         Self {
             agent,
             links,
@@ -89,6 +97,7 @@ impl Driver {
             fleet,
             hooks,
             writer,
+            archive_writer,
             origin: read_boot_time(),
             unix_origin: None,
             submissions: Submissions::default(),
@@ -127,7 +136,10 @@ impl Driver {
         self.update_neighbors();
         loop {
             self.counters.loop_passes += 1;
+            let now = self.get_now();
+            self.archive_writer.poll_results(&mut self.agent, now, context);
             let timeout = self.drain_outputs();
+            self.archive_writer.start_write(&mut self.agent);
             let now = self.get_now();
             let is_activation_due = self.agent.is_activation_due(now);
             if is_activation_due && self.agent.is_quiescent() {
@@ -194,7 +206,8 @@ impl Driver {
     }
 
     /// Waits for an outstanding write, and releases the data directory.
-    pub async fn stop_storage(self) {
+    pub async fn stop_storage(mut self) {
+        self.archive_writer.stop_thread(&mut self.agent).await;
         self.writer.stop_thread().await;
     }
 

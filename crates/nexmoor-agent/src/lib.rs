@@ -4,6 +4,7 @@
 //! wrap it. [`Client`] calls the HTTP API, whose documents are in [`types`].
 
 mod api;
+mod archive_files;
 mod client;
 mod client_socket;
 mod device_directory;

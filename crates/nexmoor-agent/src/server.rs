@@ -18,6 +18,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tracing::info;
 
 use crate::api::{self, AccessPolicy};
+use crate::archive_files::ArchiveWriter;
 use crate::driver::Driver;
 use crate::first_start::FirstStartTokens;
 use crate::fleet::Fleet;
@@ -153,7 +154,8 @@ impl AgentServer {
         let hook_routes = hooks.build_routes();
         let initial_state = agent.poll_write().expect("every start stores its boot id");
         let writer = Writer::spawn(store, tokens, initial_state.clone())?;
-        let mut driver = Driver::new(agent, fleet, links, writer, Box::new(hooks));
+        let archive_writer = ArchiveWriter::spawn(options.data_directory, fleet.get_recovery_key())?;
+        let mut driver = Driver::new(agent, fleet, links, (writer, archive_writer), Box::new(hooks));
         driver.start_write(initial_state);
         if let Some(damage) = recovery.damage.or(manifest_damage) {
             driver.report_damage(damage);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use nexmoor_agent::types::ArchiveReport;
 use nexmoor_core::archive::{
-    CertifiedRound, MAX_DOWNLOAD_COUNT, RETENTION_TIME, RoundReplay, read_manifest_version,
+    CertifiedRound, MAX_DOWNLOAD_COUNT, PartStatus, RETENTION_TIME, RoundReplay, read_manifest_version,
 };
 use nexmoor_core::stage::Registry;
 use nexmoor_core::wire::{PartKey, UsedCycles};
@@ -250,6 +250,22 @@ impl Recorder {
         missing
     }
 
+    /// Caches the agent's copy of the manifest with `version`, if it has one, so that the next holder's part verifies.
+    fn fetch_former_manifest(
+        &mut self,
+        source: &mut impl ArchiveSource,
+        report: &ArchiveReport,
+        version: u32,
+    ) -> Result<(), LedgerError> {
+        let key = PartKey { cycle: version.into(), region: Some(PartKey::MANIFEST_REGION) };
+        if let PartStatus::Complete(bytes) = source.poll_part(&report.device.0, key)?
+            && let Ok(manifest) = LedgerManifest::decode(bytes, &report.recovery_key)
+        {
+            self.writer.cache_manifest(Arc::new(manifest));
+        }
+        Ok(())
+    }
+
     fn poll_certificates(
         &mut self,
         (source, registry): (&mut impl ArchiveSource, &Registry),
@@ -257,14 +273,16 @@ impl Recorder {
         fetch: &mut CycleFetch,
         may_use_radio: bool,
     ) -> Result<(), LedgerError> {
-        let cycle = fetch.parts[0].key.cycle;
+        let (cycle, mut unknown_version) = (fetch.parts[0].key.cycle, None);
         let verify_part = |bytes: &[u8]| {
             if bytes.first() == Some(&format1::FORMAT_VERSION) {
                 return Err(LedgerError::Invalid(
                     "it has format version 1, so the device needs an upgrade".into(),
                 ));
             }
-            let manifest = self.writer.read_manifest(read_manifest_version(bytes)?)?;
+            let version = read_manifest_version(bytes)?;
+            let manifest =
+                self.writer.read_manifest(version).inspect_err(|_| unknown_version = Some(version))?;
             Ok((manifest.start_replay(registry, cycle, bytes)?, manifest))
         };
         let is_complete = |(replay, _): &(RoundReplay, _)| replay.find_unfinished_stage().is_none();
@@ -275,7 +293,8 @@ impl Recorder {
             is_complete,
         )?
         else {
-            return Ok(());
+            return unknown_version
+                .map_or(Ok(()), |version| self.fetch_former_manifest(source, report, version));
         };
         let round = replay.get_round();
         self.previous_cycles

@@ -4,7 +4,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::Agent;
-use crate::archive::PartStatus;
+use crate::archive::{ArchiveWrite, PartStatus, StoredArchive};
 use crate::manifest::SignedManifest;
 use crate::time::Duration;
 use crate::wire::PartKey;
@@ -17,6 +17,17 @@ impl Agent {
     /// Returns the size of the past rounds that this device keeps as a site member, and of its own offers.
     pub fn count_archive_bytes(&self) -> usize {
         self.protocol.archive.count_bytes()
+    }
+
+    /// Adds what earlier boots have made durable of [`Self::poll_archive_write`]. A driver calls it once after the start.
+    pub fn restore_archive(&mut self, now: Instant, stored: StoredArchive) {
+        self.protocol.runtime.environment.now = now;
+        self.protocol.archive.restore_archive(&self.protocol.runtime.environment, stored);
+    }
+
+    /// Returns the next change of the archive. Changes merge until they are polled, so a driver with a slow disk may wait.
+    pub fn poll_archive_write(&mut self) -> Option<ArchiveWrite> {
+        self.protocol.archive.poll_write(&self.protocol.runtime.environment)
     }
 
     /// Returns the site members of this device's region in the latest configurations, newest first and with repetitions.
@@ -33,6 +44,12 @@ impl Agent {
     pub fn poll_archive_part(&mut self, now: Instant, holder: NodeId, key: PartKey) -> PartStatus {
         if !self.get_mesh().has_node(holder) {
             return PartStatus::Unavailable;
+        }
+        if holder == self.get_node() && key.region == Some(PartKey::MANIFEST_REGION) {
+            let manifest = self.protocol.archive.find_manifest(key.cycle);
+            return manifest.map_or(PartStatus::Unavailable, |manifest| {
+                PartStatus::Complete(manifest.get_bytes().into())
+            });
         }
         if holder == self.get_node() {
             let part = self.protocol.archive.find_part(&self.protocol.runtime.environment, key);

@@ -173,6 +173,7 @@ impl Agent {
         });
         successor.protocol.pubsub.publisher.inherit_values(&mut self.protocol.pubsub.publisher);
         successor.protocol.archive = core::mem::take(&mut self.protocol.archive);
+        successor.protocol.archive.set_running_manifest(now, successor.distribution.get_running_manifest());
         successor.previous_binding =
             Some((self.get_binding_mesh().clone(), self.get_binding_answers().to_vec()))
                 .filter(|(mesh, _)| has_same_layout(mesh, successor.get_mesh()));

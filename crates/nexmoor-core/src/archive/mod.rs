@@ -3,11 +3,13 @@
 //! Invariant: no round depends on this layer, and it sends nothing until an observer asks.
 
 mod download;
+mod log;
 mod offers;
 mod store;
 
 pub(crate) use self::download::Downloads;
 pub use self::download::PartStatus;
+pub use self::log::{ArchiveWrite, StoredArchive};
 pub use self::offers::{Coverage, Offer, OfferReceipt};
 pub(crate) use self::store::Archive;
 use crate::Mesh;
@@ -20,6 +22,10 @@ use crate::time::Duration;
 
 /// How long a site member keeps a binding round. It exceeds an hour by the time that fetching an hour can take.
 pub const RETENTION_TIME: Duration = Duration::from_secs(90 * 60);
+/// The most bytes of parts and offers that one agent keeps.
+pub const MAX_ARCHIVE_BYTES: usize = 2 << 20;
+/// The most manifests that one agent keeps for an observer, including the running one.
+pub const MAX_MANIFEST_COUNT: usize = 4;
 /// The most parts that one agent fetches at a time.
 pub const MAX_DOWNLOAD_COUNT: usize = 64;
 /// A chunk fits in one frame together with its route.

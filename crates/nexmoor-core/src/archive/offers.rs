@@ -1,8 +1,9 @@
 //! Remembers which stages of each binding round this device has offered to its clients, and signs that for an observer.
 //!
-//! Invariant: a receipt is final only if the cycle has ended, and this process has run since before its round could begin.
+//! Invariant: a receipt is final only if the cycle has ended, and one process has run from before its round could begin until then.
+//! An offer does not wait for the disk, so a restart within a cycle can lose it.
 
-use alloc::collections::VecDeque;
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
@@ -14,14 +15,19 @@ use crate::pipeline::Outcomes;
 use crate::runtime::Runtime;
 use crate::{Instant, Round};
 
+/// The most cycles whose offers are kept. It covers [`RETENTION_TIME`] with a period of 1 s.
+const MAX_OFFER_COUNT: usize = 6000;
+/// The most cycles that are closed at once, as after a pause or a jump of the clock.
+const MAX_CLOSED_CYCLE_COUNT: u64 = 32;
+
 /// Whether a device may have offered more in a cycle than its receipt lists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Coverage {
-    /// The cycle has not ended by the device's clock.
+    /// The cycle has not ended by the device's clock, or the device has not read its archive's files yet.
     Running,
     /// The receipt lists everything.
     Final,
-    /// The device has restarted since the cycle's input window ended, or has discarded the cycle.
+    /// The device has restarted between the start of the round and the end of the cycle, or has lost or discarded the cycle.
     Unknown,
 }
 
@@ -48,6 +54,16 @@ pub struct OfferReceipt {
 }
 
 impl Offer {
+    fn create_empty(cycle: u64) -> Self {
+        Self {
+            cycle,
+            round: None,
+            stage_indexes: Vec::new(),
+            early_stage_count: 0,
+            coverage: Coverage::Unknown,
+        }
+    }
+
     fn get_digest(&self) -> Digest {
         Digest::compute("offer", self)
     }
@@ -67,12 +83,28 @@ impl OfferReceipt {
     }
 }
 
+struct LoggedOffer {
+    /// Its coverage is [`Coverage::Final`] or [`Coverage::Unknown`].
+    offer: Offer,
+    expiry: Instant,
+    is_saved: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct OfferLog {
-    /// Oldest first, each with its expiry.
-    offers: VecDeque<(Offer, Instant)>,
+    /// By cycle.
+    offers: BTreeMap<u64, LoggedOffer>,
+    has_unsaved_offers: bool,
+    /// Whether the offers of earlier boots have been added.
+    is_restored: bool,
+    /// Whether no earlier boot can have offered anything.
+    pub is_first_boot: bool,
     /// The first call of [`Self::record_offer`].
     start: Option<Instant>,
+    /// The cycle at the latest call of [`Self::record_offer`].
+    cycle: Option<u64>,
+    /// The cycle of the first binding round that began after `start`.
+    first_complete_cycle: Option<u64>,
 }
 
 /// Returns whether more of `cycle` remains than a multicast within a region takes. In a short cycle, all but its last
@@ -85,55 +117,123 @@ fn is_early_in_cycle(environment: &Environment, cycle: u64) -> bool {
 
 impl OfferLog {
     pub fn count_bytes(&self) -> usize {
-        let indexes = self.offers.iter().map(|(offer, _)| offer.stage_indexes.capacity() * size_of::<u16>());
-        self.offers.capacity() * size_of::<(Offer, Instant)>() + indexes.sum::<usize>()
+        /// A node of the map is at least half full.
+        const ENTRY_BYTES: usize = 2 * size_of::<(u64, LoggedOffer)>();
+        let count_entry_bytes =
+            |logged: &LoggedOffer| ENTRY_BYTES + logged.offer.stage_indexes.capacity() * size_of::<u16>();
+        self.offers.values().map(count_entry_bytes).sum()
+    }
+
+    /// Returns the offer of `cycle` for a change, which the next [`Self::take_unsaved_offers`] returns.
+    fn modify_offer(&mut self, now: Instant, cycle: u64) -> &mut Offer {
+        if !self.offers.contains_key(&cycle) {
+            self.offers.retain(|_, logged| now < logged.expiry);
+            if self.offers.len() >= MAX_OFFER_COUNT {
+                self.offers.pop_first();
+            }
+        }
+        let (offer, expiry) = (Offer::create_empty(cycle), now + RETENTION_TIME);
+        let logged = self.offers.entry(cycle).or_insert(LoggedOffer { offer, expiry, is_saved: false });
+        (logged.expiry, logged.is_saved, self.has_unsaved_offers) = (expiry, false, true);
+        &mut logged.offer
+    }
+
+    fn find_offer(&self, cycle: u64) -> Option<&Offer> {
+        self.offers.get(&cycle).map(|logged| &logged.offer)
+    }
+
+    pub fn take_unsaved_offers(&mut self) -> Vec<Offer> {
+        if !core::mem::take(&mut self.has_unsaved_offers) {
+            return Vec::new();
+        }
+        let take_offer = |logged: &mut LoggedOffer| {
+            (!core::mem::replace(&mut logged.is_saved, true)).then(|| logged.offer.clone())
+        };
+        self.offers.values_mut().filter_map(take_offer).collect()
+    }
+
+    /// Adds the `offers` of earlier boots, oldest first. Of a cycle's versions, the one with the most stages counts.
+    pub fn restore_offers(&mut self, now: Instant, offers: Vec<Offer>) {
+        let get_rank = |offer: &Offer| (offer.stage_indexes.len(), offer.coverage == Coverage::Final);
+        for offer in offers {
+            if self.find_offer(offer.cycle).is_none_or(|held| get_rank(held) <= get_rank(&offer)) {
+                self.offers
+                    .insert(offer.cycle, LoggedOffer { offer, expiry: now + RETENTION_TIME, is_saved: true });
+            }
+        }
+        while self.offers.len() > MAX_OFFER_COUNT {
+            self.offers.pop_first();
+        }
+        self.is_restored = true;
+    }
+
+    /// Returns whether only this boot can have offered the round of `cycle`, and would still remember that.
+    fn is_cycle_covered(&self, environment: &Environment, cycle: u64) -> bool {
+        let (time, window_end) =
+            (environment.get_mesh_time(), environment.mesh.get_policy().get_window_end(cycle));
+        let uptime = environment.now - self.start.unwrap_or(environment.now);
+        time.saturating_sub(RETENTION_TIME) <= window_end
+            && (self.is_first_boot
+                || self.first_complete_cycle == Some(cycle)
+                || time.saturating_sub(uptime) <= window_end)
+    }
+
+    /// Makes the offer of `cycle` final if it has ended, so that it stays a denial of the other stages after a restart.
+    fn close_cycle(&mut self, environment: &Environment, cycle: u64) {
+        let has_all_stages =
+            self.find_offer(cycle).is_some_and(|offer| offer.stage_indexes.len() == environment.stages.len());
+        if cycle < environment.get_cycle_position().cycle
+            && !has_all_stages
+            && self.is_cycle_covered(environment, cycle)
+        {
+            self.modify_offer(environment.now, cycle).coverage = Coverage::Final;
+        }
     }
 
     /// Notes the binding outcome that the clients can read now.
     pub fn record_offer(&mut self, runtime: &Runtime, outcomes: &Outcomes) {
-        let now = runtime.environment.now;
-        self.start.get_or_insert(now);
-        let Some(view) = outcomes.get_binding(runtime) else { return };
-        let (cycle, round) =
-            (runtime.environment.get_cycle_position().cycle, Some(view.evaluator.header.round));
-        if self.offers.back().is_none_or(|(offer, _)| offer.round != round) {
-            self.offers.retain(|(_, expiry)| now < *expiry);
-            let offer = Offer {
-                cycle,
-                round,
-                stage_indexes: Vec::new(),
-                early_stage_count: 0,
-                coverage: Coverage::Running,
-            };
-            self.offers.push_back((offer, now + RETENTION_TIME));
+        let (environment, cycle) = (&runtime.environment, runtime.environment.get_cycle_position().cycle);
+        let uptime = environment.now - *self.start.get_or_insert(environment.now);
+        let first_open_cycle = self.cycle.replace(cycle).unwrap_or(cycle);
+        for ended_cycle in first_open_cycle.max(cycle.saturating_sub(MAX_CLOSED_CYCLE_COUNT))..cycle {
+            self.close_cycle(environment, ended_cycle);
         }
-        let Some((Offer { stage_indexes, early_stage_count, .. }, _)) = self.offers.back_mut() else {
-            return;
-        };
+        if self.first_complete_cycle.is_none()
+            && let Some(header) = outcomes.get_latest().map(|view| &view.evaluator.header)
+            && let Some(binding_cycle) = header.binding_cycle
+            && environment.get_mesh_time().saturating_sub(uptime).as_secs() <= header.inputs_fixed_s
+        {
+            self.first_complete_cycle = Some(binding_cycle);
+            self.close_cycle(environment, binding_cycle);
+        }
+        let Some(view) = outcomes.get_binding(runtime) else { return };
+        let round = Some(view.evaluator.header.round);
         for (index, _) in (0..).zip(&view.estimates).filter(|(_, estimate)| estimate.is_some()) {
-            if !stage_indexes.contains(&index) {
-                stage_indexes.push(index);
-                *early_stage_count += u16::from(is_early_in_cycle(&runtime.environment, cycle));
+            if self
+                .find_offer(cycle)
+                .is_some_and(|offer| offer.round == round && offer.stage_indexes.contains(&index))
+            {
+                continue;
             }
+            let offer = self.modify_offer(environment.now, cycle);
+            if offer.round != round {
+                *offer = Offer { round, ..Offer::create_empty(cycle) };
+            }
+            offer.stage_indexes.push(index);
+            offer.early_stage_count += u16::from(is_early_in_cycle(environment, cycle));
         }
     }
 
     /// Returns the encoded [`OfferReceipt`] of `cycle`.
     pub fn build_receipt(&self, environment: &Environment, cycle: u64) -> Vec<u8> {
-        let covered = (environment.now - self.start.unwrap_or(environment.now)).min(RETENTION_TIME);
-        let coverage = if cycle >= environment.get_cycle_position().cycle {
-            Coverage::Running
-        } else if environment.get_mesh_time().saturating_sub(covered)
-            <= environment.mesh.get_policy().get_window_end(cycle)
-        {
-            Coverage::Final
-        } else {
-            Coverage::Unknown
-        };
-        let offer = match self.offers.iter().rfind(|(offer, _)| offer.cycle == cycle) {
-            Some((offer, _)) => Offer { coverage, ..offer.clone() },
-            None => Offer { cycle, round: None, stage_indexes: Vec::new(), early_stage_count: 0, coverage },
-        };
+        let mut offer = self.find_offer(cycle).cloned().unwrap_or_else(|| Offer::create_empty(cycle));
+        if cycle >= environment.get_cycle_position().cycle {
+            offer.coverage = Coverage::Running;
+        } else if self.is_cycle_covered(environment, cycle) {
+            offer.coverage = Coverage::Final;
+        } else if !self.is_restored {
+            offer.coverage = Coverage::Running;
+        }
         encode_value(&OfferReceipt { signature: environment.sign_digest(offer.get_digest()), offer })
     }
 }

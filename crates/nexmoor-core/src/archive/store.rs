@@ -1,59 +1,150 @@
-//! A site member's archive, in memory. Every member that follows a round until it ends or is replaced keeps a copy.
+//! A device's archive. Every site member that follows a round until it ends or is replaced keeps a copy of its parts.
+//!
+//! It is served from memory. The driver gets each change as an [`ArchiveWrite`], and returns those after a restart.
 
 use alloc::borrow::Cow;
-use alloc::collections::VecDeque;
+use alloc::collections::{BTreeMap, VecDeque};
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::log::{LogEntry, decode_entries, encode_entry};
 use super::offers::OfferLog;
-use super::{CHUNK_BYTES, RETENTION_TIME, get_chunk_interval};
+use super::{
+    ArchiveWrite, CHUNK_BYTES, MAX_ARCHIVE_BYTES, MAX_MANIFEST_COUNT, RETENTION_TIME, StoredArchive,
+    get_chunk_interval,
+};
 use crate::environment::Environment;
-use crate::pipeline::{Computations, RoundCapture};
+use crate::manifest::SignedManifest;
+use crate::pipeline::{Computations, EncodedPart, RoundCapture};
 use crate::runtime::Runtime;
 use crate::wire::{Chunk, Item, PartKey};
 use crate::{Instant, NodeId};
 
-const MAX_ARCHIVE_BYTES: usize = 2 << 20;
 /// The chunks that may be sent at once after a pause.
 const MAX_BURST_CHUNK_COUNT: u32 = 32;
 
 struct Part {
-    key: PartKey,
-    bytes: Vec<u8>,
+    content: EncodedPart,
     expiry: Instant,
+    is_saved: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Archive {
-    /// Oldest first.
+    /// Oldest first. The provisional ones are those of earlier boots.
     parts: VecDeque<Part>,
+    has_unsaved_parts: bool,
+    /// The provisional parts of this boot that the driver has not taken yet.
+    provisional_parts: BTreeMap<PartKey, EncodedPart>,
     capture: RoundCapture,
     pub offers: OfferLog,
+    /// The running manifest, and whether the driver has taken it.
+    running_manifest: Option<(Arc<SignedManifest>, bool)>,
+    /// Oldest first, each with its expiry.
+    former_manifests: Vec<(Arc<SignedManifest>, Instant)>,
     /// When the chunks sent so far are within the rate limit.
     budget_time: Option<Instant>,
 }
 
 impl Archive {
     pub fn count_bytes(&self) -> usize {
-        self.parts.iter().map(|part| size_of::<Part>() + part.bytes.len()).sum::<usize>()
+        self.parts.iter().map(|part| size_of::<Part>() + part.content.bytes.len()).sum::<usize>()
             + self.offers.count_bytes()
+    }
+
+    /// Stores `content`, unless the stored version of that part states at least as much.
+    fn insert_part(&mut self, now: Instant, mut content: EncodedPart, is_saved: bool) {
+        let get_rank = |part: &EncodedPart| (part.conclusion_count, part.is_final);
+        self.parts.retain(|part| {
+            now < part.expiry
+                && (part.content.key != content.key || get_rank(&part.content) >= get_rank(&content))
+        });
+        if self.parts.iter().all(|part| part.content.key != content.key) {
+            content.bytes.shrink_to_fit();
+            self.has_unsaved_parts |= !is_saved;
+            self.parts.push_back(Part { content, expiry: now + RETENTION_TIME, is_saved });
+            while self.count_bytes() > MAX_ARCHIVE_BYTES && self.parts.pop_front().is_some() {}
+        }
     }
 
     /// Stores the parts of the binding rounds that have become complete or have been replaced.
     pub fn store_rounds(&mut self, runtime: &Runtime, computations: &Computations) {
         let now = runtime.environment.now;
-        for (key, mut bytes) in self.capture.poll_parts(runtime, computations) {
-            bytes.shrink_to_fit();
-            self.parts.retain(|part| now < part.expiry);
-            self.parts.push_back(Part { key, bytes, expiry: now + RETENTION_TIME });
-            while self.count_bytes() > MAX_ARCHIVE_BYTES && self.parts.pop_front().is_some() {}
+        for part in self.capture.poll_parts(runtime, computations) {
+            self.provisional_parts.remove(&part.key);
+            if part.is_final {
+                self.insert_part(now, part, false);
+            } else {
+                self.provisional_parts.insert(part.key, part);
+            }
         }
+        self.former_manifests.retain(|(_, expiry)| now < *expiry);
+    }
+
+    /// Keeps the previous running manifest for [`RETENTION_TIME`], since its cycles may not be recorded yet.
+    pub fn set_running_manifest(&mut self, now: Instant, manifest: &Arc<SignedManifest>) {
+        if let Some((former, _)) = self.running_manifest.replace((manifest.clone(), false)) {
+            self.insert_former_manifest(now, former);
+        }
+    }
+
+    fn insert_former_manifest(&mut self, now: Instant, manifest: Arc<SignedManifest>) {
+        if self.find_manifest(manifest.get_header().version.into()).is_none() {
+            self.former_manifests.push((manifest, now + RETENTION_TIME));
+            self.former_manifests.sort_by_key(|(manifest, _)| manifest.get_header().version);
+            self.former_manifests.drain(..self.former_manifests.len().saturating_sub(MAX_MANIFEST_COUNT - 1));
+        }
+    }
+
+    pub fn find_manifest(&self, version: u64) -> Option<&Arc<SignedManifest>> {
+        let former = self.former_manifests.iter().map(|(manifest, _)| manifest);
+        let mut manifests = self.running_manifest.iter().map(|(manifest, _)| manifest).chain(former);
+        manifests.find(|manifest| u64::from(manifest.get_header().version) == version)
+    }
+
+    /// Adds what earlier boots have written. It expires [`RETENTION_TIME`] from now, since the clock may have been reset.
+    pub fn restore_archive(&mut self, environment: &Environment, mut stored: StoredArchive) {
+        let mut offers = Vec::new();
+        for entry in decode_entries(environment, &mut stored.log) {
+            match entry {
+                LogEntry::Part(part) => self.insert_part(environment.now, part, true),
+                LogEntry::Offer(offer) => offers.push(offer),
+            }
+        }
+        self.offers.restore_offers(environment.now, offers);
+        stored
+            .manifests
+            .into_iter()
+            .for_each(|manifest| self.insert_former_manifest(environment.now, manifest));
+    }
+
+    /// Returns what has changed since the previous call.
+    pub fn poll_write(&mut self, environment: &Environment) -> Option<ArchiveWrite> {
+        let mut entries = Vec::from_iter(self.offers.take_unsaved_offers().into_iter().map(LogEntry::Offer));
+        entries.extend(core::mem::take(&mut self.provisional_parts).into_values().map(LogEntry::Part));
+        if core::mem::take(&mut self.has_unsaved_parts) {
+            for part in self.parts.iter_mut().filter(|part| !part.is_saved) {
+                part.is_saved = true;
+                entries.push(LogEntry::Part(part.content.clone()));
+            }
+        }
+        if !entries.is_empty() {
+            return Some(ArchiveWrite::Log(
+                entries.iter().flat_map(|entry| encode_entry(environment, entry)).collect(),
+            ));
+        }
+        let (manifest, is_saved) = self.running_manifest.as_mut()?;
+        (!core::mem::replace(is_saved, true)).then(|| ArchiveWrite::Manifest(manifest.clone()))
     }
 
     pub fn find_part(&self, environment: &Environment, key: PartKey) -> Option<Cow<'_, [u8]>> {
         if key.region == Some(PartKey::RECEIPT_REGION) {
             return Some(self.offers.build_receipt(environment, key.cycle).into());
         }
-        Some(Cow::Borrowed(&self.parts.iter().find(|part| part.key == key)?.bytes))
+        let part = &self.parts.iter().find(|part| part.content.key == key)?.content;
+        // Within its cycle, a round may still finish after a restart.
+        (part.is_final || key.cycle != environment.get_cycle_position().cycle)
+            .then_some(Cow::Borrowed(&part.bytes))
     }
 
     /// Sends `requester` one chunk. A request past the rate limit is dropped, and its sender repeats it.

@@ -18,6 +18,8 @@ pub struct PartKey {
 impl PartKey {
     /// The `region` that names the asked device's own [`OfferReceipt`](crate::archive::OfferReceipt). No zone has this id.
     pub const RECEIPT_REGION: ZoneId = ZoneId(u32::MAX);
+    /// The `region` that names a recent manifest, whose version is in `cycle`. An agent serves it only to its own clients.
+    pub const MANIFEST_REGION: ZoneId = ZoneId(u32::MAX - 1);
 }
 
 /// A slice of one part.

@@ -25,8 +25,7 @@ fn records_a_mesh_whose_sites_have_all_moved() {
 }
 
 #[test]
-#[should_panic(expected = "a delivered cycle is not recorded")]
-fn known_issue_a_cycle_is_lost_if_all_its_holders_restart_before_it_is_recorded() {
+fn a_cycle_is_recorded_although_all_its_holders_restart_before_it_is_recorded() {
     let scenario = build_short_scenario(4, 2, 60.0).add_fault(FaultKind::Crash, 0..4, 90.0, 91.0);
     let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
     simulation.run_until(100.0);

@@ -40,7 +40,7 @@ fn list_unconfirmed_cycles(file: &TemporaryLedger, device: Option<String>) -> Ve
 #[test]
 fn export_names_the_devices_whose_receipts_a_restart_has_erased() {
     let ((mut simulation, nodes, agent), file) =
-        (start_simulation(FaultKind::Crash, 400.0, 405.0), TemporaryLedger::new());
+        (start_simulation(FaultKind::WipeDisk, 400.0, 405.0), TemporaryLedger::new());
     SimulatedAgent::new(&mut simulation, agent).record_until(&mut file.create_recorder(), 590.0);
     let get_name =
         |node: &NodeId| simulation.get_mesh().get_manifest().devices[node.to_index()].name.to_string();
@@ -86,8 +86,7 @@ fn receipts_that_arrive_after_80_minutes_correct_the_stored_cycle() {
 }
 
 #[test]
-#[should_panic(expected = "the water of a region that restarted does not count as released")]
-fn known_issue_a_restart_erases_the_receipts_of_a_region() {
+fn a_restart_keeps_the_receipts_of_a_region() {
     let ((mut simulation, _, agent), file) =
         (start_simulation(FaultKind::Crash, 400.0, 405.0), TemporaryLedger::new());
     SimulatedAgent::new(&mut simulation, agent).record_until(&mut file.create_recorder(), 590.0);

@@ -11,6 +11,7 @@ mod late_receipts;
 mod offers;
 mod reading;
 mod recording;
+mod restarts;
 mod sharing;
 mod simulated_agent;
 

@@ -15,7 +15,7 @@ use crate::simulated_agent::SimulatedAgent;
 use crate::{TemporaryLedger, build_options, build_scenario, build_short_scenario};
 
 /// Returns the devices whose agents offered the allocation of the run's cycle `cycle_index` within that cycle.
-fn list_offered_devices(simulation: &Simulation, cycle_index: usize) -> BTreeSet<NodeId> {
+pub fn list_offered_devices(simulation: &Simulation, cycle_index: usize) -> BTreeSet<NodeId> {
     let end_s = simulation.get_mesh().get_policy().period.as_secs_f64() * (cycle_index + 1) as f64;
     let answers = simulation.get_history().iter().filter_map(|event| match event {
         HistoryEvent::Answer(answer) if answer.binding_cycle == Some(cycle_index) => Some(answer),
@@ -27,7 +27,7 @@ fn list_offered_devices(simulation: &Simulation, cycle_index: usize) -> BTreeSet
 }
 
 /// Returns the devices whose water counts as released in that cycle, if it is recorded.
-fn list_released_devices(
+pub fn list_released_devices(
     file: &TemporaryLedger,
     simulation: &Simulation,
     cycle_index: usize,
@@ -47,7 +47,7 @@ fn record_scenario(scenario: &Scenario, interval_s: Range<f64>) -> (Simulation, 
 }
 
 /// Returns the time at which `node` settles the allocation of the first binding round.
-fn find_offer_time_s(scenario: &Scenario, node: NodeId) -> f64 {
+pub fn find_offer_time_s(scenario: &Scenario, node: NodeId) -> f64 {
     let mut simulation = Simulation::new(scenario, 1).unwrap();
     assert!(simulation.wait_until(60.0, |simulation| list_offered_devices(simulation, 0).contains(&node)));
     simulation.get_time_s()

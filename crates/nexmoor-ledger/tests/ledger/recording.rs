@@ -242,6 +242,7 @@ fn holders_that_omit_conclusions_hide_no_allocation_and_lose_to_one_complete_cop
 fn reports_a_cycle_whose_replicas_have_all_restarted() {
     let scenario = build_scenario(4, 2, &[]).add_fault(FaultKind::Crash, 0..4, 350.0, 360.0);
     let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.disable_archive_writes();
     simulation.run_until(400.0);
     let events =
         SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 500.0);
@@ -256,6 +257,7 @@ fn reports_a_cycle_whose_replicas_have_all_restarted() {
 fn records_a_cycle_during_which_all_devices_have_restarted() {
     let scenario = build_scenario(4, 2, &[]).add_fault(FaultKind::Crash, 0..4, 100.0, 110.0);
     let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.disable_archive_writes();
     simulation.run_until(400.0);
     let events =
         SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 500.0);
@@ -294,6 +296,7 @@ fn a_restart_of_some_holders_does_not_lengthen_the_recorded_duration() {
 fn a_ledger_of_format_version_1_takes_a_cycle_without_a_duration() {
     let scenario = build_scenario(4, 2, &[]).add_fault(FaultKind::Crash, 0..4, 400.0, 410.0);
     let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.disable_archive_writes();
     SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 100.0);
     let file = file.copy_and_alter(
         "PRAGMA writable_schema = ON; PRAGMA user_version = 1;

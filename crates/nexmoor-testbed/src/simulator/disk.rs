@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use nexmoor_core::archive::{ArchiveWrite, MAX_ARCHIVE_BYTES, StoredArchive};
 use rand::Rng;
 
 use crate::fault::{FaultKind, damage_state};
@@ -18,7 +19,10 @@ pub(super) struct Disk {
     pub is_unused: bool,
     unsynced_state: Option<Vec<u8>>,
     /// The copies for stale disk faults, by fault index.
-    snapshots: BTreeMap<usize, Option<Vec<u8>>>,
+    snapshots: BTreeMap<usize, (Option<Vec<u8>>, StoredArchive)>,
+    pub archive: StoredArchive,
+    /// Whether the archive's files cannot be written, although the state can.
+    pub has_unwritable_archive: bool,
     pub write_count: u64,
     /// What each write takes beyond the usual latency.
     pub write_delay: Microseconds,
@@ -32,6 +36,8 @@ impl Disk {
             is_unused: true,
             unsynced_state: None,
             snapshots: BTreeMap::new(),
+            archive: StoredArchive::default(),
+            has_unwritable_archive: false,
             write_count: 0,
             write_delay: 0,
         }
@@ -50,6 +56,21 @@ impl Disk {
         }
     }
 
+    /// Makes `write` durable at once. The log keeps its latest [`MAX_ARCHIVE_BYTES`] at least.
+    pub fn write_archive(&mut self, write: ArchiveWrite) {
+        let StoredArchive { log, manifests } = &mut self.archive;
+        match write {
+            ArchiveWrite::Log(bytes) => log.extend(bytes),
+            ArchiveWrite::Manifest(manifest) => {
+                manifests.retain(|stored| stored.get_header().version != manifest.get_header().version);
+                manifests.push(manifest);
+            }
+        }
+        if log.len() > 2 * MAX_ARCHIVE_BYTES {
+            log.drain(..log.len() - MAX_ARCHIVE_BYTES);
+        }
+    }
+
     /// A write in progress is lost or, half of the time, kept without anyone knowing.
     pub fn lose_power(&mut self, has_failing_writes: bool) {
         let is_kept = self.generator.random_bool(0.5) && !has_failing_writes;
@@ -57,16 +78,19 @@ impl Disk {
     }
 
     pub fn take_snapshot(&mut self, fault_index: usize) {
-        self.snapshots.insert(fault_index, self.stored_state.clone());
+        self.snapshots.insert(fault_index, (self.stored_state.clone(), self.archive.clone()));
     }
 
     /// Applies what the fault with `fault_index` did to the disk while the device was off.
     pub fn apply_fault(&mut self, fault_index: usize, kind: &FaultKind) {
+        if matches!(kind, FaultKind::WipeDisk | FaultKind::DamagedDisk) {
+            self.archive = StoredArchive::default();
+        }
         match (kind, &mut self.stored_state) {
             (FaultKind::WipeDisk, state) => (*state, self.is_unused) = (None, false),
             (FaultKind::StaleDisk { .. }, state) => {
                 if let Some(snapshot) = self.snapshots.remove(&fault_index) {
-                    *state = snapshot;
+                    (*state, self.archive) = snapshot;
                 }
             }
             (FaultKind::DamagedDisk, Some(state)) => damage_state(state, &mut self.generator),

@@ -3,6 +3,7 @@
 mod access;
 mod addresses;
 mod answers;
+mod archive_files;
 mod arrival_time;
 mod commands;
 mod directory;

@@ -3,10 +3,13 @@
 //! A later decision may keep a round's basis, with other tables, before its stages have finished. So the round's own
 //! decision and tables are captured when they arrive, and encoded once the result is complete. A round that is
 //! replaced earlier is encoded with the conclusions that it has, since devices may have acted on its finished stages.
+//! For the same reason, each finished stage yields provisional parts, which count if the member restarts before the end.
 
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
 
 use super::parts::{CertificatePart, PART_FORMAT_VERSION, RegionPart};
 use crate::crypto::{Digest, encode_value};
@@ -16,8 +19,19 @@ use crate::pipeline::computation::Computation;
 use crate::runtime::Runtime;
 use crate::table::Table;
 use crate::time::Duration;
-use crate::wire::PartKey;
+use crate::wire::{PartKey, StageState};
 use crate::{Instant, Mesh, ZoneId};
+
+/// One version of a part.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct EncodedPart {
+    pub key: PartKey,
+    pub bytes: Vec<u8>,
+    /// The number of the round's conclusions that the member held.
+    pub conclusion_count: u32,
+    /// Whether the round was complete or had been replaced. Otherwise the part is provisional.
+    pub is_final: bool,
+}
 
 /// One binding round whose parts are not all encoded yet, or were while its computation is still kept.
 struct CapturedRound {
@@ -27,12 +41,17 @@ struct CapturedRound {
     /// `None` once it has been encoded, as is each region's.
     certificates: Option<CertificatePart>,
     regions: BTreeMap<ZoneId, Option<CapturedRegion>>,
+    conclusion_count: u32,
+    /// The number of finished stages in the latest provisional parts.
+    finished_stage_count: usize,
 }
 
 struct CapturedRegion {
     table: Arc<Table>,
     /// The part without its table and time. It is `None` while the details of a concluded iteration are lacking.
     part: Option<RegionPart>,
+    /// Whether a provisional part with the same details has been encoded.
+    has_provisional_part: bool,
 }
 
 /// The binding rounds among a member's computations, by the digest of their basis.
@@ -76,11 +95,19 @@ impl CapturedRound {
         };
         let digests = certificates.decision.content.proposal.tables.clone();
         let cycle = computation.basis.header.binding_cycle?;
-        Some(Self { cycle, digests, certificates: Some(certificates), regions: BTreeMap::new() })
+        Some(Self {
+            cycle,
+            digests,
+            certificates: Some(certificates),
+            regions: BTreeMap::new(),
+            conclusion_count: 0,
+            finished_stage_count: 0,
+        })
     }
 
     /// Copies the tables, conclusions and details that `computation` has gained.
     fn follow_computation(&mut self, mesh: &Mesh, computation: &Computation) {
+        self.conclusion_count = computation.count_conclusions();
         let is_outdated =
             |part: &&mut CertificatePart| part.conclusions.len() != computation.count_conclusions() as usize;
         let outdated = self.certificates.as_mut().filter(is_outdated);
@@ -92,40 +119,86 @@ impl CapturedRound {
         for (region, state) in &computation.regions {
             let digest = mesh.find_region_index(*region).and_then(|index| self.digests.get(index));
             if digest == Some(&state.table.get_digest()) {
-                let capture_region = || Some(CapturedRegion { table: state.table.clone(), part: None });
+                let capture_region = || {
+                    Some(CapturedRegion {
+                        table: state.table.clone(),
+                        part: None,
+                        has_provisional_part: false,
+                    })
+                };
                 self.regions.entry(*region).or_insert_with(capture_region);
             }
             if let Some(Some(held)) = self.regions.get_mut(region)
                 && (has_new_conclusion || held.part.is_none())
             {
-                held.part = collect_details(mesh, computation, *region);
+                let part = collect_details(mesh, computation, *region);
+                held.has_provisional_part &= part == held.part;
+                held.part = part;
             }
         }
     }
 
     /// Encodes the parts that are ready and have not been encoded yet.
-    fn encode_parts(&mut self, finish_time: Option<Duration>) -> Vec<(PartKey, Vec<u8>)> {
-        let (cycle, mut parts) = (self.cycle, Vec::new());
-        if let Some(part) = self.certificates.take() {
-            parts.push((PartKey { cycle, region: None }, encode_value(&(PART_FORMAT_VERSION, part))));
+    fn encode_parts(&mut self, finish_time: Option<Duration>) -> Vec<EncodedPart> {
+        let mut contents = Vec::from_iter(self.certificates.take().map(|part| (None, encode_part(&part))));
+        for (region, held) in &mut self.regions {
+            let held = held.take_if(|held| held.part.is_some());
+            contents.extend(held.and_then(|held| Some((Some(*region), held.encode_region(finish_time)?))));
+        }
+        self.label_parts(contents, true)
+    }
+
+    /// Encodes the parts of an incomplete round that have changed with its finished stages.
+    fn encode_provisional_parts(&mut self, computation: &Computation) -> Vec<EncodedPart> {
+        let is_finished = |state: &&StageState| matches!(state, StageState::Done(_) | StageState::Failed(_));
+        let (stage_count, mut contents) =
+            (computation.evaluator.stages.iter().filter(is_finished).count(), Vec::new());
+        if stage_count == 0 {
+            return Vec::new();
+        }
+        if core::mem::replace(&mut self.finished_stage_count, stage_count) != stage_count {
+            contents.extend(self.certificates.as_ref().map(|part| (None, encode_part(part))));
         }
         for (region, held) in &mut self.regions {
-            if let Some(CapturedRegion { table, part: Some(mut part) }) =
-                held.take_if(|held| held.part.is_some())
+            if let Some(held) = held.as_mut().filter(|held| !held.has_provisional_part)
+                && let Some(bytes) = held.encode_region(None)
             {
-                (part.finished_unix_ms, part.table) =
-                    (finish_time.unwrap_or_default().as_millis() as u64, table.encode_entries());
-                let key = PartKey { cycle, region: Some(*region) };
-                parts.push((key, encode_value(&(PART_FORMAT_VERSION, part))));
+                held.has_provisional_part = true;
+                contents.push((Some(*region), bytes));
             }
         }
-        parts
+        self.label_parts(contents, false)
+    }
+
+    fn label_parts(&self, contents: Vec<(Option<ZoneId>, Vec<u8>)>, is_final: bool) -> Vec<EncodedPart> {
+        let (cycle, conclusion_count) = (self.cycle, self.conclusion_count);
+        let label_part = |(region, bytes)| EncodedPart {
+            key: PartKey { cycle, region },
+            bytes,
+            conclusion_count,
+            is_final,
+        };
+        contents.into_iter().map(label_part).collect()
+    }
+}
+
+fn encode_part(part: &impl Serialize) -> Vec<u8> {
+    encode_value(&(PART_FORMAT_VERSION, part))
+}
+
+impl CapturedRegion {
+    /// Returns `None` while the details of a concluded iteration are lacking.
+    fn encode_region(&self, finish_time: Option<Duration>) -> Option<Vec<u8>> {
+        let (part, finished_unix_ms) =
+            (self.part.clone()?, finish_time.unwrap_or_default().as_millis() as u64);
+        Some(encode_part(&RegionPart { finished_unix_ms, table: self.table.encode_entries(), ..part }))
     }
 }
 
 impl RoundCapture {
-    /// Returns the parts of the rounds that have become complete or have been replaced. It returns each part once.
-    pub fn poll_parts(&mut self, runtime: &Runtime, computations: &Computations) -> Vec<(PartKey, Vec<u8>)> {
+    /// Returns the parts of the rounds that have become complete or have been replaced, each once, and the new
+    /// provisional parts of the others.
+    pub fn poll_parts(&mut self, runtime: &Runtime, computations: &Computations) -> Vec<EncodedPart> {
         let (environment, mut parts) = (&runtime.environment, Vec::new());
         let (time, start) = (environment.get_mesh_time(), *self.start.get_or_insert(environment.now));
         let start_s = time.saturating_sub(environment.now - start).as_secs();
@@ -150,6 +223,8 @@ impl RoundCapture {
                 // After a restart the member may be recomputing a result that the devices have long had.
                 let has_followed_round = start_s <= computation.basis.header.inputs_fixed_s;
                 parts.extend(round.encode_parts(has_followed_round.then_some(time)));
+            } else {
+                parts.extend(round.encode_provisional_parts(computation));
             }
         }
         parts

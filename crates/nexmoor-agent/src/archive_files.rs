@@ -1,0 +1,213 @@
+//! The archive's files in the data directory, which one thread reads and writes, so that no round waits for them.
+//!
+//! `archive.log` is appended to. It replaces `archive.old` once it alone holds all that the agent keeps, which bounds
+//! both. `archive.manifest.N` is the recent manifest whose version is N modulo [`MAX_MANIFEST_COUNT`].
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use nexmoor_core::Agent;
+use nexmoor_core::archive::{
+    ArchiveWrite, MAX_ARCHIVE_BYTES, MAX_MANIFEST_COUNT, RETENTION_TIME, StoredArchive,
+};
+use nexmoor_core::crypto::PublicKey;
+use nexmoor_core::manifest::{MAX_MANIFEST_BYTES, SignedManifest};
+use tokio::sync::mpsc;
+use tracing::{info, warn};
+
+const LOG_NAME: &str = "archive.log";
+const OLD_LOG_NAME: &str = "archive.old";
+/// A log holds provisional parts beside the final ones.
+const MAX_LOG_BYTES: usize = 2 * MAX_ARCHIVE_BYTES;
+/// The free space that a write must leave, so that the state's slots can still grow to their limit.
+const RESERVED_BYTES: u64 = 5 << 20;
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+struct ArchiveFiles {
+    directory: PathBuf,
+    /// The start of the agent, or the latest replacement of the old log.
+    rotation_time: Instant,
+}
+
+fn format_manifest_name(version: usize) -> String {
+    format!("archive.manifest.{}", version % MAX_MANIFEST_COUNT)
+}
+
+impl ArchiveFiles {
+    /// Returns the first `max_bytes` of the file `name`, as far as they can be read.
+    fn read_file(&self, name: &str, max_bytes: usize) -> Vec<u8> {
+        let (path, mut content) = (self.directory.join(name), Vec::new());
+        let result = File::open(&path).and_then(|file| file.take(max_bytes as u64).read_to_end(&mut content));
+        if let Some(cause) = result.err().filter(|error| error.kind() != io::ErrorKind::NotFound) {
+            warn!(path = %path.display(), %cause, "an archive file cannot be read, so a recorder may miss its cycles");
+        }
+        content
+    }
+
+    fn read_archive(&self, recovery_key: &PublicKey) -> StoredArchive {
+        let read_manifest = |index| {
+            SignedManifest::decode(
+                self.read_file(&format_manifest_name(index), MAX_MANIFEST_BYTES),
+                recovery_key,
+            )
+        };
+        StoredArchive {
+            log: [OLD_LOG_NAME, LOG_NAME].map(|name| self.read_file(name, 2 * MAX_LOG_BYTES)).concat(),
+            manifests: (0..MAX_MANIFEST_COUNT).flat_map(read_manifest).map(Arc::new).collect(),
+        }
+    }
+
+    /// Durably writes `bytes` to the file `name`, which is opened with `options`.
+    fn write_file(&self, name: &str, options: &mut OpenOptions, bytes: &[u8]) -> io::Result<()> {
+        let statistics = rustix::fs::statvfs(&self.directory)?;
+        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        // A file system without a fixed size reports no blocks.
+        if statistics.f_blocks > 0 && free_bytes < RESERVED_BYTES + bytes.len() as u64 {
+            let message =
+                format!("{free_bytes} bytes are free, and {RESERVED_BYTES} are reserved for the state");
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        let mut file = options.create(true).mode(0o600).open(self.directory.join(name))?;
+        let previous_bytes = file.metadata()?.len();
+        file.write_all(bytes)
+            .and_then(|()| file.sync_data())
+            .inspect_err(|_| drop(file.set_len(previous_bytes)))?;
+        if previous_bytes == 0 { File::open(&self.directory)?.sync_all() } else { Ok(()) }
+    }
+
+    fn perform_write(&mut self, write: &ArchiveWrite) -> io::Result<()> {
+        match write {
+            ArchiveWrite::Log(bytes) => {
+                let path = self.directory.join(LOG_NAME);
+                let is_complete = |log: fs::Metadata| {
+                    log.len() >= MAX_LOG_BYTES as u64 || self.rotation_time.elapsed() >= RETENTION_TIME
+                };
+                if fs::metadata(&path).is_ok_and(is_complete) {
+                    fs::rename(path, self.directory.join(OLD_LOG_NAME))?;
+                    self.rotation_time = Instant::now();
+                }
+                self.write_file(LOG_NAME, OpenOptions::new().append(true), bytes)
+            }
+            ArchiveWrite::Manifest(manifest) => {
+                let name = format_manifest_name(manifest.get_header().version as usize);
+                if self.read_file(&name, MAX_MANIFEST_BYTES) == manifest.get_bytes() {
+                    return Ok(());
+                }
+                self.write_file(&name, OpenOptions::new().write(true).truncate(true), manifest.get_bytes())
+            }
+        }
+    }
+
+    /// Reports the stored archive, and then performs `writes`. A failed append to the log is repeated until it succeeds, and
+    /// a failed write of a manifest after each later write.
+    fn run_thread(
+        mut self,
+        recovery_key: &PublicKey,
+        mut writes: mpsc::UnboundedReceiver<ArchiveWrite>,
+        results: &mpsc::UnboundedSender<Option<StoredArchive>>,
+    ) {
+        let _ = results.send(Some(self.read_archive(recovery_key)));
+        let (mut has_failed, mut unsaved_manifest) = (false, None);
+        while let Some(write) = writes.blocking_recv() {
+            let mut result = Ok(());
+            if matches!(write, ArchiveWrite::Manifest(_)) {
+                unsaved_manifest = Some(write);
+            } else {
+                while let Err(error) = self.perform_write(&write) {
+                    report_result(&mut has_failed, Err(error));
+                    if writes.is_closed() {
+                        return;
+                    }
+                    thread::park_timeout(RETRY_INTERVAL);
+                }
+            }
+            if let Some(write) = unsaved_manifest.take() {
+                result = self.perform_write(&write);
+                unsaved_manifest = result.is_err().then_some(write);
+            }
+            report_result(&mut has_failed, result);
+            let _ = results.send(None);
+        }
+    }
+}
+
+/// Logs the first of consecutive failures, and the success that follows them.
+fn report_result(has_failed: &mut bool, result: io::Result<()>) {
+    match (std::mem::replace(has_failed, result.is_err()), result) {
+        (false, Err(cause)) => {
+            warn!(%cause, "the archive cannot be written, so a restart may lose cycles that no recorder has fetched")
+        }
+        (true, Ok(())) => info!("the archive is writable again"),
+        _ => {}
+    }
+}
+
+/// At most one request is outstanding, which bounds both channels. Later changes wait in the agent's own archive.
+pub(crate) struct ArchiveWriter {
+    writes: mpsc::UnboundedSender<ArchiveWrite>,
+    /// The stored archive, and then `None` for each finished write.
+    results: mpsc::UnboundedReceiver<Option<StoredArchive>>,
+    is_busy: bool,
+    thread: thread::Thread,
+}
+
+impl ArchiveWriter {
+    /// Starts reading the archive in `directory`, whose manifests `recovery_key` must vouch for.
+    pub fn spawn(directory: PathBuf, recovery_key: PublicKey) -> io::Result<Self> {
+        let ((writes, write_receiver), (result_sender, results)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let files = ArchiveFiles { directory, rotation_time: Instant::now() };
+        let run_thread = move || files.run_thread(&recovery_key, write_receiver, &result_sender);
+        let thread = thread::Builder::new().name("archive".into()).spawn(run_thread)?.thread().clone();
+        Ok(Self { writes, results, is_busy: true, thread })
+    }
+
+    /// Hands `agent` its stored archive once that has been read, and notes the end of a write.
+    pub fn poll_results(&mut self, agent: &mut Agent, now: nexmoor_core::Instant, context: &mut Context<'_>) {
+        while let Poll::Ready(Some(stored)) = self.results.poll_recv(context) {
+            self.is_busy = false;
+            stored.into_iter().for_each(|stored| agent.restore_archive(now, stored));
+        }
+    }
+
+    /// Starts the next write of `agent`, unless one is outstanding.
+    pub fn start_write(&mut self, agent: &mut Agent) {
+        if !self.is_busy
+            && let Some(write) = agent.poll_archive_write()
+        {
+            self.is_busy = true;
+            let _ = self.writes.send(write);
+        }
+    }
+
+    /// Waits for the outstanding write and for the remaining ones of `agent`. Each is attempted once more at most.
+    pub async fn stop_thread(self, agent: &mut Agent) {
+        let Self { writes, mut results, thread, .. } = self;
+        std::iter::from_fn(|| agent.poll_archive_write()).for_each(|write| drop(writes.send(write)));
+        drop(writes);
+        thread.unpark();
+        while results.recv().await.is_some() {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_logs_stay_bounded_and_keep_the_latest_bytes() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut files = ArchiveFiles { directory: directory.path().into(), rotation_time: Instant::now() };
+        for index in 0..10 {
+            files.perform_write(&ArchiveWrite::Log(vec![index; MAX_LOG_BYTES / 2])).unwrap();
+        }
+        let log = files.read_archive(&[0; 32]).log;
+        assert_eq!(Vec::from_iter(log.chunks(MAX_LOG_BYTES / 2).map(|chunk| chunk[0])), [6, 7, 8, 9]);
+    }
+}

@@ -1,0 +1,63 @@
+//! The durable form of the archive: a sequence of checksummed entries, to which a driver only appends.
+//!
+//! Entries are COBS frames between zero bytes, so a torn or damaged entry loses no other.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::Offer;
+use crate::crypto::{Digest, decode_value, encode_value};
+use crate::environment::Environment;
+use crate::manifest::SignedManifest;
+use crate::pipeline::EncodedPart;
+
+const LOG_FORMAT_VERSION: u8 = 1;
+
+/// Data that a driver should make durable. No round waits for it.
+#[derive(Clone)]
+pub enum ArchiveWrite {
+    /// Bytes to append to the log. Only its latest [`MAX_ARCHIVE_BYTES`](super::MAX_ARCHIVE_BYTES) and
+    /// [`RETENTION_TIME`](super::RETENTION_TIME) are needed.
+    Log(Vec<u8>),
+    /// The running manifest. Only the latest [`MAX_MANIFEST_COUNT`](super::MAX_MANIFEST_COUNT) are needed.
+    Manifest(Arc<SignedManifest>),
+}
+
+/// The [`ArchiveWrite`]s of earlier boots.
+#[derive(Clone, Default)]
+pub struct StoredArchive {
+    /// The appended bytes, oldest first. They may be truncated or damaged anywhere.
+    pub log: Vec<u8>,
+    /// The manifests, whose signatures the driver has verified.
+    pub manifests: Vec<Arc<SignedManifest>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum LogEntry {
+    Part(EncodedPart),
+    Offer(Offer),
+}
+
+/// The checksum covers the device's key, so the log of another device restores nothing.
+fn compute_checksum(environment: &Environment, content: &[u8]) -> Digest {
+    let key = &environment.mesh.get_manifest().devices[environment.node.to_index()].signing_key;
+    Digest::compute("archive entry", &(LOG_FORMAT_VERSION, key, content))
+}
+
+pub(super) fn encode_entry(environment: &Environment, entry: &LogEntry) -> Vec<u8> {
+    let content = encode_value(entry);
+    let frame =
+        postcard::to_allocvec_cobs(&(LOG_FORMAT_VERSION, compute_checksum(environment, &content), &content));
+    [&[0][..], &frame.unwrap_or_default()].concat()
+}
+
+/// Returns the intact entries of `log`, which is decoded in place.
+pub(super) fn decode_entries(environment: &Environment, log: &mut [u8]) -> impl Iterator<Item = LogEntry> {
+    log.split_mut(|byte| *byte == 0).filter_map(|frame| {
+        let (version, checksum, content): (u8, Digest, &[u8]) = postcard::from_bytes_cobs(frame).ok()?;
+        (version == LOG_FORMAT_VERSION && checksum == compute_checksum(environment, content))
+            .then(|| decode_value(content))?
+    })
+}

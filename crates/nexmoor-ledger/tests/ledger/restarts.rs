@@ -1,0 +1,116 @@
+//! Records cycles from the archives that devices have read back after a restart.
+
+use nexmoor_core::NodeId;
+use nexmoor_ledger::Verification;
+use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
+use nexmoor_testbed::scenario::Scenario;
+use nexmoor_testbed::simulator::Simulation;
+
+use crate::offers::{find_offer_time_s, list_offered_devices, list_released_devices};
+use crate::simulated_agent::SimulatedAgent;
+use crate::{TemporaryLedger, build_options, build_short_scenario};
+
+/// Records from `start_s` to `end_s`, and asserts that `verify` would exit with 0.
+#[track_caller]
+fn record_complete_ledger(
+    simulation: &mut Simulation,
+    start_s: f64,
+    end_s: f64,
+) -> (TemporaryLedger, Verification) {
+    let file = TemporaryLedger::new();
+    simulation.run_until(start_s);
+    SimulatedAgent::new(simulation, NodeId(0)).record_until(&mut file.create_recorder(), end_s);
+    let verification = file.verify_against(simulation).unwrap();
+    let Verification { failures, gaps, truncated_cycles, unconfirmed_cycles, .. } = &verification;
+    assert_eq!(
+        [failures.len(), gaps.len(), truncated_cycles.len(), unconfirmed_cycles.len()],
+        [0; 4],
+        "{verification:?}"
+    );
+    (file, verification)
+}
+
+/// Returns a scenario with 60 s cycles, and the time at which its last device has the first allocation, during the iteration.
+fn build_iterating_scenario() -> (Scenario, f64) {
+    let overrides = vec![("groundwater.method".into(), "jacobi".into())];
+    let options = GenerateOptions { cycle_duration_s: 60.0, input_window_s: 2.0, ..build_options(12, 3) };
+    let scenario = generate_scenario(&GenerateOptions { overrides, ..options }).unwrap();
+    let offer_s = (0..12).map(|index| find_offer_time_s(&scenario, NodeId(index))).fold(0.0, f64::max);
+    (scenario, offer_s)
+}
+
+#[test]
+fn a_power_failure_during_the_iteration_loses_no_delivered_allocation() {
+    let (scenario, offer_s) = build_iterating_scenario();
+    for restart_s in [60.1, 65.0, 121.0] {
+        let scenario = scenario.clone().add_fault(FaultKind::Crash, 0..12, offer_s, restart_s);
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        let (file, _) = record_complete_ledger(&mut simulation, 150.0, 179.0);
+        let released = list_released_devices(&file, &simulation, 0);
+        assert_eq!(released.map(|nodes| nodes.len()), Some(12), "restart at {restart_s} s");
+    }
+}
+
+#[test]
+fn a_round_that_finishes_after_a_restart_replaces_its_provisional_parts() {
+    let (scenario, offer_s) = build_iterating_scenario();
+    let scenario = (scenario.add_fault(FaultKind::Crash, 0..12, offer_s, offer_s + 1.0)).add_fault(
+        FaultKind::Crash,
+        0..12,
+        100.0,
+        101.0,
+    );
+    let (_, verification) = record_complete_ledger(&mut Simulation::new(&scenario, 1).unwrap(), 150.0, 179.0);
+    assert_eq!((verification.valid_cycle_count, verification.unfinished_cycles), (3, vec![]));
+}
+
+#[test]
+fn a_denial_outlasts_a_restart() {
+    let scenario = build_short_scenario(9, 2, 60.0);
+    let pause_s = find_offer_time_s(&scenario, NodeId(8)) - 0.2;
+    let scenario = (scenario.add_fault(FaultKind::Pause, [8], pause_s, 60.5)).add_fault(
+        FaultKind::Crash,
+        0..9,
+        90.0,
+        91.0,
+    );
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    let (file, _) = record_complete_ledger(&mut simulation, 100.0, 119.0);
+    let (workflow, cycle) = (&simulation.get_mesh().get_manifest().workflow, simulation.get_first_cycle());
+    assert_eq!(list_offered_devices(&simulation, 0).len(), 8);
+    assert!(file.open_ledger().read_cycle(workflow, cycle).is_ok());
+}
+
+#[test]
+fn a_start_in_the_last_seconds_of_a_cycle_leaves_no_device_unconfirmed() {
+    let (scenario, mut late_count) = (build_short_scenario(4, 2, 60.0), 0);
+    for start_s in (0..20).map(|index| 58.0 + 0.1 * f64::from(index)) {
+        let scenario = scenario.clone().add_fault(FaultKind::Crash, 0..4, 0.0, start_s);
+        let (_, verification) =
+            record_complete_ledger(&mut Simulation::new(&scenario, 1).unwrap(), 70.0, 80.0);
+        late_count += verification.late_cycles.len();
+    }
+    assert!(late_count > 0);
+}
+
+#[test]
+fn a_new_recorder_gets_the_former_manifest_from_its_agent() {
+    for has_restart in [false, true] {
+        let scenario = build_short_scenario(9, 5, 60.0);
+        let mut deployment = scenario.deployment.clone();
+        let scenario =
+            if has_restart { scenario.add_fault(FaultKind::Crash, 0..9, 220.0, 221.0) } else { scenario };
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        simulation.run_until(70.0);
+        deployment.devices[3].group = "renamed".into();
+        simulation.plan_update(&deployment, &[]).unwrap();
+        simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+        let (file, verification) = record_complete_ledger(&mut simulation, 250.0, 295.0);
+        let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
+        assert_eq!(
+            (verification.valid_cycle_count, rows[0].manifest_version, rows[4].manifest_version),
+            (5, 1, 2)
+        );
+    }
+}

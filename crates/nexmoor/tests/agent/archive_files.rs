@@ -1,0 +1,86 @@
+//! The archive's files in the data directory, intact and faulty.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use nexmoor_core::archive::PartStatus;
+use nexmoor_core::wire::PartKey;
+
+use crate::harness::{TIMEOUT, TestAgent, TestMesh, assert_settled};
+
+fn plan_mesh() -> TestMesh {
+    TestMesh::with_settings(1, &[("period", "1s")])
+}
+
+/// Waits until `agent` holds the certificates of a cycle from `first_cycle` on, and returns the first such cycle with them.
+async fn wait_for_certificates(agent: &TestAgent, first_cycle: u64) -> (u64, Vec<u8>) {
+    let start = Instant::now();
+    loop {
+        for cycle in first_cycle..=agent.client.get_archive().await.unwrap().finished_cycle {
+            let status = agent.client.poll_archive_part("0", PartKey { cycle, region: None }).await.unwrap();
+            if let PartStatus::Complete(bytes) = status {
+                return (cycle, bytes);
+            }
+        }
+        assert!(start.elapsed() < TIMEOUT, "no cycle from {first_cycle} on is archived");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+async fn wait_for_new_certificates(agent: &TestAgent) -> (u64, Vec<u8>) {
+    wait_for_certificates(agent, agent.client.get_archive().await.unwrap().finished_cycle + 2).await
+}
+
+/// Waits until the log holds the certificates `bytes`. Its framing replaces zeros, so it looks for their longest run without one.
+async fn wait_for_log(mesh: &TestMesh, bytes: &[u8]) {
+    let run = bytes.split(|byte| *byte == 0).max_by_key(|run| run.len()).unwrap();
+    let (start, pieces) = (Instant::now(), Vec::from_iter(run.chunks_exact(16).take(2)));
+    // The framing may insert a byte into one of the two pieces.
+    while !fs::read(mesh.get_path("0/data/archive.log"))
+        .is_ok_and(|log| log.windows(16).any(|window| pieces.contains(&window)))
+    {
+        assert!(start.elapsed() < TIMEOUT, "the log lacks the certificates");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_cycle_outlasts_kills_and_damage_to_other_entries() {
+    let mesh = plan_mesh();
+    let (mut agent, path) = (mesh.start_agent(0), mesh.get_path("0/data/archive.log"));
+    agent.submit_moisture(0.25).await;
+    let (cycle, expected) = wait_for_new_certificates(&agent).await;
+    // Writes are ordered, so the later cycle shows that the earlier one is complete.
+    wait_for_log(&mesh, &wait_for_new_certificates(&agent).await.1).await;
+    agent.kill_process();
+    let log = fs::read(&path).unwrap();
+    fs::write(&path, [&[0xff; 100][..], &log[3..], &log[..30]].concat()).unwrap();
+
+    let mut agent = mesh.start_agent(0);
+    let later = wait_for_new_certificates(&agent).await;
+    assert_eq!(wait_for_certificates(&agent, cycle).await, (cycle, expected));
+    wait_for_log(&mesh, &wait_for_new_certificates(&agent).await.1).await;
+    agent.kill_process();
+
+    let agent = mesh.start_agent(0);
+    wait_for_log(&mesh, &wait_for_new_certificates(&agent).await.1).await;
+    assert_eq!(wait_for_certificates(&agent, later.0).await, later);
+}
+
+#[tokio::test]
+async fn an_archive_that_fails_or_blocks_delays_no_round() {
+    for is_blocking in [false, true] {
+        let mesh = plan_mesh();
+        let path = mesh.get_path("0/data/archive.log");
+        fs::create_dir_all(if is_blocking { path.parent().unwrap() } else { &path }).unwrap();
+        if is_blocking {
+            // Opening a FIFO without a writer never returns.
+            rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+        }
+        let mut agent = mesh.start_agent(0);
+        agent.submit_moisture(0.25).await;
+        wait_for_new_certificates(&agent).await;
+        assert_settled(&agent.wait_for_fresh_answer().await, 0.25, 1);
+        assert!(agent.terminate_process().success());
+    }
+}
