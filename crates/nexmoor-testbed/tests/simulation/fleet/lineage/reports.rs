@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 
 use nexmoor_core::crypto::Digest;
-use nexmoor_core::wire::{Envelope, Item, RequestBody, Signed, SuccessionReply, SuccessionRequest};
+use nexmoor_core::wire::{Envelope, Item, Request, RequestBody, Signed, SuccessionReply, SuccessionRequest};
 use nexmoor_core::{Mesh, ZoneId};
 
 use super::*;
@@ -36,6 +36,17 @@ fn a_wiped_member_does_not_vote_for_a_replayed_succession_of_an_epoch() {
     restart_under_manifest(&mut simulation, 2, 0..3);
     let (base_round, recorded) =
         (nexmoor_core::Round(ROUNDS_PER_MANIFEST), Arc::<Mutex<Vec<Item>>>::default());
+    // Device 0 has sent its invitation as it started, before any firmware could record it, and need not repeat it.
+    let invitation = SuccessionRequest::Report { is_invitation: true, ballots: Vec::new() };
+    let statement = Digest::compute("report request", &invitation);
+    let request = Request { author: NodeId(0), statement, body: RequestBody::Succession(invitation) };
+    let (mesh, keys) =
+        (simulation.get_agent(NodeId(0)).unwrap().get_mesh(), &simulation.get_plan().device_keys[0]);
+    recorded.lock().unwrap().push(Item::Request(Arc::new(Signed::sign(
+        mesh,
+        &keys.to_signing_key(),
+        request,
+    ))));
     for device in 0..3 {
         let recorded = recorded.clone();
         install_firmware(&mut simulation, device, move |_, message| {
