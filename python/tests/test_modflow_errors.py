@@ -85,7 +85,7 @@ def add_return_flow(model):
 def test_a_well_with_a_return_flow_is_not_replaced(tmp_path):
     with pytest.raises(ModflowError, match="its return flow would not follow the allocation"):
         import_with(add_return_flow, tmp_path / "replaced")
-    assert not import_with(add_return_flow, tmp_path / "kept", replace_wells=False).replaced_pumping_m3.any()
+    assert not import_with(add_return_flow, tmp_path / "kept", replace_wells=False).replaced_pumping_m3
 
 
 @pytest.mark.xfail(
