@@ -59,28 +59,34 @@ async fn read_answers(client: &Client, arguments: &Arguments) -> Result<(AnswerL
     }
     let mut options = WaitOptions { timeout_s: arguments.timeout_s, fresh: arguments.fresh, min_round: 0 };
     let (start, mut has_timed_out) = (Instant::now(), false);
-    for answer in &mut list.answers {
-        let result = if arguments.binding {
-            let options = BindingWaitOptions { timeout_s: options.timeout_s, min_cycle: 0 };
-            client.wait_for_binding_answer(&answer.stage, options).await
-        } else {
-            client.wait_for_answer(&answer.stage, options).await
-        };
-        match result {
-            Ok(settled) => *answer = settled,
-            Err(ClientError::Refused { report, .. }) if report.answer.is_some() => {
-                if !std::mem::replace(&mut has_timed_out, true) {
-                    eprintln!("{}", report.error);
+    // A later round can replace the answers of the earlier stages during the wait for another stage.
+    loop {
+        let is_last_pass = has_timed_out;
+        for answer in &mut list.answers {
+            let result = if arguments.binding {
+                let options = BindingWaitOptions { timeout_s: options.timeout_s, min_cycle: 0 };
+                client.wait_for_binding_answer(&answer.stage, options).await
+            } else {
+                client.wait_for_answer(&answer.stage, options).await
+            };
+            match result {
+                Ok(settled) => *answer = settled,
+                Err(ClientError::Refused { report, .. }) if report.answer.is_some() => {
+                    if !std::mem::replace(&mut has_timed_out, true) {
+                        eprintln!("{}", report.error);
+                    }
+                    report.answer.into_iter().for_each(|current| *answer = *current);
                 }
-                report.answer.into_iter().for_each(|current| *answer = *current);
+                Err(error) => return Err(error),
             }
-            Err(error) => return Err(error),
+            // Rounds after a fresh one are fresh too, so one request serves all stages.
+            let timeout_s = (arguments.timeout_s - start.elapsed().as_secs_f64()).max(0.0);
+            options = WaitOptions { timeout_s, fresh: false, min_round: answer.round };
         }
-        // Rounds after a fresh one are fresh too, so one request serves all stages.
-        let timeout_s = (arguments.timeout_s - start.elapsed().as_secs_f64()).max(0.0);
-        options = WaitOptions { timeout_s, fresh: false, min_round: answer.round };
+        if is_last_pass || list.answers.iter().all(|answer| answer.round == options.min_round) {
+            return Ok((list, has_timed_out));
+        }
     }
-    Ok((list, has_timed_out))
 }
 
 pub(super) fn format_devices(devices: &[DeviceName]) -> String {

@@ -58,3 +58,25 @@ fn completions_cover_the_subcommands() {
 fn an_agent_exits_when_its_launcher_closes_standard_input() {
     assert!(TestMesh::new(1).start_agent(0).close_stdin().success());
 }
+
+#[tokio::test]
+async fn a_wait_for_all_stages_prints_one_round() {
+    let mesh = TestMesh::new(1);
+    let workflow = std::fs::read_to_string(mesh.get_path("workflow.toml")).unwrap()
+        + "[[stage]]\nname = 'weighted'\nprocessor = 'mean'\nfield = 'moisture'\nweight = 'moisture'\n";
+    std::fs::write(mesh.get_path("workflow.toml"), workflow).unwrap();
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    let agent = mesh.install_device("0", "device0");
+    // Without any weight, only the first stage settles.
+    agent.submit_moisture(0.0).await;
+    agent.wait_for_fresh_answer().await;
+    let mut command = mesh.build_command(env!("CARGO_BIN_EXE_nexmoor"));
+    command.args(["answer", "--wait", "--json", "--timeout-s", "60", "--agent", &agent.address.to_string()]);
+    let process = command.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    agent.submit_moisture(0.5).await;
+    let output = process.wait_with_output().unwrap();
+    let answers = &serde_json::from_slice::<Value>(&output.stdout).unwrap()["answers"];
+    assert!(output.status.success() && answers[0]["round"] == answers[1]["round"], "{answers}");
+    assert_eq!(answers[0]["value"], 0.5);
+}
