@@ -45,7 +45,8 @@ fn describe_cycle(layout: &Layout, observation: &Observation, states: &[State]) 
             ("fault", "The latest recorded cycle begins in the future, so the mesh's clocks or this computer's are wrong, and the current state is unknown.".into())
         }
         (_, Some(CycleResult { failure: Some(failure), .. })) => {
-            let stage = describe_failed_stage(layout, observation, states).unwrap_or_default();
+            let is_shown = observation.delivery.as_ref().is_some_and(|delivery| delivery.cycle == cycle);
+            let stage = describe_failed_stage(layout, observation, states).filter(|_| is_shown).unwrap_or_default();
             ("fault", format!("This cycle ended without a full result. {}{stage}", failure.describe_cause()))
         }
         (_, Some(CycleResult { pending_count: count @ 1.., .. })) if is_late => {
@@ -97,7 +98,12 @@ fn describe_status(layout: &Layout, observation: &Observation, states: &[State])
         Some(failure) => {
             let stage = describe_failed_stage(layout, observation, states).unwrap_or_default();
             let cause = failure.describe_cause();
-            ("fault", format!("{sentence} The previous one ended without a full result. {cause}{stage}"))
+            let get_cycle = |time_s| locate_cycle(layout, time_s).0;
+            let has_gap = observation
+                .round
+                .is_some_and(|round| get_cycle(round.time_s) + 1 < get_cycle(observation.time_s));
+            let adjective = if has_gap { "latest known" } else { "previous" };
+            ("fault", format!("{sentence} The {adjective} one ended without a full result. {cause}{stage}"))
         }
         None => (status, sentence),
     }
@@ -213,4 +219,49 @@ pub(crate) fn build_snapshot(layout: &Layout, observation: &Observation) -> Valu
         "cut_links": observation.cut_links,
         "states": states,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use nexmoor_core::Reason;
+    use nexmoor_plan::{Deployment, parse_workflow};
+
+    use super::*;
+    use crate::observation::{DeviceObservation, Failure, ShownRound, StageAnswer};
+    use crate::water::{Delivery, DeviceWater, Release};
+
+    /// Returns the status in cycle 10, while the figures are those of `shown_cycle`, whose heads are out of range.
+    fn describe_cycle_10(shown_cycle: u64, failure: Option<Reason>) -> String {
+        let workflow =
+            parse_workflow("input = [{ name = 'x' }]\n[[stage]]\nname = 'heads'\nprocessor = 'mean'");
+        let layout = Layout::from_deployment(&Deployment::from_edges(1, [], workflow.unwrap()), "").unwrap();
+        let get_time_s = |cycle| layout.mesh.get_policy().get_window_end(cycle).as_secs_f64() + 1.0;
+        let answers = vec![StageAnswer { reason: Some(Reason::OutOfRange), value: None }];
+        let devices = vec![DeviceWater { amount: Some(1.0), release: Release::Released }];
+        let time_s = get_time_s(shown_cycle);
+        let result =
+            failure.map(|reason| CycleResult { failure: Some(Failure::new(reason)), ..Default::default() });
+        let observation = Observation {
+            time_s: get_time_s(10),
+            round: Some(ShownRound { time_s, is_binding: true }),
+            devices: vec![DeviceObservation { answers, ..Default::default() }],
+            failure: Some(Failure::new(Reason::OutOfRange)),
+            delivery: Some(Delivery { cycle: shown_cycle, time_s, quota: None, devices }),
+            cycles: result.map(|result| (10, result)).into_iter().collect(),
+            ..Default::default()
+        };
+        describe_status(&layout, &observation, &observation.list_states()).1
+    }
+
+    #[test]
+    fn the_water_of_an_earlier_cycle_is_not_attributed_to_the_current_one() {
+        assert!(describe_cycle_10(10, Some(Reason::OutOfRange)).contains("The water was released"));
+        assert!(!describe_cycle_10(9, Some(Reason::Infeasible)).contains("The water was released"));
+    }
+
+    #[test]
+    fn only_the_preceding_cycle_is_called_the_previous_one() {
+        assert!(describe_cycle_10(9, None).contains("The previous one ended"));
+        assert!(describe_cycle_10(5, None).contains("The latest known one ended"));
+    }
 }
