@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use nexmoor_core::agent::StartError;
 use nexmoor_core::crypto::{PublicKey, SoftwareVerifier};
 use nexmoor_core::distribution::{Readiness, ReadinessError, UpdateError};
 use nexmoor_core::manifest::{DescentError, SignedManifest};
@@ -58,7 +59,8 @@ pub(crate) enum StoreError {
     #[error("another manifest is being stored; try again")]
     Busy,
     #[error(
-        "the manifest's schedule starts before the mesh can switch to it, so cycle numbers would repeat or skip; run \
+        "the manifest's schedule starts before the mesh can switch to it, or follows one that the mesh has not run, \
+         so cycle numbers would repeat or skip; run \
          `nexmoor plan` again with --running-version {0} and a sufficient --schedule-delay. If the rest of the mesh \
          already runs this manifest, pass --renumber instead"
     )]
@@ -128,11 +130,15 @@ impl SubmissionCheck {
 struct ScheduleCheck(Arc<Mesh>, [Duration; 2]);
 
 impl ScheduleCheck {
-    /// Refuses `mesh` unless it has the running mesh's cycles until the switch.
+    /// Refuses `mesh` unless it has the running mesh's cycles until the switch, and until its own schedule starts.
     fn check_mesh(self, mesh: &Mesh) -> Result<(), StoreError> {
         let Self(running, times) = self;
         let is_same = times.iter().all(|time| running.get_policy().has_same_cycle(mesh.get_policy(), *time));
-        is_same.then_some(()).ok_or(StoreError::LateSchedule(running.get_manifest().version))
+        let version = running.get_manifest().version;
+        // A plan continues the previous one, which the mesh may never have run.
+        let is_continued = mesh.get_policy().get_segment(u64::MAX).manifest_version <= version
+            || mesh.get_policy().is_continuation_of(running.get_policy());
+        (is_same && is_continued).then_some(()).ok_or(StoreError::LateSchedule(version))
     }
 }
 
@@ -233,6 +239,10 @@ impl Fleet {
                 Ok(stored) if stored.get_header().version < newest.get_header().version => {
                     let descent = newest.to_manifest()?.check_descent(&stored.to_manifest()?);
                     descent.map_err(|error| FileError::new(&path, error))?;
+                }
+                Ok(stored) if stored.get_header().root != newest.get_header().root => {
+                    let error = StartError::ConflictingManifest(stored.get_header().version);
+                    return Err(FileError::new(&path, error).into());
                 }
                 Ok(_) => {}
                 Err(error) => {

@@ -90,8 +90,10 @@ impl Agent {
     pub fn get_readiness(&self, now: Instant) -> Option<Readiness> {
         let (status, latest) = (self.get_status(now), self.protocol.participant.outcomes.get_latest()?);
         let membership = &latest.evaluator.header.membership;
+        let Runtime { transport, environment, .. } = &self.protocol.runtime;
+        let is_reachable = |node| transport.is_reachable(environment, node);
         (status.is_in_contact && !status.is_log_stalled && membership.missing.is_empty())
-            .then(|| Readiness::new(self.get_mesh().clone(), &status.configuration, membership))
+            .then(|| Readiness::new(self.get_mesh().clone(), &status.configuration, membership, is_reachable))
     }
 
     /// Returns the progress of the fleet change, if one is under way.

@@ -63,13 +63,19 @@ impl Mesh {
 
 impl Readiness {
     /// A round does not show whether a suspended or excluded device runs. It is taken to if it is still in a site or
-    /// a root, which replace such a member wherever they can.
-    pub(crate) fn new(mesh: Arc<Mesh>, configuration: &Configuration, membership: &Membership) -> Self {
+    /// a root, which replace such a member wherever they can, and the link reports leave a path to it.
+    pub(crate) fn new(
+        mesh: Arc<Mesh>,
+        configuration: &Configuration,
+        membership: &Membership,
+        is_reachable: impl Fn(NodeId) -> bool,
+    ) -> Self {
         let sites = configuration.regions.iter().flat_map(|sites| &sites.0);
         let kept: NodeSet =
             sites.chain(&configuration.roots).flat_map(|committee| committee.members.clone()).collect();
         let dropped = membership.suspended.iter().chain(membership.excluded.iter());
-        let replaced = dropped.filter(|node| mesh.has_node(*node) && !kept.contains(*node));
+        let replaced =
+            dropped.filter(|node| mesh.has_node(*node) && !(kept.contains(*node) && is_reachable(*node)));
         let unavailable = replaced.chain(membership.absent.iter()).collect();
         Self { mesh, council: configuration.council.clone(), unavailable }
     }

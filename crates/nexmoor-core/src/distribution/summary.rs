@@ -34,7 +34,8 @@ fn hash_devices<'a, T: Serialize>(devices: &'a [Device], get_fields: impl Fn(&'a
 }
 
 impl ManifestSummary {
-    pub(super) fn from_manifest(manifest: &Manifest) -> Self {
+    /// Hashes each part of `manifest`.
+    pub fn from_manifest(manifest: &Manifest) -> Self {
         let Manifest { devices, workflow: Workflow { inputs, parameters, stages, policy, .. }, .. } =
             manifest;
         let device_keys = hash_devices(devices, |device| (device.signing_key, device.link_key));
@@ -55,7 +56,7 @@ impl ManifestSummary {
     }
 
     /// Returns the names of the parts that differ.
-    pub(super) fn list_differences(&self, other: &Self) -> Vec<&'static str> {
+    pub fn list_differences(&self, other: &Self) -> Vec<&'static str> {
         let indexes = (0..PART_NAMES.len()).filter(|index| self.0[*index] != other.0[*index]);
         indexes.map(|index| PART_NAMES[index]).collect()
     }

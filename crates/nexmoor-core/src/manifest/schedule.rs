@@ -103,6 +103,13 @@ impl Policy {
         own == other
     }
 
+    /// Returns whether the cycles of `running` go on until the last segment starts, at the next boundary of its period.
+    pub fn is_continuation_of(&self, running: &Self) -> bool {
+        let last = self.get_segment(u64::MAX);
+        self.has_same_cycle(running, self.get_cycle_start(last.first_cycle.saturating_sub(1)))
+            && last.start_time.saturating_sub(running.get_cycle_start(last.first_cycle)) < last.period
+    }
+
     /// Returns the schedule of the earlier `manifest_version`, or `None` if the mesh has had only one.
     pub(crate) fn to_earlier_schedule(&self, manifest_version: u32) -> Option<Self> {
         let segments = self.segments.iter().filter(|segment| segment.manifest_version <= manifest_version);
@@ -125,8 +132,12 @@ impl Policy {
             self.segments.iter_mut().rev().take(1).for_each(|last| last.input_window = initial.input_window);
             return;
         }
-        let first_cycle = previous.locate_cycle(unix_time).0 + 1;
-        let elapsed = previous.get_cycle_start(first_cycle).saturating_sub(initial.start_time);
+        let last_cycle = previous.locate_cycle(unix_time).0;
+        let first_cycle = last_cycle + 1;
+        // An extension to the boundary of a schedule that this one replaces has no purpose.
+        let regular_end = previous.get_segment(last_cycle).get_cycle_start(first_cycle);
+        let elapsed =
+            regular_end.max(unix_time + Duration::from_micros(1)).saturating_sub(initial.start_time);
         let start_time =
             initial.get_cycle_start(elapsed.as_micros().div_ceil(initial.period.as_micros()) as u64);
         self.segments = previous.list_segments();
@@ -225,6 +236,16 @@ mod tests {
                 }
                 assert_eq!(last.get_cycle_start(previous_cycle).as_secs() % second.0, second.1);
             }
+        }
+    }
+
+    #[test]
+    fn a_corrected_period_does_not_wait_for_the_boundary_of_the_mistyped_one() {
+        let mistyped = change_schedule(&create_policy(30, 0), create_policy(30 * 3600, 0), 2, NOW_S);
+        for time_s in [NOW_S + 1, NOW_S + 1013] {
+            let corrected = change_schedule(&mistyped, create_policy(30, 0), 3, time_s);
+            let start_s = corrected.get_segment(u64::MAX).start_time.as_secs();
+            assert!((time_s + 1..=time_s + 30).contains(&start_s), "{corrected:?}");
         }
     }
 

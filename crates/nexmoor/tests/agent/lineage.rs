@@ -212,3 +212,77 @@ async fn a_rotation_from_a_backup_counts_no_silent_device_of_a_mesh_without_repl
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
     }
 }
+
+#[tokio::test]
+async fn an_agent_does_not_start_with_another_manifest_of_the_version_that_it_has_run() {
+    let (mesh, mut agents) = start_mesh(1).await;
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    agents[0].submit_moisture(0.5).await;
+    agents[0].kill_process();
+    mesh.run_checked("plan . --out backup --set rounds_per_device=9999", 0, "Wrote backup");
+    let copy_manifest = |source: &str| {
+        fs::copy(mesh.get_path(&format!("{source}/manifest.bin")), mesh.get_path("device0/manifest.bin"))
+            .unwrap()
+    };
+    copy_manifest("backup");
+    let assert_refused = || {
+        let mut command = mesh.build_command("timeout");
+        let output =
+            command.args(["30", env!("CARGO_BIN_EXE_nexmoor"), "agent", "device0"]).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(message.contains("has run another manifest with version 2"), "{output:?}");
+    };
+    assert_refused();
+    // A device whose manifests were all copied has only its state to tell them apart.
+    fs::remove_file(mesh.get_path("device0/data/manifest.bin")).unwrap();
+    assert_refused();
+    copy_manifest("plan");
+    assert_settled(&mesh.start_device("device0").wait_for_fresh_answer().await, 0.5, 1);
+}
+
+#[tokio::test]
+async fn a_rotation_from_a_backup_drops_a_later_parameter_only_on_request() {
+    let (mesh, agents) = start_mesh(1).await;
+    let workflow = fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
+    fs::write(mesh.get_path("workflow.toml"), workflow.clone() + "[[parameter]]\nname = 'cap'\n").unwrap();
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    run_at_agent(&mesh, &agents[0], "set-parameter cap=1 --key plan/daily.key", 0, "saved");
+    run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 1, "would remove cap=1");
+    run_at_agent(
+        &mesh,
+        &agents[0],
+        "rotate-key operator backup --drop-parameters",
+        0,
+        "version 2 in: parameters",
+    );
+
+    fs::write(mesh.get_path("workflow.toml"), workflow).unwrap();
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    run_at_agent(&mesh, &agents[0], "rotate-key daily plan", 0, "after the switch: cap=1");
+}
+
+#[tokio::test]
+async fn the_period_of_an_unsubmitted_plan_does_not_take_effect() {
+    let (mesh, agents) = start_mesh(1).await;
+    mesh.run_checked("plan . --out plan --set period=4s --schedule-delay 2h", 0, "Wrote plan");
+    let correction = "plan . --out plan --set period=30m --schedule-delay 4h";
+    mesh.run_checked(correction, 0, "Wrote plan");
+    run_at_agent(&mesh, &agents[0], "update-manifest plan", 1, "--running-version 1");
+    mesh.run_checked(&format!("{correction} --running-version 1"), 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 4).await;
+    let segments = agents[0].client.get_mesh().await.unwrap().workflow.segments;
+    assert_eq!(Vec::from_iter(segments.iter().map(|segment| segment.period_s)), [3600.0, 1800.0]);
+}
+
+#[tokio::test]
+async fn a_change_that_needs_a_suspended_device_which_is_down_is_refused() {
+    let (mesh, mut agents) = start_mesh(4).await;
+    agents.pop();
+    run_at_agent(&mesh, &agents[0], "suspend 3 --key plan/daily.key --timeout-s 60", 0, "3");
+    agents[0].wait_for_fresh_answer().await;
+    agents[0].wait_for_status(|status| status.unavailable_devices.len() == 1).await;
+    mesh.run_checked("plan . --out plan --replace 2", 0, "Replaced: 2");
+    run_at_agent(&mesh, &agents[0], "update-manifest plan", 1, "the remaining ones that are down: 3;");
+}

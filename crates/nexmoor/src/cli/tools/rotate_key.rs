@@ -6,6 +6,7 @@ use anyhow::{Context as _, ensure};
 use nexmoor_agent::types::{ParameterReport, StatusReport};
 use nexmoor_agent::{DeviceDirectory, DeviceName, MAX_PLAUSIBLE_VERSION, read_operator_key};
 use nexmoor_core::crypto::{Digest, Signature, SoftwareVerifier};
+use nexmoor_core::distribution::ManifestSummary;
 use nexmoor_core::input::{SignedParameter, SignedSuspension};
 use nexmoor_core::manifest::{Delegation, SignedManifest};
 use nexmoor_core::{Manifest, Mesh};
@@ -45,7 +46,7 @@ struct Summary {
     manifest_version: u32,
     key_files: Vec<String>,
     retained_parameters: Vec<ParameterReport>,
-    /// The agent's parameters whose versions exceed [`MAX_PLAUSIBLE_VERSION`], or that a pending rotation drops.
+    /// The agent's parameters whose versions exceed [`MAX_PLAUSIBLE_VERSION`], or that a pending plan or rotation drops.
     dropped_parameters: Vec<ParameterReport>,
     /// The devices that stay suspended.
     retained_suspensions: Vec<DeviceName>,
@@ -130,6 +131,19 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             ));
         }
     };
+    let newer = running.manifest.as_ref().filter(|manifest| manifest.version >= previous.version);
+    if let Some(newer) = newer {
+        // The lineage differs in every version, and the rotation writes its own.
+        let restored = Manifest { lineage: newer.lineage.clone(), ..previous.clone() };
+        let [own, other] = [&restored, newer].map(ManifestSummary::from_manifest);
+        if let parts @ [_, ..] = &own.list_differences(&other)[..] {
+            eprintln!(
+                "warning: the rotation restores this plan, which differs from the running version {} in: {}",
+                newer.version,
+                parts.join(", ")
+            );
+        }
+    }
     if let Some(status) = status.filter(|_| !drop_parameters) {
         let is_drop_pending = previous.lineage.order_rules.drops_values_of(status.manifest_version);
         if is_drop_pending {
@@ -154,7 +168,15 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             let ParameterReport { name, version, value, signature } = &parameter;
             let digest = SignedParameter::compute_digest(name, *version, *value);
             retained_signatures.extend(compute_retention_digest(&previous, digest, signature, *version));
-            match is_retained(*version) {
+            let is_declared = (previous.workflow.parameters.iter())
+                .any(|field| field.name == *name && (field.minimum..=field.maximum).contains(value));
+            ensure!(
+                is_declared || newer.is_none(),
+                "this plan is older than the running manifest, and would remove {name}={value}. If you have added that \
+                 parameter, save `GET /v1/archive/manifest` as manifest.bin in the plan directory, and rotate again. If \
+                 only a stolen key has, pass --drop-parameters"
+            );
+            match is_declared && is_retained(*version) {
                 true => summary.retained_parameters.push(parameter),
                 false => summary.dropped_parameters.push(parameter),
             }
