@@ -128,3 +128,16 @@ fn replayed_link_reports_cut_off_no_device() {
     simulation.submit_input(NodeId(6), &[3.0]).unwrap();
     assert_total(&mut simulation, 1..12, 15.0);
 }
+
+/// Device 4 abstains after the loss of its disk, so the council needs device 3. That one's only neighbor has nothing pending.
+#[test]
+fn a_former_flooder_is_readmitted_if_the_council_needs_its_vote() {
+    let mut simulation = start_settled_mesh(&create_scenario(5, [(0, 1), (0, 2), (0, 4), (1, 4), (2, 3)]));
+    let flood = FaultKind::CorruptFirmware(FirmwareMode::InterestFlood { message_count: 20 });
+    inject_fault(&mut simulation, flood, &[NodeId(3)], 10.0);
+    simulation.submit_input(NodeId(3), &[2.0]).unwrap();
+    simulation.run_for(9.0);
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &[NodeId(4)], 1.0);
+    simulation.run_for(1.1);
+    assert_total(&mut simulation, 0..5, 6.0);
+}
