@@ -195,3 +195,30 @@ fn a_late_outcome_does_not_restart_the_unit_of_an_earlier_round() {
     simulation.run_for(5.0);
     assert!(rounds.lock().unwrap().is_sorted(), "the host published the rounds {rounds:?}");
 }
+
+/// The publisher routes its later values around the failed link. After its restart, the host runs its unit again until
+/// it has the last conclusion. The simulator fails the run if it then uses an older value.
+#[test]
+fn a_restarted_host_uses_no_value_that_waited_on_a_failed_link() {
+    let options = GenerateOptions {
+        topology: Some(Topology::Dense),
+        cycle_count: 1,
+        cycle_duration_s: 300.0,
+        input_window_s: 1.0,
+        corrupt_fraction: Some(0.0),
+        ..GenerateOptions::new(Kind::Calm, 9, 1)
+    };
+    let scenario = generate_with(options, &[("groundwater.method", "jacobi")]);
+    let mesh = Simulation::new(&scenario, 1).unwrap().get_mesh().clone();
+    let host = mesh.get_first_configuration().regions[0].list_members()[1];
+    for publisher in mesh.get_neighbors(host).iter().map(|neighbor| neighbor.node) {
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        assert!(simulation.wait_until(SETTLE_S, |mesh| count_samples(mesh, host) > 0));
+        inject_fault(&mut simulation, FaultKind::OneWayLink, &[publisher, host], 2.0 * SETTLE_S + 0.5);
+        simulation.run_for(2.0 * SETTLE_S);
+        assert!(simulation.is_mesh_settled());
+        inject_fault(&mut simulation, FaultKind::Crash, &[host], 1.0);
+        simulation.run_for(1.1);
+        assert!(simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled));
+    }
+}
