@@ -4,9 +4,10 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use crate::crypto::Digest;
+use crate::pipeline::has_quorum;
 use crate::runtime::Runtime;
 use crate::transport::Audience;
-use crate::wire::{Item, RequestBody};
+use crate::wire::{Item, Membership, RequestBody};
 use crate::{Instant, NodeId, Round};
 
 /// The writes that follow each other in one round: batch, summary, two votes of the council, and outcome.
@@ -26,18 +27,23 @@ pub(crate) struct DiskMonitor {
     next_test: Instant,
     /// Whether writes have failed ever since this device was a member.
     has_failed_as_member: bool,
-    /// Whether a round has lacked this device for its quorum since its writes began to fail.
+    /// Whether a round has lacked this device for its quorum since its writes began to fail, and none has shown that it can
+    /// leave a seat in the council.
     is_needed: bool,
 }
 
 impl DiskMonitor {
-    /// Returns whether this device answers neither polls nor probes. A round then lists it as absent and counts its input,
-    /// its seats go to other devices, and it gets none until it can write again. That ends once the mesh cannot spare it.
-    pub fn is_withdrawn(&self, runtime: &Runtime) -> bool {
-        self.has_failed_as_member
-            && !self.is_needed
+    /// Returns whether this device answers no probe, so that it does not return to a planned seat that it cannot serve.
+    pub fn ignores_probes(runtime: &Runtime) -> bool {
+        runtime.store.has_write_failed()
             && runtime.environment.mesh.get_policy().input_replicas > 0
             && runtime.get_configuration().roots.len() > 1
+    }
+
+    /// Returns whether this device answers no poll either. A round then lists it as absent and counts its input,
+    /// its seats go to other devices, and it gets none until it can write again. That ends while the mesh cannot spare it.
+    pub fn is_withdrawn(&self, runtime: &Runtime) -> bool {
+        self.has_failed_as_member && !self.is_needed && Self::ignores_probes(runtime)
     }
 
     /// Tells `author`, which repeats a request, of the fault. It may have missed the statement or have restarted.
@@ -83,14 +89,30 @@ impl DiskMonitor {
         item
     }
 
-    /// States a member's fault once in each round, and its end. `is_needed` is whether the latest round lacks it for its quorum.
-    pub fn advance_monitor(&mut self, runtime: &mut Runtime, is_needed: bool) {
+    /// Follows whether the round with `membership` can spare this device. At most the council's spare count of members
+    /// cannot write while it decides, so those may all withdraw if the quorum holds without that many.
+    fn update_need(&mut self, runtime: &Runtime, Membership { absent, missing, .. }: &Membership) {
+        let (mesh, node, configuration) =
+            (&runtime.environment.mesh, runtime.environment.node, runtime.get_configuration());
+        let council = &configuration.council;
+        if missing.contains(node) && !has_quorum(mesh, missing.get_count()) {
+            self.is_needed = true;
+        } else if council.contains(node) && missing.is_empty() {
+            self.is_needed &= !has_quorum(mesh, absent.get_count() + council.get_spare_count());
+        }
+    }
+
+    /// States a member's fault once in each round, and its end. `membership` is that of the latest outcome.
+    pub fn advance_monitor(&mut self, runtime: &mut Runtime, membership: Option<&Membership>) {
         let (round, has_write_failed) = (runtime.get_next_round(), runtime.store.has_write_failed());
         runtime.transport.disk_faults.drop_expired(round);
         let is_failed = self.poll_slow_write(runtime) || has_write_failed;
         let is_member = is_failed && runtime.get_configuration().has_member(runtime.environment.node);
         self.has_failed_as_member = has_write_failed && (is_member || self.has_failed_as_member);
-        self.is_needed = self.has_failed_as_member && (is_needed || self.is_needed);
+        match membership.filter(|_| self.has_failed_as_member) {
+            Some(membership) => self.update_need(runtime, membership),
+            None => self.is_needed = false,
+        }
         if !is_failed && self.statement.take().is_some() {
             Self::send_status(runtime, false);
         }
@@ -99,7 +121,7 @@ impl DiskMonitor {
             self.next_test = runtime.environment.now + runtime.environment.timing.get_round_timeout();
         }
         // The others no longer ask for a write, so only a test shows that the disk works again.
-        if (is_member || self.has_failed_as_member)
+        if (is_member || has_write_failed)
             && runtime.store.is_idle()
             && runtime.environment.poll_deadline(self.next_test)
         {

@@ -86,7 +86,7 @@ pub(crate) struct FailureDetector {
     /// By the member that has asked.
     tasks: BTreeMap<NodeId, WitnessTask>,
     prober: Prober,
-    /// The absent devices that a repair would make members, and the round that decided the configuration to be repaired.
+    /// The devices that a repair would make members once they answer, and the round that decided the configuration to be repaired.
     candidates: (Round, BTreeSet<NodeId>),
     /// The latest report of each root member for the next round.
     reports: BTreeMap<NodeId, Arc<Signed<FailureReport>>>,
@@ -198,6 +198,10 @@ impl FailureDetector {
             previous.get_header().map(|header| header.membership.clone()).unwrap_or_default();
         let unheard = stalled_regions.iter().flat_map(|region| mesh.get_zone_nodes(*region)).copied();
         membership.missing = membership.missing.iter().chain(unheard).collect();
+        let is_silent =
+            |node: &NodeId| membership.absent.contains(*node) || membership.missing.contains(*node);
+        // The return of planned members needs no round of its own.
+        let present = responsive.iter().filter(|node| !is_silent(node)).collect();
         let compute_repair = |unresponsive: &NodeSet, responsive: &NodeSet| {
             repair_configuration(mesh, &configuration, previous, &membership, (unresponsive, responsive))
         };
@@ -206,16 +210,12 @@ impl FailureDetector {
         self.is_replaceable = stalled_regions.is_empty()
             && silent == unresponsive
             && next != *configuration
-            && next != compute_repair(&NodeSet::default(), &NodeSet::default()).configuration;
+            && next != compute_repair(&NodeSet::default(), &present).configuration;
         if unconfirmed.iter().any(|node| !self.candidates.1.contains(node)) {
             // The absent devices around a dead candidate would come next, one timeout after another.
-            let search = PathSearch::new(mesh, unconfirmed.iter().map(|node| (*node, 0)), |neighbor| {
-                Some(neighbor.cost_us.into())
-            });
-            let is_new = |node: &NodeId| {
-                (membership.absent.contains(*node) || membership.missing.contains(*node))
-                    && !self.candidates.1.contains(node)
-            };
+            let sources = unconfirmed.iter().copied().filter(is_silent).map(|node| (node, 0));
+            let search = PathSearch::new(mesh, sources, |neighbor| Some(neighbor.cost_us.into()));
+            let is_new = |node: &NodeId| is_silent(node) && !self.candidates.1.contains(node);
             let nearby = Vec::from_iter(
                 search.map(|(node, _)| node).take(NEARBY_NODE_COUNT).filter(is_new).take(MAX_ADDED_COUNT),
             );
@@ -224,8 +224,8 @@ impl FailureDetector {
         }
     }
 
-    /// Probes the members that the latest roll call has missed, the site members of the `stalled_regions`, and the absent
-    /// devices that would replace them. The first reachable member of each root does so, since either root may be unable to sign.
+    /// Probes the members that the latest roll call has missed, the site members of the `stalled_regions`, the absent
+    /// devices that would replace them, and the planned members that would return. The first reachable member of each root does so, since either root may be unable to sign.
     pub fn advance_detection(&mut self, runtime: &mut Runtime, stalled_regions: &[ZoneId]) {
         let (mesh, configuration, previous) = (
             runtime.environment.mesh.clone(),

@@ -1,6 +1,7 @@
 //! Members whose writes fail or take long keep running, and must hold up no more than dead ones.
 
 use nexmoor_core::NodeId;
+use nexmoor_core::manifest::Committee;
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::Simulation;
 
@@ -99,5 +100,75 @@ fn members_that_cannot_write_still_count_toward_the_quorum() {
     for cycle in 1..5 {
         simulation.run_until(f64::from(cycle + 1) * PERIOD_S - 1.0);
         assert!(has_binding_answers(&simulation, observer), "cycle {cycle}");
+    }
+}
+
+/// Returns a mesh with a period of 60 s that has replaced six council members with full disks, and those devices.
+fn start_with_replaced_members() -> (Simulation, Vec<NodeId>) {
+    let mut scenario = create_dense_ring(NODE_COUNT);
+    scenario.deployment.workflow.policy.period = std::time::Duration::from_secs(60);
+    let mut simulation = start_settled_mesh(&scenario);
+    let victims = simulation.get_mesh().get_first_configuration().council.members[10..].to_vec();
+    for group in victims.chunks(3) {
+        let duration_s = 1800.0 - simulation.get_time_s();
+        inject_fault(&mut simulation, FaultKind::FailingWrites, group, duration_s);
+        simulation.run_for(180.0);
+    }
+    assert!(victims.iter().all(|node| !get_council(&simulation).contains(*node)));
+    (simulation, victims)
+}
+
+fn find_observer(simulation: &Simulation) -> NodeId {
+    simulation.get_mesh().get_first_configuration().council.members[0]
+}
+
+fn get_council(simulation: &Simulation) -> Committee {
+    simulation.get_status(find_observer(simulation)).unwrap().configuration.council.clone()
+}
+
+/// Cuts off 11 devices for one cycle. Together with `victims`, those leave no quorum.
+fn break_quorum(simulation: &mut Simulation, victims: &[NodeId]) {
+    let configuration = simulation.get_status(find_observer(simulation)).unwrap().configuration;
+    let mut nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
+    nodes.retain(|node| !victims.contains(node) && !configuration.council.contains(*node));
+    nodes.sort_by_key(|node| configuration.has_member(*node));
+    inject_fault(simulation, FaultKind::Pause, &nodes[..11], 60.0);
+    simulation.run_for(60.0);
+}
+
+#[track_caller]
+fn assert_bound_cycles(simulation: &mut Simulation, cycle_count: usize) {
+    for _ in 0..cycle_count {
+        simulation.run_until((simulation.get_time_s() / 60.0).floor() * 60.0 + 119.0);
+        let (time_s, council) = (simulation.get_time_s(), get_council(simulation));
+        assert!(has_binding_answers(simulation, find_observer(simulation)), "at {time_s} s, {council:?}");
+    }
+}
+
+#[test]
+fn replaced_members_return_only_once_they_can_write() {
+    for is_restart in [true, false] {
+        let (mut simulation, victims) = start_with_replaced_members();
+        match is_restart {
+            true => inject_fault(&mut simulation, FaultKind::Crash, &victims, 1.0),
+            false => break_quorum(&mut simulation, &victims),
+        }
+        assert_bound_cycles(&mut simulation, 5);
+        simulation.run_until(1800.0);
+        assert_bound_cycles(&mut simulation, 3);
+        assert_eq!(get_council(&simulation), simulation.get_mesh().get_first_configuration().council);
+    }
+}
+
+#[test]
+fn devices_that_cannot_write_do_not_keep_the_seats_of_dead_members() {
+    let (mut simulation, victims) = start_with_replaced_members();
+    break_quorum(&mut simulation, &victims);
+    for _ in 0..4 {
+        let mut members = get_council(&simulation).members;
+        members.retain(|node| !victims.contains(node));
+        inject_fault(&mut simulation, FaultKind::Crash, &members[members.len() - 2..], 3600.0);
+        simulation.run_for(60.0);
+        assert_bound_cycles(&mut simulation, 3);
     }
 }
