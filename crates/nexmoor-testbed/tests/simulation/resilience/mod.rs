@@ -20,6 +20,7 @@ mod rounds;
 mod routes;
 mod search;
 mod sites;
+mod slow_radios;
 
 use std::time::Duration;
 
