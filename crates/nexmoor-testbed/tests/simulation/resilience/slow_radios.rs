@@ -35,5 +35,5 @@ fn repetitions_do_not_keep_a_slow_radio_saturated_after_faults() {
 #[test]
 #[should_panic(expected = "the rounds have not recovered")]
 fn known_issue_a_slow_radio_stays_saturated_under_a_short_period() {
-    (1..7).for_each(|seed| assert_recovery(16, 45.0, seed));
+    (1..60).for_each(|seed| assert_recovery(16, 30.0, seed));
 }
