@@ -1,7 +1,7 @@
 //! The asynchronous power method, for the largest eigenvalue of a symmetric nonnegative matrix on the radio links.
 //!
-//! Devices cannot normalize their vector without a global sum, so they divide by the Rayleigh quotient of the
-//! last check. For any positive x, that quotient is at most the eigenvalue, and max (A x)_i / x_i is at least the
+//! Devices cannot normalize their vector without a global sum, so they divide by the largest Rayleigh quotient of
+//! the checks. For any positive x, that quotient is at most the eigenvalue, and max (A x)_i / x_i is at least the
 //! eigenvalue (Collatz and Wielandt), so the bound needs no spectral gap.
 
 use alloc::format;
@@ -87,6 +87,10 @@ struct State {
     element: f64,
     /// False until the element has been set from the neighbors', whose scale may be far from 1 after a restart.
     is_initialized: bool,
+    /// The attempt of the first update.
+    first_attempt_index: Option<u8>,
+    /// The largest Rayleigh quotient so far. A check that includes an uninitialized element gives a far lower one.
+    eigenvalue: f64,
 }
 
 impl PowerMethod {
@@ -122,7 +126,15 @@ impl Processor for PowerMethod {
     fn start(&self, _context: &Context<'_>, device: &Device<'_>) -> Result<State, StageError> {
         let (node, neighbor_count) = (device.member.node, device.neighbors.len());
         let diagonal = self.read_diagonal(device.member)?;
-        Ok(State { node, diagonal, neighbor_count, element: 1.0, is_initialized: false })
+        Ok(State {
+            node,
+            diagonal,
+            neighbor_count,
+            element: 1.0,
+            is_initialized: false,
+            first_attempt_index: None,
+            eigenvalue: 0.0,
+        })
     }
 
     fn update(&self, state: &mut State, inbox: &Inbox<'_>) -> Result<Progress, StageError> {
@@ -132,14 +144,28 @@ impl Processor for PowerMethod {
             state.is_initialized = true;
             return Ok(Progress::new(vec![state.element], 0.0));
         };
+        let eigenvalue = eigenvalue.max(state.eigenvalue);
+        state.eigenvalue = eigenvalue;
         let neighbors = inbox.messages.iter().map(|message| (message.publisher, message.values));
         let coupling = self.compute_coupling(state.node, neighbors);
+        // An element that follows from only some neighbors would undo the progress of the whole vector.
+        let has_all_messages = inbox.messages.len() == state.neighbor_count;
         if !state.is_initialized {
+            // Adjacent devices that have restarted wait for each other, so the wait ends with the attempt.
+            let first_attempt_index = *state.first_attempt_index.get_or_insert(inbox.attempt_index);
+            if !has_all_messages && first_attempt_index == inbox.attempt_index {
+                return Ok(Progress {
+                    messages: Some(Vec::new()),
+                    ..Progress::new(vec![state.element], 0.0)
+                });
+            }
             state.element = coupling / (eigenvalue - state.diagonal).max(1e-6 * eigenvalue);
-            state.is_initialized = inbox.messages.len() == state.neighbor_count;
+            state.is_initialized = true;
         }
         let change = (coupling + state.diagonal * state.element) / eigenvalue - state.element;
-        if state.neighbor_count == 0 || inbox.messages.iter().any(|message| message.is_new) {
+        if state.neighbor_count == 0
+            || has_all_messages && inbox.messages.iter().any(|message| message.is_new)
+        {
             state.element += DAMPING * change;
         }
         state.element = state.element.clamp(MIN_ELEMENT, MAX_ELEMENT);

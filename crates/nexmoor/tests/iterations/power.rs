@@ -67,3 +67,29 @@ fn a_matrix_that_breaks_the_bound_is_refused() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+/// Device 6 of a grid of 8 x 2 stops when the estimate is close to the eigenvalue, and its unit moves.
+#[test]
+fn a_moved_unit_does_not_restart_the_iteration() {
+    let eigenvalue = 1.0 + 2.0 * (std::f64::consts::PI / 9.0).cos();
+    for (seed, kind, duration_s) in [(1, FaultKind::Pause, 15.0), (2, FaultKind::Crash, 400.0)] {
+        let workflow =
+            parse_workflow(&format!("{HEADER}[[stage]]\nname = 'result'\nprocessor = 'power_method'"));
+        let edges = (0..8).map(|row| (2 * row, 2 * row + 1)).chain((0..14).map(|node| (node, node + 2)));
+        let scenario = Scenario::new(Deployment::from_edges(16, edges, workflow.unwrap()))
+            .add_readings(0, |index| get_input(0, index));
+        let compute_shortfall = |simulation: &Simulation| {
+            eigenvalue - get_answer(simulation, 0, 0).value.as_ref().map_or(0.0, |value| value[0])
+        };
+        let mut simulation = Simulation::new(&scenario, seed).unwrap();
+        assert!(simulation.wait_until(100.0, |simulation| compute_shortfall(simulation) < 1e-3));
+        let fault_s = simulation.get_time_s();
+        let scenario = scenario.add_fault(kind, [6], fault_s, fault_s + duration_s);
+        let mut simulation = Simulation::new(&scenario, seed).unwrap();
+        simulation.run_until(fault_s + 1.0);
+        assert_eq!(get_answer(&simulation, 0, 0).reason, Some(Reason::InProgress));
+        let is_settled =
+            simulation.wait_until(200.0, |simulation| get_answer(simulation, 0, 0).reason.is_none());
+        assert!(is_settled && compute_shortfall(&simulation).abs() < 1e-6 * eigenvalue, "seed {seed}");
+    }
+}
