@@ -9,7 +9,7 @@ use axum::http::uri::Authority;
 use axum::http::{Method, Request, Uri, header};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
-use hyper_util::rt::{TokioExecutor, TokioTimer};
+use hyper_util::rt::TokioExecutor;
 use nexmoor_core::archive::PartStatus;
 use nexmoor_core::input::{SignedParameter, SignedSuspension};
 use nexmoor_core::pubsub::TagValue;
@@ -27,8 +27,6 @@ use crate::types::{
 
 /// Longer than the agent's write timeout, so that the agent's own error arrives first.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(35);
-/// Shorter than the agent's idle timeout, so that no request is sent on a connection that is closing.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
 
 /// Why a call failed.
@@ -49,9 +47,12 @@ pub enum ClientError {
          once its answers are current, or at a council member"
     )]
     UndecidedSuspension,
+    /// Nothing was submitted.
+    #[error("the mesh has no device named {0:?}")]
+    UnknownDevice(String),
 }
 
-/// A client of one agent. Clones share a pool of connections.
+/// A client of one agent. Each request has its own connection.
 #[derive(Clone)]
 pub struct Client {
     http: legacy::Client<HttpConnector, Full<Bytes>>,
@@ -86,10 +87,8 @@ impl Client {
             uri.and_then(|uri| uri.into_parts().authority).ok_or(ClientError::InvalidAddress(address))?;
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
-        let http = legacy::Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(IDLE_TIMEOUT)
-            .build(connector);
+        // A request on an idle connection fails if the agent has closed it, and a submission must not be repeated.
+        let http = legacy::Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build(connector);
         Ok(Self {
             http,
             authority,

@@ -2,6 +2,7 @@
 //!
 //! A refused order is never signed again, since the one that has superseded it may be later than the call.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime};
 
 use nexmoor_core::crypto::SigningKey;
@@ -43,6 +44,11 @@ impl Client {
         key: &SigningKey,
         devices: &[String],
     ) -> Result<SubmissionReport, ClientError> {
+        let known_names =
+            BTreeSet::from_iter(self.get_mesh().await?.devices.into_iter().map(|device| device.name.0));
+        if let Some(name) = devices.iter().find(|name| !known_names.contains(*name)) {
+            return Err(ClientError::UnknownDevice(name.clone()));
+        }
         Ok(self.update_suspension(key, |_, _| devices.into()).await?.0)
     }
 

@@ -79,3 +79,29 @@ async fn rejected_manifests_leave_no_memory_allocated() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_device_is_suspended_at_the_connection_limit() {
+    let mesh = TestMesh::new(3);
+    let agents = mesh.start_agents();
+    agents[0].submit_moisture(0.5).await;
+    let _streams =
+        open_connections(&agents[1], CONNECTION_LIMIT, "GET /v1/stream HTTP/1.1\r\nHost: localhost\r\n\r\n");
+    agents[1].send_request("GET /v1/stream", "", "").assert_error(503, "too_many_connections");
+    let command_line =
+        format!("suspend 2 --force --key operator.key --timeout-s 60 --agent {}", agents[1].address);
+    mesh.run_checked(&command_line, 0, "suspended devices: 2\n");
+}
+
+/// The runtime runs only during the calls, so it cannot notice in between that a connection has ended.
+#[test]
+fn the_first_call_after_a_restart_of_the_agent_succeeds() {
+    let mesh = TestMesh::new(1);
+    let mut agent = mesh.start_agent(0);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (client, address) = (agent.client.clone(), agent.address.to_string());
+    runtime.block_on(client.get_status()).unwrap();
+    agent.kill_process();
+    let _agent = mesh.start_device(&format!("0 --api-address {address}"));
+    runtime.block_on(client.get_status()).unwrap();
+}

@@ -58,3 +58,13 @@ fn the_list_of_an_agent_out_of_contact_is_signed_only_with_force() {
     mesh.run_checked(&command_line, 1, "may be out of date");
     mesh.run_checked(&format!("{command_line} --force"), 3, "not yet acknowledged");
 }
+
+#[tokio::test]
+async fn a_list_with_a_name_that_is_no_device_is_refused() {
+    let mesh = TestMesh::new(1);
+    let agent = mesh.start_agent(0);
+    agent.submit_moisture(0.5).await;
+    let error = agent.client.set_suspension(&mesh.plan.operator_key, &["00".into()]).await.unwrap_err();
+    assert_eq!(error.to_string(), "the mesh has no device named \"00\"");
+    assert!(agent.client.get_status().await.unwrap().suspension.is_none());
+}
