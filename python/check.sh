@@ -8,4 +8,5 @@ MATURIN_PEP517_ARGS="--profile dev" "$environment/bin/pip" install --quiet '.[te
 "$environment/bin/ruff" check
 "$environment/bin/ruff" format --check
 "$environment/bin/mypy"
-env -u NEXMOOR_BINARY "$environment/bin/pytest" -q "$@"
+# A worker starts whole meshes, so it gets 4 cores. With fewer, the count is 0 and the tests run in sequence.
+env -u NEXMOOR_BINARY OMP_NUM_THREADS=1 "$environment/bin/pytest" -q --numprocesses=$(($(nproc) / 4)) "$@"

@@ -74,6 +74,8 @@ def find_cause(directory: Path, process: subprocess.CompletedProcess[str]) -> st
         # The last line of a traceback is the exception, and a Fortran runtime error precedes its backtrace.
         has_traceback = "Traceback (most recent call last)" in process.stderr
         cause = process.stderr.strip().splitlines()[-1] if has_traceback else process.stderr
+    # MODFLOW wraps its report at 78 columns, in the middle of a path that is longer than a line.
+    cause = re.sub(r"(?<=\S{70})\n *", "", cause)
     return " ".join(cause.split())[:MAX_REPORTED_CHARACTERS] or f"the exit code is {process.returncode}"
 
 
