@@ -18,4 +18,9 @@ The lake's largest error in range is now 0.047 m. A stream of one reach, whose e
 **Cost.** One more MODFLOW run. The lake's model settles only within about 6% of its own pumping at the default tolerance.
 
 **What remains.** The mesh solves one linear system, and an unconfined head is not linear in the pumping, so no choice of matrix removes the error of second order. It is 0.08 m on the valley at twice the pumping, and up to 0.22 m on the Freyberg model.
-`test_known_issue_an_unconfined_head_in_range_is_within_a_millimeter_of_modflow` shows it. CSUB has no range and is not measured. SFR has one measurement, and UZF none.
+`test_known_issue_an_unconfined_head_in_range_is_within_a_millimeter_of_modflow` shows it. SFR has one measurement, and UZF none.
+
+**Second fix: a measured bound.** The range from `max_thickness_change` is relative, so a deep aquifer allowed any error in meters, and CSUB had no range at all. The importer now runs MODFLOW with all wells at their limits, for a fall and for a rise,
+and narrows the limits until every answered head is within `head_tolerance_m`. python/tests/test_modflow_tolerance.py covers a deep unconfined aquifer and inelastic interbeds.
+The default is 0.5 m, which is above the errors of the models in the manual. That bounds the error and does not remove it, so the bug stays open.
+It costs 1 to 32 more MODFLOW runs for a model that is not linear.

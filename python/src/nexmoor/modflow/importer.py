@@ -21,6 +21,7 @@ from .valid_range import (
     compute_cell_ranges,
     compute_condensed_changes,
     compute_stage_ranges,
+    compute_well_ranges,
     intersect_ranges,
 )
 
@@ -91,6 +92,7 @@ def import_model(
     condense: bool | None = None,
     max_thickness_change: float = 0.15,
     boundary_tolerance_m: float = 0.05,
+    head_tolerance_m: float = 0.5,
     library: str | Path | None = None,
 ) -> Aquifer:
     """Imports the first time step of `stress_period`, from 0, linearized at MODFLOW's solution.
@@ -101,7 +103,8 @@ def import_model(
     by default, a model is condensed if it is large and that makes it smaller. `library` is the path of libmf6.
     The heads are valid while no saturated thickness changes by more than the fraction `max_thickness_change`, and no
     boundary's change of state would move the head of its cell, nor a change of stage any head, by more than
-    `boundary_tolerance_m`.
+    `boundary_tolerance_m`. With convertible cells or CSUB, they also end where a run of MODFLOW finds a well's head
+    off by `head_tolerance_m`.
     """
     if not 0 < period_s < math.inf:
         raise ModflowError(f"period_s is {period_s}; expected a finite number above 0")
@@ -110,10 +113,9 @@ def import_model(
             f"max_thickness_change is {max_thickness_change}; expected a fraction above 0 and below 0.5, "
             "at which the cell is dry"
         )
-    if not 0 < boundary_tolerance_m < math.inf:
-        raise ModflowError(
-            f"boundary_tolerance_m is {boundary_tolerance_m}; expected a finite number above 0"
-        )
+    for name, value in ("boundary_tolerance_m", boundary_tolerance_m), ("head_tolerance_m", head_tolerance_m):
+        if not 0 < value < math.inf:
+            raise ModflowError(f"{name} is {value}; expected a finite number above 0")
     model = FlowModel(Path(simulation_directory), find_library(library), stress_period)
     unit_length_m = model.get_unit_length_m(length_unit)
     unit_flow_m3 = unit_length_m**3 * period_s / model.get_unit_time_s(time_unit)
@@ -148,6 +150,17 @@ def import_model(
         boundary_tolerance_m / unit_length_m,
     )
     ranges = intersect_ranges(ranges, stage_ranges)
+    if model.has_compaction() or (equations.is_convertible | equations.has_convertible_storage).any():
+        well_ranges = compute_well_ranges(
+            equations,
+            is_pumped,
+            numpy.isin(rows, kept_rows),
+            equations.pumping_rates * is_replaced,
+            ranges,
+            model.compute_equations,
+            head_tolerance_m / unit_length_m,
+        )
+        ranges = intersect_ranges(ranges, well_ranges)
     if condense is None:
         device_count = len({well.device for well in well_rows})
         condense = len(rows) > MAX_ROWS_PER_DEVICE * device_count and len(kept_rows) ** 2 < matrix.nnz

@@ -110,6 +110,9 @@ class FlowModel:
         """Returns flopy's cell id of `node`."""
         return tuple(map(int, numpy.unravel_index(node, self._grid.shape)))
 
+    def has_compaction(self) -> bool:
+        return "CSUB6" in self._files.package_types
+
     def get_cells_per_layer(self) -> int:
         return int(self._grid.ncpl)
 

@@ -20,7 +20,9 @@ PROBE_RISE_M = 0.1
 MAX_PROBE_SCALE = 512
 """The widest range of a routed boundary, as a multiple of its rise in that run."""
 MAX_CONFIRMATION_COUNT = 16
-"""The most runs for each limit. Each halves the range."""
+"""The most runs for each limit. Each narrows the range by up to half."""
+LIMIT_MARGIN = 0.9
+"""The fraction of a well's estimated limit that the next run tries."""
 MIN_RISE_FRACTION = 0.01
 """The least rise of a routed boundary's cell in that run, relative to the largest, so that no range is a point."""
 
@@ -95,6 +97,60 @@ def compute_stage_ranges(
     ranges[is_routed] = equations.heads[is_routed, None] + numpy.outer(
         rises[is_routed], [confirm_scale(-scale), confirm_scale(scale)]
     )
+    return ranges
+
+
+def compute_well_ranges(
+    equations: Equations,
+    is_pumped: NDArray[numpy.bool_],
+    is_answered: NDArray[numpy.bool_],
+    replaced_rates: Vector,
+    other_ranges: Vector,
+    run_model: Callable[[Mapping[int, float]], Equations],
+    tolerance: float,
+) -> Vector:
+    """Limits the pumped heads, so that the tangent is within `tolerance` of MODFLOW at the rows of `is_answered`.
+
+    Only the pumped rows' inflows change, so no head changes more than it does with all of those rows at their limits.
+    A run confirms the tangent there, for a fall and for a rise, and the limit shrinks until it does.
+    No run leaves `other_ranges`, or raises a head more than stopping the `replaced_rates` would.
+    """
+    ranges = numpy.tile([-numpy.inf, numpy.inf], (len(equations.heads), 1))
+    if not is_pumped.any():
+        return ranges
+    matrix, responses = equations.matrix, is_pumped.astype(float)
+    if not is_pumped.all():
+        other_equations = matrix[~is_pumped]
+        responses[~is_pumped] = scipy.sparse.linalg.spsolve(
+            other_equations[:, ~is_pumped].tocsc(), -(other_equations @ responses)
+        )
+    lows, highs = (other_ranges - equations.heads[:, None]).T
+    highs = highs.clip(max=scipy.sparse.linalg.spsolve(matrix.tocsc(), replaced_rates).clip(min=0))
+
+    def measure_error(limit: float) -> float:
+        changes = (limit * responses).clip(lows, highs)
+        try:
+            probe = run_model(dict(zip(equations.nodes.tolist(), (matrix @ changes).tolist(), strict=True)))
+        except ModflowError:
+            # MODFLOW may not converge so far from the model's own heads.
+            return numpy.inf
+        _, rows, probe_rows = numpy.intersect1d(equations.nodes, probe.nodes, return_indices=True)
+        errors = numpy.full(len(changes), numpy.inf)
+        errors[rows] = abs(probe.heads[probe_rows] - equations.heads[rows] - changes[rows])
+        return float(errors[is_answered].max())
+
+    def confirm_limit(widest_limit: float) -> float:
+        limit = widest_limit
+        for _ in range(MAX_CONFIRMATION_COUNT):
+            if limit == 0 or (error := measure_error(limit)) <= tolerance:
+                return limit
+            # The error is mostly of second order.
+            limit *= max(0.5, LIMIT_MARGIN * numpy.sqrt(tolerance / error))
+        return 0.0
+
+    for side, widest_limit in enumerate([lows[is_pumped].min(), highs[is_pumped].max()]):
+        if (limit := confirm_limit(widest_limit)) != widest_limit:
+            ranges[is_pumped, side] = equations.heads[is_pumped] + limit
     return ranges
 
 
