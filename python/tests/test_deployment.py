@@ -40,3 +40,22 @@ def test_the_examples_of_the_manual_run():
     namespace = {}
     for example in examples:
         exec(example, namespace)  # noqa: S102
+
+
+def test_nodes_that_are_whole_floats_get_their_answers():
+    graph = networkx.path_graph([0.0, 1.0, 2.5])
+    workflow = "input = [{ name = 'x', minimum = 0, maximum = 9 }]\nstage = [{ name = 'm', processor = 'mean', field = 'x' }]"
+    deployment = nexmoor.Deployment.from_workflow(graph, workflow)
+    result = nexmoor.simulate(deployment, {node: {"x": node} for node in graph}, duration_s=60)
+    assert list(result.answers["m"]) == list(graph)
+    assert min(result.sent_bytes.values()) > 0
+    with nexmoor.LocalMesh(deployment) as mesh:
+        assert list(mesh.agents) == list(graph)
+
+    deployment = nexmoor.Deployment.from_workflow(networkx.path_graph(["1.0", "b"]), workflow)
+    for start in (
+        lambda: nexmoor.simulate(deployment, {"b": {"x": 1}}),
+        lambda: nexmoor.LocalMesh(deployment),
+    ):
+        with pytest.raises(ValueError, match="device name '1'"):
+            start()

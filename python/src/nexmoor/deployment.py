@@ -13,6 +13,19 @@ if TYPE_CHECKING:
 LINK_COLUMNS = ("loss", "delay_ms")
 
 
+def format_device_name(node: Hashable) -> str:
+    """Returns the name of the node's device. A whole float, which pandas makes of an integer, has that integer's."""
+    return str(int(node) if isinstance(node, float) and node.is_integer() else node)
+
+
+def validate_device_names(names: Iterable[str], nodes: Iterable[Hashable]) -> None:
+    """Checks that each of the planned devices `names` belongs to one of `nodes`."""
+    if unknown := set(names) - set(map(format_device_name, nodes)):
+        raise ValueError(
+            f"a node gets the device name {min(unknown)!r}, which differs from its own; rename it"
+        )
+
+
 def format_table(columns: Iterable[str], rows: Iterable[Mapping[str, object]]) -> bytes:
     """Returns CSV with `columns`. Other keys of a row are left out, and its missing keys are empty."""
     text = io.StringIO()
@@ -44,9 +57,9 @@ def format_array(array: Any, comment: str = "") -> bytes:
 
 def order_by_node(name: str, array: Any, graph: "networkx.Graph[Any]") -> Any:
     """Reorders each axis of a pandas object whose labels are nodes. Other axes and arrays keep their order."""
-    node_names = [str(node) for node in graph]
+    node_names = [format_device_name(node) for node in graph]
     for axis, index in enumerate(getattr(array, "axes", [])):
-        positions = {str(label): position for position, label in enumerate(index)}
+        positions = {format_device_name(label): position for position, label in enumerate(index)}
         has_all_nodes = len(index) == len(node_names) and positions.keys() == set(node_names)
         if index.name is None and index.dtype.kind in "iu":
             if has_all_nodes and list(positions) != node_names:

@@ -11,7 +11,7 @@ from typing import Self
 
 from .agent import Agent
 from .binary import build_command, run_command
-from .deployment import Deployment
+from .deployment import Deployment, format_device_name, validate_device_names
 from .documents import Receipt
 from .errors import CommandError
 
@@ -50,6 +50,7 @@ class LocalMesh:
             self._device_directories = {
                 json.loads(path.read_bytes())["device_name"]: path.parent for path in key_paths
             }
+            validate_device_names(self._device_directories, deployment.graph)
             for node in deployment.graph:
                 self.start_agent(node)
         except BaseException:
@@ -72,7 +73,7 @@ class LocalMesh:
         """Starts the agent of `node`. After `kill_agent`, it keeps its data directory and its API address."""
         if node in self._processes:
             raise ValueError(f"the agent of node {node!r} is already running")
-        directory = self._device_directories[str(node)]
+        directory = self._device_directories[format_device_name(node)]
         address = self.agents[node].address if node in self.agents else "127.0.0.1:0"
         command = build_command("agent", directory, f"--api-address={address}", "--exit-on-eof")
         with (directory / "agent.log").open("ab") as log_file:

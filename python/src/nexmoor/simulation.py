@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 from .binary import run_command
-from .deployment import Deployment, format_table
+from .deployment import Deployment, format_device_name, format_table, validate_device_names
 from .documents import DeviceName, select_fields
 from .values import InputValues, flatten_input
 
@@ -77,9 +77,9 @@ def convert_fault(fault: Mapping[str, Any]) -> dict[str, Any]:
     """Replaces the graph's nodes by device names."""
     converted = dict(fault)
     if "nodes" in fault:
-        converted["nodes"] = [str(node) for node in fault["nodes"]]
+        converted["nodes"] = [format_device_name(node) for node in fault["nodes"]]
     if "sides" in fault:
-        converted["sides"] = [[str(node) for node in side] for side in fault["sides"]]
+        converted["sides"] = [[format_device_name(node) for node in side] for side in fault["sides"]]
     return converted
 
 
@@ -90,12 +90,14 @@ def summarize_history(events: list[Any], nodes: list[Hashable], violations: list
     last_events: dict[str, dict[str, Any]] = {}
     for event in answer_events:
         last_events.setdefault(event["stage"], {})[str(event["node"])] = event
+    names = {node: format_device_name(node) for node in nodes}
     answers = {
-        stage: {node: convert_answer(by_name[str(node)]) for node in nodes if str(node) in by_name}
+        stage: {node: convert_answer(by_name[name]) for node, name in names.items() if name in by_name}
         for stage, by_name in last_events.items()
     }
     traffic = {str(event["node"]): event["sent_bytes"] for event in events if event["type"] == "traffic"}
-    return SimulationResult(answers, {node: traffic.get(str(node), 0) for node in nodes}, violations)
+    validate_device_names(traffic, nodes)
+    return SimulationResult(answers, {node: traffic.get(name, 0) for node, name in names.items()}, violations)
 
 
 def convert_answer(event: dict[str, Any]) -> SimulatedAnswer:
