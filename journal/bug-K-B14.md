@@ -1,13 +1,20 @@
-# A device that fails after it reported is billed
+# A device that failed after it reported was billed
 
-Open in part. The manual admitted three limits of the ledger.
+The manual admitted three limits of the ledger.
 
-**A device that fails between its report and the result counts as released.** [Receipts](bug-released_after_cycle_end.md) remove this for a whole region, and for a device that is asked and denies.
-No record can be exact: a device that dies just before its offer and one that dies just after it send the same messages. Never counting too much needs a receipt from every device.
-Fetching 4,000 would take about 8 times the bytes of a cycle, and every dead device would delay the record. They could travel as one bit of each device's next record, but that changes the tables,
-leaves each cycle's bill open until the next is decided, and there was no time for it. `crates/nexmoor-ledger/tests/ledger/offers.rs`: `known_issue_a_device_that_fails_after_it_reported_counts_as_released` shows it.
+**A device that failed between its report and the result counted as released**, since one [receipt](bug-released_after_cycle_end.md) stood for its region.
+Each device now needs its own receipt, an entry in its region's summary of receipts, or a neighbor's word that it announced the result. Without any, it is unconfirmed, and `export` names it.
+No record can be exact: a device that dies just before its offer and one that dies just after it send the same messages.
 
-Seasons of 48 agents with 15 s cycles, 20% loss and an outage in about every second cycle, on a loaded machine, compared with what the clients received:
+A model's comparison with the valve controller showed the reverse too: 15 of 15 devices that were paused during the round delivered after it, and were not billed. An absent device now counts by its own receipt, unless it has restarted.
+
+The tests are in `crates/nexmoor-ledger/tests/ledger`: `a_device_that_fails_after_it_reported_does_not_count_as_released`, which was the expected failure, and `device_receipts.rs`. None covers a restarted absent device that offers the round.
+
+Summaries that only confirmed let a recorder store 11% of a saturated mesh's rounds, and with denials 65%. Below a period of 10 s, a denied cycle is therefore stored first and corrected later, which stores all.
+
+With 4,000 simulated devices, a cycle's fetch grew from 55 to 74 kB, and its delay from 41 to 54 s to 78 s. A device that is down from its report until the cycle's end makes `export` and `verify` exit with 3 for that cycle.
+
+Before this fix, seasons of 48 agents with 15 s cycles, 20% loss and an outage in about every second cycle, on a loaded machine, compared with what the clients received:
 
 | code | cycles | billed, m3 | delivered | billed and not delivered | delivered and not billed |
 | --- | --- | --- | --- | --- | --- |

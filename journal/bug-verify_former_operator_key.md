@@ -14,7 +14,7 @@ The order alone would not do: a forger could replace every cycle since the rotat
 
 ## Test
 
-`crates/nexmoor-ledger/tests/ledger/forgeries.rs`: `a_manifest_of_a_former_operator_key_must_be_an_ancestor_of_the_given_one`, which fails without the check. The rule of order has no test. The tester's script passes on running agents, with and without its trigger.
+`crates/nexmoor-ledger/tests/ledger/forgeries.rs`: `a_manifest_of_a_former_operator_key_must_be_an_ancestor_of_the_given_one`, which fails without the check. The tester's script passes on running agents, with and without its trigger.
 
 ## Cost
 

@@ -234,3 +234,10 @@ def test_a_pause_until_the_end_of_a_bound_cycle_delivers_no_outage_water(site):
 def test_deliveries_resume_in_a_new_mesh_whose_rounds_start_again(site):
     site.run_until(100_390, (100_150, {"first_round": -1000}))
     assert site.deliveries == [(1001, 1.0), (1002, 1.0), (1003, 1.0)]
+
+
+@pytest.mark.xfail(strict=True, reason="the controller skips its first cycle, which the ledger bills")
+def test_known_issue_a_start_before_the_binding_round_delivers_that_cycle(site):
+    site.true_s = 100_105.0
+    site.run_until(100_290)
+    assert site.deliveries == [(1001, 1.0), (1002, 1.0)]

@@ -11,7 +11,7 @@ use nexmoor_core::archive::CertifiedRound;
 use nexmoor_core::stage::Registry;
 use nexmoor_core::wire::PartKey;
 
-use crate::receipts::{ReceiptFetch, Receipts};
+use crate::receipts::{MIN_THOROUGH_PERIOD, ReceiptFetch, Receipts};
 use crate::record::compute_rows;
 use crate::writer::LedgerWriter;
 use crate::{ArchiveSource, Ledger, LedgerError, LedgerManifest, RecorderEvent};
@@ -51,10 +51,16 @@ impl Correction {
         let Some(stored_bytes) = ledger.read_incomplete_receipts(cycle)? else { return Ok(None) };
         let (manifest, certificates) = ledger.read_certificates(cycle)?;
         let round = manifest.verify_certificates(&certificates)?.0;
-        let receipts = Receipts::decode_receipts(&manifest.mesh, &round, &stored_bytes)?;
-        let fetches = Vec::from_iter(round.holders.keys().filter_map(|region| {
-            ReceiptFetch::new(&manifest.mesh, &round, *region, agent).resume_fetch(&manifest.mesh, &receipts)
-        }));
+        let Some(receipts) = Receipts::decode_receipts(&manifest.mesh, &round, &stored_bytes)? else {
+            return Ok(None);
+        };
+        let fetches = Vec::from_iter(
+            round
+                .holders
+                .keys()
+                .filter_map(|region| ReceiptFetch::new((&manifest.mesh, &round), *region, agent, &receipts))
+                .chain(ReceiptFetch::create_for_absent_nodes(&round, &receipts)),
+        );
         Ok((!fetches.is_empty()).then(|| Box::new(Self { manifest, round, stored_bytes, receipts, fetches })))
     }
 
@@ -72,7 +78,7 @@ impl Correction {
                 continue;
             }
             let has_ended =
-                fetch.poll_receipts(source, context, (unix_s, false), (&mut self.receipts, poll_budget))?;
+                fetch.poll_receipts(source, context, unix_s, (&mut self.receipts, poll_budget))?;
             has_pass_ended |= has_ended || !fetch.is_due(unix_s);
             if has_ended {
                 self.fetches.remove(index);
@@ -91,7 +97,8 @@ impl Correction {
             }
         }
         let mesh = &self.manifest.mesh;
-        let devices = compute_rows(mesh, cycle, replay, Some(&self.receipts))?.1;
+        let devices =
+            compute_rows(mesh, cycle, replay, Some(&self.receipts.list_offers(mesh, &self.round)))?.1;
         let bytes = [&self.stored_bytes[..], &self.receipts.encode_receipts()];
         ledger.replace_receipts(&mesh.get_manifest().workflow, cycle, bytes, &devices)
     }
@@ -103,12 +110,13 @@ pub(crate) struct Corrections(BTreeMap<u64, CorrectionState>);
 
 impl Corrections {
     /// Reads at most one cycle from the file, polls up to `poll_budget` devices, and stores the receipts that they gave.
+    /// Below [`MIN_THOROUGH_PERIOD`], it polls only if `is_recorder_idle`.
     pub fn poll_cycles(
         &mut self,
         (source, registry): (&mut impl ArchiveSource, &Registry),
         report: &ArchiveReport,
         (writer, events): (&LedgerWriter, &mut VecDeque<RecorderEvent>),
-        mut poll_budget: usize,
+        (mut poll_budget, is_recorder_idle): (usize, bool),
     ) -> Result<(), LedgerError> {
         let Some(stored) = writer.get_stored_cycles() else { return Ok(()) };
         let (unix_s, mut may_read) = (report.mesh_unix_s, true);
@@ -128,7 +136,10 @@ impl Corrections {
                         Err(_) => CorrectionState::schedule_retry(unix_s),
                     };
                 }
-                CorrectionState::Fetching(correction) => {
+                CorrectionState::Fetching(correction)
+                    if is_recorder_idle
+                        || correction.manifest.mesh.get_policy().period >= MIN_THOROUGH_PERIOD =>
+                {
                     if correction.poll_receipts(source, unix_s, &mut poll_budget)? {
                         let write_cycle = |mut ledger| correction.write_cycle(&mut ledger, registry, cycle);
                         match writer.open_ledger(true).and_then(write_cycle) {

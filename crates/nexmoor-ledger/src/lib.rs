@@ -13,6 +13,7 @@ mod manifest;
 mod receipts;
 mod record;
 mod recorder;
+mod region_receipts;
 mod rows;
 mod schema;
 mod source;

@@ -1,32 +1,41 @@
-//! Establishes from the devices' receipts whether a round's water was offered in each region within its cycle.
+//! Establishes for each device whether its agent offered a round's water within its cycle.
 //!
-//! A certificate proves what the mesh decided, and only a device can tell that this reached it in time. One early
-//! confirmation stands for a region, since its devices get one multicast, and so do the denials of most of a sample. Where
-//! the receipts differ, or the round ended with its cycle, each device needs its own.
+//! A certificate proves what the mesh decided, and only a device can tell that this reached it in time. Its own receipt
+//! decides. Without that, it counts if its region's summary lists its receipt, or if it has told a neighbor of its offer.
+//! No device attests to an offer outside its own region. A device that was absent in the round counts only by its own receipt.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use nexmoor_core::archive::{CertifiedRound, Coverage, OfferReceipt, PartStatus, ReplayError};
-use nexmoor_core::crypto::{decode_value, encode_value};
-use nexmoor_core::wire::PartKey;
-use nexmoor_core::{Mesh, NodeId, ZoneId};
+use nexmoor_core::archive::{CertifiedRound, Coverage, OfferReceipt, OfferSummary, PartStatus, ReplayError};
+use nexmoor_core::crypto::{SoftwareVerifier, decode_value, encode_value};
+use nexmoor_core::wire::{PartKey, Signed};
+use nexmoor_core::{Mesh, NodeId, Round, ZoneId};
 
 use crate::fetch::compute_pause_s;
+use crate::region_receipts::read_region_offers;
 use crate::{ArchiveSource, LedgerError, find_allocation_stage};
 
-/// The most devices in a region's sample.
-const MAX_SAMPLE_SIZE: usize = 12;
-/// A shorter period leaves no airtime for more receipts than the first confirmation, or [`DENIAL_COUNT`] denials.
-const MIN_THOROUGH_PERIOD: Duration = Duration::from_secs(10);
-/// It exceeds the number of corrupt devices that a site tolerates.
+/// The first byte of the stored receipts. Those of [`read_region_offers`] start with their number, and have no other byte if it is 0.
+const FORMAT_TAG: u8 = 0;
+/// The own denials that corroborate those in a summary. It exceeds the number of corrupt devices that a site tolerates.
 const DENIAL_COUNT: usize = 3;
-/// The most devices of a region that are asked at a time, once the first receipt has not decided it.
+/// A shorter period leaves no airtime to ask a device that a neighbor confirms, or whose denial a summary lists.
+pub(crate) const MIN_THOROUGH_PERIOD: Duration = Duration::from_secs(10);
+/// The most devices of a region that are asked at a time. If more lack a receipt, a summary is fetched first.
 const MAX_CONCURRENT_COUNT: usize = 16;
+/// The most holders of a region that are asked for its summary.
+const MAX_COLLECTOR_COUNT: usize = 3;
+/// The pause between two requests for a summary that is being collected.
+const SUMMARY_PAUSE_S: f64 = 1.0;
+/// The time after which the devices are asked, if no summary has arrived.
+const SUMMARY_TIMEOUT_S: f64 = 250.0;
+/// The passes after which a cycle is stored without its silent devices. The second one includes their neighbors.
+const MIN_PASS_COUNT: usize = 2;
 /// The time after which the delivery at a region's remaining devices is recorded as unknown, so that the cycle is not lost.
 /// [`Corrections`](crate::corrections::Corrections) then continues to ask.
 const TIMEOUT_S: f64 = 500.0;
-/// The pause between passes stops growing at this pass, at 64 s, so that a region that returns is asked before its receipts expire.
+/// The pause between passes stops growing at this index, at 64 s, so that a region that returns is asked before its receipts expire.
 const MAX_PAUSE_INDEX: usize = 5;
 
 /// Whether an agent offered a round's water within its cycle.
@@ -37,214 +46,366 @@ pub(crate) enum OfferState {
     Unknown,
 }
 
-/// The verified receipts of one round that confirm or deny its offer.
+/// What the receipts of one round state.
 #[derive(Default)]
-pub(crate) struct Receipts(BTreeMap<NodeId, VerifiedReceipt>);
-
-struct VerifiedReceipt {
-    receipt: OfferReceipt,
-    /// It is not [`OfferState::Unknown`].
-    state: OfferState,
-    /// Whether it confirms an offer that left the other devices of its region the time to get theirs.
-    is_early: bool,
+pub(crate) struct Offers {
+    /// For each device that was present in the round, and each absent one that has confirmed the offer.
+    pub states: BTreeMap<NodeId, OfferState>,
+    /// The stages that some confirming device has had.
+    pub stage_indexes: BTreeSet<u16>,
 }
 
-/// Returns some of `present_nodes`, spread over their region.
-fn list_sample(present_nodes: &[NodeId]) -> impl Iterator<Item = NodeId> + Clone {
-    present_nodes.iter().copied().step_by(present_nodes.len().div_ceil(MAX_SAMPLE_SIZE).max(1))
+/// The verified receipts and summaries of one round that confirm or deny its offer.
+#[derive(Default)]
+pub(crate) struct Receipts {
+    /// No state is [`OfferState::Unknown`].
+    own: BTreeMap<NodeId, (OfferReceipt, OfferState)>,
+    summaries: Vec<Signed<OfferSummary>>,
+    /// The devices that a summary or a neighbor's receipt confirms.
+    attested_nodes: BTreeSet<NodeId>,
+    /// By region: the devices whose denials a summary lists. It is empty from [`MIN_THOROUGH_PERIOD`] on.
+    summarized_denials: BTreeMap<ZoneId, BTreeSet<NodeId>>,
+    stage_indexes: BTreeSet<u16>,
 }
 
-fn list_present_nodes(mesh: &Mesh, round: &CertifiedRound, region: ZoneId) -> Vec<NodeId> {
-    let is_left_out = |node: NodeId| {
-        [&round.absent, &round.excluded, &round.suspended].iter().any(|nodes| nodes.contains(node))
-    };
-    mesh.get_zone_nodes(region).iter().copied().filter(|node| !is_left_out(*node)).collect()
+pub(crate) fn list_present_nodes(mesh: &Mesh, round: &CertifiedRound, region: ZoneId) -> Vec<NodeId> {
+    mesh.get_zone_nodes(region).iter().copied().filter(|node| is_present(round, *node)).collect()
+}
+
+fn list_region_neighbors(mesh: &Mesh, node: NodeId) -> impl Iterator<Item = NodeId> {
+    let neighbors = mesh.get_neighbors(node).iter().map(|neighbor| neighbor.node);
+    neighbors.filter(move |other| mesh.get_node_region(*other) == mesh.get_node_region(node))
+}
+
+fn is_present(round: &CertifiedRound, node: NodeId) -> bool {
+    [&round.absent, &round.excluded, &round.suspended].iter().all(|nodes| !nodes.contains(node))
+}
+
+/// Returns the position of the allocation, or without one of any stage, in the `stage_indexes` of an offer of `offered_round`.
+pub(crate) fn find_allocation_position(
+    mesh: &Mesh,
+    round: &CertifiedRound,
+    offered_round: Option<Round>,
+    stage_indexes: &[u16],
+) -> Option<usize> {
+    let allocation_index = find_allocation_stage(&mesh.get_manifest().workflow);
+    let is_required = |index: &u16| allocation_index.is_none_or(|required| required == usize::from(*index));
+    stage_indexes.iter().position(is_required).filter(|_| offered_round == Some(round.round))
+}
+
+/// Verifies the stored receipts `bytes` of either format, and returns what they state.
+pub(crate) fn read_offers(mesh: &Mesh, round: &CertifiedRound, bytes: &[u8]) -> Result<Offers, ReplayError> {
+    match Receipts::decode_receipts(mesh, round, bytes)? {
+        Some(receipts) => Ok(receipts.list_offers(mesh, round)),
+        None => read_region_offers(mesh, round, bytes),
+    }
 }
 
 impl Receipts {
-    /// Verifies what [`Self::encode_receipts`] has returned.
-    pub fn decode_receipts(mesh: &Mesh, round: &CertifiedRound, bytes: &[u8]) -> Result<Self, ReplayError> {
-        let mut receipts = Self::default();
-        for (node, receipt) in
-            decode_value::<Vec<(NodeId, OfferReceipt)>>(bytes).ok_or(ReplayError::Malformed)?
-        {
-            receipts
-                .insert_receipt(mesh, round, node, receipt)
-                .ok_or(ReplayError::InvalidCertificate("receipt"))?;
+    /// Verifies what [`Self::encode_receipts`] has returned. Returns `None` if `bytes` are for [`read_region_offers`].
+    pub fn decode_receipts(
+        mesh: &Mesh,
+        round: &CertifiedRound,
+        bytes: &[u8],
+    ) -> Result<Option<Self>, ReplayError> {
+        let [FORMAT_TAG, content @ ..] = bytes else { return Ok(None) };
+        if content.is_empty() {
+            return Ok(None);
         }
-        Ok(receipts)
+        let (own, summaries): (Vec<_>, Vec<_>) = decode_value(content).ok_or(ReplayError::Malformed)?;
+        let mut receipts = Self::default();
+        let is_valid = own
+            .into_iter()
+            .all(|(node, receipt)| receipts.insert_receipt(mesh, round, node, receipt).is_some())
+            && summaries.into_iter().all(|summary| receipts.insert_summary(mesh, round, summary));
+        is_valid.then_some(Some(receipts)).ok_or(ReplayError::InvalidCertificate("receipt"))
     }
 
     pub fn encode_receipts(&self) -> Vec<u8> {
-        encode_value(&Vec::from_iter(self.0.iter().map(|(node, verified)| (node, &verified.receipt))))
+        let own = Vec::from_iter(self.own.iter().map(|(node, (receipt, _))| (node, receipt)));
+        encode_value(&(FORMAT_TAG, own, &self.summaries))
     }
 
-    /// Returns whether a later receipt of `node` may state more, or `None` if `receipt` is not its own for this cycle.
+    /// Returns whether a later receipt may state more, as a coverage, or `None` if it is not that of `node` for this cycle.
     fn insert_receipt(
         &mut self,
         mesh: &Mesh,
         round: &CertifiedRound,
         node: NodeId,
         receipt: OfferReceipt,
-    ) -> Option<bool> {
-        let key = &mesh.get_manifest().devices.get(node.to_index())?.signing_key;
-        let offer = receipt.verify_offer(key).filter(|offer| Some(offer.cycle) == round.binding_cycle)?;
-        let allocation_index = find_allocation_stage(&mesh.get_manifest().workflow);
-        let is_required =
-            |index: &u16| allocation_index.is_none_or(|required| required == usize::from(*index));
-        let position =
-            offer.stage_indexes.iter().position(is_required).filter(|_| offer.round == Some(round.round));
-        let state = match offer.coverage {
-            _ if position.is_some() => OfferState::Confirmed,
-            Coverage::Final => OfferState::Denied,
-            coverage => return Some(coverage == Coverage::Running),
+    ) -> Option<Coverage> {
+        let offer = receipt.verify_offer(mesh, &SoftwareVerifier, node)?;
+        let coverage = (Some(offer.cycle) == round.binding_cycle).then_some(offer.coverage)?;
+        let state = match find_allocation_position(mesh, round, offer.round, &offer.stage_indexes) {
+            Some(_) => OfferState::Confirmed,
+            None if coverage == Coverage::Final => OfferState::Denied,
+            None => return Some(coverage),
         };
-        let is_early = position.is_some_and(|position| position < offer.early_stage_count.into());
-        self.0.insert(node, VerifiedReceipt { receipt, state, is_early });
-        Some(false)
-    }
-
-    /// Returns the index of each stage that some receipt confirms, with repetitions.
-    pub fn list_offered_stages(&self) -> impl Iterator<Item = usize> {
-        let confirmed = self.0.values().filter(|verified| verified.state == OfferState::Confirmed);
-        confirmed.flat_map(|verified| &verified.receipt.get_offer().stage_indexes).copied().map(usize::from)
-    }
-
-    fn has_state(&self, nodes: &[NodeId], state: OfferState) -> bool {
-        nodes.iter().filter_map(|node| self.0.get(node)).any(|verified| verified.state == state)
-    }
-
-    /// Returns the state of those of a region's `present_nodes` that have given no receipt.
-    fn find_region_state(&self, mesh: &Mesh, present_nodes: &[NodeId]) -> OfferState {
-        if mesh.get_policy().period < MIN_THOROUGH_PERIOD {
-            return match present_nodes.iter().filter(|node| self.0.contains_key(node)).count() {
-                _ if self.has_state(present_nodes, OfferState::Confirmed) => OfferState::Confirmed,
-                DENIAL_COUNT.. => OfferState::Denied,
-                _ => OfferState::Unknown,
-            };
+        // A device that has returned by a restart offers the round too, but a client that started with it does not act on that.
+        if round.absent.contains(node) && !(state == OfferState::Confirmed && offer.is_after_catch_up) {
+            return Some(Coverage::Final);
         }
-        let mut own_receipts = present_nodes.iter().filter_map(|node| self.0.get(node)).peekable();
-        // A late offer beside an early one shows that the multicast was interrupted.
-        let has_only_early_offers =
-            own_receipts.peek().is_some() && own_receipts.all(|verified| verified.is_early);
-        let sample = list_sample(present_nodes);
-        let answer_count = sample.clone().filter(|node| self.0.contains_key(node)).count();
-        if has_only_early_offers {
-            OfferState::Confirmed
-        } else if !self.has_state(present_nodes, OfferState::Confirmed)
-            && 3 * answer_count > 2 * sample.count()
+        // What has been derived from a held receipt must also follow from the one that replaces it.
+        let is_complete = self.own.get(&node).is_none_or(|(held, held_state)| {
+            *held_state == state
+                && held.get_offer().informants.iter().all(|other| offer.informants.contains(other))
+        });
+        if is_complete {
+            if state == OfferState::Confirmed {
+                self.stage_indexes.extend(&offer.stage_indexes);
+                let neighbors = list_region_neighbors(mesh, node);
+                self.attested_nodes.extend(neighbors.filter(|other| {
+                    is_present(round, node) && is_present(round, *other) && offer.informants.contains(*other)
+                }));
+            }
+            self.own.insert(node, (receipt, state));
+        }
+        Some(coverage)
+    }
+
+    /// Returns whether `summary` is that of a present device for this cycle. It counts for that device's region.
+    fn insert_summary(&mut self, mesh: &Mesh, round: &CertifiedRound, summary: Signed<OfferSummary>) -> bool {
+        let OfferSummary { collector, cycle, groups } = &summary.content;
+        if !summary.verify(mesh, &SoftwareVerifier)
+            || Some(*cycle) != round.binding_cycle
+            || !is_present(round, *collector)
         {
-            OfferState::Denied
-        } else {
-            OfferState::Unknown
+            return false;
+        }
+        let (region, mut has_new_state) = (mesh.get_node_region(*collector), false);
+        for group in groups {
+            let nodes = mesh
+                .get_zone_nodes(region)
+                .iter()
+                .filter(|node| is_present(round, **node) && group.nodes.contains(**node));
+            if find_allocation_position(mesh, round, group.round, &group.stage_indexes).is_some() {
+                self.stage_indexes.extend(&group.stage_indexes);
+                nodes.for_each(|node| has_new_state |= self.attested_nodes.insert(*node));
+            } else if group.is_final && mesh.get_policy().period < MIN_THOROUGH_PERIOD {
+                let denials = self.summarized_denials.entry(region).or_default();
+                nodes.for_each(|node| has_new_state |= denials.insert(*node));
+            }
+        }
+        self.summaries.extend(has_new_state.then_some(summary));
+        true
+    }
+
+    /// Returns how many more own denials must corroborate that of `node` in a summary, or `None` if no summary lists it.
+    fn count_missing_denials(&self, mesh: &Mesh, node: NodeId) -> Option<usize> {
+        let nodes =
+            self.summarized_denials.get(&mesh.get_node_region(node)).filter(|nodes| nodes.contains(&node))?;
+        let denials = nodes.iter().filter(|node| matches!(self.own.get(node), Some((_, OfferState::Denied))));
+        Some(DENIAL_COUNT - denials.take(DENIAL_COUNT).count())
+    }
+
+    fn get_state(&self, mesh: &Mesh, node: NodeId) -> OfferState {
+        match self.own.get(&node) {
+            Some((_, state)) => *state,
+            None if self.attested_nodes.contains(&node) => OfferState::Confirmed,
+            None if self.count_missing_denials(mesh, node) == Some(0) => OfferState::Denied,
+            None => OfferState::Unknown,
         }
     }
 
-    /// Returns the state of each device that was present in `round`: that of its own receipt, or else its region's.
-    pub fn list_states(&self, mesh: &Mesh, round: &CertifiedRound) -> BTreeMap<NodeId, OfferState> {
-        let mut states = BTreeMap::new();
-        for nodes in mesh.get_regions().iter().map(|region| list_present_nodes(mesh, round, *region)) {
-            let region_state = self.find_region_state(mesh, &nodes);
-            states.extend(
-                nodes.into_iter().map(|node| (node, self.0.get(&node).map_or(region_state, |own| own.state))),
-            );
+    pub fn list_offers(&self, mesh: &Mesh, round: &CertifiedRound) -> Offers {
+        let nodes = mesh.get_nodes().filter(|node| {
+            is_present(round, *node) || (round.absent.contains(*node) && self.own.contains_key(node))
+        });
+        Offers {
+            states: nodes.map(|node| (node, self.get_state(mesh, node))).collect(),
+            stage_indexes: self.stage_indexes.clone(),
         }
-        states
     }
 }
 
-/// Asks the devices of one region in turn, until their receipts decide it.
+/// Fetches the summary of one region, and then asks its undecided devices and their neighbors in passes.
+#[derive(Default)]
 pub(crate) struct ReceiptFetch {
-    present_nodes: Vec<NodeId>,
-    /// The devices that may yet give a receipt, in the order in which to ask them.
+    /// The devices that the receipts did not decide at the end of the latest pass.
+    undecided_nodes: Vec<NodeId>,
+    /// The holders that may yet give a summary, in the order in which to ask them.
+    collectors: VecDeque<NodeId>,
+    /// The device whose own receipt is fetched before the summary, if the period is below [`MIN_THOROUGH_PERIOD`].
+    probed_node: Option<NodeId>,
+    /// Whether that device has denied the offer. Rounds that outlast their cycles leave little airtime, which the missing
+    /// cycles need, so the cycle is stored at once and the summary is left to a correction.
+    is_deferred: bool,
+    /// The devices that the current pass has yet to ask.
     witnesses: VecDeque<NodeId>,
-    /// The devices outside the sample, until they become witnesses too.
-    further_nodes: Vec<NodeId>,
-    /// The witnesses that the current pass has asked in vain.
-    failure_count: usize,
+    /// The devices whose later receipts cannot state more.
+    exhausted_nodes: BTreeSet<NodeId>,
+    /// The devices that have answered in the current pass that their cycle has not ended.
+    running_nodes: Vec<NodeId>,
+    /// Whether the latest pass has found an undecided device that may still get the result.
+    is_offer_expected: bool,
     pass_count: usize,
     /// The Unix time of the first poll.
     start_s: Option<f64>,
-    /// The Unix times between which no witness is asked.
+    /// The Unix times between which no device is asked.
     pause_s: std::ops::Range<f64>,
 }
 
 impl ReceiptFetch {
-    /// The device named `agent` is asked first, since that costs no airtime. The sample of `region` follows.
-    pub fn new(mesh: &Mesh, round: &CertifiedRound, region: ZoneId, agent: &str) -> Self {
-        let present_nodes = list_present_nodes(mesh, round, region);
-        let is_agent = |node: &NodeId| mesh.get_manifest().devices[node.to_index()].name == agent;
-        let others = list_sample(&present_nodes).filter(|node| !is_agent(node));
-        let witnesses = VecDeque::from_iter(present_nodes.iter().copied().filter(is_agent).chain(others));
-        let further_nodes = present_nodes.iter().copied().filter(|node| !witnesses.contains(node)).collect();
-        Self {
-            present_nodes,
-            witnesses,
-            further_nodes,
-            failure_count: 0,
-            pass_count: 0,
-            start_s: None,
-            pause_s: 0.0..0.0,
-        }
+    /// Returns the fetch for the devices of `region` that `receipts` do not decide, if there are any. The device named
+    /// `agent` is asked first, since that costs no airtime.
+    pub fn new(
+        (mesh, round): (&Mesh, &CertifiedRound),
+        region: ZoneId,
+        agent: &str,
+        receipts: &Receipts,
+    ) -> Option<Self> {
+        let mut undecided_nodes = list_present_nodes(mesh, round, region);
+        undecided_nodes.retain(|node| receipts.get_state(mesh, *node) == OfferState::Unknown);
+        undecided_nodes.sort_by_key(|node| mesh.get_manifest().devices[node.to_index()].name != agent);
+        let holders = round.holders.get(&region).into_iter().flatten().copied();
+        let collectors = holders.filter(|node| mesh.is_in_zone(*node, region) && is_present(round, *node));
+        let collector_count =
+            if undecided_nodes.len() > MAX_CONCURRENT_COUNT { MAX_COLLECTOR_COUNT } else { 0 };
+        (!undecided_nodes.is_empty()).then(|| Self {
+            collectors: collectors.take(collector_count).collect(),
+            probed_node: (collector_count > 0 && mesh.get_policy().period < MIN_THOROUGH_PERIOD)
+                .then_some(undecided_nodes[0]),
+            witnesses: undecided_nodes.iter().copied().collect(),
+            undecided_nodes,
+            ..Self::default()
+        })
     }
 
-    /// Returns the fetch without the devices that are in `receipts`, or `None` if those decide every device.
-    pub fn resume_fetch(mut self, mesh: &Mesh, receipts: &Receipts) -> Option<Self> {
-        let lacks_receipt = |node: &NodeId| !receipts.0.contains_key(node);
-        self.witnesses.retain(lacks_receipt);
-        self.further_nodes.retain(lacks_receipt);
-        let is_undecided = receipts.find_region_state(mesh, &self.present_nodes) == OfferState::Unknown;
-        (is_undecided && self.present_nodes.iter().any(lacks_receipt)).then_some(self)
+    /// Returns the fetch for the absent devices that are not in `receipts`, if there are any. No recording waits for it.
+    pub fn create_for_absent_nodes(round: &CertifiedRound, receipts: &Receipts) -> Option<Self> {
+        let undecided_nodes = Vec::from_iter(round.absent.iter().filter(|node| {
+            !(round.excluded.contains(*node)
+                || round.suspended.contains(*node)
+                || receipts.own.contains_key(node))
+        }));
+        let witnesses = VecDeque::from(undecided_nodes.clone());
+        (!witnesses.is_empty()).then(|| Self { undecided_nodes, witnesses, ..Self::default() })
     }
 
     pub fn is_due(&self, unix_s: f64) -> bool {
         !self.pause_s.contains(&unix_s)
     }
 
-    /// Polls up to `poll_budget` witnesses, subtracts their number from it, and returns whether the fetch has ended. It
-    /// gives up on silent ones only if `has_cycle_ended`.
+    fn measure_elapsed_s(&self, unix_s: f64) -> f64 {
+        (unix_s - self.start_s.unwrap_or(unix_s)).abs()
+    }
+
+    /// Returns whether the cycle should be stored without the remaining receipts.
+    pub fn is_overdue(&self, unix_s: f64, has_cycle_ended: bool) -> bool {
+        self.is_deferred
+            || (self.pass_count >= MIN_PASS_COUNT && !self.is_offer_expected)
+            || (has_cycle_ended && self.measure_elapsed_s(unix_s) > TIMEOUT_S)
+    }
+
+    /// Handles the `status` of the first collector's summary.
+    fn handle_summary(
+        &mut self,
+        (mesh, round): (&Mesh, &CertifiedRound),
+        unix_s: f64,
+        receipts: &mut Receipts,
+        status: PartStatus,
+    ) {
+        let summary = match status {
+            PartStatus::Pending => return,
+            PartStatus::Unavailable => None,
+            PartStatus::Complete(bytes) => decode_value::<Option<Signed<OfferSummary>>>(&bytes),
+        };
+        match summary.map(|summary| summary.map(|summary| receipts.insert_summary(mesh, round, summary))) {
+            Some(Some(true)) => {
+                self.collectors.clear();
+                self.witnesses.retain(|node| receipts.get_state(mesh, *node) == OfferState::Unknown);
+            }
+            Some(None) if self.measure_elapsed_s(unix_s) < SUMMARY_TIMEOUT_S => {
+                self.pause_s = unix_s..unix_s + SUMMARY_PAUSE_S
+            }
+            _ => _ = self.collectors.pop_front(),
+        }
+    }
+
+    /// Selects the devices of the next pass: the undecided ones, and their present neighbors.
+    fn start_pass(&mut self, (mesh, round): (&Mesh, &CertifiedRound), unix_s: f64, receipts: &Receipts) {
+        self.undecided_nodes.retain(|node| receipts.get_state(mesh, *node) == OfferState::Unknown);
+        self.is_offer_expected =
+            self.running_nodes.drain(..).any(|node| self.undecided_nodes.contains(&node));
+        // Most absent devices are off, and polling them for every retained cycle would delay the other corrections.
+        let cycle_end =
+            mesh.get_policy().get_cycle_start(round.binding_cycle.unwrap_or_default().saturating_add(1));
+        if unix_s > cycle_end.as_secs_f64() + TIMEOUT_S {
+            self.undecided_nodes.retain(|node| is_present(round, *node));
+        }
+        let present_nodes = self.undecided_nodes.iter().filter(|node| is_present(round, **node));
+        let neighbors = present_nodes.flat_map(|node| list_region_neighbors(mesh, *node));
+        let mut nodes = BTreeSet::from_iter(neighbors.filter(|node| is_present(round, *node)));
+        nodes.extend(&self.undecided_nodes);
+        self.witnesses = nodes.difference(&self.exhausted_nodes).copied().collect();
+        self.pass_count += 1;
+        if let Some(index) = self.pass_count.checked_sub(MIN_PASS_COUNT) {
+            self.pause_s = unix_s..unix_s + compute_pause_s(index.min(MAX_PAUSE_INDEX));
+        }
+    }
+
+    /// Polls up to `poll_budget` devices, subtracts their number from it, and returns whether no device can state more.
     pub fn poll_receipts(
         &mut self,
         source: &mut impl ArchiveSource,
         (mesh, round): (&Mesh, &CertifiedRound),
-        (unix_s, has_cycle_ended): (f64, bool),
+        unix_s: f64,
         (receipts, poll_budget): (&mut Receipts, &mut usize),
     ) -> Result<bool, LedgerError> {
-        let key =
-            PartKey { cycle: round.binding_cycle.unwrap_or_default(), region: Some(PartKey::RECEIPT_REGION) };
-        let is_thorough = mesh.get_policy().period >= MIN_THOROUGH_PERIOD;
-        let has_receipt = self.present_nodes.iter().any(|node| receipts.0.contains_key(node));
-        let concurrent_count = if is_thorough && has_receipt { MAX_CONCURRENT_COUNT } else { 1 };
-        // The witnesses that have failed in this pass are the last ones.
-        let poll_count = concurrent_count.min(*poll_budget).min(self.witnesses.len() - self.failure_count);
+        self.start_s.get_or_insert(unix_s);
+        let mut poll_part = |node: NodeId, region| {
+            let key = PartKey { cycle: round.binding_cycle.unwrap_or_default(), region: Some(region) };
+            source.poll_part(&mesh.get_manifest().devices[node.to_index()].name, key)
+        };
+        if let Some(node) = self.probed_node {
+            *poll_budget -= 1;
+            let status = poll_part(node, PartKey::RECEIPT_REGION)?;
+            if let PartStatus::Complete(bytes) = &status
+                && let Some(receipt) = decode_value(bytes)
+            {
+                receipts.insert_receipt(mesh, round, node, receipt);
+            }
+            self.probed_node.take_if(|_| status != PartStatus::Pending);
+            self.is_deferred = receipts.get_state(mesh, node) == OfferState::Denied;
+            return Ok(false);
+        }
+        if let Some(collector) = self.collectors.front() {
+            *poll_budget -= 1;
+            self.handle_summary(
+                (mesh, round),
+                unix_s,
+                receipts,
+                poll_part(*collector, PartKey::SUMMARY_REGION)?,
+            );
+            if !self.collectors.is_empty() {
+                return Ok(false);
+            }
+        }
+        if self.pass_count == 0 && mesh.get_policy().period < MIN_THOROUGH_PERIOD {
+            self.witnesses.retain(|node| receipts.get_state(mesh, *node) == OfferState::Unknown);
+        }
+        let missing_count =
+            self.witnesses.front().and_then(|node| receipts.count_missing_denials(mesh, *node));
+        let concurrent_count = missing_count.filter(|count| *count > 0).unwrap_or(MAX_CONCURRENT_COUNT);
+        let poll_count = concurrent_count.min(*poll_budget).min(self.witnesses.len());
         *poll_budget -= poll_count;
         for index in (0..poll_count).rev() {
             let node = self.witnesses[index];
-            let receipt = match source.poll_part(&mesh.get_manifest().devices[node.to_index()].name, key)? {
+            let receipt = match poll_part(node, PartKey::RECEIPT_REGION)? {
                 PartStatus::Pending => continue,
                 PartStatus::Unavailable => None,
                 PartStatus::Complete(bytes) => decode_value(&bytes),
             };
             self.witnesses.remove(index);
-            if receipt.and_then(|receipt| receipts.insert_receipt(mesh, round, node, receipt)).unwrap_or(true)
-            {
-                self.witnesses.push_back(node);
-                self.failure_count += 1;
+            match receipt.and_then(|receipt| receipts.insert_receipt(mesh, round, node, receipt)) {
+                Some(Coverage::Running) => self.running_nodes.push(node),
+                Some(Coverage::Final | Coverage::Unknown) => _ = self.exhausted_nodes.insert(node),
+                None => {}
             }
         }
-        let state = receipts.find_region_state(mesh, &self.present_nodes);
-        if state == OfferState::Unknown && receipts.has_state(&self.present_nodes, OfferState::Confirmed) {
-            self.further_nodes.drain(..).for_each(|node| self.witnesses.push_front(node));
+        if self.witnesses.is_empty() {
+            self.start_pass((mesh, round), unix_s, receipts);
         }
-        let has_pass_ended = self.failure_count >= self.witnesses.len();
-        if has_pass_ended {
-            self.pause_s = unix_s..unix_s + compute_pause_s(self.pass_count.min(MAX_PAUSE_INDEX));
-            (self.failure_count, self.pass_count) = (0, self.pass_count + 1);
-        }
-        let elapsed_s = (unix_s - *self.start_s.get_or_insert(unix_s)).abs();
-        Ok(state == OfferState::Confirmed
-            || (state == OfferState::Denied && (has_pass_ended || !is_thorough))
-            || self.witnesses.is_empty()
-            || (has_cycle_ended && elapsed_s > TIMEOUT_S))
+        Ok(self.witnesses.is_empty())
     }
 }

@@ -8,7 +8,7 @@ use nexmoor_core::robustness::find_robust_nodes;
 use nexmoor_core::{Mesh, NodeId, Reason};
 use serde::{Deserialize, Serialize};
 
-use crate::receipts::{OfferState, Receipts};
+use crate::receipts::{OfferState, Offers};
 
 /// One binding round.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -35,11 +35,11 @@ pub struct CycleRow {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DeviceState {
-    /// It was present, and may act on every stage.
+    /// It had the result, and may act on every stage.
     Settled,
     /// It was present, but may not act on some stage.
     Partial,
-    /// It was silent in the round, or no device of its region has given a receipt. Its last input counts.
+    /// No receipt shows that it got the result, as when it was silent in the round. Its last input counts.
     Absent,
     /// Its input was dropped by the operator or by `absence_timeout`.
     Suspended,
@@ -133,12 +133,12 @@ fn apply_accusations(
     }
 }
 
-/// Recomputes `replay`, which holds every region of `mesh`. Without `receipts`, it derives the rows as release 0.3.0 did.
+/// Recomputes `replay`, which holds every region of `mesh`. Without `offers`, it derives the rows as release 0.3.0 did.
 pub(crate) fn compute_rows(
     mesh: &Mesh,
     cycle: u64,
     replay: RoundReplay,
-    receipts: Option<&Receipts>,
+    offers: Option<&Offers>,
 ) -> Result<(CycleRow, Vec<DeviceRow>), ReplayError> {
     let (round, policy) = (replay.get_round().clone(), mesh.get_policy());
     let window_end = policy.get_window_end(cycle);
@@ -154,15 +154,14 @@ pub(crate) fn compute_rows(
         parameters: replay.get_parameters().to_vec(),
     };
     let [excluded, suspended] = [&round.excluded, &round.suspended].map(|nodes| Vec::from_iter(nodes.iter()));
-    let (mut weaknesses, mut offers) = (list_weaknesses(mesh, &excluded, &suspended), BTreeMap::new());
-    if let Some(receipts) = receipts {
+    let mut weaknesses = list_weaknesses(mesh, &excluded, &suspended);
+    if offers.is_some() {
         apply_accusations(mesh, &replay, [&excluded, &suspended], &mut weaknesses);
-        offers = receipts.list_states(mesh, &round);
     }
     let build_row = |(node, DeviceResult { input, is_counted, values }): (NodeId, DeviceResult)| {
         let is_excluded = round.excluded.contains(node);
         let stage_reason = values.iter().find_map(|value| value.as_ref().err().copied());
-        let offer = offers.get(&node).copied();
+        let offer = offers.and_then(|offers| offers.states.get(&node)).copied();
         let overdue = (offer == Some(OfferState::Denied)).then_some(Reason::RoundOverdue);
         let reason = overdue.or(weaknesses[node.to_index()].filter(|_| !is_excluded)).or(stage_reason);
         let device = &mesh.get_manifest().devices[node.to_index()];
@@ -174,7 +173,11 @@ pub(crate) fn compute_rows(
             state: match reason {
                 _ if is_excluded => DeviceState::Excluded,
                 _ if round.suspended.contains(node) => DeviceState::Suspended,
-                _ if round.absent.contains(node) || offer == Some(OfferState::Unknown) => DeviceState::Absent,
+                _ if (round.absent.contains(node) && offer.is_none())
+                    || offer == Some(OfferState::Unknown) =>
+                {
+                    DeviceState::Absent
+                }
                 Some(_) => DeviceState::Partial,
                 None => DeviceState::Settled,
             },

@@ -317,10 +317,12 @@ impl Recorder {
         };
         fetch.parts = round.holders.iter().map(create_fetch).collect();
         let receipts = has_receipts(&certificates).then(Receipts::default);
-        let regions = round.holders.keys().filter(|_| receipts.is_some());
-        let receipt_fetches = regions
-            .map(|region| ReceiptFetch::new(&manifest.mesh, round, *region, &report.device.0))
-            .collect();
+        let create_fetch = |(receipts, region)| {
+            ReceiptFetch::new((&manifest.mesh, round), region, &report.device.0, receipts)
+        };
+        let regions =
+            receipts.iter().flat_map(|receipts| round.holders.keys().map(move |region| (receipts, *region)));
+        let receipt_fetches = regions.filter_map(create_fetch).collect();
         let evidence = Evidence { certificates, regions: Vec::new() };
         fetch.verified =
             Some(Box::new(RegionFetches { manifest, replay, evidence, receipts, receipt_fetches }));
@@ -383,11 +385,11 @@ impl Recorder {
             || Some(report.finished_cycle) > round.binding_cycle;
         for index in (0..receipt_fetches.len()).rev() {
             let receipt_fetch = &mut receipt_fetches[index];
-            let (time, context) = ((report.mesh_unix_s, has_ended), (&*manifest.mesh, round));
-            if *poll_budget > 0
-                && receipt_fetch.is_due(report.mesh_unix_s)
-                && receipt_fetch.poll_receipts(source, context, time, (receipts, poll_budget))?
-            {
+            let (unix_s, context) = (report.mesh_unix_s, (&*manifest.mesh, round));
+            let is_finished = *poll_budget > 0
+                && receipt_fetch.is_due(unix_s)
+                && receipt_fetch.poll_receipts(source, context, unix_s, (receipts, poll_budget))?;
+            if is_finished || receipt_fetch.is_overdue(unix_s, has_ended) {
                 receipt_fetches.remove(index);
             }
         }
@@ -454,7 +456,10 @@ impl Recorder {
                 .take_if(|verified| fetch.parts.is_empty() && verified.receipt_fetches.is_empty())
             {
                 let RegionFetches { manifest, replay, mut evidence, receipts, .. } = *verified;
-                let (row, devices) = compute_rows(&manifest.mesh, cycle, replay, receipts.as_ref())?;
+                let offers = receipts
+                    .as_ref()
+                    .map(|receipts| receipts.list_offers(&manifest.mesh, replay.get_round()));
+                let (row, devices) = compute_rows(&manifest.mesh, cycle, replay, offers.as_ref())?;
                 evidence
                     .regions
                     .extend(receipts.map(|receipts| (PartKey::RECEIPT_REGION, receipts.encode_receipts())));
@@ -470,7 +475,7 @@ impl Recorder {
             (source, registry),
             report,
             (&self.writer, &mut self.events),
-            poll_budget,
+            (poll_budget, poll_budget == MAX_DOWNLOAD_COUNT / 2),
         )
     }
 

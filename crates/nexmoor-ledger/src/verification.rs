@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use nexmoor_core::crypto::PublicKey;
 use nexmoor_core::manifest::ManifestError;
 use nexmoor_core::stage::Registry;
 use nexmoor_core::wire::{PartKey, UsedCycles};
@@ -11,7 +12,7 @@ use serde::Serialize;
 
 use crate::gaps::list_gaps;
 use crate::manifest::has_receipts;
-use crate::receipts::{OfferState, Receipts};
+use crate::receipts::{OfferState, Receipts, read_offers};
 use crate::record::compute_rows;
 use crate::schema::find_schema_fault;
 use crate::{CycleRow, DeviceRow, GapState, Ledger, LedgerError, LedgerManifest};
@@ -36,7 +37,7 @@ pub struct Verification {
     pub truncated_cycles: Vec<u64>,
     /// The valid cycles in which devices state that the result did not reach them before the cycle's end.
     pub late_cycles: Vec<u64>,
-    /// The valid cycles of the interval in which no receipt shows whether the result reached some region.
+    /// The valid cycles of the interval in which no receipt shows whether the result reached some device.
     pub unconfirmed_cycles: Vec<u64>,
     /// The Unix times at which the first and the last valid cycle began.
     pub interval_unix_s: Option<[f64; 2]>,
@@ -101,6 +102,7 @@ struct VerifiedCycle {
     row: CycleRow,
     /// [`Manifest::get_generation`](nexmoor_core::Manifest::get_generation).
     generation: u32,
+    operator_key: PublicKey,
     used_cycles: UsedCycles,
     has_receipts: bool,
     is_complete: bool,
@@ -110,12 +112,18 @@ struct VerifiedCycle {
     is_unconfirmed: bool,
 }
 
-/// Returns the cycles that contradict the others of `cycles`, which ascend by round, each with the cause.
-fn list_misplaced_cycles(cycles: &[VerifiedCycle]) -> Vec<(u64, String)> {
+/// Returns the cycles that contradict the others of `cycles`, which ascend by round, each with the cause. Only a
+/// rotation to `given_key` or to a key before `given_generation` counts, since a rollback may have undone any other.
+fn list_misplaced_cycles(
+    cycles: &[VerifiedCycle],
+    given_generation: u32,
+    given_key: &PublicKey,
+) -> Vec<(u64, String)> {
     let first_with_receipts = cycles.iter().find(|cycle| cycle.has_receipts);
-    let first_of_generations = Vec::from_iter(
-        cycles.chunk_by(|left, right| left.generation == right.generation).map(|chunk| &chunk[0]),
-    );
+    let has_trusted_key =
+        |cycle: &&VerifiedCycle| cycle.generation < given_generation || cycle.operator_key == *given_key;
+    let mut first_of_generations = Vec::from_iter(cycles.iter().filter(has_trusted_key));
+    first_of_generations.dedup_by_key(|cycle| cycle.generation);
     let find_cause = |VerifiedCycle { row, generation, has_receipts, .. }: &VerifiedCycle| {
         // A cycle that was bound while the clocks were ahead is in the list of every later round.
         let is_contradicted = |first: &&&VerifiedCycle| {
@@ -150,19 +158,20 @@ fn verify_cycle(
             stored.version
         )));
     }
-    let (round, mut receipts) =
-        (replay.get_round().clone(), has_receipts(&certificates).then(Receipts::default));
+    let round = replay.get_round().clone();
+    let mut offers =
+        has_receipts(&certificates).then(|| Receipts::default().list_offers(&manifest.mesh, &round));
     for (region, content) in ledger.read_regions(cycle)? {
-        match receipts.as_mut().filter(|_| region == PartKey::RECEIPT_REGION) {
-            Some(receipts) => *receipts = Receipts::decode_receipts(&manifest.mesh, &round, &content)?,
+        match offers.as_mut().filter(|_| region == PartKey::RECEIPT_REGION) {
+            Some(offers) => *offers = read_offers(&manifest.mesh, &round, &content)?,
             None => _ = replay.insert_region(region, &content)?,
         }
     }
     let workflow = &manifest.mesh.get_manifest().workflow;
     let is_complete = replay.find_unfinished_stage().is_none();
-    let is_truncated = (receipts.iter().flat_map(Receipts::list_offered_stages))
+    let is_truncated = (offers.iter().flat_map(|offers| &offers.stage_indexes).copied().map(usize::from))
         .any(|index| index < workflow.stages.len() && replay.is_stage_unfinished(index));
-    let (row, devices) = compute_rows(&manifest.mesh, cycle, replay, receipts.as_ref())?;
+    let (row, devices) = compute_rows(&manifest.mesh, cycle, replay, offers.as_ref())?;
     compare_rows(
         ledger,
         ("cycles", "cycle"),
@@ -181,15 +190,14 @@ fn verify_cycle(
         &DeviceRow::list_columns(workflow),
         &Vec::from_iter(device_rows),
     )?;
-    let offers =
-        receipts.as_ref().map(|receipts| receipts.list_states(&manifest.mesh, &round)).unwrap_or_default();
-    let [is_late, is_unconfirmed] =
-        [OfferState::Denied, OfferState::Unknown].map(|state| offers.values().any(|offer| *offer == state));
+    let [is_late, is_unconfirmed] = [OfferState::Denied, OfferState::Unknown]
+        .map(|state| offers.iter().flat_map(|offers| offers.states.values()).any(|offer| *offer == state));
     Ok(VerifiedCycle {
         row,
         generation: stored.get_generation(),
+        operator_key: stored.operator_key,
         used_cycles: round.used_cycles,
-        has_receipts: receipts.is_some(),
+        has_receipts: offers.is_some(),
         is_complete,
         is_truncated,
         is_late,
@@ -235,7 +243,8 @@ pub fn verify_ledger(
         }
     }
     cycles.sort_by_key(|cycle| cycle.row.round);
-    verification.failures.extend(list_misplaced_cycles(&cycles));
+    let given = trusted.mesh.get_manifest();
+    verification.failures.extend(list_misplaced_cycles(&cycles, given.get_generation(), &given.operator_key));
     cycles.retain(|cycle| !verification.failures.contains_key(&cycle.row.cycle));
     cycles.sort_by(|left, right| left.row.start_unix_s.total_cmp(&right.row.start_unix_s));
     for VerifiedCycle { row, is_complete, is_truncated, is_late, is_unconfirmed, .. } in &cycles {
@@ -258,4 +267,49 @@ pub fn verify_ledger(
         }
     }
     Ok(verification)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_cycle(cycle: u64, generation: u32, operator_key: PublicKey) -> VerifiedCycle {
+        let row = CycleRow {
+            cycle,
+            start_unix_s: cycle as f64,
+            round: cycle,
+            manifest_version: 1,
+            inputs_fixed_unix_s: cycle,
+            duration_s: None,
+            parameters: Vec::new(),
+        };
+        VerifiedCycle {
+            row,
+            generation,
+            operator_key,
+            used_cycles: UsedCycles::default(),
+            has_receipts: true,
+            is_complete: true,
+            is_truncated: false,
+            is_late: false,
+            is_unconfirmed: false,
+        }
+    }
+
+    #[test]
+    fn a_rotation_that_a_rollback_has_undone_invalidates_no_later_cycle() {
+        let [original_key, undone_key, current_key] = [[0; 32], [1; 32], [2; 32]];
+        let keys = [(0, original_key), (1, undone_key), (0, original_key), (1, current_key)];
+        let cycles = Vec::from_iter(
+            (1..).zip(keys).map(|(cycle, (generation, key))| build_cycle(cycle, generation, key)),
+        );
+        let list_invalid_cycles = |generation, key| {
+            Vec::from_iter(
+                list_misplaced_cycles(&cycles, generation, &key).into_iter().map(|(cycle, _)| cycle),
+            )
+        };
+        assert_eq!(list_invalid_cycles(0, original_key), [0; 0]);
+        assert_eq!(list_invalid_cycles(1, current_key), [0; 0]);
+        assert_eq!(list_invalid_cycles(1, undone_key), [3]);
+    }
 }

@@ -52,7 +52,8 @@ async fn get_signed_manifest(State(handle): State<AgentHandle>) -> Result<Bytes,
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct PartOptions {
-    /// The zone index of a region, for its records, 4294967295 for the device's own receipt, or 4294967294 for the
+    /// The zone index of a region, for its records, 4294967295 for the device's own receipt, 4294967293 for its
+    /// region's summary of receipts, or 4294967294 for the
     /// agent's own copy of the recent manifest whose version is in `cycle`. Without it, the part holds the round's certificates.
     region: Option<u32>,
 }

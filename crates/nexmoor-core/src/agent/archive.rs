@@ -52,7 +52,8 @@ impl Agent {
             });
         }
         if holder == self.get_node() {
-            let part = self.protocol.archive.find_part(&self.protocol.runtime.environment, key);
+            self.protocol.runtime.environment.now = now;
+            let part = self.protocol.archive.poll_part(&mut self.protocol.runtime.environment, key);
             return part.map_or(PartStatus::Unavailable, |bytes| PartStatus::Complete(bytes.into()));
         }
         self.run_protocol(now, |agent| {

@@ -23,7 +23,7 @@ const MAX_OUTSTANDING_COUNT: usize = 96;
 const CERTIFICATE_BYTES: usize = 3600;
 const RECORD_BYTES: usize = 20;
 /// The receipts, each with its route, that take the airtime of one chunk.
-const RECEIPTS_PER_CHUNK: u32 = 6;
+pub(super) const RECEIPTS_PER_CHUNK: u32 = 6;
 const MAX_REQUEST_COUNT: u32 = 3;
 
 /// The progress of fetching one part from one device.
@@ -53,7 +53,7 @@ pub(crate) struct Downloads {
 
 /// Returns how many chunks are requested before any has arrived, which saves a round trip.
 fn estimate_chunk_count(mesh: &Mesh, key: PartKey) -> u16 {
-    if key.region == Some(PartKey::RECEIPT_REGION) {
+    if key.is_volatile() {
         return 1;
     }
     let region = key.region.filter(|region| mesh.has_zone(*region));
@@ -63,7 +63,7 @@ fn estimate_chunk_count(mesh: &Mesh, key: PartKey) -> u16 {
 }
 
 /// Returns whether inputs or the binding round need the radio. The last third of a cycle is always free.
-fn poll_pause(runtime: &mut Runtime, is_binding_round_complete: bool) -> bool {
+pub(super) fn poll_pause(runtime: &mut Runtime, is_binding_round_complete: bool) -> bool {
     let environment = &mut runtime.environment;
     let (policy, elapsed) = (environment.mesh.get_policy(), environment.get_cycle_position().elapsed);
     let end = (policy.input_window + environment.timing.get_round_timeout()).min(policy.period * 2 / 3);
@@ -101,8 +101,7 @@ impl Downloads {
             }
             Some(chunks) => {
                 let bytes = chunks.concat();
-                // A receipt changes until its cycle ends, so the next poll fetches it again.
-                if key.region == Some(PartKey::RECEIPT_REGION) {
+                if key.is_volatile() {
                     self.downloads.remove(&(key, holder));
                 }
                 PartStatus::Complete(bytes)
@@ -160,7 +159,7 @@ impl Downloads {
             let timeout = transport.estimate_transit_time(environment, &[holder]) * 4
                 + environment.timing.get_local_timeout();
             chunks.record_request(index, environment.now + timeout, ());
-            let divisor = if key.region == Some(PartKey::RECEIPT_REGION) { RECEIPTS_PER_CHUNK } else { 1 };
+            let divisor = if key.is_volatile() { RECEIPTS_PER_CHUNK } else { 1 };
             self.next_request_time = Some(environment.now + get_chunk_interval(&environment.mesh) / divisor);
             environment.request_pass();
             runtime.send_reply(holder, &Item::FetchChunk(key, index));

@@ -6,12 +6,14 @@ mod download;
 mod log;
 mod offers;
 mod store;
+mod summaries;
 
 pub(crate) use self::download::Downloads;
 pub use self::download::PartStatus;
 pub use self::log::{ArchiveWrite, StoredArchive};
 pub use self::offers::{Coverage, Offer, OfferReceipt};
 pub(crate) use self::store::Archive;
+pub use self::summaries::{OfferGroup, OfferSummary};
 use crate::Mesh;
 use crate::manifest::Medium;
 pub use crate::pipeline::{

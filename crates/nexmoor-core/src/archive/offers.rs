@@ -1,4 +1,5 @@
 //! Remembers which stages of each binding round this device has offered to its clients, and signs that for an observer.
+//! It also remembers which neighbors have told of their offers, so that a device that fails later is still confirmed.
 //!
 //! Invariant: a receipt is final only if the cycle has ended, and one process has run from before its round could begin until then.
 //! An offer does not wait for the disk, so a restart within a cycle can lose it.
@@ -9,11 +10,12 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::RETENTION_TIME;
-use crate::crypto::{Digest, PublicKey, Signature, SoftwareVerifier, Verifier, encode_value};
+use crate::crypto::{Digest, Signature, Verifier, encode_value};
 use crate::environment::Environment;
 use crate::pipeline::Outcomes;
 use crate::runtime::Runtime;
-use crate::{Instant, Round};
+use crate::wire::{HelloCause, NodeSet, verify_device};
+use crate::{Instant, Mesh, NodeId, Round};
 
 /// The most cycles whose offers are kept. It covers [`RETENTION_TIME`] with a period of 1 s.
 const MAX_OFFER_COUNT: usize = 6000;
@@ -40,10 +42,12 @@ pub struct Offer {
     pub round: Option<Round>,
     /// The indexes of the stages that had finished or failed in that outcome, in the order of their arrival.
     pub stage_indexes: Vec<u16>,
-    /// How many of those arrived early enough for the same outcome to reach the rest of the region within the cycle.
-    pub early_stage_count: u16,
     /// Whether that is all.
     pub coverage: Coverage,
+    /// The neighbors that have told this device of their own offer of all stages, by their ids in the round's manifest.
+    pub informants: NodeSet,
+    /// Whether the boot that first offered the round had caught up in an earlier one.
+    pub is_after_catch_up: bool,
 }
 
 /// An [`Offer`] with its device's signature, which does not cover a manifest, since that may have changed meanwhile.
@@ -59,13 +63,14 @@ impl Offer {
             cycle,
             round: None,
             stage_indexes: Vec::new(),
-            early_stage_count: 0,
+            informants: NodeSet::default(),
+            is_after_catch_up: false,
             coverage: Coverage::Unknown,
         }
     }
 
     fn get_digest(&self) -> Digest {
-        Digest::compute("offer", self)
+        Digest::compute("device offer", self)
     }
 }
 
@@ -75,11 +80,9 @@ impl OfferReceipt {
         &self.offer
     }
 
-    /// Returns the offer, if the device with `signing_key` has signed it.
-    pub fn verify_offer(&self, signing_key: &PublicKey) -> Option<&Offer> {
-        SoftwareVerifier
-            .verify_signature(signing_key, self.offer.get_digest(), &self.signature)
-            .then_some(&self.offer)
+    /// Returns the offer, if the device `node` of `mesh` has signed it.
+    pub fn verify_offer(&self, mesh: &Mesh, verifier: &dyn Verifier, node: NodeId) -> Option<&Offer> {
+        verify_device(mesh, verifier, node, self.offer.get_digest(), &self.signature).then_some(&self.offer)
     }
 }
 
@@ -105,14 +108,12 @@ pub(crate) struct OfferLog {
     cycle: Option<u64>,
     /// The cycle of the first binding round that began after `start`.
     first_complete_cycle: Option<u64>,
+    /// The manifest version and the cycle of this boot's latest offer, to which alone informants are added.
+    manifest_cycle: Option<(u32, u64)>,
 }
 
-/// Returns whether more of `cycle` remains than a multicast within a region takes. In a short cycle, all but its last
-/// eighth counts as early, so that a mesh whose rounds are on time needs one receipt for each region.
-fn is_early_in_cycle(environment: &Environment, cycle: u64) -> bool {
-    let policy = environment.mesh.get_policy();
-    let margin = environment.timing.get_local_timeout().min(policy.period / 8);
-    environment.get_mesh_time() + margin < policy.get_cycle_start(cycle + 1)
+fn describe_offer(cycle: u64) -> HelloCause {
+    if cycle.is_multiple_of(2) { HelloCause::EvenCycleOffered } else { HelloCause::OddCycleOffered }
 }
 
 impl OfferLog {
@@ -154,7 +155,9 @@ impl OfferLog {
 
     /// Adds the `offers` of earlier boots, oldest first. Of a cycle's versions, the one with the most stages counts.
     pub fn restore_offers(&mut self, now: Instant, offers: Vec<Offer>) {
-        let get_rank = |offer: &Offer| (offer.stage_indexes.len(), offer.coverage == Coverage::Final);
+        let get_rank = |offer: &Offer| {
+            (offer.stage_indexes.len(), offer.coverage == Coverage::Final, offer.informants.get_count())
+        };
         for offer in offers {
             if self.find_offer(offer.cycle).is_none_or(|held| get_rank(held) <= get_rank(&offer)) {
                 self.offers
@@ -180,18 +183,16 @@ impl OfferLog {
 
     /// Makes the offer of `cycle` final if it has ended, so that it stays a denial of the other stages after a restart.
     fn close_cycle(&mut self, environment: &Environment, cycle: u64) {
-        let has_all_stages =
-            self.find_offer(cycle).is_some_and(|offer| offer.stage_indexes.len() == environment.stages.len());
         if cycle < environment.get_cycle_position().cycle
-            && !has_all_stages
+            && !self.has_all_stages(environment, cycle)
             && self.is_cycle_covered(environment, cycle)
         {
             self.modify_offer(environment.now, cycle).coverage = Coverage::Final;
         }
     }
 
-    /// Notes the binding outcome that the clients can read now.
-    pub fn record_offer(&mut self, runtime: &Runtime, outcomes: &Outcomes) {
+    /// Notes the binding outcome that the clients can read now. This boot has caught up in `confirmed_round`.
+    pub fn record_offer(&mut self, runtime: &Runtime, outcomes: &Outcomes, confirmed_round: Option<Round>) {
         let (environment, cycle) = (&runtime.environment, runtime.environment.get_cycle_position().cycle);
         let uptime = environment.now - *self.start.get_or_insert(environment.now);
         let first_open_cycle = self.cycle.replace(cycle).unwrap_or(cycle);
@@ -217,10 +218,47 @@ impl OfferLog {
             }
             let offer = self.modify_offer(environment.now, cycle);
             if offer.round != round {
-                *offer = Offer { round, ..Offer::create_empty(cycle) };
+                let is_after_catch_up = confirmed_round.is_some() && confirmed_round < round;
+                *offer = Offer { round, is_after_catch_up, ..Offer::create_empty(cycle) };
             }
             offer.stage_indexes.push(index);
-            offer.early_stage_count += u16::from(is_early_in_cycle(environment, cycle));
+            self.manifest_cycle = Some((environment.mesh.get_manifest().version, cycle));
+        }
+        if view.evaluator.is_complete() {
+            outcomes
+                .list_announcers(view.get_stage_progress())
+                .for_each(|index| self.add_informant(environment, cycle, index));
+        }
+    }
+
+    fn has_all_stages(&self, environment: &Environment, cycle: u64) -> bool {
+        self.find_offer(cycle).is_some_and(|offer| offer.stage_indexes.len() == environment.stages.len())
+    }
+
+    /// Notes the offer of the neighbor at `index`. That causes no write, and is saved with the next one.
+    fn add_informant(&mut self, environment: &Environment, cycle: u64, index: usize) {
+        let (mesh, Some(logged)) = (&environment.mesh, self.offers.get_mut(&cycle)) else { return };
+        if self.manifest_cycle == Some((mesh.get_manifest().version, cycle))
+            && let Some(neighbor) = mesh.get_neighbors(environment.node).get(index)
+            && !logged.offer.informants.contains(neighbor.node)
+        {
+            logged.offer.informants = logged.offer.informants.iter().chain([neighbor.node]).collect();
+            logged.is_saved = false;
+        }
+    }
+
+    /// Returns the cause of a routine hello, which tells whether this device has offered all stages of the previous cycle.
+    pub fn select_test_cause(&self, environment: &Environment) -> HelloCause {
+        let cycle = environment.get_cycle_position().cycle.wrapping_sub(1);
+        if self.has_all_stages(environment, cycle) { describe_offer(cycle) } else { HelloCause::Test }
+    }
+
+    /// Handles a hello of the neighbor at `index`. Its clock may differ, so it refers to the nearest end of a cycle.
+    pub fn handle_hello_cause(&mut self, environment: &Environment, index: usize, cause: HelloCause) {
+        let position = environment.get_cycle_position();
+        let cycle = position.cycle.wrapping_sub((position.elapsed < position.period / 2).into());
+        if cause == describe_offer(cycle) {
+            self.add_informant(environment, cycle, index);
         }
     }
 

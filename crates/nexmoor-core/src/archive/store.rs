@@ -9,6 +9,7 @@ use alloc::vec::Vec;
 
 use super::log::{LogEntry, decode_entries, encode_entry};
 use super::offers::OfferLog;
+use super::summaries::Summaries;
 use super::{
     ArchiveWrite, CHUNK_BYTES, MAX_ARCHIVE_BYTES, MAX_MANIFEST_COUNT, RETENTION_TIME, StoredArchive,
     get_chunk_interval,
@@ -38,6 +39,7 @@ pub(crate) struct Archive {
     provisional_parts: BTreeMap<PartKey, EncodedPart>,
     capture: RoundCapture,
     pub offers: OfferLog,
+    pub summaries: Summaries,
     /// The running manifest, and whether the driver has taken it.
     running_manifest: Option<(Arc<SignedManifest>, bool)>,
     /// Oldest first, each with its expiry.
@@ -85,6 +87,8 @@ impl Archive {
     pub fn set_running_manifest(&mut self, now: Instant, manifest: &Arc<SignedManifest>) {
         if let Some((former, _)) = self.running_manifest.replace((manifest.clone(), false)) {
             self.insert_former_manifest(now, former);
+            // The ids in a collection belong to the former manifest.
+            self.summaries = Summaries::default();
         }
     }
 
@@ -137,7 +141,19 @@ impl Archive {
         (!core::mem::replace(is_saved, true)).then(|| ArchiveWrite::Manifest(manifest.clone()))
     }
 
-    pub fn find_part(&self, environment: &Environment, key: PartKey) -> Option<Cow<'_, [u8]>> {
+    /// Returns the part `key`. For a summary, it starts the collection, if this device holds its own region's part.
+    pub fn poll_part(&mut self, environment: &mut Environment, key: PartKey) -> Option<Cow<'_, [u8]>> {
+        if key.region != Some(PartKey::SUMMARY_REGION) {
+            return self.find_part(environment, key);
+        }
+        self.find_part(
+            environment,
+            PartKey { region: Some(environment.mesh.get_node_region(environment.node)), ..key },
+        )?;
+        Some(self.summaries.poll_summary(environment, key.cycle).into())
+    }
+
+    fn find_part(&self, environment: &Environment, key: PartKey) -> Option<Cow<'_, [u8]>> {
         if key.region == Some(PartKey::RECEIPT_REGION) {
             return Some(self.offers.build_receipt(environment, key.cycle).into());
         }
@@ -155,7 +171,7 @@ impl Archive {
             return;
         }
         self.budget_time = Some(budget_time + interval);
-        let part = self.find_part(&runtime.environment, key).unwrap_or_default();
+        let part = self.poll_part(&mut runtime.environment, key).unwrap_or_default();
         let mut chunks = part.chunks(CHUNK_BYTES);
         let (chunk_count, bytes) = (chunks.len() as u16, chunks.nth(index.into()).unwrap_or_default().into());
         runtime.send_reply(requester, &Item::Chunk(Chunk { key, index, chunk_count, bytes }));

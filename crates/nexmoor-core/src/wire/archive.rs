@@ -20,6 +20,13 @@ impl PartKey {
     pub const RECEIPT_REGION: ZoneId = ZoneId(u32::MAX);
     /// The `region` that names a recent manifest, whose version is in `cycle`. An agent serves it only to its own clients.
     pub const MANIFEST_REGION: ZoneId = ZoneId(u32::MAX - 1);
+    /// The `region` that names the [`OfferSummary`](crate::archive::OfferSummary) of the asked holder's own region.
+    pub const SUMMARY_REGION: ZoneId = ZoneId(u32::MAX - 2);
+
+    /// Returns whether the part is small, and may differ when it is fetched again.
+    pub(crate) fn is_volatile(self) -> bool {
+        matches!(self.region, Some(Self::RECEIPT_REGION | Self::SUMMARY_REGION))
+    }
 }
 
 /// A slice of one part.

@@ -95,8 +95,7 @@ fn a_restart_keeps_the_receipts_of_a_region() {
 }
 
 #[test]
-#[should_panic(expected = "a device that failed in the input window counts as released")]
-fn known_issue_a_device_that_fails_in_the_input_window_counts_as_released() {
+fn a_device_that_fails_in_the_input_window_does_not_count_as_released() {
     let options = GenerateOptions { cycle_duration_s: 60.0, input_window_s: 20.0, ..build_options(25, 2) };
     let scenario = generate_scenario(&options).unwrap();
     let planned = Simulation::new(&scenario, 1).unwrap().get_mesh().get_first_configuration().clone();

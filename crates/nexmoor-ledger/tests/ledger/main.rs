@@ -1,6 +1,7 @@
 //! Records simulated meshes, and compares the ledger with what their devices reported.
 
 mod clocks;
+mod device_receipts;
 mod files;
 mod fleet;
 mod forgeries;

@@ -202,8 +202,7 @@ fn a_stage_with_a_quota_under_another_processor_name_is_the_allocation() {
 }
 
 #[test]
-#[should_panic(expected = "a device that was not offered its water counts as released")]
-fn known_issue_a_device_that_fails_after_it_reported_counts_as_released() {
+fn a_device_that_fails_after_it_reported_does_not_count_as_released() {
     let scenario = build_short_scenario(25, 1, 60.0);
     let planned = Simulation::new(&scenario, 1).unwrap().get_mesh().get_first_configuration().clone();
     let node = (1..25).map(NodeId).find(|node| !planned.regions[0].contains(*node)).unwrap();

@@ -77,9 +77,8 @@ fn a_denial_outlasts_a_restart() {
     );
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
     let (file, _) = record_complete_ledger(&mut simulation, 100.0, 119.0);
-    let (workflow, cycle) = (&simulation.get_mesh().get_manifest().workflow, simulation.get_first_cycle());
-    assert_eq!(list_offered_devices(&simulation, 0).len(), 8);
-    assert!(file.open_ledger().read_cycle(workflow, cycle).is_ok());
+    let offered = list_offered_devices(&simulation, 0);
+    assert_eq!((offered.len(), list_released_devices(&file, &simulation, 0)), (8, Some(offered)));
 }
 
 #[test]

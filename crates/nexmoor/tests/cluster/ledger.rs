@@ -74,6 +74,12 @@ fn the_ledgers_of_commit_4e73ac9_verify_and_export_the_same_figures() {
     );
 }
 
+/// Its cycles have one receipt for each of two regions, which stands for all their devices.
+#[test]
+fn the_ledger_of_commit_b809432_verifies_and_exports_the_same_figures() {
+    check_stored_ledgers("b809432", &[("receipts", "manifest.bin", 3, &["device"])]);
+}
+
 /// Each of `ledgers` is a subdirectory of the fixture, its manifest, its number of cycles and its exported groupings.
 fn check_stored_ledgers(release: &str, ledgers: &[(&str, &str, u64, &[&str])]) {
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release);

@@ -258,8 +258,8 @@ fn format_verification(verification: &Verification) -> String {
     for cycle in unconfirmed_cycles.iter().take(MAX_LISTED_COUNT) {
         let _ = writeln!(
             text,
-            "cycle {cycle} lacks the receipts of a region, whose devices count as absent; they were unreachable or had \
-             restarted, or the receipts were deleted"
+            "cycle {cycle} lacks the receipts of some devices, which count as absent; they failed or were \
+             unreachable, or the receipts were deleted"
         );
     }
     if let Some([first, last]) = interval_unix_s.map(|bounds| bounds.map(format_time)) {

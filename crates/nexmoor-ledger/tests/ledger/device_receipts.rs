@@ -1,0 +1,158 @@
+//! Each device's water counts on evidence of its own offer: a receipt, its region's summary, or a neighbor's word.
+
+use std::collections::BTreeSet;
+
+use nexmoor_core::NodeId;
+use nexmoor_core::archive::{OfferReceipt, OfferSummary};
+use nexmoor_core::crypto::{decode_value, encode_value};
+use nexmoor_core::wire::{PartKey, Signed};
+use nexmoor_testbed::fault::{Fault, FaultKind};
+use nexmoor_testbed::scenario::Scenario;
+use nexmoor_testbed::simulator::Simulation;
+
+use crate::offers::{find_offer_time_s, list_offered_devices, list_released_devices};
+use crate::simulated_agent::{SimulatedAgent, invert_bit};
+use crate::{TemporaryLedger, build_short_scenario};
+
+type StoredReceipts = (u8, Vec<(NodeId, OfferReceipt)>, Vec<Signed<OfferSummary>>);
+
+fn read_receipts(file: &TemporaryLedger, cycle: u64) -> StoredReceipts {
+    let (query, connection) = (
+        "SELECT content FROM regions WHERE cycle = ? AND region = ?",
+        rusqlite::Connection::open(&file.path).unwrap(),
+    );
+    let bytes: Vec<u8> =
+        connection.query_row(query, (cycle, PartKey::RECEIPT_REGION.0), |row| row.get(0)).unwrap();
+    decode_value(&bytes).unwrap()
+}
+
+/// Returns the devices outside the planned committees, other than device 0.
+fn list_plain_devices(scenario: &Scenario) -> Vec<NodeId> {
+    let mesh = Simulation::new(scenario, 1).unwrap().get_mesh().clone();
+    mesh.get_nodes().skip(1).filter(|node| !mesh.get_first_configuration().has_member(*node)).collect()
+}
+
+fn record_interval(scenario: &Scenario, start_s: f64, end_s: f64) -> (Simulation, TemporaryLedger) {
+    let (mut simulation, file) = (Simulation::new(scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(start_s);
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), end_s);
+    (simulation, file)
+}
+
+#[test]
+fn a_summary_confirms_a_large_region_but_not_its_failed_device() {
+    let scenario = build_short_scenario(64, 1, 60.0);
+    let node = *list_plain_devices(&scenario).last().unwrap();
+    let crash_s = find_offer_time_s(&scenario, node) - 0.2;
+    let (simulation, file) =
+        record_interval(&scenario.add_fault(FaultKind::Crash, [node.0], crash_s, 61.0), 0.0, 59.0);
+    let (offered, cycle) = (list_offered_devices(&simulation, 0), simulation.get_first_cycle());
+    assert_eq!((offered.len(), list_released_devices(&file, &simulation, 0)), (63, Some(offered)));
+    let (_, own_receipts, summaries) = read_receipts(&file, cycle);
+    assert!(own_receipts.len() <= 4 && summaries.len() == 1, "{own_receipts:?} {summaries:?}");
+    assert_eq!(file.verify_against(&simulation).unwrap().unconfirmed_cycles, [cycle]);
+}
+
+#[test]
+fn the_devices_are_asked_if_every_summary_is_garbled() {
+    let (mut simulation, file) =
+        (Simulation::new(&build_short_scenario(36, 1, 60.0), 1).unwrap(), TemporaryLedger::new());
+    let corrupt_holders = simulation.get_mesh().get_nodes().collect();
+    let alter_part = |key: PartKey, bytes: &mut Vec<u8>| {
+        if key.region == Some(PartKey::SUMMARY_REGION) && bytes.len() > 1 {
+            invert_bit(key, bytes);
+        }
+    };
+    SimulatedAgent { simulation: &mut simulation, node: NodeId(0), corrupt_holders, alter_part }
+        .record_until(&mut file.create_recorder(), 59.0);
+    let (_, own_receipts, summaries) = read_receipts(&file, simulation.get_first_cycle());
+    assert_eq!((own_receipts.len(), summaries.len()), (36, 0));
+    assert_eq!(list_released_devices(&file, &simulation, 0).unwrap().len(), 36);
+}
+
+#[test]
+fn neighbors_confirm_each_device_that_fails_for_good_after_the_cycle() {
+    let scenario = build_short_scenario(25, 2, 60.0);
+    for node in (1..25).step_by(3) {
+        let scenario = scenario.clone().add_fault(FaultKind::Crash, [node], 61.5, Fault::NEVER_S);
+        let (simulation, file) = record_interval(&scenario, 90.0, 119.0);
+        assert_eq!(list_released_devices(&file, &simulation, 0).unwrap().len(), 25, "device {node}");
+    }
+}
+
+/// Cuts one device off at each time around its offer, until the cycle has ended, and lets it fail soon after.
+#[test]
+fn no_neighbor_confirms_a_device_that_missed_its_offer() {
+    let scenario = build_short_scenario(25, 2, 60.0);
+    let node = *list_plain_devices(&scenario).last().unwrap();
+    let (offer_s, mut outcomes) = (find_offer_time_s(&scenario, node), BTreeSet::new());
+    for pause_s in [-0.4, -0.2, -0.11, 0.1, 1.0, 3.0, 10.0].map(|offset_s| offer_s + offset_s) {
+        let scenario = (scenario.clone().add_fault(FaultKind::Pause, [node.0], pause_s, 60.1)).add_fault(
+            FaultKind::Crash,
+            [node.0],
+            70.0,
+            Fault::NEVER_S,
+        );
+        let (simulation, file) = record_interval(&scenario, 90.0, 119.0);
+        let (offered, released) =
+            (list_offered_devices(&simulation, 0), list_released_devices(&file, &simulation, 0).unwrap());
+        assert!(released.is_subset(&offered) && released.len() >= 24, "pause at {pause_s} s");
+        outcomes.insert(offered.contains(&node));
+    }
+    assert_eq!(outcomes.len(), 2);
+}
+
+#[test]
+fn deleting_a_denial_does_not_make_its_water_pass_verification() {
+    let scenario = build_short_scenario(9, 1, 60.0);
+    let pause_s = find_offer_time_s(&scenario, NodeId(8)) - 0.2;
+    let (simulation, file) =
+        record_interval(&scenario.add_fault(FaultKind::Pause, [8], pause_s, 60.5), 70.0, 90.0);
+    let cycle = simulation.get_first_cycle();
+    assert_eq!(file.verify_against(&simulation).unwrap().late_cycles, [cycle]);
+    let mut receipts = read_receipts(&file, cycle);
+    receipts.1.retain(|(node, _)| *node != NodeId(8));
+    let altered = file.copy_and_alter(&format!(
+        "UPDATE devices SET state = 'settled', reason = NULL WHERE cycle = {cycle}"
+    ));
+    let statement = "UPDATE regions SET content = ? WHERE cycle = ? AND region = ?";
+    let parameters = (encode_value(&receipts), cycle, PartKey::RECEIPT_REGION.0);
+    rusqlite::Connection::open(&altered.path).unwrap().execute(statement, parameters).unwrap();
+    let failures = altered.verify_against(&simulation).unwrap().failures;
+    assert!(failures[&cycle].contains("expected \"absent\""), "{failures:?}");
+}
+
+/// The recorder's device and two others miss the offer of a short cycle, which the rest of their region gets.
+#[test]
+fn three_denials_do_not_decide_a_region_in_a_short_cycle() {
+    let scenario = build_short_scenario(36, 3, 9.0);
+    let nodes = Vec::from_iter(list_plain_devices(&scenario).into_iter().rev().take(3));
+    let pause_s = nodes.iter().map(|node| find_offer_time_s(&scenario, *node)).fold(f64::MAX, f64::min) - 0.2;
+    let scenario = scenario.add_fault(FaultKind::Pause, nodes.iter().map(|node| node.0), pause_s, 9.1);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    simulation.run_until(10.0);
+    SimulatedAgent::new(&mut simulation, nodes[0]).record_until(&mut file.create_recorder(), 60.0);
+    let offered = list_offered_devices(&simulation, 0);
+    assert_eq!((offered.len(), list_released_devices(&file, &simulation, 0)), (33, Some(offered)));
+    assert_eq!(file.verify_against(&simulation).unwrap().unconfirmed_cycles, [0; 0]);
+}
+
+#[test]
+fn a_device_that_was_silent_in_the_round_counts_if_it_gets_the_result_without_a_restart() {
+    let scenario = build_short_scenario(25, 3, 60.0);
+    let node = *list_plain_devices(&scenario).last().unwrap();
+    for (fault, end_s, expected_count) in
+        [(FaultKind::Pause, 100.0, 25), (FaultKind::Pause, 121.0, 24), (FaultKind::Crash, 66.0, 24)]
+    {
+        let (simulation, file) =
+            record_interval(&scenario.clone().add_fault(fault, [node.0], 50.0, end_s), 0.0, 175.0);
+        assert_eq!(
+            list_offered_devices(&simulation, 1).contains(&node),
+            expected_count == 25,
+            "until {end_s} s"
+        );
+        assert_eq!(list_released_devices(&file, &simulation, 1).unwrap().len(), expected_count);
+        let verification = file.verify_against(&simulation).unwrap();
+        assert_eq!((verification.valid_cycle_count, verification.unconfirmed_cycles), (3, vec![]));
+    }
+}
