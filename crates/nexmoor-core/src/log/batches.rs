@@ -117,7 +117,7 @@ impl Batches {
     }
 
     /// Returns the certified batch that has `digest`, or whose table has it.
-    fn find_batch(&self, mesh: &Mesh, digest: Digest) -> Option<&Certified<Batch>> {
+    pub(super) fn find_batch(&self, mesh: &Mesh, digest: Digest) -> Option<&Certified<Batch>> {
         let mut batches = self.certified.iter().map(|held| &held.batch);
         batches.find(|batch| batch.table == digest || batch.get_digest(mesh) == digest)
     }

@@ -253,8 +253,10 @@ impl Drafts {
         transit_time: Duration,
         has_roll_call: bool,
     ) -> Option<Instant> {
-        let Pending { demand, times: [first, latest] } =
-            self.pending.filter(|_| environment.poll_spare_time())?;
+        let Pending { demand, times: [first, latest] } = self.pending?;
+        let is_carried_over = environment.fits_before_scheduled_round()
+            && environment.precedes_cycle(if demand == Demand::Input { latest } else { first });
+        (environment.poll_spare_time() || is_carried_over).then_some(())?;
         let remaining_count = get_batch_limit(has_roll_call).saturating_sub(self.count);
         let quiet_time = transit_time.max(environment.mesh.get_policy().min_round_interval);
         Some(match demand {
@@ -262,7 +264,10 @@ impl Drafts {
             // The round may be far off, so the last batches are kept for the final records. A pause in a stream of
             // them, as in a crash loop, may use up one.
             _ if (1..=2).contains(&remaining_count) => latest + quiet_time * 2,
-            Demand::None | Demand::Input => environment.get_due_cycle().and(Some(latest + quiet_time))?,
+            Demand::None | Demand::Input if environment.get_due_cycle().is_none() && !is_carried_over => {
+                return None;
+            }
+            Demand::None | Demand::Input => latest + quiet_time,
             Demand::Straggler | Demand::Recovery => (latest + transit_time / 2).min(first + transit_time * 4),
             Demand::Client | Demand::RollCall if remaining_count == 0 => first,
             Demand::Client | Demand::RollCall => {
@@ -385,6 +390,20 @@ impl Drafts {
             self.add_demand(Instant(0), self.demand);
         }
         has_refusal
+    }
+
+    /// Drops the latest batch if it is not certified and merges one that has expired, which its signers can no longer fetch.
+    /// Returns whether it has.
+    pub fn poll_expired_merge(&mut self, mesh: &Mesh, batches: &Batches) -> bool {
+        let is_unsignable = |draft: &mut Draft| {
+            draft.certified.is_none()
+                && draft.merged.iter().any(|table| batches.find_batch(mesh, *table).is_none())
+        };
+        let is_dropped = self.latest.take_if(is_unsignable).is_some();
+        if is_dropped {
+            self.add_demand(Instant(0), self.demand);
+        }
+        is_dropped
     }
 
     /// Returns whether the latest batch waits for its signers.

@@ -161,7 +161,9 @@ impl Collector {
             };
             let quiet_end = self.attempt.last_arrival + self.attempt.transit_time.unwrap_or_default() / 2;
             let roll_call = self.attempt.roll_call.as_ref().filter(|_| is_open);
-            let id = Digest::compute("poll", &(round, roll_call.map(|roll_call| roll_call.first_cycle)));
+            // A table that arrives after the poll may refuse records, whose devices are then polled again.
+            let get_key = |roll_call: &RollCall| (roll_call.first_cycle, self.attempt.is_checked);
+            let id = Digest::compute("poll", &(round, roll_call.map(get_key)));
             let slot = runtime.publish_request(
                 Topic::Poll(self.region),
                 id,

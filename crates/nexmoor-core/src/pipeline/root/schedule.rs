@@ -205,10 +205,11 @@ impl Schedule {
         let limit = if timing.get_round_time() * 3 < deadline { deadline / 2 } else { Duration::MAX };
         let quiet_time = (base_time * (1 << self.overdraft_count.min(8))).max(interval).min(limit);
         let start = budget_time.min(self.last_demand.max(earliest) + quiet_time).max(earliest);
-        let has_time = match position.is_in_window {
-            true => demand > Demand::Straggler && environment.poll_spare_time(),
-            false => position.elapsed + timing.get_round_time() * 2 < position.period + position.window,
-        };
+        // A demand from before a window does not wait for its end. Only such a one, or an urgent one, closes a batch in it.
+        let is_carried_over = summaries.list_summaries().any(|held| held.summary.get_demand() > Demand::None)
+            || (demand == Demand::Input && environment.precedes_cycle(self.last_order.1));
+        let has_time = (position.is_in_window && demand > Demand::Straggler && environment.poll_spare_time())
+            || ((!position.is_in_window || is_carried_over) && environment.fits_before_scheduled_round());
         let is_admitted = demand > Demand::None && has_time && environment.poll_deadline(start);
         if is_admitted {
             self.overdraft_count = if budget_time > environment.now { self.overdraft_count + 1 } else { 0 };

@@ -5,6 +5,7 @@ mod disk_faults;
 mod failover;
 mod limits;
 mod records;
+mod returns;
 mod summary_size;
 mod table_limit;
 mod undecided_rounds;
