@@ -21,3 +21,5 @@ That is only a preference while fewer than two other sites can sign, since a slo
 
 Such a member is listed in `absent` and does not count toward `quorum`. It tests its disk once in a round timeout.
 Slow disks are not replaced, and neither are failed ones with `input_replicas = 0`. With a write of 5 s on every disk of 48 devices the binding round took 140 s, and with 8 s it missed its cycle.
+
+Slow disks remain open, and no fix was attempted. A round has five writes that follow each other, so 8 s on every disk is 40 s before any radio time, whichever devices hold the seats. The rest of the delay was not traced.

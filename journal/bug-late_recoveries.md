@@ -1,10 +1,34 @@
-# Open: some recoveries of real agents take over 30 s
+# Partly open: some recoveries of real agents take over 30 s
 
 Found by a model tester, who loaded four meshes with 17,664 requests during 101 faults, and checked the record. No safety rule was broken. But 7 of 72 recoveries took 31 to 56 s, with periods of 45 to 60 s, on cores that were about 30% busy.
 On 4e73ac9, 23 of 249 had been late, so the fixes have not shown a gain in this share.
 
-None is traced. The runs preceded the fix of [the clock polls after a gap](bug-clock_poll_after_gap.md), which can explain only those that skipped a cycle. The tester's other leads, each seen once:
+The runs preceded the fix of [the clock polls after a gap](bug-clock_poll_after_gap.md), which can explain only those that skipped a cycle. The tester's other leads, each seen once:
 
 - A returning site member stayed `catching_up` for 56 s and missed a binding round. 15 repetitions passed.
 - Three dead council members kept their seats for six rounds.
 - A staggered forward step of all clocks, with `max_input_age`, bound only 17 of 24 inputs.
+
+## Four waits that were removed
+
+Each has a test in `crates/nexmoor-testbed/tests/simulation/resilience/collecting/returns.rs`, which failed without the fixes. The tester's records are lost, so none is tied to one of the seven recoveries.
+
+| cause | fix | simulated, before | the test's limit |
+| --- | --- | --- | --- |
+| A restarted proposer ran the latest round's stages again before it confirmed any boot. | A recovery does not wait for that. | 5.7 s | 5.3 s |
+| A batch merged one that then expired, so its signers could not fetch it. | The leader closes a new batch. | 18.7 s | 5.3 s |
+| A leader got its table after the poll, dropped a record that the table refused, and did not ask again. | It polls that device again. | 22.7 s | 10.6 s |
+| A demand from just before an input window waited for the window's end. | It gets a round if one fits before the scheduled one. | 31.0 s | 20 s |
+
+The cost is a possible extra round in a long window, and a second poll.
+
+Two more changes were written and dropped, since their tests passed without them: keeping the fetches of a replaced binding round across a release, and sending that round's decision to a proposer that has missed it.
+
+## Measured with these changes
+
+Seven meshes of 12 to 60 agent processes ran side by side for 12 minutes, with 20% frame loss, 29,297 requests and 181 faults. Four had the default period, and three one of 45 or 60 s.
+The build still held the two dropped changes. No safety rule was broken, and 2 of 127 recoveries were late: 30.1 and 37.0 s, both on the 60 devices.
+Seeds, periods and the machine's load differ from the tester's, and there was no run without the fixes, so this does not measure their gain. Meshes of over 60 devices are not in these figures.
+
+**Open.** In both, inputs that were stored before the recovery began missed its first round, and the last round followed the previous one by 13 to 14 s. That fits the [airtime budget's wait](bug-waiting_client_gets_202.md).
+Why the first round lacked them was not traced. One mesh also [lost its binding answers](bug-binding_rerun_stalls.md) for the rest of a cycle.

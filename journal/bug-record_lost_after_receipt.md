@@ -20,3 +20,17 @@ It was removed: with four probing members it took a flood test past its traffic 
 ## Cost
 
 One multicast to the region for each start of a leader.
+
+## A second attempt at the leader's death
+
+The first device that a receipt lists sent the leader a `Probe` once in each phase timeout, until an outcome showed its record. That traffic makes the dead leader's links fail, and the record then goes to the next member.
+
+| simulated devices | medium | before | with the probe |
+| --- | --- | --- | --- |
+| 40 | `ideal` | 20 s | 13 s |
+| 150 | `ideal` | 32 s | 17 s |
+| 40 | `hopping` | 50 s | 31 s |
+| 150 | `hopping` | 92 s | 49 s |
+
+The case of the expected failure passed. The change was left out, because two other tests failed: `start_floods_cost_only_the_rounds_that_the_default_policy_grants` reached 409 kB, and
+`per_device_jacobi::tolerates_a_short_replay` left one device unsettled for a cycle. There was no time to trace them, and it was not run on real agents.

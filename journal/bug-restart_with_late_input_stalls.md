@@ -8,7 +8,10 @@ By the tester's reading, the iteration waits for the restarted host, whose boot 
 
 ## Attempts
 
-None, for lack of time. A round could confirm boots and defer new inputs.
+Letting a recovery's round end the binding iteration was tried on 20 simulated devices. The restarted device got its allocation after 19 s instead of 75 s. But another device, which had had its binding heads after 65 s,
+did not get them in 200 s, since hosts run only the latest round's units. That is worse, so it was dropped.
+
+A round could confirm boots and defer new inputs. That was not tried.
 
 ## Test
 
