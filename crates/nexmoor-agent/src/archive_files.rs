@@ -1,7 +1,7 @@
 //! The archive's files in the data directory, which one thread reads and writes, so that no round waits for them.
 //!
 //! `archive.log` is appended to. It replaces `archive.old` once it alone holds all that the agent keeps, which bounds
-//! both. `archive.manifest.N` is the recent manifest whose version is N modulo [`MAX_MANIFEST_COUNT`].
+//! both. `archive.manifest.N` holds one of the latest [`MAX_MANIFEST_COUNT`] manifests.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Write};
@@ -31,12 +31,13 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 struct ArchiveFiles {
     directory: PathBuf,
+    recovery_key: PublicKey,
     /// The start of the agent, or the latest replacement of the old log.
     rotation_time: Instant,
 }
 
-fn format_manifest_name(version: usize) -> String {
-    format!("archive.manifest.{}", version % MAX_MANIFEST_COUNT)
+fn format_manifest_name(index: usize) -> String {
+    format!("archive.manifest.{index}")
 }
 
 impl ArchiveFiles {
@@ -50,13 +51,13 @@ impl ArchiveFiles {
         content
     }
 
-    fn read_archive(&self, recovery_key: &PublicKey) -> StoredArchive {
-        let read_manifest = |index| {
-            SignedManifest::decode(
-                self.read_file(&format_manifest_name(index), MAX_MANIFEST_BYTES),
-                recovery_key,
-            )
-        };
+    fn read_manifest(&self, index: usize) -> Option<SignedManifest> {
+        let bytes = self.read_file(&format_manifest_name(index), MAX_MANIFEST_BYTES);
+        SignedManifest::decode(bytes, &self.recovery_key).ok()
+    }
+
+    fn read_archive(&self) -> StoredArchive {
+        let read_manifest = |index| self.read_manifest(index);
         StoredArchive {
             log: [OLD_LOG_NAME, LOG_NAME].map(|name| self.read_file(name, 2 * MAX_LOG_BYTES)).concat(),
             manifests: (0..MAX_MANIFEST_COUNT).flat_map(read_manifest).map(Arc::new).collect(),
@@ -95,10 +96,15 @@ impl ArchiveFiles {
                 self.write_file(LOG_NAME, OpenOptions::new().append(true), bytes)
             }
             ArchiveWrite::Manifest(manifest) => {
-                let name = format_manifest_name(manifest.get_header().version as usize);
-                if self.read_file(&name, MAX_MANIFEST_BYTES) == manifest.get_bytes() {
+                let mut names = (0..MAX_MANIFEST_COUNT).map(format_manifest_name);
+                if names.any(|name| self.read_file(&name, MAX_MANIFEST_BYTES) == manifest.get_bytes()) {
                     return Ok(());
                 }
+                // A missing or invalid file is replaced first, and then the one with the lowest version.
+                let read_version =
+                    |index: &usize| self.read_manifest(*index).map(|held| held.get_header().version);
+                let name =
+                    format_manifest_name((0..MAX_MANIFEST_COUNT).min_by_key(read_version).unwrap_or(0));
                 self.write_file(&name, OpenOptions::new().write(true).truncate(true), manifest.get_bytes())
             }
         }
@@ -108,11 +114,10 @@ impl ArchiveFiles {
     /// a failed write of a manifest after each later write.
     fn run_thread(
         mut self,
-        recovery_key: &PublicKey,
         mut writes: mpsc::UnboundedReceiver<ArchiveWrite>,
         results: &mpsc::UnboundedSender<Option<StoredArchive>>,
     ) {
-        let _ = results.send(Some(self.read_archive(recovery_key)));
+        let _ = results.send(Some(self.read_archive()));
         let (mut has_failed, mut unsaved_manifest) = (false, None);
         while let Some(write) = writes.blocking_recv() {
             let mut result = Ok(());
@@ -162,8 +167,8 @@ impl ArchiveWriter {
     pub fn spawn(directory: PathBuf, recovery_key: PublicKey) -> io::Result<Self> {
         let ((writes, write_receiver), (result_sender, results)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let files = ArchiveFiles { directory, rotation_time: Instant::now() };
-        let run_thread = move || files.run_thread(&recovery_key, write_receiver, &result_sender);
+        let files = ArchiveFiles { directory, recovery_key, rotation_time: Instant::now() };
+        let run_thread = move || files.run_thread(write_receiver, &result_sender);
         let thread = thread::Builder::new().name("archive".into()).spawn(run_thread)?.thread().clone();
         Ok(Self { writes, results, is_busy: true, thread })
     }
@@ -203,11 +208,15 @@ mod tests {
     #[test]
     fn the_logs_stay_bounded_and_keep_the_latest_bytes() {
         let directory = tempfile::tempdir().unwrap();
-        let mut files = ArchiveFiles { directory: directory.path().into(), rotation_time: Instant::now() };
+        let mut files = ArchiveFiles {
+            directory: directory.path().into(),
+            recovery_key: [0; 32],
+            rotation_time: Instant::now(),
+        };
         for index in 0..10 {
             files.perform_write(&ArchiveWrite::Log(vec![index; MAX_LOG_BYTES / 2])).unwrap();
         }
-        let log = files.read_archive(&[0; 32]).log;
+        let log = files.read_archive().log;
         assert_eq!(Vec::from_iter(log.chunks(MAX_LOG_BYTES / 2).map(|chunk| chunk[0])), [6, 7, 8, 9]);
     }
 }

@@ -84,3 +84,31 @@ async fn an_archive_that_fails_or_blocks_delays_no_round() {
         assert!(agent.terminate_process().success());
     }
 }
+
+#[tokio::test]
+async fn a_former_manifest_outlasts_a_restart_after_skipped_versions() {
+    let mesh = TestMesh::new(1);
+    let mut agent = mesh.install_devices().remove(0);
+    agent.submit_moisture(0.25).await;
+    let expected = agent.client.get_signed_manifest().await.unwrap();
+    for age_hours in 2..6 {
+        mesh.run_checked(&format!("plan . --out plan --set max_input_age={age_hours}h"), 0, "Wrote plan");
+    }
+    mesh.update_manifest("plan", std::slice::from_ref(&agent), 5).await;
+    let start = Instant::now();
+    let latest = agent.client.get_signed_manifest().await.unwrap();
+    let read_file = |index| fs::read(mesh.get_path(&format!("device0/data/archive.manifest.{index}")));
+    while !(0..4).flat_map(read_file).any(|bytes| bytes == latest) {
+        assert!(start.elapsed() < TIMEOUT, "manifest version 5 is not archived");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    assert!(agent.terminate_process().success());
+
+    let agent = mesh.start_device("device0");
+    let key = PartKey { cycle: 1, region: Some(PartKey::MANIFEST_REGION) };
+    while !matches!(agent.client.poll_archive_part("0", key).await.unwrap(), PartStatus::Complete(bytes) if bytes == expected)
+    {
+        assert!(start.elapsed() < TIMEOUT, "the archive lacks manifest version 1");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
