@@ -57,6 +57,15 @@ def test_pandas_objects_are_read_by_their_node_labels(nodes, index_name):
     assert (files["a.mtx"], files["b.mtx"]) == (format_array(matrix), format_array(VALUES))
 
 
+@pytest.mark.parametrize("axis_name", ["index", "columns"])
+def test_a_square_matrix_with_reordered_labels_on_one_axis_is_refused(axis_name):
+    graph, matrix = networkx.path_graph("badc"), numpy.diag(VALUES)
+    with pytest.raises(ValueError, match="only one axis"):
+        Deployment.from_irrigation(graph, pandas.DataFrame(matrix, **{axis_name: [*"abcd"]}), VALUES)
+    ordered = Deployment.from_irrigation(graph, pandas.DataFrame(matrix, **{axis_name: [*"badc"]}), VALUES)
+    assert ordered.files["aquifer.mtx"] == format_array(matrix)
+
+
 @pytest.mark.parametrize("nodes", ["badc", [1, 2, 3, 4], [0, 1, 2, 3]])
 def test_a_series_with_row_numbers_keeps_its_order(nodes):
     graph, aquifer = networkx.path_graph(nodes), numpy.identity(4)

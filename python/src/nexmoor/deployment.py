@@ -58,6 +58,7 @@ def format_array(array: Any, comment: str = "") -> bytes:
 def order_by_node(name: str, array: Any, graph: "networkx.Graph[Any]") -> Any:
     """Reorders each axis of a pandas object whose labels are nodes. Other axes and arrays keep their order."""
     node_names = [format_device_name(node) for node in graph]
+    axis_orders: list[list[int]] = []
     for axis, index in enumerate(getattr(array, "axes", [])):
         positions = {format_device_name(label): position for position, label in enumerate(index)}
         has_all_nodes = len(index) == len(node_names) and positions.keys() == set(node_names)
@@ -68,11 +69,21 @@ def order_by_node(name: str, array: Any, graph: "networkx.Graph[Any]") -> Any:
                     "pass .loc[list(graph)] for nodes, or .to_numpy() for the order of the graph"
                 )
         elif has_all_nodes:
-            array = array.take([positions[node_name] for node_name in node_names], axis=axis)
+            axis_orders.append([positions[node_name] for node_name in node_names])
+            array = array.take(axis_orders[-1], axis=axis)
         elif not positions.keys().isdisjoint(node_names):
             raise ValueError(
                 f"some labels of {name} are nodes; expected every node of the graph exactly once"
             )
+    if (
+        len(axis_orders) == 1
+        and array.shape == (len(graph),) * 2
+        and axis_orders[0] != sorted(axis_orders[0])
+    ):
+        raise ValueError(
+            f"only one axis of the square matrix {name} has the nodes as labels, so the order of the other "
+            "is unknown; label both, or pass .to_numpy() for the order of the graph"
+        )
     return array
 
 
