@@ -17,7 +17,7 @@ The handshake may be a replay, which then gets copies of encrypted frames and ta
 
 ## Remaining
 
-A device has no link to the new manifest if all its neighbors have new keys, if its own address has changed too, or if its neighbors have exchanged addresses. It would have to take a manifest from senders that it cannot authenticate.
+A device has no link to the new manifest if all its neighbors have new keys, or if its own address has changed too. It would have to take a manifest from senders that it cannot authenticate.
 `known_issue_a_device_that_was_off_does_not_reach_a_neighbor_with_a_new_key` shows the first.
 
 ## Cost

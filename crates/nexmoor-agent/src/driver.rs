@@ -173,11 +173,13 @@ impl Driver {
         for _ in 0..MAX_DATAGRAMS_PER_PASS {
             let now = self.get_now();
             match self.links.receive_frame(buffer, |frame| self.agent.identify_neighbor(now, frame)) {
+                Ok((senders, _)) if senders.is_empty() => self.counters.ignored_datagrams += 1,
                 // The process may pause at any point, and the age of a value rests on a time after its frame's arrival.
-                Ok(Some((neighbor, byte_count))) => {
-                    self.handle_datagram(self.get_now(), neighbor, &buffer[..byte_count])
+                Ok((senders, byte_count)) => {
+                    for neighbor in senders {
+                        self.handle_datagram(self.get_now(), neighbor, &buffer[..byte_count]);
+                    }
                 }
-                Ok(None) => self.counters.ignored_datagrams += 1,
                 Err(_) => return,
             }
         }

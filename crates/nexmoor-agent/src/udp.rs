@@ -199,25 +199,26 @@ impl UdpLinks {
         is_sent
     }
 
-    /// Returns the sender and length of the next datagram, or `None` if no neighbor sent it. Fails if none is queued.
-    /// `identify_sender` gets a frame from an unknown address.
+    /// Returns the possible senders and the length of the next datagram. Fails if none is queued. `identify_sender`
+    /// gets every frame, since a later manifest may give one neighbor's listed address to another.
     pub fn receive_frame(
         &mut self,
         buffer: &mut [u8],
         identify_sender: impl FnOnce(&[u8]) -> Option<NodeId>,
-    ) -> std::io::Result<Option<(NodeId, usize)>> {
+    ) -> std::io::Result<(Vec<NodeId>, usize)> {
         let (byte_count, source) =
             self.socket.as_ref().ok_or(std::io::ErrorKind::NotConnected)?.recv_from(buffer)?;
         let is_source = |address: SocketAddr| address.ip() == source.ip() && address.port() == source.port();
         let neighbor = self.neighbors.iter().find(|(_, address)| address.borrow().is_some_and(is_source));
-        if let Some((node, _)) = neighbor {
-            self.learned_addresses.remove(node);
-            return Ok(Some((*node, byte_count)));
+        let listed = neighbor.map(|(node, _)| *node);
+        let identified = identify_sender(&buffer[..byte_count]).filter(|node| Some(*node) != listed);
+        self.learned_addresses.extend(identified.map(|node| (node, source)));
+        let learned = self.learned_addresses.iter().filter(|(_, address)| is_source(**address));
+        let senders = Vec::from_iter(listed.into_iter().chain(learned.map(|(node, _)| *node)));
+        if let (Some(node), 1) = (listed, senders.len()) {
+            self.learned_addresses.remove(&node);
         }
-        let learned = self.learned_addresses.iter().find(|(_, address)| is_source(**address));
-        let sender = learned.map(|(node, _)| *node).or_else(|| identify_sender(&buffer[..byte_count]));
-        self.learned_addresses.extend(sender.map(|node| (node, source)));
-        Ok(sender.map(|node| (node, byte_count)))
+        Ok((senders, byte_count))
     }
 }
 
@@ -229,7 +230,9 @@ mod tests {
     fn wait_for_frame(links: &mut UdpLinks) -> Option<(NodeId, usize)> {
         let socket = links.get_socket().unwrap();
         assert!(Poller::new().unwrap().wait_for_data(socket, Duration::from_secs(60)).unwrap());
-        links.receive_frame(&mut [0; 16], |_| None).unwrap()
+        let (senders, byte_count) = links.receive_frame(&mut [0; 16], |_| None).unwrap();
+        assert!(senders.len() <= 1);
+        Some((*senders.first()?, byte_count))
     }
 
     async fn exchange_frame(bind_address: &str, host: &str) {

@@ -48,6 +48,26 @@ async fn a_device_that_was_off_reaches_a_neighbor_with_a_new_address() {
 }
 
 #[tokio::test]
+async fn a_device_that_was_off_reaches_neighbors_that_exchanged_addresses() {
+    let mesh = TestMesh::new(3);
+    let mut agents = mesh.install_devices();
+    agents[0].submit_moisture(0.25).await;
+    agents.pop();
+    let [first, second, third] =
+        [0, 1, 2].map(|index| mesh.plan.mesh.get_manifest().devices[index].address.as_deref().unwrap());
+    fs::write(mesh.get_path("nodes.csv"), format!("node_id,address\n0,{second}\n1,{first}\n2,{third}\n"))
+        .unwrap();
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    agents.clear();
+    for name in ["device0", "device1"] {
+        fs::copy(mesh.get_path("plan/manifest.bin"), mesh.get_path(&format!("{name}/manifest.bin"))).unwrap();
+        agents.push(mesh.start_device(name));
+    }
+    agents[0].wait_for_status(|status| status.manifest_version == 2).await;
+    mesh.start_device("device2").wait_for_status(|status| status.manifest_version == 2).await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "the device keeps the former manifest")]
 async fn known_issue_a_device_that_was_off_does_not_reach_a_neighbor_with_a_new_key() {
     let mesh = TestMesh::new(2);
