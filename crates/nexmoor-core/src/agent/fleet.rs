@@ -11,22 +11,11 @@ use super::{Agent, AgentConfig, StartError};
 use crate::crypto::PublicKey;
 use crate::distribution::{Readiness, UpdateError, UpdateStatus};
 use crate::link::LinkEvent;
-use crate::manifest::{ManifestHeader, SignedManifest, Workflow};
+use crate::manifest::{ManifestHeader, SignedManifest};
 use crate::protocol::Protocol;
 use crate::runtime::Runtime;
 use crate::time::Duration;
-use crate::{Instant, Manifest, Mesh, NodeId};
-
-/// Returns whether both meshes have the same stages, parameters and cycles.
-fn has_same_layout(previous: &Mesh, mesh: &Mesh) -> bool {
-    let [previous_layout, layout] = [previous, mesh].map(|mesh| {
-        let Workflow { stages, parameters, policy, .. } = &mesh.get_manifest().workflow;
-        let stage_names: Vec<_> = stages.iter().map(|stage| &stage.name).collect();
-        let parameter_names: Vec<_> = parameters.iter().map(|parameter| &parameter.name).collect();
-        (stage_names, parameter_names, policy.period, policy.schedule_offset)
-    });
-    previous_layout == layout
-}
+use crate::{Answer, Instant, Manifest, NodeId};
 
 impl Agent {
     /// Returns a manifest that has arrived from the neighbors, once.
@@ -119,6 +108,12 @@ impl Agent {
         self.slots.links.identify_peer(now, frame).map(|index| self.slots.neighbors[index])
     }
 
+    /// Returns the one of [`Self::get_binding_answers`] for the stage `name`, whose index a fleet change may have altered.
+    pub fn find_binding_answer(&self, name: &str) -> Option<&Answer> {
+        let stages = &self.get_binding_mesh().get_manifest().workflow.stages;
+        self.get_binding_answers().get(stages.iter().position(|stage| stage.name == name)?)
+    }
+
     /// Returns whether the accepted manifest should take effect.
     pub fn is_activation_due(&self, now: Instant) -> bool {
         self.distribution.is_activation_due(now, &self.slots.links)
@@ -176,9 +171,13 @@ impl Agent {
         successor.protocol.pubsub.publisher.inherit_values(&mut self.protocol.pubsub.publisher);
         successor.protocol.archive = core::mem::take(&mut self.protocol.archive);
         successor.protocol.archive.set_running_manifest(now, successor.distribution.get_running_manifest());
-        successor.previous_binding =
-            Some((self.get_binding_mesh().clone(), self.get_binding_answers().to_vec()))
-                .filter(|(mesh, _)| has_same_layout(mesh, successor.get_mesh()));
+        successor.previous_binding = Some((
+            self.get_binding_mesh().clone(),
+            self.get_binding_answers().to_vec(),
+        ))
+        .filter(|(mesh, _)| {
+            mesh.get_policy().has_same_cycle(successor.get_mesh().get_policy(), self.get_mesh_time(now))
+        });
         successor.run_protocol(now, |agent| agent.inherit_links(now, self));
         *self = successor;
         Ok(())

@@ -317,3 +317,40 @@ fn a_decision_that_only_its_failed_proposer_knows_is_taken_over_from_the_locks()
     check_settled_values(&simulation, 2, 4.0);
     assert!(!list_binding_rounds(&simulation).contains(&(1, 2)));
 }
+
+#[test]
+fn the_binding_answer_outlasts_a_change_of_the_stages_the_parameters_and_the_period() {
+    let scenario = create_small_scenario(5);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
+    simulation.run_until(70.0);
+    let stage = "[[stage]]\nname = \"other\"\nprocessor = \"mean\"\nfield = \"level\"\n\n[[stage]]";
+    let text = crate::support::MEAN_WORKFLOW.replace("[[stage]]", stage).replace("limit", "cap");
+    let policy = deployment.workflow.policy.clone();
+    deployment.workflow = nexmoor_plan::parse_workflow(&text).unwrap();
+    deployment.workflow.policy = policy;
+    deployment.workflow.policy.period *= 2;
+    submit_update(&mut simulation, &deployment, 1);
+    wait_for_value(&mut simulation, 2, 2.0, 45.0);
+    let agent = simulation.get_agent(NodeId(1)).unwrap();
+    assert_eq!(
+        agent.find_binding_answer("mean").and_then(|answer| answer.value.as_deref()),
+        Some(&[2.0][..])
+    );
+    assert!(agent.find_binding_answer("other").is_none());
+}
+
+#[test]
+#[should_panic(expected = "the binding answer is lost")]
+fn known_issue_a_restart_after_a_switch_loses_the_binding_answer_of_that_cycle() {
+    let scenario = create_small_scenario(5);
+    let mut simulation = start_simulation(&scenario, 1);
+    simulation.run_until(70.0);
+    submit_update(&mut simulation, &scenario.deployment, 1);
+    wait_for_value(&mut simulation, 2, 2.0, 35.0);
+    let has_answer =
+        |mesh: &Simulation| mesh.get_agent(NodeId(1)).unwrap().find_binding_answer("mean").is_some();
+    assert!(has_answer(&simulation));
+    add_fault(&mut simulation, FaultKind::Crash, 1, 0.5);
+    simulation.run_until(119.0);
+    assert!(has_answer(&simulation), "the binding answer is lost");
+}

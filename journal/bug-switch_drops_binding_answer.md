@@ -1,0 +1,11 @@
+# A switch dropped the cycle's binding answer (open after a restart)
+
+**Found by.** [Fleet changes](fleet-changes.md) lists the restart. The finder of the other case is not recorded.
+
+**Symptom.** After a switch to other stages, parameters or a later period, a device had no binding answer for the rest of the cycle.
+
+**Cause.** The API found the answer by its stage's index, so the agent kept it only under an equal layout.
+
+**Fix.** The answer is found by name, and kept if both manifests agree on the current cycle. A restart still loses it, since it is held in memory and sites serve only the running manifest's outcomes.
+
+**Tests.** The simulations `the_binding_answer_outlasts_a_change_of_the_stages_the_parameters_and_the_period` and `known_issue_a_restart_after_a_switch_loses_the_binding_answer_of_that_cycle`.
