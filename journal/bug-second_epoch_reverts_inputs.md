@@ -22,3 +22,7 @@ Refusing the checkpoint once a report knows a later epoch. The proposer selects 
 ## Cost
 
 A few bytes in the manifest for each such device. The planner cannot know whether the first epoch ran. So if a corrected `--lost` omits most of a council, the epoch is a recovery, in which silent devices are `missing`.
+
+## Rotations
+
+A rotation from a backup forgot such devices too. It now adds those that the running manifest has lost or retired. `a_rotation_from_a_backup_remembers_the_lost_and_retired_devices_of_the_running_manifest` checks the manifest; the case was not run on agents.

@@ -99,6 +99,22 @@ pub(crate) fn build_lineage(
     Ok(Lineage { key_history, ..lineage })
 }
 
+/// Returns further entries of [`Lineage::formerly_lost`] for `manifest`, which an older copy of the plan directory may have
+/// planned: the devices that `running` has retired or declared lost.
+pub(crate) fn list_forgotten_devices(manifest: &Manifest, running: &Manifest) -> Vec<(NodeId, u32)> {
+    let (Lineage { lost, formerly_lost, .. }, lineage) = (&running.lineage, &manifest.lineage);
+    let find_version = |running_node: Option<NodeId>| match running_node.filter(|node| !lost.contains(*node))
+    {
+        Some(node) => formerly_lost.iter().find(|(other, _)| *other == node).map(|(_, version)| *version),
+        None => Some(running.version),
+    };
+    let nodes = (0..).map(NodeId).zip(manifest.map_nodes(running));
+    let entries = nodes.filter_map(|(node, running_node)| Some((node, find_version(running_node)?)));
+    entries
+        .filter(|entry| !lineage.lost.contains(entry.0) && !lineage.formerly_lost.contains(entry))
+        .collect()
+}
+
 /// Returns [`Lineage::replaced_keys`]. It includes those of `previous`, which may never have run.
 fn list_replaced_keys(previous: &Manifest, manifest: &Manifest) -> Vec<(KeyPrefix, NodeId)> {
     let names = manifest.devices.iter().map(|device| &device.name);

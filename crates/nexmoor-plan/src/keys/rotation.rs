@@ -7,7 +7,7 @@ use nexmoor_core::crypto::{Digest, SigningKey};
 use nexmoor_core::manifest::{OperatorCertificate, SignedManifest, VERSIONS_PER_GENERATION};
 
 use super::{KeyRole, compute_next_version, generate_key, get_public_key};
-use crate::lineage::{build_available_lineage, find_last_unreplicated_version};
+use crate::lineage::{build_available_lineage, find_last_unreplicated_version, list_forgotten_devices};
 use crate::plan::sign_manifest;
 use crate::{DEFAULT_SCHEDULE_DELAY, PlanError};
 
@@ -93,6 +93,7 @@ fn issue_daily_key(
     if let Some(running) = &running.manifest {
         let last_version = &mut manifest.lineage.last_unreplicated_version;
         *last_version = find_last_unreplicated_version(running).min(running.version).max(*last_version);
+        manifest.lineage.formerly_lost.extend(list_forgotten_devices(&manifest, running));
         // The versions of another copy of the plan directory may stand for other manifests.
         if find_last_unreplicated_version(running) > 0 && !previous.descends_from(running) {
             manifest.lineage.replicated_versions.clear();

@@ -254,3 +254,17 @@ fn a_second_epoch_does_not_resume_the_log_from_before_the_first() {
     assert!(answer.round.0 > 2 * ROUNDS_PER_MANIFEST, "{answer:?}");
     check_settled_values(&simulation, 3, 38.0);
 }
+
+#[test]
+fn a_rotation_from_a_backup_remembers_the_lost_and_retired_devices_of_the_running_manifest() {
+    let scenario = create_small_scenario(6);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
+    remove_device(&mut deployment, 0);
+    deployment.new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost: vec!["4".into()] });
+    let running = simulation.plan_update(&deployment, &[]).unwrap().mesh.get_manifest().clone();
+    let state = nexmoor_plan::RunningState { manifest: Some(running), ..Default::default() };
+    let (backup, key) = (simulation.get_mesh().get_manifest(), &simulation.get_plan().operator_key);
+    let rotation = rotate_daily_key(backup, key, Some(Vec::new()), &state).unwrap();
+    let lineage = rotation.signed_manifest.to_manifest().unwrap().lineage;
+    assert_eq!(lineage.formerly_lost, [(NodeId(0), 2), (NodeId(4), 2)]);
+}
