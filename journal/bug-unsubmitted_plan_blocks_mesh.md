@@ -13,3 +13,7 @@ The lineage records the last version without replicas, and a succession from an 
 ## Why it is open
 
 No fix was tried. The reports cannot show that the plan never ran, since the silent device may be the only one that ran it. Undoing the rule would settle on a superseded input after a real change from `input_replicas = 0`, which is worse than this wait.
+
+## Fix to try
+
+The manifest has `replicated_versions`, which a succession trusts and the planner leaves empty. The planner may fill it only together with a second rule: a local write acknowledges once `Ancestry::confirmed_round` is of a log after those versions.

@@ -190,3 +190,36 @@ fn several_regions_of_4e73ac9_continue_under_a_replaced_council_and_take_a_plan(
     check_settled_values(&simulation, version, 0.205);
     assert!(list_answers(&simulation).all(|answer| answer.parameters[0] == Some(200.0)));
 }
+
+/// Upgrades a mesh of release 0.3.0 in which devices 6 and 7 have never started. At 100 s, device 5 fails and they start.
+fn start_late_devices(has_new_manifest: bool) -> Simulation {
+    let release = "4e73ac9/partial";
+    let (mut simulation, deployment) = create_simulation(release);
+    (0..6).for_each(|device| simulation.install_state(NodeId(device), Some(read_state(release, device))));
+    for device in 6..8 {
+        add_fault(&mut simulation, FaultKind::Crash, device, 100.0);
+        simulation.reinstall_device(NodeId(device));
+    }
+    wait_for_value(&mut simulation, 1, 0.35, 30.0);
+    simulation.run_until(30.0);
+    if has_new_manifest {
+        submit_update(&mut simulation, &deployment, 0);
+        wait_for_value(&mut simulation, 2, 0.35, 60.0);
+    }
+    simulation.run_until(99.0);
+    add_fault(&mut simulation, FaultKind::Crash, 5, 1e6);
+    simulation.run_until(101.0);
+    simulation.submit_input(NodeId(6), &[0.7, 1.0, 1.0, 9.0]).unwrap();
+    simulation
+}
+
+#[test]
+fn devices_that_first_start_after_an_upgrade_and_a_new_manifest_restore_the_quorum() {
+    wait_for_value(&mut start_late_devices(true), 2, 0.4, 60.0);
+}
+
+#[test]
+#[should_panic(expected = "expected 0.4")]
+fn known_issue_devices_that_first_start_after_an_upgrade_do_not_restore_the_quorum() {
+    wait_for_value(&mut start_late_devices(false), 1, 0.4, 60.0);
+}
