@@ -30,6 +30,10 @@ impl TableStore {
     /// The most tables that one leader can have a member store for one region and round.
     pub const MAX_TABLES_PER_LEADER: usize = 8;
 
+    /// The bytes of all tables beyond which a region gets no second one for a round. It leaves a quarter of the stored state's
+    /// 1 MiB to the votes, without which no decision would drop a table.
+    const MAX_BYTES: usize = 768 << 10;
+
     /// Returns the table with `digest`.
     pub fn find_table(&self, digest: Digest) -> Option<&Arc<Table>> {
         self.0.iter().map(|held| &held.table).find(|table| table.get_digest() == digest)
@@ -48,7 +52,7 @@ impl TableStore {
             .count()
     }
 
-    /// Keeps `table` until `round` is decided, unless that would exceed the limit of `leader` in `region`.
+    /// Keeps `table` until `round` is decided, unless that would exceed the limit of `leader` in `region`, or that of the bytes.
     /// Returns whether it is kept.
     pub fn insert_table(
         &mut self,
@@ -61,8 +65,20 @@ impl TableStore {
             held.round = held.round.max(round);
             return true;
         }
-        let is_allowed = leader
-            .is_none_or(|leader| self.count_tables(region, round, leader) < Self::MAX_TABLES_PER_LEADER);
+        let is_first =
+            self.0.iter().all(|held| (held.round, held.region) != (round, region) || held.leader.is_none());
+        let count_bytes = || {
+            self.0
+                .iter()
+                .map(|held| &held.table)
+                .chain([&table])
+                .map(|table| table.encode_entries().len())
+                .sum::<usize>()
+        };
+        let is_allowed = leader.is_none_or(|leader| {
+            self.count_tables(region, round, leader) < Self::MAX_TABLES_PER_LEADER
+                && (is_first || count_bytes() <= Self::MAX_BYTES)
+        });
         self.0.extend(is_allowed.then_some(HeldTable { table, round, region, leader }));
         is_allowed
     }
@@ -76,7 +92,7 @@ impl TableStore {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::table::Entry;
+    use crate::table::{Entry, EntryInput};
 
     fn create_table(accused: u16) -> Arc<Table> {
         Arc::new(Table::new(Vec::from([Entry { accused, ..Entry::default() }])))
@@ -95,6 +111,26 @@ mod tests {
         assert!(store.insert_table(create_table(0), ZoneId(1), Round(5), Some(NodeId(1))));
         assert!(store.insert_table(create_table(9), ZoneId(1), Round(5), Some(NodeId(2))));
         assert_eq!(store.list_tables().count(), 9);
+    }
+
+    #[test]
+    fn the_tables_of_an_undecided_round_leave_room_for_its_votes() {
+        let create_large_table = |index: u32| {
+            let values = (0..256).map(|field| libm::sqrt(f64::from(index * 256 + field) + 0.5));
+            let create_entry = |row: u32| {
+                let values = Some(values.clone().map(|value| value / f64::from(row + 3)).collect());
+                let input = EntryInput { id: Default::default(), round: Round(1), values, submitted_s: 0 };
+                Entry { input: Some(input), ..Entry::default() }
+            };
+            Arc::new(Table::new((0..24).map(create_entry).collect()))
+        };
+        let mut store = TableStore::default();
+        for index in 0..40 {
+            store.insert_table(create_large_table(index), ZoneId(1), Round(5), Some(NodeId(index / 8)));
+        }
+        assert!(store.insert_table(create_large_table(40), ZoneId(2), Round(5), Some(NodeId(0))));
+        let byte_count = crate::crypto::encode_value(&store).len();
+        assert!((700 << 10..900 << 10).contains(&byte_count), "{byte_count} bytes");
     }
 
     #[test]
