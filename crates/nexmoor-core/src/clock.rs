@@ -79,6 +79,21 @@ pub(crate) struct ClockChecks {
     has_jumped: bool,
     /// Whether the log has bound a cycle while the mesh time was in it, which confirms that time as well as a poll.
     has_matched_log: bool,
+    /// Whether the latest poll has had a result.
+    is_checked: bool,
+    /// Whether a new input waits for the next poll.
+    has_waiting_input: bool,
+}
+
+/// Returns whether the date of a new input waits for a poll, and requests that. The device may lie so deep in an area of
+/// wrong clocks that no neighbor has disagreed yet.
+pub(crate) fn poll_date_check(runtime: &mut Runtime) -> bool {
+    let ClockChecks { has_jumped, has_matched_log, is_checked, .. } = runtime.clock_checks;
+    let needs_poll = has_jumped || !(is_checked || has_matched_log);
+    if needs_poll && !core::mem::replace(&mut runtime.clock_checks.has_waiting_input, true) {
+        runtime.environment.request_pass();
+    }
+    needs_poll
 }
 
 fn find_latest_binding_cycle(runtime: &Runtime) -> Option<u64> {
@@ -88,7 +103,7 @@ fn find_latest_binding_cycle(runtime: &Runtime) -> Option<u64> {
 /// Returns whether a vote for `proposal` waits for a poll, since it binds a cycle after a jump of the clocks or after a
 /// gap. Most of the council may lie so deep in an area of wrong clocks that no neighbor has disagreed yet.
 pub(crate) fn poll_cycle_check(runtime: &mut Runtime, proposal: &Proposal) -> bool {
-    let ClockChecks { has_polled, has_jumped, has_matched_log } = runtime.clock_checks;
+    let ClockChecks { has_polled, has_jumped, has_matched_log, .. } = runtime.clock_checks;
     let (latest, is_confirmed) = (find_latest_binding_cycle(runtime), has_polled || has_matched_log);
     let is_doubtful = proposal.get_binding_cycle().is_some_and(|cycle| {
         has_jumped || (!is_confirmed && latest.is_some_and(|latest| cycle > latest.saturating_add(1)))
@@ -107,12 +122,16 @@ struct Reference {
     /// The median of the neighborhood at that time.
     local_offset_us: i64,
     time: Instant,
+    /// False if it only holds a mesh time that no poll has confirmed.
+    is_polled: bool,
 }
 
 struct Poll {
     start: Instant,
     committee: Committee,
     is_for_site: bool,
+    /// Whether anything contradicts the mesh time. Otherwise a result that confirms it is no reference, which would delay a step.
+    has_doubt: bool,
     offsets_us: BTreeMap<NodeId, i64>,
 }
 
@@ -152,9 +171,9 @@ impl Clock {
         self.reference = predecessor.reference;
     }
 
-    /// Returns whether the mesh time follows a reference.
+    /// Returns whether the mesh time follows the result of a poll.
     pub fn has_reference(&self) -> bool {
-        self.reference.is_some()
+        self.reference.is_some_and(|reference| reference.is_polled)
     }
 
     /// Sets the mesh time from the neighbors' clocks and the reference. After a jump, the neighbors and this device
@@ -174,9 +193,9 @@ impl Clock {
             && !neighbors.has_no_clock_reading()
             && !neighbors.has_other_mesh_time(environment, environment.timing.get_timeout(0) * 3)
         {
-            let offset_us = environment.get_mesh_offset_us();
+            let (offset_us, is_polled) = (environment.get_mesh_offset_us(), self.has_reference());
             self.reference =
-                Some(Reference { offset_us, local_offset_us: previous_us, time: environment.now });
+                Some(Reference { offset_us, local_offset_us: previous_us, time: environment.now, is_polled });
         }
         environment.set_mesh_offset_us(self.find_correction().unwrap_or(self.local_offset_us));
         if core::mem::take(&mut environment.has_clock_jumped) {
@@ -277,6 +296,7 @@ impl Clock {
             start: environment.now,
             committee: site.cloned().unwrap_or_else(|| select_sample(&environment.mesh)),
             is_for_site: site.is_some(),
+            has_doubt: false,
             offsets_us: BTreeMap::new(),
         });
     }
@@ -295,10 +315,14 @@ impl Clock {
         let has_doubt = self.poll_doubt(runtime);
         runtime.is_time_unchecked =
             runtime.environment.mesh.get_policy().max_input_age.is_some() && self.poll_first_check(runtime);
-        if has_doubt && self.poll.is_none() && runtime.environment.poll_deadline(self.backoff.0) {
+        if (has_doubt || runtime.clock_checks.has_waiting_input)
+            && self.poll.is_none()
+            && runtime.environment.poll_deadline(self.backoff.0)
+        {
             self.start_poll(runtime);
         }
-        let Some(poll) = &self.poll else { return };
+        let Some(poll) = &mut self.poll else { return };
+        poll.has_doubt |= has_doubt || self.reference.is_some();
         let (timeout, is_for_site) = (runtime.environment.timing.get_phase_timeout(), poll.is_for_site);
         let slot = runtime.publish_request(
             Topic::Clock,
@@ -315,18 +339,24 @@ impl Clock {
         let (median_us, environment) =
             (poll.find_median_us(preferred_us, is_final), &mut runtime.environment);
         if let Some(offset_us) = median_us {
-            if offset_us.abs_diff(environment.get_mesh_offset_us()) > CLOCK_TOLERANCE_US {
+            let is_correction = offset_us.abs_diff(environment.get_mesh_offset_us()) > CLOCK_TOLERANCE_US;
+            if is_correction {
                 self.backoff.1 = 0;
             }
-            self.reference =
-                Some(Reference { offset_us, local_offset_us: self.local_offset_us, time: environment.now });
+            self.reference = (poll.has_doubt || is_correction).then_some(Reference {
+                offset_us,
+                local_offset_us: self.local_offset_us,
+                time: environment.now,
+                is_polled: true,
+            });
         }
         if median_us.is_some() || is_final {
             let interval = timeout * (1 << self.backoff.1);
             self.backoff = (environment.now + interval, (self.backoff.1 + 1).min(MAX_DOUBLING_COUNT));
             (self.poll, environment.is_clock_poll_requested) = (None, false);
             environment.request_pass();
-            runtime.clock_checks = ClockChecks { has_polled: true, ..ClockChecks::default() };
+            runtime.clock_checks =
+                ClockChecks { has_polled: true, is_checked: median_us.is_some(), ..ClockChecks::default() };
         }
     }
 }

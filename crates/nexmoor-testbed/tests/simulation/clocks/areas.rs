@@ -42,10 +42,8 @@ fn an_unconfirmed_step_of_an_area_expires_no_input() {
     }
 }
 
-/// See `journal/bug-area_in_1970_drops_input.md`.
 #[test]
-#[should_panic(expected = "the acknowledged input has expired")]
-fn known_issue_an_input_from_an_area_in_1970_counts() {
+fn an_input_from_an_area_in_1970_counts() {
     let (scenario, area) = create_ring_with_chain(10);
     let mut simulation = start_settled_mesh(&scenario);
     inject_fault(&mut simulation, FaultKind::ClockReset, &area, PERMANENT_S);
