@@ -14,7 +14,7 @@ use crate::{Mesh, Round};
 pub struct EntryInput {
     /// The id.
     pub id: RecordStamp,
-    /// The round in which it entered the table.
+    /// The round in which it entered the table with this date.
     pub round: Round,
     /// [`Reading::values`].
     pub values: Option<Vec<f64>>,
@@ -122,7 +122,7 @@ impl Entry {
             && !self.is_faulty
             && let Some((held, input)) = self.input.as_mut().zip(record.input.as_ref())
         {
-            held.submitted_s = input.reading.submitted_s;
+            (held.round, held.submitted_s) = (round, input.reading.submitted_s);
         }
         self.is_input_refused = !is_held(self);
         self.is_unknown &= self.is_faulty;

@@ -4,7 +4,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
-use nexmoor_core::wire::{Item, Request, RequestBody, Statement, Summary, SummaryQuery};
+use nexmoor_core::wire::{
+    ClockStep, Endorsement, Item, Proposal, Request, RequestBody, Statement, Summary, SummaryQuery,
+};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
@@ -93,10 +95,8 @@ fn inputs_expire_by_their_true_age_after_a_step_of_all_clocks() {
     }
 }
 
-/// See `journal/bug-boot_in_1970_expires_fresh_input.md`.
 #[test]
-#[should_panic(expected = "the input of the absent device has expired")]
-fn known_issue_a_step_of_all_clocks_keeps_the_input_of_an_absent_device() {
+fn a_step_of_all_clocks_keeps_the_input_of_an_absent_device() {
     let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
     let nodes = list_devices(&simulation);
     inject_fault(&mut simulation, FaultKind::Crash, &nodes[6..], PERMANENT_S);
@@ -132,10 +132,8 @@ fn a_step_of_all_clocks_neither_shortens_nor_ends_an_absence_timeout() {
     }
 }
 
-/// See `journal/bug-clock_step_suspends_early.md`.
 #[test]
-#[should_panic(expected = "the device was suspended early")]
-fn known_issue_a_step_of_half_a_period_does_not_shorten_an_absence_timeout() {
+fn a_step_of_half_a_period_does_not_shorten_an_absence_timeout() {
     assert_absence_timeout(PERIOD_S / 2.0, false);
 }
 
@@ -172,4 +170,92 @@ fn a_site_signs_no_summary_with_a_false_time() {
             |item: &Item| matches!(item, Item::Vote(vote) if vote.statement == statement.to_prefix());
         assert_eq!(items.lock().unwrap().iter().any(is_vote), is_signed, "offset_s {offset_s}");
     }
+}
+
+#[test]
+fn the_input_of_an_absent_device_expires_by_its_true_age_after_steps_of_all_clocks() {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+    let nodes = list_devices(&simulation);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes[6..], PERMANENT_S);
+    for offset_s in [7200.0, 300.0] {
+        step_clocks(&mut simulation, &nodes, offset_s);
+        simulation.run_for(2.0 * PERIOD_S);
+    }
+    (0..6).for_each(|node| acknowledge_input(&mut simulation, NodeId(node), 2.0));
+    simulation.run_until(MAX_AGE_S - PERIOD_S / 2.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 13.0);
+    simulation.run_until(MAX_AGE_S + PERIOD_S / 2.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 12.0);
+}
+
+#[test]
+fn a_root_endorses_no_step_that_discounts_elapsed_time() {
+    let links = (0..7).flat_map(|second| (0..second).map(move |first| (first, second)));
+    for (offset_s, is_endorsed) in [(0.0, false), (30.0, true)] {
+        let mut simulation = start_settled_mesh(&limit_input_age(create_scenario(7, links.clone())));
+        let (nodes, items) = (list_devices(&simulation), Arc::new(Mutex::new(Vec::new())));
+        // The injector runs a round and replaces its device's filter, so it precedes the step and avoids the first proposer.
+        let author = *simulation.get_mesh().get_first_configuration().list_proposers().last().unwrap();
+        let (injector, recorded) = (Injector::install_filter(&mut simulation, author), items.clone());
+        drop_items(&mut simulation, move |item| {
+            recorded.lock().unwrap().push(item.clone());
+            matches!(item, Item::Request(request)
+                if matches!(request.content.body, RequestBody::EndorseStep { step, .. } if step.length_s != 25))
+        });
+        injector.restore_filter(&mut simulation);
+        acknowledge_input(&mut simulation, NodeId(0), 2.0);
+        step_clocks(&mut simulation, &nodes, offset_s);
+        // The filter drops the proposer's own request, so only the one below states the step.
+        simulation.run_for(30.0 - offset_s);
+        while nodes
+            .iter()
+            .any(|node| (super::get_time_error_s(&mut simulation, *node) - offset_s).abs() > 1.0)
+        {
+            assert!(simulation.get_time_s() < MAX_AGE_S, "the mesh time has not followed the step");
+            simulation.run_for(0.5);
+        }
+        let find_proposal = |item: &Item| match item {
+            Item::Endorsement(endorsement) => Some(endorsement.content.proposal.clone()),
+            _ => None,
+        };
+        let latest = items.lock().unwrap().iter().rev().find_map(find_proposal).unwrap();
+        let step = ClockStep { end_s: simulation.get_unix_time().as_secs() + offset_s as u64, length_s: 25 };
+        let mut proposal = Proposal { round: latest.round.get_next(), ..Proposal::clone(&latest) };
+        proposal.extension.clock_steps.add_step(proposal.round, step);
+        let body = RequestBody::EndorseStep { round: proposal.round, step };
+        let statement = Endorsement { proposal: Arc::new(proposal) }.get_digest(simulation.get_mesh());
+        let request = injector.sign_value(&simulation, Request { author, statement, body });
+        let others = nodes.iter().filter(|node| **node != author);
+        injector.send_items(&mut simulation, others.map(|node| (*node, Item::Request(request.clone()))));
+        simulation.run_for(2.0);
+        let is_vote =
+            |item: &Item| matches!(item, Item::Vote(vote) if vote.statement == statement.to_prefix());
+        assert_eq!(items.lock().unwrap().iter().any(is_vote), is_endorsed, "offset_s {offset_s}");
+    }
+}
+
+#[test]
+fn a_step_is_discounted_only_once_from_an_input_that_its_device_dates_again() {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+    let nodes = list_devices(&simulation);
+    simulation.run_until(MAX_AGE_S / 2.0);
+    step_clocks(&mut simulation, &nodes, MAX_AGE_S / 3.0);
+    simulation.run_until(MAX_AGE_S - PERIOD_S);
+    acknowledge_input(&mut simulation, NodeId(0), 5.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(1)), 11.0);
+    simulation.run_until(MAX_AGE_S + PERIOD_S / 2.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 5.0);
+}
+
+/// See `journal/bug-boot_in_1970_expires_fresh_input.md`.
+#[test]
+#[should_panic(expected = "the inputs have expired")]
+fn known_issue_a_step_during_a_restart_of_all_devices_keeps_their_inputs() {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+    let nodes = list_devices(&simulation);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 1.0);
+    step_clocks(&mut simulation, &nodes, 7200.0);
+    simulation.run_for(PERIOD_S);
+    acknowledge_input(&mut simulation, NodeId(0), 5.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 11.0, "the inputs have expired");
 }

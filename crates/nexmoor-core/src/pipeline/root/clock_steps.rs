@@ -1,0 +1,96 @@
+//! Measures a forward step of the mesh time on the monotonic clock, and has the log decide it before the next round reads ages.
+
+use crate::Instant;
+use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::wire::{ClockStep, Endorsement, Proposal, Statement};
+use alloc::sync::Arc;
+
+/// Returns the latest Unix second that `proposal` states.
+fn find_log_time_s(proposal: &Proposal) -> Option<u64> {
+    let step_end_s = proposal.extension.clock_steps.get_latest().map(|step| step.end_s);
+    let basis = proposal.basis.as_ref()?;
+    Some(basis.header.inputs_fixed_s.saturating_add(*basis.read_offsets_s.iter().max()?)).max(step_end_s)
+}
+
+/// Returns the length up to which a step is within the error of the mesh time.
+fn get_min_length_s(runtime: &Runtime) -> u64 {
+    runtime.environment.timing.get_timeout(0).as_secs() * 3
+}
+
+/// Returns the round after `previous` that decides only `step`.
+fn build_step_proposal(previous: &Proposal, step: ClockStep) -> Endorsement {
+    let mut proposal = Proposal { round: previous.round.get_next(), configuration: None, ..previous.clone() };
+    proposal.extension.deferred_cycle = None;
+    proposal.extension.clock_steps.add_step(proposal.round, step);
+    proposal.missing_since.iter_mut().for_each(|(since_s, _)| *since_s = step.shift_date(*since_s));
+    Endorsement { proposal: Arc::new(proposal) }
+}
+
+#[derive(Default)]
+pub(crate) struct StepDetector {
+    /// The latest time that the log states, and when this device learned of it.
+    log_time: Option<(u64, Instant)>,
+    /// The offset of the mesh time when that last agreed with a new time of the log.
+    offset_us: Option<i64>,
+}
+
+impl StepDetector {
+    pub fn follow_log(&mut self, runtime: &Runtime) {
+        let (environment, held_s) = (&runtime.environment, self.log_time.map(|(time_s, _)| time_s));
+        if let Some(time_s) =
+            find_log_time_s(runtime.get_latest_proposal()).filter(|time_s| Some(*time_s) != held_s)
+        {
+            self.log_time = Some((time_s, environment.now));
+            if environment.get_mesh_time().as_secs().abs_diff(time_s)
+                <= environment.timing.get_round_timeout().as_secs() * 2
+            {
+                self.offset_us = Some(environment.get_mesh_offset_us());
+            }
+        }
+    }
+
+    /// Forgets a step that the root does not endorse.
+    pub fn discard_step(&mut self) {
+        self.offset_us = None;
+    }
+
+    /// Returns the longest step before `end_s` that leaves the time which this device has seen elapse.
+    fn compute_max_length_s(&self, runtime: &Runtime, end_s: u64) -> Option<u64> {
+        let (time_s, arrival) =
+            self.log_time.filter(|_| !runtime.get_latest_proposal().extension.clock_steps.is_full())?;
+        end_s.checked_sub(time_s)?.checked_sub((runtime.environment.now - arrival).as_secs())
+    }
+
+    /// Returns the step that the next round has to decide, and that round. Only an age that the log tracks needs one.
+    pub fn find_step(&self, runtime: &Runtime) -> Option<(ClockStep, Endorsement)> {
+        let (environment, previous) = (&runtime.environment, runtime.get_latest_proposal());
+        (environment.mesh.get_policy().max_input_age.is_some() || !previous.missing_since.is_empty())
+            .then_some(())?;
+        let end_s = environment.get_mesh_time().as_secs();
+        let measured_us =
+            u64::try_from(environment.get_mesh_offset_us().saturating_sub(self.offset_us?)).ok()?;
+        let length_s = (measured_us / 1_000_000).min(self.compute_max_length_s(runtime, end_s)?);
+        let step = ClockStep { end_s, length_s };
+        (length_s > get_min_length_s(runtime)).then(|| (step, build_step_proposal(previous, step)))
+    }
+
+    /// Endorses `step`, unless it would discount time that this member has seen elapse.
+    pub fn handle_endorse_step(
+        &self,
+        runtime: &mut Runtime,
+        header: &RequestHeader,
+        step: ClockStep,
+    ) -> Verdict {
+        let (environment, time_s) = (&runtime.environment, runtime.environment.get_mesh_time().as_secs());
+        let tolerance_s = environment.timing.get_local_timeout().as_secs();
+        let is_valid = runtime.get_configuration().list_proposers().contains(&header.author)
+            && step.end_s <= time_s + tolerance_s
+            && time_s.saturating_sub(step.end_s) <= environment.timing.get_round_timeout().as_secs()
+            && step.length_s > get_min_length_s(runtime)
+            && step.end_s.checked_sub(step.length_s) >= self.log_time.map(|(log_time_s, _)| log_time_s)
+            && self.compute_max_length_s(runtime, time_s + tolerance_s) >= Some(step.length_s);
+        let statement =
+            build_step_proposal(runtime.get_latest_proposal(), step).get_digest(&environment.mesh);
+        runtime.vote_if_expected(header, is_valid.then_some(statement))
+    }
+}

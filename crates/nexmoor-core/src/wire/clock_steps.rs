@@ -1,0 +1,100 @@
+//! The forward steps of the mesh's clocks that the log has decided. They count toward no age.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Round;
+use crate::table::EntryInput;
+
+/// Bounds the bytes of a proposal. A further step within one `max_input_age` counts as elapsed time.
+const MAX_STEP_COUNT: usize = 16;
+
+/// A step of `length_s` seconds, which the clocks had taken by the Unix second `end_s`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClockStep {
+    /// The Unix second at which it was proposed.
+    pub end_s: u64,
+    /// The seconds that the clocks have skipped.
+    pub length_s: u64,
+}
+
+impl ClockStep {
+    /// Returns whether a clock that shows `time_s` has taken this step.
+    fn is_taken(&self, time_s: u64) -> bool {
+        time_s >= self.end_s.saturating_sub(self.length_s / 2)
+    }
+
+    /// Returns `date_s` by the clocks after this step.
+    pub(crate) fn shift_date(&self, date_s: u64) -> u64 {
+        date_s.checked_add(self.length_s).filter(|shifted_s| *shifted_s <= self.end_s).unwrap_or(date_s)
+    }
+}
+
+/// Each step with the round that has decided it, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClockSteps(Vec<(Round, ClockStep)>);
+
+impl ClockSteps {
+    /// Returns the latest step.
+    pub(crate) fn get_latest(&self) -> Option<ClockStep> {
+        self.0.last().map(|(_, step)| *step)
+    }
+
+    /// Returns the seconds that have elapsed from the Unix second `date_s` to `time_s`.
+    pub(crate) fn compute_age_s(&self, date_s: u64, time_s: u64) -> u64 {
+        self.compute_age_since_round(Round(0), date_s, time_s)
+    }
+
+    /// Returns the age of `input` at `time_s`. Its device has already moved a date past the steps of earlier rounds.
+    pub(crate) fn compute_input_age_s(&self, input: &EntryInput, time_s: u64) -> u64 {
+        self.compute_age_since_round(input.round, input.submitted_s, time_s)
+    }
+
+    fn compute_age_since_round(&self, first_round: Round, date_s: u64, time_s: u64) -> u64 {
+        let taken = self.0.iter().filter(|(round, step)| *round >= first_round && step.is_taken(time_s));
+        time_s.saturating_sub(taken.fold(date_s, |date_s, (_, step)| step.shift_date(date_s)))
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.0.len() >= MAX_STEP_COUNT
+    }
+
+    /// Appends `step`, which `round` decides.
+    pub fn add_step(&mut self, round: Round, step: ClockStep) {
+        self.0.push((round, step));
+    }
+
+    /// Drops the steps that the clocks have undone by the latest of `times_s`, and those that ended over `max_age_s` before
+    /// the earliest. Neither decides whether an age at those times exceeds `max_age_s`.
+    pub(crate) fn drop_steps(&mut self, times_s: &[u64], max_age_s: u64) {
+        let all = self.clone();
+        self.0.retain(|(_, step)| {
+            times_s
+                .iter()
+                .any(|time_s| step.is_taken(*time_s) && all.compute_age_s(step.end_s, *time_s) <= max_age_s)
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_counts_toward_no_age_and_is_dropped_once_undone_or_old() {
+        let mut steps = ClockSteps::default();
+        steps.add_step(Round(1), ClockStep { end_s: 8200, length_s: 7200 });
+        let dates_and_times = [(900, 8250), (900, 1050), (8100, 8250), (5000, 8250)];
+        assert_eq!(
+            dates_and_times.map(|(date_s, time_s)| steps.compute_age_s(date_s, time_s)),
+            [150, 150, 150, 3250]
+        );
+        let is_kept = |time_s| {
+            let mut steps = steps.clone();
+            steps.drop_steps(&[time_s], 600);
+            steps.get_latest().is_some()
+        };
+        assert_eq!([1050, 8800, 8801].map(is_kept), [false, true, false]);
+    }
+}
