@@ -11,8 +11,27 @@ A new input also waits until a neighbor's clock has been read, and for a first p
 
 **Cost.** With `max_input_age` only: a record of each device after a step, and at most a round timeout of delay for an input beside a neighbor that disagrees.
 
+## The input of an absent device
+
+Only the boot that took an input can date it again, so a step still aged the input of an absent or restarted device. Now the proposer measures a forward step on its monotonic clock, and a round decides it before any age is read.
+The first version discounted a step twice from an input that its device had also dated again. A step therefore applies only to dates that entered the table before its round.
+
+**Tests.** `a_step_of_all_clocks_keeps_the_input_of_an_absent_device`, which failed before, `the_input_of_an_absent_device_expires_by_its_true_age_after_steps_of_all_clocks`,
+`a_step_is_discounted_only_once_from_an_input_that_its_device_dates_again` and `a_root_endorses_no_step_that_discounts_elapsed_time`.
+On seven running agents, a step of two hours left 6 contributors before the fix, and 7 after it until the inputs had truly expired.
+
+**Cost.** One more round for each step, and a few bytes in each proposal for one `max_input_age`.
+
 ## Still open
 
-Only the boot that took an input knows its age. A step of most clocks therefore still ages the input of a device that is absent or has restarted since
-(`known_issue_a_step_of_all_clocks_keeps_the_input_of_an_absent_device`). A device that boots in 1970, takes a reading and restarts before it hears a neighbor has that input expired too.
-For the restarted device no fix exists, since its disk and clock equal those of a device that was off for that long. For the absent one a round would have to shift every date of its tables. We did not attempt that.
+A step while the whole root is restarting cannot be measured: every disk and clock then equals those after a power failure of that length, when the inputs must expire
+(`known_issue_a_step_during_a_restart_of_all_devices_keeps_their_inputs`). The same holds for a device that boots in 1970, takes a reading and restarts before it hears a neighbor.
+
+By reading, the age of an absent device's input is also still wrong in these cases, which have no test:
+
+| case | effect |
+| --- | --- |
+| The proposer alone has restarted since the step, or the root does not endorse it. | It ages by the step. |
+| No round held the input before the step. | It ages by the step. |
+| A manifest switch follows, or 16 other steps precede it, within `max_input_age`. | It ages by the step. |
+| The clocks step back. | It counts that much longer. |

@@ -10,7 +10,11 @@
 
 **Cost.** The time for which the mesh decides no round no longer counts toward the timeout.
 
+## Shorter steps
+
+A forward step that leaves a shorter gap looks like the next cycle, and shortened the timeout by its length. Now [the log decides a measured step](bug-boot_in_1970_expires_fresh_input.md#the-input-of-an-absent-device), and moves the start of each absence past it
+(`a_step_of_half_a_period_does_not_shorten_an_absence_timeout`, which failed before). On seven running agents, a step of 50 s ended a timeout of 100 s after 53 s before the fix, and after 104 s with it.
+
 ## Still open
 
-A forward step that leaves a shorter gap looks like the next cycle, and shortens the timeout by its length, so by about a period at most
-(`known_issue_a_step_of_half_a_period_does_not_shorten_an_absence_timeout`). A proposer that has kept running could measure it on its monotonic clock, and state it for the root to check. That was designed, and not built for lack of time.
+A short step that the proposer has not measured, since it was restarting, still shortens the timeout by about a period at most.
