@@ -17,3 +17,6 @@ Of seeds 1 to 8, five passed all 2,000 cycles (1, 4, 6, 7 and 8), on builds befo
 | A device with a full disk cannot store a new manifest, and then relays nothing. | The test counts it as off. |
 | Seed 2, cycle 118: the first proposer and collecting leader was cut off with one neighbor, and no later round had a quorum. The stand-in with the evidence lost its turn just before it would have carried the region. | Fixed: a site that cannot sign and has live members now counts as impaired, so its region is carried at once and repaired without a quorum. That seed then passed the cycle; there is no scripted test. |
 | Seed 2, cycle 163, with 13 of 48 devices dead. Seed 3, cycle 1,172, and seed 5, cycles 415 and 864, before that fix. | Open, not traced. No connected device had a binding answer. |
+
+After [the fix for returning members](bug-full_disks_return_to_council.md), seeds 2, 3, 5 and the 20 new seeds 9 to 28 each passed all 2,000 cycles.
+The failures in the last row were never traced, so it is unknown which change ended them, or whether the random streams only shifted.

@@ -80,3 +80,7 @@ The search also expected the neighbors of a device to settle after its repair al
 - On `wisun_fsk_50`, a round of 13 to 16 devices can outlast the round timeout. Two proposers and several collecting leaders then compete.
 - 59 of the 20,000 seeds from 5,000,000 are late or unsettled.
 - Seed 5010259 reports a stale input at a suspended device with `input_replicas = 0`. By its trace the table held the newer input, and the history only the device's first seal. The checker is unchanged.
+- Of the 1,200 seeds from 1,200,000, none broke a safety rule and 1200140 was late. Three more failed, and are not traced:
+  - 1200392 stays at `newer_input`.
+  - 1200591 decides no round on 14 devices, with stuck firmware, an old disk and a damaged one before the first decision.
+  - 1201064 has no binding answer in its last cycle, on 7 devices with `input_replicas = 0` and an `absence_timeout` of 60 s. One crash suffices.

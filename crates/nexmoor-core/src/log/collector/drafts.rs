@@ -189,6 +189,11 @@ impl Drafts {
         }
     }
 
+    /// Takes over the demands of the certified batches, since the root sees only that of the batch that unites them.
+    fn inherit_demands(&mut self) {
+        self.demand = self.rivals.iter().map(|batch| batch.header.demand).fold(self.demand, Demand::max);
+    }
+
     fn list_merged(&self) -> Vec<Digest> {
         self.rivals.iter().map(|batch| batch.table).collect()
     }
@@ -220,7 +225,7 @@ impl Drafts {
             core::mem::replace(&mut self.rivals, batches.list_rivals(&runtime.environment)) != self.rivals;
         let best = *self.rivals.first().filter(|_| is_changed && pool.list_records().next().is_some())?;
         let united = batches.build_table(runtime, &self.list_merged(), pool.list_records())?;
-        self.demand = self.rivals.iter().map(|batch| batch.header.demand).fold(self.demand, Demand::max);
+        self.inherit_demands();
         let own = self.latest.as_ref().map(|draft| draft.batch);
         let is_best = own.is_some_and(|own| own.table == best.table);
         if self.rivals.len() == 1 && is_best {
@@ -350,6 +355,7 @@ impl Drafts {
             runtime.find_decided_table(self.region)?,
             &unheard,
         );
+        self.inherit_demands();
         let header = BatchHeader {
             leader: environment.node,
             closed_ms: environment.get_mesh_time().as_millis() as u64,

@@ -227,11 +227,11 @@ impl Collector {
         if has_provisional && !runtime.environment.poll_deadline(deadline.max(end + transit_time * 3)) {
             return Some(false);
         }
-        // Otherwise a second round would take far longer than a repeated poll.
+        // Otherwise a second round would take far longer than a repeated poll. A finished poll has no further timeout.
         let is_repeated = runtime
             .transport
             .get_slot(Topic::Poll(self.region))
-            .is_some_and(|slot| slot.get_timeout_count() >= POLL_TIMEOUT_COUNT);
+            .is_some_and(|slot| slot.is_finished() || slot.get_timeout_count() >= POLL_TIMEOUT_COUNT);
         Some(!has_awaited || (runtime.environment.poll_deadline(deadline) && is_repeated))
     }
 

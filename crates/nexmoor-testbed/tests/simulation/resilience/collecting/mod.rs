@@ -4,6 +4,7 @@ mod binding_answers;
 mod disk_faults;
 mod failover;
 mod limits;
+mod lost_demands;
 mod records;
 mod returns;
 mod summary_size;
