@@ -12,4 +12,4 @@ For the cycle's times it uses the agent's `mesh_time_unix_s`, which is new in th
 
 **Test.** `test_a_reboot_with_a_clock_that_is_behind_delivers_no_cycle_twice`, in virtual time, also with an agent whose time is wrong.
 
-**Cost.** One status request every 5 s. If the agent's start is first confirmed by a binding round, that cycle is not delivered. The example needs Linux, and an agent of 0.4.0.
+**Cost.** One status request every 5 s. It [skipped billed cycles](bug-valve_skips_billed_cycle.md). The example needs Linux, and an agent of 0.4.0.

@@ -3,21 +3,24 @@
 Each cycle it submits a reading and waits. The valve closes if no binding allocation settles by the end of the
 cycle, or as soon as the sensor or the agent fails. Replace FileDevice with your hardware's driver.
 
-It delivers a cycle at most once, and only within that cycle, under any restart, pause or clock. That needs no disk:
-a cycle has one binding round, and each run delivers only rounds that were decided after its start, in ascending order.
+It delivers a cycle at most once, and only within that cycle, under any restart, pause or clock. A cycle has one binding
+round, and each run delivers the rounds that reach the agent after its start, in ascending order. It delivers an earlier
+one only if a checkpoint beside MOISTURE_FILE proves that no run has.
 
 Usage: python valve_controller.py MOISTURE_FILE [--agent HOST:PORT] [--outage-m3 VOLUME] [--outage-after-s SECONDS]
 """
 
 import argparse
 import contextlib
+import json
 import logging
 import math
+import os
 import signal
 import sys
 import time
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol
 
@@ -25,6 +28,8 @@ import nexmoor
 
 DEMAND_SETTINGS = {"priority": 1.0, "min_m3": 0.0, "max_m3": 4.0}
 RETRY_INTERVAL_S = 5.0
+RECONNECT_INTERVAL_S = 1.0
+MAX_WRITE_DURATION_S = 0.5
 INVALID_INPUT_STATUS = 422
 MAX_CYCLE_COUNT = 10_000
 
@@ -68,6 +73,38 @@ class OutageSchedule:
     after_s: float = 6 * 3600.0
 
 
+class Checkpoint:
+    """A durable statement that no run has delivered water in `cycles`, except by a round up to `used_round`.
+
+    A missing, damaged or copied file states nothing. It names at most two cycles, so neither does an older disk image.
+    """
+
+    def __init__(self, path: Path | None = None) -> None:
+        self.path, self.cycles, self.used_round = path, list[int](), math.inf
+        with contextlib.suppress(OSError, TypeError, ValueError):
+            if path:
+                cycles, used_round, change_s = json.loads(path.read_text())
+                # No copy can keep the inode's change time.
+                if abs(path.stat().st_ctime - change_s) < MAX_WRITE_DURATION_S:
+                    self.cycles, self.used_round = list(cycles), float(used_round)
+
+    def write_statement(self, cycles: list[int], used_round: float) -> None:
+        """Replaces the statement. If the disk fails, the former one stays, since a later run may read it."""
+        try:
+            if self.path:
+                # Unlike a write, the truncation succeeds on a full disk.
+                with self.path.open("w") as file:
+                    os.fsync(file)
+                self.cycles = []
+                with self.path.open("w") as file:
+                    json.dump([cycles, used_round, os.fstat(file.fileno()).st_ctime], file)
+                    file.flush()
+                    self.cycles, self.used_round = cycles, used_round
+                    os.fsync(file)
+        except OSError as error:
+            logger.warning("the checkpoint was not written, so a cycle may be skipped: %s", error)
+
+
 @dataclass
 class MeshState:
     """The mesh's time and rounds, as the agent last reported them. The device's wall clock is never read."""
@@ -75,16 +112,37 @@ class MeshState:
     offset_s: float = 0.0
     used_round: float = math.inf
     """No binding round up to this one is delivered. A previous run may have delivered any that the agent knew."""
+    checkpoint: Checkpoint = field(default_factory=Checkpoint)
+    was_catching_up: bool = False
+    """Whether the agent was catching up at the latest call of `read_status`."""
+    bound_cycle: int | None = None
+    """The latest cycle with a partial binding answer, such as `infeasible`. That is no outage."""
 
-    def read_status(self, agent: nexmoor.Agent) -> None:
+    def read_status(self, agent: nexmoor.Agent) -> nexmoor.Status:
         # Reading the boot clock first keeps a delayed reply from making the time too early.
         boot_s = time.clock_gettime(time.CLOCK_BOOTTIME)
         status = agent.get_status()
         self.offset_s = status.mesh_time_unix_s - boot_s
         # An agent that has caught up knows every round that it has offered, in this boot or an earlier one.
         # Its round falls only if the device has been installed in a new mesh.
-        if not status.is_catching_up:
+        if status.catch_up_round is not None:
+            if self.was_catching_up and self.used_round == math.inf:
+                # That round has reached the agent after this run's start.
+                self.used_round = status.catch_up_round - 1
             self.used_round = min(self.used_round, status.round)
+        self.was_catching_up = status.catch_up_round is None
+        return status
+
+    def claim_round(self, agent: nexmoor.Agent, answer: nexmoor.Answer) -> bool:
+        """Marks the binding round of `answer` as used, and returns whether this run may deliver it."""
+        status, checkpoint = self.read_status(agent), self.checkpoint
+        is_undelivered = answer.round > self.used_round or (
+            answer.binding_cycle in checkpoint.cycles and answer.round > checkpoint.used_round
+        )
+        self.used_round = max(self.used_round, answer.round)
+        # The ledger bills no round that a device has missed, and has fetched after a restart of its agent.
+        is_before_boot = answer.round < (status.catch_up_round or 0)
+        return is_undelivered and not (is_before_boot and status.device in answer.absent)
 
     def get_time_s(self) -> float:
         """Returns the mesh's Unix time. It keeps running while the agent is down, or this process is paused."""
@@ -120,7 +178,7 @@ def request_allocation(
 
     It waits until `margin_s` before the cycle's end, and uses no round that `mesh` marks as used.
     """
-    mesh, has_round = mesh or MeshState(used_round=0), False
+    mesh = mesh or MeshState(used_round=0)
     try:
         mesh.read_status(agent)
         if not submit_reading(agent, device):
@@ -135,19 +193,19 @@ def request_allocation(
             try:
                 answer = agent.wait_for_binding_answer("allocation", timeout_s=timeout_s, min_cycle=cycle)
             except nexmoor.WaitTimeoutError as error:
-                # A partial binding answer, such as `infeasible`, is no outage.
-                has_round |= error.answer.binding_cycle == cycle
+                if error.answer.binding_cycle == cycle:
+                    mesh.bound_cycle = cycle
                 mesh.read_status(agent)
             else:
                 # A later cycle's allocation is delivered in that cycle.
-                if answer.binding_cycle != cycle or answer.round <= mesh.used_round:
+                if answer.binding_cycle != cycle or not mesh.claim_round(agent, answer):
                     return 0.0
-                mesh.used_round = answer.round
                 return answer.get_settled_scalar()
         logger.warning("no binding allocation: %s", agent.get_answer("allocation").explanation)
     except nexmoor.NexmoorError as error:
         logger.warning("the agent failed: %s", error)
-    return 0.0 if has_round else None
+        return None
+    return 0.0 if mesh.bound_cycle == cycle else None
 
 
 def wait_for_schedule(agent: nexmoor.Agent, mesh: MeshState) -> nexmoor.Schedule:
@@ -157,11 +215,11 @@ def wait_for_schedule(agent: nexmoor.Agent, mesh: MeshState) -> nexmoor.Schedule
             return agent.get_schedule()
         except nexmoor.NexmoorError as error:
             logger.warning("no schedule: %s", error)
-            time.sleep(RETRY_INTERVAL_S)
+            time.sleep(RECONNECT_INTERVAL_S)
 
 
 def wait_for_cycle(
-    agent: nexmoor.Agent, mesh: MeshState, schedule: nexmoor.Schedule, previous_cycle: int
+    agent: nexmoor.Agent, mesh: MeshState, schedule: nexmoor.Schedule, previous_cycle: int | None
 ) -> tuple[nexmoor.Schedule, int]:
     """Returns the schedule, which a fleet change may extend, and the cycle, once that is not `previous_cycle`."""
     while True:
@@ -174,34 +232,52 @@ def wait_for_cycle(
         time.sleep(min(max(schedule.get_cycle_end(now_s) - now_s, 0.0), RETRY_INTERVAL_S))
 
 
-def run_controller(agent: nexmoor.Agent, device: Device, outage: OutageSchedule) -> None:
+def run_controller(
+    agent: nexmoor.Agent, device: Device, outage: OutageSchedule, checkpoint_path: Path | None = None
+) -> None:
     try:
         device.close_valve()
-        mesh, outage_s, delivered_cycles = MeshState(), 0.0, deque[int](maxlen=MAX_CYCLE_COUNT)
+        checkpoint, outage_s = Checkpoint(checkpoint_path), 0.0
+        mesh, delivered_cycles = MeshState(checkpoint=checkpoint), deque[int](maxlen=MAX_CYCLE_COUNT)
         schedule = wait_for_schedule(agent, mesh)
-        # A previous run may have delivered outage water in this cycle, so the first one is the next.
-        cycle = schedule.get_cycle(mesh.get_time_s())
+        # Shortly before a cycle's end, a previous run may have delivered its outage water, so that cycle is skipped.
+        now_s = mesh.get_time_s()
+        cycle: int | None = schedule.get_cycle(now_s)
+        if outage.volume_m3 == 0 or schedule.get_cycle_end(now_s) - now_s > RETRY_INTERVAL_S:
+            cycle = None
         while True:
             previous_cycle, (schedule, cycle) = cycle, wait_for_cycle(agent, mesh, schedule, cycle)
             start_s, end_s = schedule.get_cycle_start(cycle), schedule.get_cycle_start(cycle + 1)
-            # After a pause or a step of the time, this controller has not watched the whole cycle.
-            is_watched = cycle == previous_cycle + 1
+            if previous_cycle is not None or cycle not in checkpoint.cycles:
+                cycles = [other for other in (cycle, cycle + 1) if other not in delivered_cycles]
+                checkpoint.write_statement(cycles, mesh.used_round)
+            # After its start, a pause or a step of the time, this controller has not watched the whole cycle.
+            is_watched = previous_cycle == cycle - 1
             outage_s += (end_s - start_s) * is_watched
             is_outage_due = outage.volume_m3 > 0 and is_watched and outage_s >= outage.after_s
             # Outage water is delivered shortly before the cycle's end, since the binding round may come until then.
             margin_s = min((end_s - start_s) / 4, RETRY_INTERVAL_S) * is_outage_due
             volume_m3 = request_allocation(agent, device, schedule, cycle, mesh, margin_s)
-            while is_outage_due and volume_m3 is None and start_s <= mesh.get_time_s() < end_s - margin_s:
-                time.sleep(margin_s / 4)
+            is_closed = volume_m3 is None and not is_outage_due
+            if is_closed:
+                device.close_valve()
+            # An agent that restarts within the cycle still offers its round, and the ledger bills that water.
+            while volume_m3 is None and start_s <= (now_s := mesh.get_time_s()) < end_s - margin_s:
+                time.sleep(min(RECONNECT_INTERVAL_S, end_s - margin_s - now_s))
                 volume_m3 = request_allocation(agent, device, schedule, cycle, mesh, margin_s)
-            if volume_m3 is not None:
+            if volume_m3 is not None or mesh.bound_cycle == cycle:
                 outage_s = 0.0
             elif is_outage_due:
                 volume_m3 = outage.volume_m3
-            if volume_m3 and cycle not in delivered_cycles and schedule.get_cycle(mesh.get_time_s()) == cycle:
+            if volume_m3 and cycle in checkpoint.cycles:
+                checkpoint.write_statement(
+                    [other for other in checkpoint.cycles if other > cycle], mesh.used_round
+                )
+            is_blocked = cycle in delivered_cycles or cycle in checkpoint.cycles
+            if volume_m3 and not is_blocked and schedule.get_cycle(mesh.get_time_s()) == cycle:
                 device.deliver_water(volume_m3)
                 delivered_cycles.append(cycle)
-            else:
+            elif not is_closed:
                 device.close_valve()
     finally:
         device.close_valve()
@@ -230,7 +306,8 @@ def main() -> None:
             f"--outage-m3 must be from 0 to {DEMAND_SETTINGS['max_m3']}, and --outage-after-s at least 0"
         )
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-    run_controller(nexmoor.Agent(arguments.agent, timeout_s=5.0), FileDevice(arguments.moisture_file), outage)
+    agent, device = nexmoor.Agent(arguments.agent, timeout_s=5.0), FileDevice(arguments.moisture_file)
+    run_controller(agent, device, outage, Path(f"{arguments.moisture_file}.{agent.address}.checkpoint"))
 
 
 if __name__ == "__main__":

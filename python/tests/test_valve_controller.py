@@ -123,6 +123,7 @@ class ScriptedSite:
         self.allocation_m3, self.has_rounds, self.is_disk_full = 1.0, True, False
         self.events, self.deliveries, self.pause_s, self.first_round = [], [], 0.0, 0
         self.schedule = nexmoor.Schedule(100.0, 0.0, 10.0)
+        self.is_agent_down, self.catch_up_round, self.absent, self.checkpoint_path = False, 0, [], None
         clock = SimpleNamespace(
             time=lambda: self.true_s + self.clock_error_s,
             clock_gettime=lambda _: self.true_s - 100_000,
@@ -142,15 +143,22 @@ class ScriptedSite:
         """Each event is a time and the attributes that change then."""
         self.end_s, self.events = end_s, list(events)
         with pytest.raises(KeyboardInterrupt):
-            valve_controller.run_controller(self, self, valve_controller.OutageSchedule(outage_m3, 200.0))
+            valve_controller.run_controller(
+                self, self, valve_controller.OutageSchedule(outage_m3, 200.0), self.checkpoint_path
+            )
 
     def get_schedule(self):
         return self.schedule
 
     def get_status(self):
+        if self.is_agent_down:
+            raise nexmoor.NexmoorError("connection refused")
         mesh_time_s, latest_round = self.true_s + self.mesh_error_s, int(self.true_s - 20) // 100
         return SimpleNamespace(
-            mesh_time_unix_s=mesh_time_s, round=self.first_round + latest_round, is_catching_up=False
+            mesh_time_unix_s=mesh_time_s,
+            round=self.first_round + latest_round,
+            device="valve",
+            catch_up_round=self.catch_up_round if self.catch_up_round <= latest_round else None,
         )
 
     def submit_input(self, values, timeout_s):
@@ -165,6 +173,7 @@ class ScriptedSite:
             binding_cycle=cycle if is_offered else None,
             get_settled_scalar=lambda: self.allocation_m3,
             explanation="",
+            absent=self.absent,
         )
 
     def wait_for_binding_answer(self, stage, timeout_s, min_cycle):
@@ -200,8 +209,7 @@ def test_a_reboot_with_a_clock_that_is_behind_delivers_no_cycle_twice(site, is_a
 
 
 def test_a_reply_that_a_pause_has_outdated_is_not_delivered(site):
-    site.pause_s = 90
-    site.run_until(100_390)
+    site.run_until(100_390, (100_100, {"pause_s": 90}))
     assert site.deliveries == [(1002, 1.0), (1003, 1.0)]
 
 
@@ -236,8 +244,79 @@ def test_deliveries_resume_in_a_new_mesh_whose_rounds_start_again(site):
     assert site.deliveries == [(1001, 1.0), (1002, 1.0), (1003, 1.0)]
 
 
-@pytest.mark.xfail(strict=True, reason="the controller skips its first cycle, which the ledger bills")
-def test_known_issue_a_start_before_the_binding_round_delivers_that_cycle(site):
+@pytest.mark.parametrize("outage_m3", [0.0, 2.0])
+def test_a_start_before_the_binding_round_delivers_that_cycle(site, outage_m3):
     site.true_s = 100_105.0
+    site.run_until(100_290, outage_m3=outage_m3)
+    assert site.deliveries == [(1001, 1.0), (1002, 1.0)]
+
+
+@pytest.mark.parametrize("restart_s", [100_110, 100_180])
+def test_a_cycle_is_delivered_after_its_agent_has_restarted(site, restart_s):
+    site.run_until(100_290, (100_105, {"is_agent_down": True}), (restart_s, {"is_agent_down": False}))
+    assert site.deliveries == [(1001, 1.0), (1002, 1.0)]
+
+
+@pytest.mark.parametrize("start_s", [100_030.0, 100_105.0])
+def test_a_reboot_delivers_from_the_round_in_which_the_agent_catches_up(site, start_s):
+    site.true_s, site.catch_up_round = start_s, 1001
     site.run_until(100_290)
     assert site.deliveries == [(1001, 1.0), (1002, 1.0)]
+
+
+def test_a_restart_after_outage_water_delivers_no_late_round_of_that_cycle(site):
+    site.has_rounds = False
+    site.run_until(100_296, outage_m3=2.0)
+    site.true_s = 100_296.0
+    site.run_until(100_390, (100_298, {"has_rounds": True, "first_round": 1}), outage_m3=2.0)
+    assert site.deliveries == [(1002, 2.0), (1003, 1.0)]
+
+
+@pytest.mark.parametrize("stop_s", [100_060, 100_115, 100_125])
+def test_restarts_after_the_binding_round_deliver_it_exactly_once(site, tmp_path, stop_s):
+    site.checkpoint_path = tmp_path / "checkpoint"
+    site.run_until(stop_s)
+    for start_s in [100_140.0, 100_160.0]:
+        site.true_s = start_s
+        site.run_until(start_s + 10)
+    assert site.deliveries == [(1001, 1.0)]
+
+
+@pytest.mark.parametrize("byte_count", [0, 10, None])
+def test_a_damaged_or_restored_checkpoint_causes_no_second_delivery(site, tmp_path, byte_count):
+    site.checkpoint_path = tmp_path / "checkpoint"
+    site.run_until(100_110)
+    backup = site.checkpoint_path.read_bytes()
+    site.run_until(100_130)
+    time.sleep(1.1 * valve_controller.MAX_WRITE_DURATION_S)
+    site.checkpoint_path.write_bytes(backup[:byte_count])
+    site.run_until(100_290)
+    assert site.deliveries == [(1001, 1.0), (1002, 1.0)]
+
+
+def test_a_failed_disk_skips_only_the_cycles_that_its_checkpoint_names(site, tmp_path, monkeypatch):
+    def fail_sync(_file):
+        raise OSError("input/output error")
+
+    site.checkpoint_path = tmp_path / "checkpoint"
+    site.run_until(100_110)
+    monkeypatch.setattr(valve_controller.os, "fsync", fail_sync)
+    site.run_until(100_490)
+    assert site.deliveries == [(1003, 1.0), (1004, 1.0)]
+
+
+@pytest.mark.parametrize(("catch_up_round", "is_billed"), [(1000, True), (1001, False)])
+def test_an_absent_device_delivers_only_a_round_that_the_ledger_bills(site, catch_up_round, is_billed):
+    site.absent, site.catch_up_round = ["valve"], catch_up_round
+    answer, site.true_s = site.get_answer("allocation"), 100_150.0
+    assert valve_controller.MeshState(used_round=0).claim_round(site, answer) == is_billed
+
+
+def test_the_status_names_the_round_in_which_a_restarted_agent_caught_up(mesh):
+    mesh.agents[FIRST].submit_input({"moisture": 0.3, **valve_controller.DEMAND_SETTINGS})
+    former_round = mesh.agents[FIRST].wait_for_answer("mean_moisture", fresh=True).round
+    mesh.kill_agent(FIRST)
+    mesh.start_agent(FIRST)
+    mesh.agents[FIRST].wait_for_answer("mean_moisture")
+    status = mesh.agents[FIRST].get_status()
+    assert former_round < status.catch_up_round <= status.round

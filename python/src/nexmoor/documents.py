@@ -10,6 +10,9 @@ DeviceName = int | str
 Receipt = Literal["acknowledged", "stored"]
 """A stored submission is durable too, and counts from the next round that reaches the device."""
 
+INCARNATION_OFFSET = 2**52
+"""A boot's incarnation is this plus the round in which it caught up."""
+
 
 def select_fields(document_type: type[Any], document: dict[str, Any]) -> dict[str, Any]:
     """Returns the entries of `document` that are fields of the dataclass `document_type`."""
@@ -100,6 +103,8 @@ class Status:
     """The time by which the agent tells the cycle. Unlike the device's clock, it follows the other devices."""
     round: int
     is_catching_up: bool
+    catch_up_round: int | None
+    """The round in which this boot caught up, or None until then. No earlier boot knew that round."""
     is_in_contact: bool
     is_log_stalled: bool
     acknowledgment_timeout_s: float
@@ -124,6 +129,9 @@ class Status:
         for parameter in document["parameters"]:
             versions[parameter["name"]] = max(parameter["version"], versions.get(parameter["name"], 0))
         converted = {
+            "catch_up_round": None
+            if document["is_catching_up"]
+            else document["incarnation"] - INCARNATION_OFFSET,
             "parameter_versions": versions,
             "order_version_floor": document.get("order_version_floor", 0),
             "stored_version": stored and Version(**stored),

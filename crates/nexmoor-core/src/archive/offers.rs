@@ -46,7 +46,7 @@ pub struct Offer {
     pub coverage: Coverage,
     /// The neighbors that have told this device of their own offer of all stages, by their ids in the round's manifest.
     pub informants: NodeSet,
-    /// Whether the boot that first offered the round had caught up in an earlier one.
+    /// Whether the boot that first offered the round had caught up in it or in an earlier one.
     pub is_after_catch_up: bool,
 }
 
@@ -218,7 +218,7 @@ impl OfferLog {
             }
             let offer = self.modify_offer(environment.now, cycle);
             if offer.round != round {
-                let is_after_catch_up = confirmed_round.is_some() && confirmed_round < round;
+                let is_after_catch_up = confirmed_round.is_some() && confirmed_round <= round;
                 *offer = Offer { round, is_after_catch_up, ..Offer::create_empty(cycle) };
             }
             offer.stage_indexes.push(index);
