@@ -12,7 +12,7 @@ The tests are in `crates/nexmoor-ledger/tests/ledger`: `a_device_that_fails_afte
 
 Summaries that only confirmed let a recorder store 11% of a saturated mesh's rounds, and with denials 65%. Below a period of 10 s, a denied cycle is therefore stored first and corrected later, which stores all.
 
-With 4,000 simulated devices, a cycle's fetch grew from 55 to 74 kB, and its delay from 41 to 54 s to 78 s. A device that is down from its report until the cycle's end makes `export` and `verify` exit with 3 for that cycle.
+With 4,000 simulated devices, a cycle's fetch grew from 55 to 74 kB, and its delay from 41 to 54 s to 78 s. It also made [one failed device fail `verify`](bug-silent_device_fails_verify.md).
 
 Before this fix, seasons of 48 agents with 15 s cycles, 20% loss and an outage in about every second cycle, on a loaded machine, compared with what the clients received:
 

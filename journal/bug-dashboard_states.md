@@ -26,3 +26,6 @@ A test cluster's page makes two local requests to each agent for each poll. The 
 `a_test_cluster_shows_the_binding_answer_that_a_device_got_after_a_later_round` failed in 1 of 5 runs: the page had the returned device's water, and still advised checking its power. By reading, the water comes from a poll of the binding round,
 and the advice from the latest round's answers in the history, which can arrive later. The test read the advice once, directly after the water. It now waits for the same condition, as for its other ones. No second reader has checked that change.
 A first guess, a similar remedy for an unresponsive neighbor, was wrong: a test cluster's page lists no such problems.
+
+A second model noticed that `a_test_cluster_shows_the_binding_answer_that_a_device_got_after_a_later_round` had been changed to wait. That hid a moment in which a device had its water beside the advice to check its power.
+A test cluster knows which agents run, so it no longer gives that advice, and the test asserts at once again.

@@ -54,6 +54,11 @@ pub(crate) fn build_detail(layout: &Layout, observation: &Observation, node: Nod
             "The latest round did not hear from this device in time, and counts its last reading. It is running and in contact now.",
             "If this repeats, check its radio links with `nexmoor status`.",
         ),
+        // A test cluster shows each agent that does not run as stopped.
+        State::Absent if layout.can_inject_faults => (
+            "This device is running, but did not answer. Its last reading counts.",
+            "Check its radio links with `nexmoor status`.",
+        ),
         State::Absent => (
             "This device did not answer. Its last reading counts, but the result may not have reached it.",
             "Check its power and its radio.",

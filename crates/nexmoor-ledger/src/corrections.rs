@@ -1,4 +1,4 @@
-//! Fetches the receipts that stored cycles lack, for as long as the devices keep them, and corrects those cycles' rows.
+//! Fetches the receipts and results that stored cycles lack, for as long as the devices keep them, and corrects those cycles' rows.
 //!
 //! It starts from the file, so a restarted recorder continues.
 
@@ -11,15 +11,17 @@ use nexmoor_core::archive::CertifiedRound;
 use nexmoor_core::stage::Registry;
 use nexmoor_core::wire::PartKey;
 
+use crate::ledger::{CycleRecord, Evidence};
 use crate::receipts::{MIN_THOROUGH_PERIOD, ReceiptFetch, Receipts};
 use crate::record::compute_rows;
+use crate::result_fetch::ResultFetch;
 use crate::writer::LedgerWriter;
 use crate::{ArchiveSource, Ledger, LedgerError, LedgerManifest, RecorderEvent};
 
 /// The time after which a cycle that could not be read or written is read again.
 const RETRY_INTERVAL_S: f64 = 30.0;
 
-/// A stored cycle with devices that its receipts do not decide.
+/// A stored cycle with devices that its receipts do not decide, or without the result of a stage.
 struct Correction {
     manifest: Arc<LedgerManifest>,
     round: CertifiedRound,
@@ -27,6 +29,11 @@ struct Correction {
     stored_bytes: Vec<u8>,
     receipts: Receipts,
     fetches: Vec<ReceiptFetch>,
+    /// The other parts that the file held.
+    stored_evidence: Evidence,
+    /// The parts with more results that `result_fetch` has returned.
+    new_evidence: Option<Evidence>,
+    result_fetch: Option<ResultFetch>,
 }
 
 enum CorrectionState {
@@ -35,7 +42,7 @@ enum CorrectionState {
         pause_s: Range<f64>,
     },
     Fetching(Box<Correction>),
-    /// No device can give a further receipt that is needed.
+    /// No device can give a further receipt or result that is needed.
     Finished,
 }
 
@@ -46,11 +53,17 @@ impl CorrectionState {
 }
 
 impl Correction {
-    /// Returns `None` if `cycle` lacks no receipt. `agent` is the name of the recorder's device.
-    fn read_cycle(ledger: &mut Ledger, cycle: u64, agent: &str) -> Result<Option<Box<Self>>, LedgerError> {
+    /// Returns `None` if `cycle` lacks no receipt or result. `agent` is the name of the recorder's device.
+    fn read_cycle(
+        ledger: &mut Ledger,
+        registry: &Registry,
+        cycle: u64,
+        agent: &str,
+    ) -> Result<Option<Box<Self>>, LedgerError> {
         let Some(stored_bytes) = ledger.read_incomplete_receipts(cycle)? else { return Ok(None) };
         let (manifest, certificates) = ledger.read_certificates(cycle)?;
-        let round = manifest.verify_certificates(&certificates)?.0;
+        let replay = manifest.start_replay(registry, cycle, &certificates)?;
+        let (round, result_fetch) = (replay.get_round().clone(), ResultFetch::new(&manifest, cycle, &replay));
         let Some(receipts) = Receipts::decode_receipts(&manifest.mesh, &round, &stored_bytes)? else {
             return Ok(None);
         };
@@ -61,7 +74,38 @@ impl Correction {
                 .filter_map(|region| ReceiptFetch::new((&manifest.mesh, &round), *region, agent, &receipts))
                 .chain(ReceiptFetch::create_for_absent_nodes(&round, &receipts)),
         );
-        Ok((!fetches.is_empty()).then(|| Box::new(Self { manifest, round, stored_bytes, receipts, fetches })))
+        let mut regions = ledger.read_regions(cycle)?;
+        regions.retain(|(region, _)| round.holders.contains_key(region));
+        let stored_evidence = Evidence { certificates, regions };
+        let correction = Self {
+            manifest,
+            round,
+            stored_bytes,
+            receipts,
+            fetches,
+            stored_evidence,
+            new_evidence: None,
+            result_fetch,
+        };
+        Ok((!correction.is_finished()).then(|| Box::new(correction)))
+    }
+
+    fn is_finished(&self) -> bool {
+        self.fetches.is_empty() && self.result_fetch.as_ref().is_none_or(ResultFetch::is_exhausted)
+    }
+
+    /// Polls at most one holder, and returns whether further results have arrived.
+    fn poll_results(
+        &mut self,
+        (source, registry): (&mut impl ArchiveSource, &Registry),
+        report: &ArchiveReport,
+        poll_budget: &mut usize,
+    ) -> Result<bool, LedgerError> {
+        if let Some(fetch) = &mut self.result_fetch {
+            let stored = (&*self.manifest, &self.stored_evidence);
+            self.new_evidence = fetch.poll_evidence((source, registry), report, stored, poll_budget)?;
+        }
+        Ok(self.new_evidence.is_some())
     }
 
     /// Polls up to `poll_budget` devices, and returns whether a region's fetch or pass has ended with new receipts.
@@ -89,18 +133,17 @@ impl Correction {
 
     /// Recomputes and stores the rows of `cycle`. Returns `false` if another recorder has changed it first.
     fn write_cycle(&self, ledger: &mut Ledger, registry: &Registry, cycle: u64) -> Result<bool, LedgerError> {
-        let mut replay =
-            self.manifest.start_replay(registry, cycle, &ledger.read_certificate_bytes(cycle)?)?;
-        for (region, content) in ledger.read_regions(cycle)? {
-            if region != PartKey::RECEIPT_REGION {
-                replay.insert_region(region, &content)?;
-            }
+        let mut evidence = self.new_evidence.as_ref().unwrap_or(&self.stored_evidence).clone();
+        let mut replay = self.manifest.start_replay(registry, cycle, &evidence.certificates)?;
+        for (region, content) in &evidence.regions {
+            replay.insert_region(*region, content)?;
         }
+        evidence.regions.push((PartKey::RECEIPT_REGION, self.receipts.encode_receipts()));
         let mesh = &self.manifest.mesh;
-        let devices =
-            compute_rows(mesh, cycle, replay, Some(&self.receipts.list_offers(mesh, &self.round)))?.1;
-        let bytes = [&self.stored_bytes[..], &self.receipts.encode_receipts()];
-        ledger.replace_receipts(&mesh.get_manifest().workflow, cycle, bytes, &devices)
+        let (row, devices) =
+            compute_rows(mesh, cycle, replay, Some(&self.receipts.list_offers(mesh, &self.round)))?;
+        let record = CycleRecord { manifest: self.manifest.clone(), row, devices, evidence };
+        ledger.replace_cycle([&self.stored_evidence.certificates, &self.stored_bytes], &record)
     }
 }
 
@@ -127,7 +170,7 @@ impl Corrections {
                 CorrectionState::Unread { pause_s } if may_read && !pause_s.contains(&unix_s) => {
                     may_read = false;
                     let read_cycle =
-                        |mut ledger| Correction::read_cycle(&mut ledger, cycle, &report.device.0);
+                        |mut ledger| Correction::read_cycle(&mut ledger, registry, cycle, &report.device.0);
                     *state = match writer.open_ledger(false).and_then(read_cycle) {
                         Ok(correction) => {
                             correction.map_or(CorrectionState::Finished, CorrectionState::Fetching)
@@ -140,7 +183,9 @@ impl Corrections {
                     if is_recorder_idle
                         || correction.manifest.mesh.get_policy().period >= MIN_THOROUGH_PERIOD =>
                 {
-                    if correction.poll_receipts(source, unix_s, &mut poll_budget)? {
+                    if correction.poll_receipts(source, unix_s, &mut poll_budget)?
+                        || correction.poll_results((source, registry), report, &mut poll_budget)?
+                    {
                         let write_cycle = |mut ledger| correction.write_cycle(&mut ledger, registry, cycle);
                         match writer.open_ledger(true).and_then(write_cycle) {
                             Ok(is_written) => {
@@ -148,11 +193,11 @@ impl Corrections {
                             }
                             Err(error) => events.push_back(RecorderEvent::Delayed {
                                 cycle,
-                                cause: format!("its late receipts cannot be stored: {error}"),
+                                cause: format!("its correction cannot be stored: {error}"),
                             }),
                         }
                         *state = CorrectionState::schedule_retry(unix_s);
-                    } else if correction.fetches.is_empty() {
+                    } else if correction.is_finished() {
                         *state = CorrectionState::Finished;
                     }
                 }

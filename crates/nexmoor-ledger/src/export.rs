@@ -10,6 +10,7 @@ use nexmoor_core::stage::Registry;
 use nexmoor_plan::{GroupNames, build_group_key};
 use rusqlite::types::Value;
 
+use crate::receipts::read_offers;
 use crate::rows::format_variant;
 use crate::spreadsheet::protect_text;
 use crate::totals::Totals;
@@ -70,6 +71,8 @@ pub struct UnconfirmedCycle {
     pub cycle: u64,
     /// The names of those devices, as far as the export selects them.
     pub devices: Vec<String>,
+    /// Whether the cycle also lacks the receipts by which its neighbors prove one of them silent.
+    pub is_incomplete: bool,
 }
 
 /// What an export lacks.
@@ -82,22 +85,32 @@ pub struct ExportReport {
 }
 
 /// Returns the selected ones of all `devices` of `cycle` that are `absent` although its certificates do not say so.
-fn list_unconfirmed_devices(
+fn find_unconfirmed_devices(
     ledger: &Ledger,
     manifest: &LedgerManifest,
     options: &ExportOptions,
     (cycle, devices): (u64, &[DeviceRow]),
-) -> Result<Vec<String>, LedgerError> {
+) -> Result<Option<UnconfirmedCycle>, LedgerError> {
     let mut absent = Vec::from_iter(manifest.mesh.get_nodes().zip(devices).filter(|(_, device)| {
         device.state == DeviceState::Absent && options.is_selected(&device.device, &device.farm)
     }));
-    // Invalid certificates prove no absence.
+    let mut silent_nodes = BTreeSet::new();
+    // Invalid certificates or receipts prove no absence.
     if !absent.is_empty()
         && let Ok((round, _)) = manifest.verify_certificates(&ledger.read_certificate_bytes(cycle)?)
     {
         absent.retain(|(node, _)| !round.absent.contains(*node));
+        if !absent.is_empty()
+            && let Some(bytes) = ledger.read_incomplete_receipts(cycle)?
+        {
+            silent_nodes = read_offers(&manifest.mesh, &round, &bytes).unwrap_or_default().silent_nodes;
+        }
     }
-    Ok(absent.into_iter().map(|(_, device)| device.device.clone()).collect())
+    Ok((!absent.is_empty()).then(|| UnconfirmedCycle {
+        cycle,
+        devices: absent.iter().map(|(_, device)| device.device.clone()).collect(),
+        is_incomplete: absent.iter().any(|(node, _)| !silent_nodes.contains(node)),
+    }))
 }
 
 /// Formats `unix_s` as in `2027-01-08T03:40:00Z`.
@@ -263,8 +276,7 @@ pub fn export_csv(
         let workflow = &manifest.mesh.get_manifest().workflow;
         let ((row, mut devices), own_columns) =
             (ledger.read_cycle(workflow, cycle)?, list_columns(workflow, options.grouping));
-        let names = list_unconfirmed_devices(ledger, &manifest, options, (cycle, &devices))?;
-        unconfirmed_cycles.extend((!names.is_empty()).then_some(UnconfirmedCycle { cycle, devices: names }));
+        unconfirmed_cycles.extend(find_unconfirmed_devices(ledger, &manifest, options, (cycle, &devices))?);
         devices.retain(|device| options.is_selected(&device.device, &device.farm));
         let indexes =
             Vec::from_iter(columns.iter().map(|column| own_columns.iter().position(|own| own == column)));

@@ -27,6 +27,7 @@ const VERSION_KEY_STEP: u64 = 1 << 32;
 const MAX_CYCLE_BYTES: usize = 128 << 20;
 
 /// The archived parts from which a cycle's rows are recomputed.
+#[derive(Clone)]
 pub(crate) struct Evidence {
     pub certificates: Vec<u8>,
     /// The receipts are stored as the region [`PartKey::RECEIPT_REGION`].
@@ -67,13 +68,15 @@ fn insert_rows(
     rows.into_iter().try_for_each(|values| statement.execute(params_from_iter(values)).map(drop))
 }
 
-fn insert_devices(
-    connection: &Connection,
-    workflow: &Workflow,
-    cycle: u64,
-    devices: &[DeviceRow],
-) -> rusqlite::Result<()> {
-    let values = devices.iter().enumerate().map(|(index, device)| device.list_values(cycle, index));
+/// Inserts everything of `record` but its manifest and certificates.
+fn insert_record(connection: &Connection, record: &CycleRecord) -> rusqlite::Result<()> {
+    let CycleRecord { manifest, row, devices, evidence } = record;
+    let workflow = &manifest.mesh.get_manifest().workflow;
+    for (region, content) in &evidence.regions {
+        connection.execute("INSERT INTO regions VALUES (?, ?, ?)", (row.cycle, region.0, content))?;
+    }
+    insert_rows(connection, "cycles", &CycleRow::list_columns(workflow), [row.list_values()])?;
+    let values = devices.iter().enumerate().map(|(index, device)| device.list_values(row.cycle, index));
     insert_rows(connection, "devices", &DeviceRow::list_columns(workflow), values)
 }
 
@@ -337,48 +340,51 @@ impl Ledger {
 
     /// Stores a cycle and its manifest, unless another recorder has.
     pub(crate) fn insert_cycle(&mut self, record: &CycleRecord) -> Result<(), LedgerError> {
-        let CycleRecord { manifest, row, devices, evidence } = record;
-        let workflow = &manifest.mesh.get_manifest().workflow;
-        self.insert_manifest(manifest)?;
-        let (transaction, cycle) =
-            (self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?, row.cycle);
-        if transaction
-            .execute("INSERT OR IGNORE INTO certificates VALUES (?, ?)", (cycle, &evidence.certificates))?
-            == 0
-        {
+        self.insert_manifest(&record.manifest)?;
+        let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let parameters = (record.row.cycle, &record.evidence.certificates);
+        if transaction.execute("INSERT OR IGNORE INTO certificates VALUES (?, ?)", parameters)? == 0 {
             return Ok(());
         }
-        for (region, content) in &evidence.regions {
-            transaction.execute("INSERT INTO regions VALUES (?, ?, ?)", (cycle, region.0, content))?;
-        }
-        insert_rows(&transaction, "cycles", &CycleRow::list_columns(workflow), [row.list_values()])?;
-        insert_devices(&transaction, workflow, cycle, devices)?;
+        insert_record(&transaction, record)?;
         Ok(transaction.commit()?)
     }
 
-    /// Returns the encoded receipts of `cycle` if it has an absent device, without which they decide every device.
+    /// Returns the encoded receipts of `cycle` unless all its devices are settled, so that it lacks no receipt or result.
     pub(crate) fn read_incomplete_receipts(&self, cycle: u64) -> Result<Option<Vec<u8>>, LedgerError> {
         let query = "SELECT content FROM regions WHERE cycle = ?1 AND region = ?2
-            AND EXISTS (SELECT * FROM devices WHERE cycle = ?1 AND state = 'absent')";
+            AND EXISTS (SELECT * FROM devices WHERE cycle = ?1 AND state != 'settled')";
         Ok(self.query_rows(query, (cycle, PartKey::RECEIPT_REGION.0), |row| row.get(0))?.pop())
     }
 
-    /// Replaces the receipts and the devices' rows of `cycle`. Returns `false` if its receipts are not `expected_bytes`.
-    pub(crate) fn replace_receipts(
+    /// Returns the size of the certificates and receipts of `cycle`, which grows with each correction of its rows.
+    pub fn count_evidence_bytes(&self, cycle: u64) -> Result<u64, LedgerError> {
+        let query = "SELECT length(content) FROM certificates WHERE cycle = ?1
+            UNION ALL SELECT length(content) FROM regions WHERE cycle = ?1 AND region = ?2";
+        let lengths: Vec<u64> =
+            self.query_rows(query, (cycle, PartKey::RECEIPT_REGION.0), |row| row.get(0))?;
+        Ok(lengths.into_iter().sum())
+    }
+
+    /// Replaces the cycle of `record`. Returns `false` unless its stored certificates and receipts are the expected ones.
+    pub(crate) fn replace_cycle(
         &mut self,
-        workflow: &Workflow,
-        cycle: u64,
-        [expected_bytes, new_bytes]: [&[u8]; 2],
-        devices: &[DeviceRow],
+        [expected_certificates, expected_receipts]: [&[u8]; 2],
+        record: &CycleRecord,
     ) -> Result<bool, LedgerError> {
         let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        let statement = "UPDATE regions SET content = ? WHERE cycle = ? AND region = ? AND content IS ?";
-        if transaction.execute(statement, (new_bytes, cycle, PartKey::RECEIPT_REGION.0, expected_bytes))? == 0
-        {
+        let statement = "UPDATE certificates SET content = ?2 WHERE cycle = ?1 AND content IS ?3
+            AND EXISTS (SELECT * FROM regions WHERE cycle = ?1 AND region = ?4 AND content IS ?5)";
+        let (cycle, certificates) = (record.row.cycle, &record.evidence.certificates);
+        let parameters =
+            (cycle, certificates, expected_certificates, PartKey::RECEIPT_REGION.0, expected_receipts);
+        if transaction.execute(statement, parameters)? == 0 {
             return Ok(false);
         }
-        transaction.execute("DELETE FROM devices WHERE cycle = ?", [cycle])?;
-        insert_devices(&transaction, workflow, cycle, devices)?;
+        for table in ["devices", "regions", "cycles"] {
+            transaction.execute(&format!("DELETE FROM {table} WHERE cycle = ?"), [cycle])?;
+        }
+        insert_record(&transaction, record)?;
         transaction.commit()?;
         Ok(true)
     }

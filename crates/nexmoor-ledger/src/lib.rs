@@ -14,6 +14,7 @@ mod receipts;
 mod record;
 mod recorder;
 mod region_receipts;
+mod result_fetch;
 mod rows;
 mod schema;
 mod source;

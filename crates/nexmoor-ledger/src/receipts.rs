@@ -53,6 +53,8 @@ pub(crate) struct Offers {
     pub states: BTreeMap<NodeId, OfferState>,
     /// The stages that some confirming device has had.
     pub stage_indexes: BTreeSet<u16>,
+    /// The devices in the state [`OfferState::Unknown`] that provably told no neighbor of an offer until the cycle's end.
+    pub silent_nodes: BTreeSet<NodeId>,
 }
 
 /// The verified receipts and summaries of one round that confirm or deny its offer.
@@ -60,6 +62,8 @@ pub(crate) struct Offers {
 pub(crate) struct Receipts {
     /// No state is [`OfferState::Unknown`].
     own: BTreeMap<NodeId, (OfferReceipt, OfferState)>,
+    /// Receipts from after the cycle's end that lack an informant of the one in `own`, since their device has restarted.
+    later_receipts: BTreeMap<NodeId, OfferReceipt>,
     summaries: Vec<Signed<OfferSummary>>,
     /// The devices that a summary or a neighbor's receipt confirms.
     attested_nodes: BTreeSet<NodeId>,
@@ -122,8 +126,8 @@ impl Receipts {
     }
 
     pub fn encode_receipts(&self) -> Vec<u8> {
-        let own = Vec::from_iter(self.own.iter().map(|(node, (receipt, _))| (node, receipt)));
-        encode_value(&(FORMAT_TAG, own, &self.summaries))
+        let own = self.own.iter().map(|(node, (receipt, _))| (node, receipt));
+        encode_value(&(FORMAT_TAG, Vec::from_iter(own.chain(&self.later_receipts)), &self.summaries))
     }
 
     /// Returns whether a later receipt may state more, as a coverage, or `None` if it is not that of `node` for this cycle.
@@ -141,7 +145,7 @@ impl Receipts {
             None if coverage == Coverage::Final => OfferState::Denied,
             None => return Some(coverage),
         };
-        // A device that has returned by a restart offers the round too, but a client that started with it does not act on that.
+        // A device that has restarted after the round offers it too, but a client that started with it does not act on that.
         if round.absent.contains(node) && !(state == OfferState::Confirmed && offer.is_after_catch_up) {
             return Some(Coverage::Final);
         }
@@ -159,6 +163,8 @@ impl Receipts {
                 }));
             }
             self.own.insert(node, (receipt, state));
+        } else if coverage != Coverage::Running {
+            self.later_receipts.insert(node, receipt);
         }
         Some(coverage)
     }
@@ -207,6 +213,36 @@ impl Receipts {
         }
     }
 
+    /// Returns whether `node` has given its own receipt after the cycle's end.
+    fn has_last_receipt(&self, node: NodeId) -> bool {
+        let own = self.own.get(&node).map(|(receipt, _)| receipt);
+        let mut receipts = own.into_iter().chain(self.later_receipts.get(&node));
+        receipts.any(|receipt| receipt.get_offer().coverage != Coverage::Running)
+    }
+
+    /// Returns each connected set of undecided devices whose present neighbors have all given their own receipts after the
+    /// cycle's end. That evidence distinguishes a failed device from a receipt that was deleted or has not been fetched.
+    fn list_silent_nodes(&self, mesh: &Mesh, round: &CertifiedRound) -> BTreeSet<NodeId> {
+        let is_undecided =
+            |node: NodeId| is_present(round, node) && self.get_state(mesh, node) == OfferState::Unknown;
+        let mut unvisited = BTreeSet::from_iter(mesh.get_nodes().filter(|node| is_undecided(*node)));
+        let mut silent_nodes = BTreeSet::new();
+        while let Some(first) = unvisited.pop_first() {
+            let (mut component, mut witnesses, mut index) = (vec![first], Vec::new(), 0);
+            while let Some(&node) = component.get(index) {
+                for neighbor in list_region_neighbors(mesh, node).filter(|other| is_present(round, *other)) {
+                    component.extend(unvisited.take(&neighbor));
+                    witnesses.extend((!is_undecided(neighbor)).then_some(neighbor));
+                }
+                index += 1;
+            }
+            if !witnesses.is_empty() && witnesses.iter().all(|node| self.has_last_receipt(*node)) {
+                silent_nodes.extend(component);
+            }
+        }
+        silent_nodes
+    }
+
     pub fn list_offers(&self, mesh: &Mesh, round: &CertifiedRound) -> Offers {
         let nodes = mesh.get_nodes().filter(|node| {
             is_present(round, *node) || (round.absent.contains(*node) && self.own.contains_key(node))
@@ -214,6 +250,7 @@ impl Receipts {
         Offers {
             states: nodes.map(|node| (node, self.get_state(mesh, node))).collect(),
             stage_indexes: self.stage_indexes.clone(),
+            silent_nodes: self.list_silent_nodes(mesh, round),
         }
     }
 }

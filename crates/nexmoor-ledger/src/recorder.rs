@@ -35,7 +35,7 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub enum RecorderEvent {
     /// A cycle is in the ledger.
     Recorded(CycleRow),
-    /// Late receipts have been added to a cycle in the ledger, and its devices' rows recomputed.
+    /// Late receipts or results have been added to a cycle in the ledger, and its rows recomputed.
     #[allow(missing_docs)]
     Corrected { cycle: u64 },
     /// A cycle's binding round cannot be fetched now. The recorder keeps trying while the sites may hold it.
@@ -110,7 +110,7 @@ fn find_agent_region(mesh: &Mesh, report: &ArchiveReport) -> ZoneId {
     mesh.get_node_region(node.unwrap_or_default())
 }
 
-fn list_names(mesh: &Mesh, nodes: impl IntoIterator<Item = NodeId>) -> impl Iterator<Item = &str> {
+pub(crate) fn list_names(mesh: &Mesh, nodes: impl IntoIterator<Item = NodeId>) -> impl Iterator<Item = &str> {
     nodes.into_iter().map(|node| mesh.get_manifest().devices[node.to_index()].name.as_str())
 }
 

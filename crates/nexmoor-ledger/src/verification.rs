@@ -39,6 +39,8 @@ pub struct Verification {
     pub late_cycles: Vec<u64>,
     /// The valid cycles of the interval in which no receipt shows whether the result reached some device.
     pub unconfirmed_cycles: Vec<u64>,
+    /// Those of `unconfirmed_cycles` that also lack the receipts by which its neighbors prove that device silent.
+    pub incomplete_cycles: Vec<u64>,
     /// The Unix times at which the first and the last valid cycle began.
     pub interval_unix_s: Option<[f64; 2]>,
     /// The first fault in the file's structure, as in a copy that was made during a write.
@@ -110,6 +112,7 @@ struct VerifiedCycle {
     /// Whether some device has the state [`OfferState::Denied`], and [`OfferState::Unknown`].
     is_late: bool,
     is_unconfirmed: bool,
+    lacks_receipts: bool,
 }
 
 /// Returns the cycles that contradict the others of `cycles`, which ascend by round, each with the cause. Only a
@@ -192,6 +195,10 @@ fn verify_cycle(
     )?;
     let [is_late, is_unconfirmed] = [OfferState::Denied, OfferState::Unknown]
         .map(|state| offers.iter().flat_map(|offers| offers.states.values()).any(|offer| *offer == state));
+    let lacks_receipts = offers.as_ref().is_some_and(|offers| {
+        let mut states = offers.states.iter();
+        states.any(|(node, state)| *state == OfferState::Unknown && !offers.silent_nodes.contains(node))
+    });
     Ok(VerifiedCycle {
         row,
         generation: stored.get_generation(),
@@ -202,6 +209,7 @@ fn verify_cycle(
         is_truncated,
         is_late,
         is_unconfirmed,
+        lacks_receipts,
     })
 }
 
@@ -228,8 +236,10 @@ pub fn verify_ledger(
     let (mut verification, mut cycles) = (Verification { damage, ..Verification::default() }, Vec::new());
     for cycle in ledger.query_rows(&format!("{query} ORDER BY cycle"), [], |row| row.get(0))? {
         let result = match verify_cycle(ledger, registry, &trusted, cycle) {
-            // A recorder may have corrected the cycle between the reading of its receipts and of its rows.
-            Err(LedgerError::Invalid(_)) => verify_cycle(ledger, registry, &trusted, cycle),
+            // A recorder may have corrected the cycle between the reading of two of its tables.
+            Err(error) if !matches!(error, LedgerError::Locked) => {
+                verify_cycle(ledger, registry, &trusted, cycle)
+            }
             result => result,
         };
         match result {
@@ -247,12 +257,15 @@ pub fn verify_ledger(
     verification.failures.extend(list_misplaced_cycles(&cycles, given.get_generation(), &given.operator_key));
     cycles.retain(|cycle| !verification.failures.contains_key(&cycle.row.cycle));
     cycles.sort_by(|left, right| left.row.start_unix_s.total_cmp(&right.row.start_unix_s));
-    for VerifiedCycle { row, is_complete, is_truncated, is_late, is_unconfirmed, .. } in &cycles {
+    for VerifiedCycle { row, is_complete, is_truncated, is_late, is_unconfirmed, lacks_receipts, .. } in
+        &cycles
+    {
         verification.unfinished_cycles.extend((!is_complete).then_some(row.cycle));
         verification.late_cycles.extend(is_late.then_some(row.cycle));
         let is_selected = interval_s.contains(&row.start_unix_s);
         verification.truncated_cycles.extend((*is_truncated && is_selected).then_some(row.cycle));
         verification.unconfirmed_cycles.extend((*is_unconfirmed && is_selected).then_some(row.cycle));
+        verification.incomplete_cycles.extend((*lacks_receipts && is_selected).then_some(row.cycle));
     }
     let rows = Vec::from_iter(cycles.into_iter().map(|cycle| cycle.row));
     verification.valid_cycle_count = rows.len();
@@ -293,6 +306,7 @@ mod tests {
             is_truncated: false,
             is_late: false,
             is_unconfirmed: false,
+            lacks_receipts: false,
         }
     }
 

@@ -33,10 +33,10 @@ pub(super) struct LedgerReader {
     registry: Registry,
     ledger: Ledger,
     layout: Option<Arc<Layout>>,
-    /// The cycle of `layout` that was read last.
-    cached_cycle: Option<(CycleRow, Observation)>,
-    /// The reasons of the partial devices in the on-time history, by cycle and round.
-    cached_failures: BTreeMap<(u64, u64), Vec<Reason>>,
+    /// The cycle of `layout` that was read last, with its [`Ledger::count_evidence_bytes`].
+    cached_cycle: Option<((CycleRow, u64), Observation)>,
+    /// The reasons of the partial devices in the on-time history, by cycle, round and that size.
+    cached_failures: BTreeMap<(u64, u64, u64), Vec<Reason>>,
 }
 
 fn convert_water(row: &DeviceRow, stage_index: usize) -> DeviceWater {
@@ -154,7 +154,8 @@ impl LedgerReader {
     }
 
     fn read_cycle(&mut self, layout: &Layout, row: CycleRow) -> Result<Observation, LedgerError> {
-        if let Some((_, observation)) = self.cached_cycle.as_ref().filter(|(cached, _)| *cached == row) {
+        let key = (row.clone(), self.ledger.count_evidence_bytes(row.cycle)?);
+        if let Some((_, observation)) = self.cached_cycle.as_ref().filter(|(cached, _)| *cached == key) {
             return Ok(observation.clone());
         }
         let mut observation = self.read_figures(layout, row.cycle)?;
@@ -164,7 +165,7 @@ impl LedgerReader {
             failure.detail = replay.and_then(|(_, replay)| replay.find_failure_message().map(String::from));
             observation.cycles.entry(row.cycle).or_default().failure = Some(failure.clone());
         }
-        Ok(self.cached_cycle.insert((row, observation)).1.clone())
+        Ok(self.cached_cycle.insert((key, observation)).1.clone())
     }
 
     /// Returns the on-time history up to `time_s`, with the figures of the latest cycle from `first_cycle` on if its
@@ -191,7 +192,8 @@ impl LedgerReader {
         for CycleRow { cycle, round, duration_s, .. } in
             self.ledger.list_cycles(time_s - history_s..time_s.next_up())?
         {
-            let reasons = match cached_failures.get(&(cycle, round)) {
+            let key = (cycle, round, self.ledger.count_evidence_bytes(cycle)?);
+            let reasons = match cached_failures.get(&key) {
                 Some(reasons) => reasons.clone(),
                 None => self.ledger.list_reasons(cycle)?,
             };
@@ -199,7 +201,7 @@ impl LedgerReader {
                 reasons.iter().copied().find(|reason| is_stage_failure(reason, layout.has_row_ranges()));
             let result = observation.cycles.entry(cycle).or_default();
             result.is_overdue = reasons.contains(&Reason::RoundOverdue);
-            self.cached_failures.insert((cycle, round), reasons);
+            self.cached_failures.insert(key, reasons);
             (result.duration_s, result.failure) =
                 (duration_s, result.failure.take().or(reason.map(Failure::new)));
         }

@@ -156,3 +156,26 @@ fn a_device_that_was_silent_in_the_round_counts_if_it_gets_the_result_without_a_
         assert_eq!((verification.valid_cycle_count, verification.unconfirmed_cycles), (3, vec![]));
     }
 }
+
+#[test]
+fn deleting_a_confirmation_does_not_make_its_device_pass_as_silent() {
+    for start_s in [0.0, 90.0] {
+        let (simulation, file) = record_interval(&build_short_scenario(9, 2, 60.0), start_s, 119.0);
+        let cycle = simulation.get_first_cycle();
+        for index in 0..9 {
+            let mut receipts = read_receipts(&file, cycle);
+            receipts.1.retain(|(node, _)| node.0 != index);
+            let content = String::from_iter(encode_value(&receipts).iter().map(|byte| format!("{byte:02x}")));
+            let altered = file.copy_and_alter(&format!(
+                "UPDATE devices SET state = 'absent' WHERE cycle = {cycle} AND device_index = {index};
+                UPDATE regions SET content = x'{content}' WHERE cycle = {cycle} AND region = {}",
+                PartKey::RECEIPT_REGION.0
+            ));
+            let verification = altered.verify_against(&simulation).unwrap();
+            assert!(
+                verification.failures.contains_key(&cycle) || verification.incomplete_cycles == [cycle],
+                "device {index}: {verification:?}"
+            );
+        }
+    }
+}

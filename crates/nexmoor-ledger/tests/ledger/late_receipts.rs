@@ -3,10 +3,11 @@
 use nexmoor_core::NodeId;
 use nexmoor_ledger::{ExportOptions, Grouping, RecorderEvent, UnconfirmedCycle, export_csv};
 use nexmoor_processors::build_registry;
-use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
 use nexmoor_testbed::simulator::Simulation;
 
+use crate::offers::find_offer_time_s;
 use crate::simulated_agent::SimulatedAgent;
 use crate::{TemporaryLedger, build_options, build_short_scenario};
 
@@ -110,4 +111,30 @@ fn a_device_that_fails_in_the_input_window_does_not_count_as_released() {
         !devices[node.to_index()].can_act(),
         "a device that failed in the input window counts as released"
     );
+}
+
+#[test]
+fn a_cycle_with_failed_devices_is_complete_once_their_neighbors_have_answered_after_its_end() {
+    for (node_count, restart_s, has_neighbor_restart) in
+        [(16, 61.0, false), (16, Fault::NEVER_S, true), (36, Fault::NEVER_S, false)]
+    {
+        let scenario = build_short_scenario(node_count, 3, 60.0);
+        let nodes = [1, 2].map(|offset| node_count as u32 - offset);
+        let offer_s = nodes.map(|node| find_offer_time_s(&scenario, NodeId(node)));
+        let mut scenario =
+            scenario.add_fault(FaultKind::Crash, nodes, offer_s[0].min(offer_s[1]) - 0.1, restart_s);
+        if has_neighbor_restart {
+            scenario = scenario.add_fault(FaultKind::Crash, 1..nodes[1], 59.0, 61.0);
+        }
+        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+        let mut recorder = file.create_recorder();
+        for (end_s, is_incomplete) in [(58.0, true), (179.0, false)] {
+            SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, end_s);
+            let [unconfirmed] = list_unconfirmed_cycles(&file, None).try_into().unwrap();
+            assert_eq!((unconfirmed.devices.len(), unconfirmed.is_incomplete), (2, is_incomplete));
+            let verification = file.verify_against(&simulation).unwrap();
+            assert_eq!(verification.unconfirmed_cycles, [unconfirmed.cycle]);
+            assert_eq!(verification.incomplete_cycles.len(), usize::from(is_incomplete));
+        }
+    }
 }

@@ -252,22 +252,26 @@ fn reports_a_cycle_whose_replicas_have_all_restarted() {
     );
 }
 
-/// The devices restart within the cycle, so they compute its binding round again.
+/// The devices restart within the cycle, so they compute its binding round again. Only their archives keep its duration.
 #[test]
 fn records_a_cycle_during_which_all_devices_have_restarted() {
-    let scenario = build_scenario(4, 2, &[]).add_fault(FaultKind::Crash, 0..4, 100.0, 110.0);
-    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
-    simulation.disable_archive_writes();
-    simulation.run_until(400.0);
-    let events =
-        SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 500.0);
-    assert!(
-        matches!(&events[..], [(_, RecorderEvent::Recorded(first)), (_, RecorderEvent::Recorded(second))] if first.cycle.abs_diff(second.cycle) == 1),
-        "{events:?}"
-    );
-    assert_eq!(file.verify_against(&simulation).unwrap().gaps.len(), 0);
-    let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
-    assert_eq!(Vec::from_iter(rows.iter().map(|row| row.duration_s.is_some())), [false, true]);
+    for has_archives in [true, false] {
+        let scenario = build_scenario(4, 2, &[]).add_fault(FaultKind::Crash, 0..4, 100.0, 110.0);
+        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+        if !has_archives {
+            simulation.disable_archive_writes();
+        }
+        simulation.run_until(400.0);
+        let events =
+            SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 500.0);
+        assert!(
+            matches!(&events[..], [(_, RecorderEvent::Recorded(first)), (_, RecorderEvent::Recorded(second))] if first.cycle.abs_diff(second.cycle) == 1),
+            "{events:?}"
+        );
+        assert_eq!(file.verify_against(&simulation).unwrap().gaps.len(), 0);
+        let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.duration_s.is_some())), [has_archives, true]);
+    }
 }
 
 #[test]

@@ -113,3 +113,32 @@ fn a_new_recorder_gets_the_former_manifest_from_its_agent() {
         );
     }
 }
+
+/// The recorder's device fails during the iteration, and is the only reachable holder when it returns.
+#[test]
+fn a_provisional_copy_in_the_ledger_is_replaced_once_another_holder_is_reachable() {
+    let (scenario, offer_s) = build_iterating_scenario();
+    let mesh = Simulation::new(&scenario, 1).unwrap().get_mesh().clone();
+    let holder = *mesh.get_first_configuration().regions[0].0[0].members.last().unwrap();
+    let others = (0..12).filter(|index| *index != holder.0);
+    let scenario = scenario.add_fault(FaultKind::Crash, [holder.0], offer_s, 70.0).add_fault(
+        FaultKind::Pause,
+        others,
+        69.0,
+        150.0,
+    );
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    let (cycle, mut recorder) = (simulation.get_first_cycle(), file.create_recorder());
+    simulation.run_until(71.0);
+    SimulatedAgent::new(&mut simulation, holder).record_until(&mut recorder, 149.0);
+    assert_eq!(file.verify_against(&simulation).unwrap().unfinished_cycles, [cycle]);
+
+    SimulatedAgent::new(&mut simulation, holder).record_until(&mut recorder, 280.0);
+    let (complete, verification) = record_complete_ledger(&mut simulation, 280.0, 299.0);
+    assert!(!verification.unfinished_cycles.contains(&cycle));
+    assert_eq!(file.verify_against(&simulation).unwrap(), verification);
+    let read_devices = |file: &TemporaryLedger| {
+        file.open_ledger().read_cycle(&mesh.get_manifest().workflow, cycle).unwrap().1
+    };
+    assert_eq!(read_devices(&file), read_devices(&complete));
+}

@@ -8,6 +8,7 @@ use nexmoor::testbed::history::HistoryEvent;
 use nexmoor::testbed::scenario::Scenario;
 use nexmoor::testbed::simulator::Simulation;
 use nexmoor_core::NodeId;
+use nexmoor_core::wire::PartKey;
 use nexmoor_dashboard::{Dashboard, Source};
 use nexmoor_ledger::Ledger;
 use nexmoor_processors::build_registry;
@@ -215,8 +216,29 @@ fn a_test_cluster_shows_the_binding_answer_that_a_device_got_after_a_later_round
         get_json(url, "/api/snapshot")["water"]["devices"][8]
             == json!({ "amount": value, "release": "released" })
     });
+    assert!(!get_json(url, "/api/devices/8")["remedy"].as_str().unwrap().contains("its power"));
     // The latest round's answers reach the device and the dashboard separately from the binding round's.
-    wait_until("the dashboard no longer suspects the device's power", || {
-        !get_json(url, "/api/devices/8")["remedy"].as_str().unwrap().contains("its power")
+    wait_until("the dashboard shows that the device answers", || {
+        !get_json(url, "/api/devices/8")["cause"].as_str().unwrap().contains("did not answer")
     });
+}
+
+#[test]
+fn a_cycle_that_is_shown_follows_its_correction() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("ledger.sqlite");
+    let corrected_path =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/b809432/receipts/ledger.sqlite");
+    std::fs::copy(corrected_path, &path).unwrap();
+    let start_s = Ledger::open_for_reading(&path).unwrap().find_latest_cycle().unwrap().unwrap().start_unix_s;
+    let statements = format!(
+        "DELETE FROM regions WHERE region = {}; UPDATE devices SET state = 'absent'",
+        PartKey::RECEIPT_REGION.0
+    );
+    rusqlite::Connection::open(&path).unwrap().execute_batch(&statements).unwrap();
+    let dashboard = start_dashboard(Source::from_ledger(&path, build_registry()).unwrap());
+    let get_release = || get_snapshot(&dashboard, start_s)["water"]["devices"][0]["release"].clone();
+    assert_eq!(get_release(), "unknown");
+    std::fs::copy(corrected_path, &path).unwrap();
+    assert_eq!(get_release(), "released");
 }

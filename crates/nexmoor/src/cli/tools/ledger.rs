@@ -42,7 +42,9 @@ fn format_event(event: &RecorderEvent) -> String {
         RecorderEvent::Recorded(row) => {
             format!("recorded cycle {}, which began at {}", row.cycle, format_time(row.start_unix_s))
         }
-        RecorderEvent::Corrected { cycle } => format!("corrected cycle {cycle} with late receipts"),
+        RecorderEvent::Corrected { cycle } => {
+            format!("corrected cycle {cycle} with late receipts or results")
+        }
         RecorderEvent::Delayed { cycle, cause } => format!("cycle {cycle} is delayed: {cause}"),
         RecorderEvent::NoRound { first_cycle, last_cycle } => {
             format_roundless_cycles([*first_cycle, *last_cycle])
@@ -177,15 +179,21 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
         };
     let unrecorded = Vec::from_iter(gaps.iter().filter(|gap| gap.state == GapState::NotRecorded));
     let has_pending_cycles = report_pending_cycles(&arguments.ledger, &options.interval_s);
-    for UnconfirmedCycle { cycle, devices } in &unconfirmed_cycles {
-        eprintln!(
-            "the export is incomplete: cycle {cycle} lacks the receipts of {} devices, which count as absent although \
-             they may have had their water: {devices:?}",
-            devices.len()
-        );
+    for UnconfirmedCycle { cycle, devices, is_incomplete } in &unconfirmed_cycles {
+        let count = devices.len();
+        if *is_incomplete {
+            eprintln!(
+                "the export is incomplete: cycle {cycle} lacks the receipts of {count} devices, which count as absent \
+                 although they may have had their water: {devices:?}"
+            );
+        } else {
+            eprintln!(
+                "note: in cycle {cycle}, {count} devices were silent after their report, and count as absent: {devices:?}"
+            );
+        }
     }
     let Some(first) = unrecorded.first() else {
-        return Ok(if has_pending_cycles || !unconfirmed_cycles.is_empty() {
+        return Ok(if has_pending_cycles || unconfirmed_cycles.iter().any(|cycle| cycle.is_incomplete) {
             Outcome::Unmet
         } else {
             Outcome::Success
@@ -220,6 +228,7 @@ fn format_verification(verification: &Verification) -> String {
         truncated_cycles,
         late_cycles,
         unconfirmed_cycles,
+        incomplete_cycles,
         interval_unix_s,
         damage,
     } = verification;
@@ -255,11 +264,18 @@ fn format_verification(verification: &Verification) -> String {
             "cycle {cycle} ended before some devices had its result, so their water was not released"
         );
     }
-    for cycle in unconfirmed_cycles.iter().take(MAX_LISTED_COUNT) {
+    let is_complete = |cycle: &&u64| !incomplete_cycles.contains(cycle);
+    for cycle in unconfirmed_cycles.iter().filter(is_complete).take(MAX_LISTED_COUNT) {
         let _ = writeln!(
             text,
-            "cycle {cycle} lacks the receipts of some devices, which count as absent; they failed or were \
-             unreachable, or the receipts were deleted"
+            "in cycle {cycle}, some devices were silent after their report, and count as absent"
+        );
+    }
+    for cycle in incomplete_cycles.iter().take(MAX_LISTED_COUNT) {
+        let _ = writeln!(
+            text,
+            "cycle {cycle} lacks the receipts of some devices, which count as absent; they and their neighbors have \
+             not been reached since it ended, or the receipts were deleted"
         );
     }
     if let Some([first, last]) = interval_unix_s.map(|bounds| bounds.map(format_time)) {
@@ -287,7 +303,7 @@ pub(super) fn verify_ledger(arguments: VerifyArguments, context: &Context) -> an
     context.print_result(&verification, || format_verification(&verification))?;
     let is_valid = !report_pending_cycles(&arguments.ledger, &arguments.interval.get_interval()?)
         && verification.truncated_cycles.is_empty()
-        && verification.unconfirmed_cycles.is_empty()
+        && verification.incomplete_cycles.is_empty()
         && verification.failures.is_empty()
         && verification.gaps.is_empty()
         && verification.damage.is_none();
