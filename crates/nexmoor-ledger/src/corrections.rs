@@ -2,7 +2,7 @@
 //!
 //! It starts from the file, so a restarted recorder continues.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -112,7 +112,7 @@ impl Correction {
     fn poll_receipts(
         &mut self,
         source: &mut impl ArchiveSource,
-        unix_s: f64,
+        (unix_s, absent_devices): (f64, &BTreeSet<&str>),
         poll_budget: &mut usize,
     ) -> Result<bool, LedgerError> {
         let (context, mut has_pass_ended) = ((&*self.manifest.mesh, &self.round), false);
@@ -121,6 +121,7 @@ impl Correction {
             if *poll_budget == 0 || !fetch.is_due(unix_s) {
                 continue;
             }
+            fetch.skip_absent_devices(context, unix_s, absent_devices);
             let has_ended =
                 fetch.poll_receipts(source, context, unix_s, (&mut self.receipts, poll_budget))?;
             has_pass_ended |= has_ended || !fetch.is_due(unix_s);
@@ -153,11 +154,11 @@ pub(crate) struct Corrections(BTreeMap<u64, CorrectionState>);
 
 impl Corrections {
     /// Reads at most one cycle from the file, polls up to `poll_budget` devices, and stores the receipts that they gave.
-    /// Below [`MIN_THOROUGH_PERIOD`], it polls only if `is_recorder_idle`.
+    /// Below [`MIN_THOROUGH_PERIOD`], it polls only if `is_recorder_idle`. `absent_devices` are those of the latest round.
     pub fn poll_cycles(
         &mut self,
         (source, registry): (&mut impl ArchiveSource, &Registry),
-        report: &ArchiveReport,
+        (report, absent_devices): (&ArchiveReport, &BTreeSet<&str>),
         (writer, events): (&LedgerWriter, &mut VecDeque<RecorderEvent>),
         (mut poll_budget, is_recorder_idle): (usize, bool),
     ) -> Result<(), LedgerError> {
@@ -183,7 +184,7 @@ impl Corrections {
                     if is_recorder_idle
                         || correction.manifest.mesh.get_policy().period >= MIN_THOROUGH_PERIOD =>
                 {
-                    if correction.poll_receipts(source, unix_s, &mut poll_budget)?
+                    if correction.poll_receipts(source, (unix_s, absent_devices), &mut poll_budget)?
                         || correction.poll_results((source, registry), report, &mut poll_budget)?
                     {
                         let write_cycle = |mut ledger| correction.write_cycle(&mut ledger, registry, cycle);

@@ -72,6 +72,16 @@ impl PartFetch {
             .then(|| self.last_error.clone().unwrap_or_else(describe_absence))
     }
 
+    /// Returns whether every holder has failed twice, and a copy has been refused.
+    pub fn has_only_refused_copies(&self) -> bool {
+        self.last_error.is_some() && self.describe_failure().is_some()
+    }
+
+    /// Starts again with the first holder, for a caller that now accepts other copies.
+    pub fn reset_failures(&mut self) {
+        (self.failure_count, self.last_error, self.pause_s) = (0, None, 0.0..0.0);
+    }
+
     /// Returns the agent's own copy and the output of `verify_part`, if that passes `is_complete`.
     fn poll_local_copy<T>(
         &mut self,

@@ -359,17 +359,28 @@ impl ReceiptFetch {
         }
     }
 
+    /// From [`TIMEOUT_S`] after the cycle's end, omits from the current pass the devices that were absent in `round` and are
+    /// among `absent_devices`. Most of them are off, and polling them for every retained cycle would delay the other corrections.
+    pub fn skip_absent_devices(
+        &mut self,
+        (mesh, round): (&Mesh, &CertifiedRound),
+        unix_s: f64,
+        absent_devices: &BTreeSet<&str>,
+    ) {
+        let cycle_end =
+            mesh.get_policy().get_cycle_start(round.binding_cycle.unwrap_or_default().saturating_add(1));
+        if unix_s > cycle_end.as_secs_f64() + TIMEOUT_S {
+            let get_name = |node: &NodeId| mesh.get_manifest().devices[node.to_index()].name.as_str();
+            self.witnesses
+                .retain(|node| is_present(round, *node) || !absent_devices.contains(get_name(node)));
+        }
+    }
+
     /// Selects the devices of the next pass: the undecided ones, and their present neighbors.
     fn start_pass(&mut self, (mesh, round): (&Mesh, &CertifiedRound), unix_s: f64, receipts: &Receipts) {
         self.undecided_nodes.retain(|node| receipts.get_state(mesh, *node) == OfferState::Unknown);
         self.is_offer_expected =
             self.running_nodes.drain(..).any(|node| self.undecided_nodes.contains(&node));
-        // Most absent devices are off, and polling them for every retained cycle would delay the other corrections.
-        let cycle_end =
-            mesh.get_policy().get_cycle_start(round.binding_cycle.unwrap_or_default().saturating_add(1));
-        if unix_s > cycle_end.as_secs_f64() + TIMEOUT_S {
-            self.undecided_nodes.retain(|node| is_present(round, *node));
-        }
         let present_nodes = self.undecided_nodes.iter().filter(|node| is_present(round, **node));
         let neighbors = present_nodes.flat_map(|node| list_region_neighbors(mesh, *node));
         let mut nodes = BTreeSet::from_iter(neighbors.filter(|node| is_present(round, *node)));

@@ -11,6 +11,7 @@ use std::time::Duration;
 use nexmoor_agent::types::ArchiveReport;
 use nexmoor_core::archive::{
     CertifiedRound, MAX_DOWNLOAD_COUNT, PartStatus, RETENTION_TIME, RoundReplay, read_manifest_version,
+    remove_last_conclusion,
 };
 use nexmoor_core::stage::Registry;
 use nexmoor_core::wire::{PartKey, UsedCycles};
@@ -63,6 +64,28 @@ struct RegionFetches {
     receipts: Option<Receipts>,
     /// The regions that `receipts` do not decide yet.
     receipt_fetches: Vec<ReceiptFetch>,
+}
+
+impl RegionFetches {
+    /// Removes the conclusions from the last iteration on, since a region's holders may have stopped before they had its
+    /// details. Returns `None` if there is no iteration that the round can be stored without.
+    fn remove_last_iteration(&mut self, registry: &Registry) -> Option<()> {
+        let (cycle, mut certificates) =
+            (self.replay.get_round().binding_cycle?, self.evidence.certificates.clone());
+        let max_iteration_count = self.replay.count_iterations().checked_sub(1)?;
+        let mut replay = loop {
+            certificates = remove_last_conclusion(&certificates)?;
+            let replay = self.manifest.start_replay(registry, cycle, &certificates).ok()?;
+            if replay.count_iterations() <= max_iteration_count {
+                break replay;
+            }
+        };
+        for (region, bytes) in &self.evidence.regions {
+            replay.insert_region(*region, bytes).ok()?;
+        }
+        (self.replay, self.evidence.certificates) = (replay, certificates);
+        Some(())
+    }
 }
 
 struct CycleFetch {
@@ -342,6 +365,13 @@ impl Recorder {
         fetch: &mut CycleFetch,
         poll_budget: &mut usize,
     ) -> Result<(), LedgerError> {
+        let is_refused = |part: &PartFetch| part.is_due(report.mesh_unix_s) && part.has_only_refused_copies();
+        if let Some(verified) = &mut fetch.verified
+            && fetch.parts.iter().any(is_refused)
+            && verified.remove_last_iteration(registry).is_some()
+        {
+            fetch.parts.iter_mut().for_each(PartFetch::reset_failures);
+        }
         let Some(RegionFetches { manifest, replay, evidence, receipts, receipt_fetches }) =
             fetch.verified.as_deref_mut()
         else {
@@ -471,9 +501,11 @@ impl Recorder {
             self.fetches.insert(cycle, fetch);
             result?;
         }
+        let absent_nodes =
+            self.latest_round.iter().flat_map(|latest| latest.absent.iter().chain(latest.suspended.iter()));
         self.corrections.poll_cycles(
             (source, registry),
-            report,
+            (report, &list_names(agent_mesh, absent_nodes).collect()),
             (&self.writer, &mut self.events),
             (poll_budget, poll_budget == MAX_DOWNLOAD_COUNT / 2),
         )

@@ -179,3 +179,31 @@ fn deleting_a_confirmation_does_not_make_its_device_pass_as_silent() {
         }
     }
 }
+
+#[test]
+fn a_device_that_was_silent_in_the_round_counts_if_it_returns_with_its_receipt_after_15_minutes() {
+    let scenario = build_short_scenario(9, 19, 60.0).add_fault(FaultKind::Pause, [8], 50.0, 100.0).add_fault(
+        FaultKind::Crash,
+        [8],
+        115.0,
+        1000.0,
+    );
+    let (simulation, file) = record_interval(&scenario, 116.0, 1139.0);
+    let offered = list_offered_devices(&simulation, 1);
+    assert_eq!((offered.len(), list_released_devices(&file, &simulation, 1)), (9, Some(offered)));
+}
+
+/// The device restarts, and pauses at each time around its first record, so that the binding round may confirm its boot.
+#[test]
+fn an_absent_device_counts_for_the_round_in_which_it_catches_up() {
+    let mut catch_up_count = 0;
+    for restart_s in [58.0, 59.0, 59.5, 60.0] {
+        let scenario = build_short_scenario(25, 2, 60.0).add_fault(FaultKind::Crash, [24], 50.0, restart_s);
+        let (simulation, file) =
+            record_interval(&scenario.add_fault(FaultKind::Pause, [24], restart_s + 1.0, 90.0), 60.0, 150.0);
+        let offered = list_offered_devices(&simulation, 1);
+        catch_up_count += usize::from(offered.contains(&NodeId(24)));
+        assert_eq!(list_released_devices(&file, &simulation, 1), Some(offered), "restart at {restart_s} s");
+    }
+    assert!(catch_up_count > 0);
+}

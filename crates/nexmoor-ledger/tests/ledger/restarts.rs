@@ -1,6 +1,8 @@
 //! Records cycles from the archives that devices have read back after a restart.
 
 use nexmoor_core::NodeId;
+use nexmoor_core::archive::PartStatus;
+use nexmoor_core::wire::PartKey;
 use nexmoor_ledger::Verification;
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
@@ -141,4 +143,36 @@ fn a_provisional_copy_in_the_ledger_is_replaced_once_another_holder_is_reachable
         file.open_ledger().read_cycle(&mesh.get_manifest().workflow, cycle).unwrap().1
     };
     assert_eq!(read_devices(&file), read_devices(&complete));
+}
+
+/// One region's holders have the iteration's conclusion, and no holder of another region has its details.
+#[test]
+fn a_power_failure_while_the_iteration_concludes_loses_no_delivered_allocation() {
+    let overrides = vec![("groundwater.method".into(), "jacobi".into()), ("region_size".into(), "12".into())];
+    let options = GenerateOptions { cycle_duration_s: 60.0, input_window_s: 2.0, ..build_options(36, 3) };
+    let scenario = generate_scenario(&GenerateOptions { overrides, ..options }).unwrap();
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    let key = PartKey { cycle: simulation.get_first_cycle(), region: None };
+    let holds_round = |simulation: &mut Simulation, node: NodeId| {
+        simulation.update_agent(node, |agent, now| agent.poll_archive_part(now, node, key))
+            != Some(PartStatus::Unavailable)
+    };
+    simulation.run_until(2.0);
+    while !(0..36).any(|index| holds_round(&mut simulation, NodeId(index))) {
+        simulation.run_for(0.005);
+    }
+    let mut unfinished_count = 0;
+    for crash_s in [0.08, 0.12].map(|delay_s| simulation.get_time_s() + delay_s) {
+        let mut simulation =
+            Simulation::new(&scenario.clone().add_fault(FaultKind::Crash, 0..36, crash_s, 61.0), 1).unwrap();
+        let file = TemporaryLedger::new();
+        simulation.run_until(62.0);
+        SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 239.0);
+        let released = list_released_devices(&file, &simulation, 0);
+        let verification = file.verify_against(&simulation).unwrap();
+        assert!(verification.failures.is_empty(), "{verification:?}");
+        unfinished_count += verification.unfinished_cycles.len();
+        assert_eq!(released.map(|nodes| nodes.len()), Some(36), "crash at {crash_s} s");
+    }
+    assert!(unfinished_count > 0);
 }
