@@ -21,7 +21,7 @@ Refusing the checkpoint once a report knows a later epoch. The proposer selects 
 
 ## Cost
 
-A few bytes in the manifest for each such device. The planner cannot know whether the first epoch ran. So if a corrected `--lost` omits most of a council, the epoch is a recovery, in which silent devices are `missing`.
+A few bytes in the manifest for each such device. The planner cannot know whether the first epoch ran. That caused [a regression](bug-unsubmitted_epoch_discards_checkpoint.md).
 
 ## Rotations
 

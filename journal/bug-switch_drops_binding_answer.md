@@ -9,3 +9,4 @@
 **Fix.** The answer is found by name, and kept if both manifests agree on the current cycle. A restart still loses it, since it is held in memory and sites serve only the running manifest's outcomes.
 
 **Tests.** The simulations `the_binding_answer_outlasts_a_change_of_the_stages_the_parameters_and_the_period` and `known_issue_a_restart_after_a_switch_loses_the_binding_answer_of_that_cycle`.
+On 5 running agents, a stage that was inserted before the mean cost its binding answer without the fix, and not with it.

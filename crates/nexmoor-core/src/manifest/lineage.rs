@@ -103,6 +103,12 @@ impl Lineage {
         self.formerly_lost.iter().any(|(other, epoch_version)| *other == node && version < *epoch_version)
     }
 
+    /// Returns `committee` without the members that an epoch after the log of `version` has declared lost.
+    pub(crate) fn omit_formerly_lost(&self, committee: &FormerCommittee, version: u32) -> FormerCommittee {
+        let members = committee.members.iter().filter(|member| !self.was_lost_after(*member, version));
+        FormerCommittee { members: members.collect(), ..*committee }
+    }
+
     /// Returns the number of devices that are members of no committee.
     pub fn count_ineligible(&self) -> usize {
         self.lost.get_count() + self.avoided.iter().filter(|node| !self.lost.contains(*node)).count()

@@ -7,6 +7,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::selection::has_dissolved_council;
 use crate::ids::collect_unique_ids;
 use crate::manifest::{KeyPrefix, ParameterField};
 use crate::storage::{EarlierLog, MemberState};
@@ -48,11 +49,7 @@ impl<'a> Translation<'a> {
     }
 
     fn convert_committee(&self, committee: &FormerCommittee) -> FormerCommittee {
-        let (lineage, members) =
-            (&self.mesh.get_manifest().lineage, self.convert_members(&committee.members));
-        let members =
-            members.iter().filter(|member| !lineage.was_lost_after(*member, self.log.index.version));
-        FormerCommittee { members: members.collect(), ..*committee }
+        FormerCommittee { members: self.convert_members(&committee.members), ..*committee }
     }
 
     /// Returns those of the decided `values` that stay in force.
@@ -101,7 +98,10 @@ impl<'a> Translation<'a> {
                 Source::Table { id: *id, site_members: self.convert_members(site_members) }
             }
             Source::Replicas { first_round, committee } => {
-                Source::Replicas { first_round: *first_round, committee: self.convert_committee(committee) }
+                let (lineage, converted) =
+                    (&self.mesh.get_manifest().lineage, self.convert_committee(committee));
+                let committee = lineage.omit_formerly_lost(&converted, self.log.index.version);
+                Source::Replicas { first_round: *first_round, committee }
             }
             Source::Unknown => Source::Unknown,
         };
@@ -166,7 +166,7 @@ pub(super) fn build_report(
     };
     let next_round = get_next_round(member);
     let is_recovery = mesh.get_manifest().is_epoch_pending(next_round)
-        || councils.iter().any(FormerCommittee::is_dissolved);
+        || has_dissolved_council(mesh, &councils, next_round);
     let has_left_site = |log: &EarlierLog| {
         let (members, key) =
             (&log.index.site_members, mesh.get_manifest().devices[node.to_index()].get_key_prefix());

@@ -17,6 +17,9 @@ use crate::wire::{
 };
 use crate::{Mesh, NodeId, Round, ZoneId};
 
+/// The council members that must show that no epoch has continued their log. One alone may be corrupt or on an old disk.
+const MIN_EPOCH_WITNESS_COUNT: usize = 2;
+
 /// What a succession takes over.
 #[derive(Debug, PartialEq)]
 pub struct Inheritance {
@@ -51,6 +54,16 @@ fn get_round(candidate: Option<CheckpointId>) -> Round {
 
 fn is_complete_from(report: &Report, round: Round) -> bool {
     report.complete_from.is_some_and(|first_round| first_round <= round)
+}
+
+/// Returns whether a quorum of one of `councils`, which may decide `next_round`, is retired or has been declared lost.
+pub(super) fn has_dissolved_council<'a>(
+    mesh: &Mesh,
+    councils: impl IntoIterator<Item = &'a FormerCommittee>,
+    next_round: Round,
+) -> bool {
+    let (lineage, version) = (&mesh.get_manifest().lineage, get_log_version(next_round) as u32);
+    councils.into_iter().any(|council| lineage.omit_formerly_lost(council, version).is_dissolved())
 }
 
 impl<'a> ReportSet<'a> {
@@ -95,8 +108,9 @@ impl<'a> ReportSet<'a> {
         let informed = self.reports.iter().filter(|report| {
             !report.councils.is_empty() && (report.next_round > Round(0) || !knows_decision)
         });
-        let dissolved =
-            informed.clone().filter(|report| report.councils.iter().any(FormerCommittee::is_dissolved));
+        let dissolved = informed
+            .clone()
+            .filter(|report| has_dissolved_council(self.mesh, &report.councils, report.next_round));
         let founders = &self.mesh.get_manifest().lineage.founders;
         self.starts_epoch()
             || 2 * dissolved.count() > informed.count()
@@ -158,6 +172,28 @@ impl<'a> ReportSet<'a> {
         overlap.filter(|count| *count > 0)
     }
 
+    /// Returns the members of the reported `council` whose reports count for `candidate`.
+    ///
+    /// An earlier epoch may have continued that log without its lost members, or may never have run. Its succession took
+    /// the reports of a whole quorum, or of all other members. So where those others are too few, the formerly lost members
+    /// count together with all of them.
+    fn select_counted_members(
+        &self,
+        council: &FormerCommittee,
+        candidate: Option<CheckpointId>,
+    ) -> FormerCommittee {
+        let version = get_log_version(get_round(candidate)) as u32;
+        let others = self.mesh.get_manifest().lineage.omit_formerly_lost(council, version);
+        let witnesses = FormerCommittee { spare_count: 0, ..others.clone() };
+        let has_witnesses =
+            self.count_council_overlap(&witnesses, candidate) >= Some(MIN_EPOCH_WITNESS_COUNT);
+        if has_witnesses && self.count_council_overlap(&others, candidate).is_none() {
+            council.clone()
+        } else {
+            others
+        }
+    }
+
     /// Returns whether an overlap's worth of the members of `committee`, which includes an honest one, name `candidate`
     /// or one of the `vouching` councils. They need not name the same, since each may have left the log at another time.
     fn has_supporters(
@@ -181,7 +217,8 @@ impl<'a> ReportSet<'a> {
         loop {
             let vouching_count = vouching.len();
             others.retain(|council| {
-                !(self.has_supporters(council, candidate, &vouching) && vouching.insert(*council))
+                let counted = self.select_counted_members(council, candidate);
+                !(self.has_supporters(&counted, candidate, &vouching) && vouching.insert(*council))
             });
             if vouching.len() == vouching_count {
                 return vouching;
@@ -207,7 +244,10 @@ impl<'a> ReportSet<'a> {
         // decision, one of them must vouch too, since a mesh that has grown may have fewer endorsers than that.
         loop {
             let (mut closed, vouching) = (self.list_councils(), self.list_vouching_councils(candidate));
-            closed.retain(|council| self.count_council_overlap(council, candidate).is_some());
+            closed.retain(|council| {
+                self.count_council_overlap(&self.select_counted_members(council, candidate), candidate)
+                    .is_some()
+            });
             let report_count = self.reports.len();
             self.reports.retain(|report| {
                 report.councils.iter().all(|council| closed.contains(council))

@@ -101,6 +101,21 @@ fn a_checkpoint_needs_a_quorum_of_intact_disks() {
 }
 
 #[test]
+fn formerly_lost_members_count_only_with_all_other_members_and_two_intact_ones() {
+    let has_checkpoint = |lost_count, groups: &[Vec<Report>]| {
+        let formerly_lost = (0..lost_count).map(|index| (NodeId(index), 2)).collect();
+        select_inheritance(Lineage { formerly_lost, ..create_epoch() }, groups)
+            .is_some_and(|inheritance| inheritance.checkpoint == Some(create_checkpoint(9)))
+    };
+    assert!(has_checkpoint(5, &[create_reports(0..7, &[9], 9)]));
+    assert!(has_checkpoint(4, &[create_reports(0..6, &[9], 9), create_empty_reports(6..7)]));
+    assert!(!has_checkpoint(4, &[create_reports(0..6, &[9], 9)]));
+    assert!(!has_checkpoint(4, &[create_reports(0..6, &[9], 9), create_reports(6..7, &[10], 10)]));
+    assert!(!has_checkpoint(5, &[create_reports(0..6, &[9], 9), create_empty_reports(6..7)]));
+    assert!(!has_checkpoint(6, &[create_reports(0..7, &[9], 9)]));
+}
+
+#[test]
 fn one_lock_in_a_quorum_selects_its_checkpoint() {
     let (locked, prepared) = (create_reports(0..1, &[9, 10], 10), create_reports(1..3, &[9, 10], 9));
     assert_eq!(select_round(&[locked, prepared, create_reports(3..5, &[9], 9)]), Some(10));

@@ -268,3 +268,29 @@ fn a_rotation_from_a_backup_remembers_the_lost_and_retired_devices_of_the_runnin
     let lineage = rotation.signed_manifest.to_manifest().unwrap().lineage;
     assert_eq!(lineage.formerly_lost, [(NodeId(0), 2), (NodeId(4), 2)]);
 }
+
+/// Plans an epoch that loses `unsubmitted_lost`. Then devices 8 to 11 of 12 fail, and an epoch that loses those is submitted.
+fn start_corrected_epoch(unsubmitted_lost: Range<u32>) -> Simulation {
+    let scenario = create_small_scenario(12);
+    let (mut simulation, mut draft) = (start_simulation(&scenario, 1), scenario.deployment.clone());
+    let lost = unsubmitted_lost.map(|index| index.to_string()).collect();
+    draft.new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost });
+    simulation.plan_update(&draft, &[]).unwrap();
+    crash_devices(&mut simulation, 8..12, 1e6);
+    start_epoch(&mut simulation, &scenario.deployment, 8..12);
+    simulation
+}
+
+#[test]
+fn an_unsubmitted_epoch_does_not_discard_the_checkpoint_of_its_lost_devices() {
+    let mut simulation = start_corrected_epoch(2..8);
+    wait_for_value(&mut simulation, 3, 5.5, 120.0);
+    check_settled_values(&simulation, 3, 5.5);
+}
+
+/// See `journal/bug-unsubmitted_epoch_discards_checkpoint.md`.
+#[test]
+#[should_panic(expected = "MissingDevices")]
+fn known_issue_an_unsubmitted_epoch_that_lost_every_remaining_member_makes_silent_devices_missing() {
+    wait_for_value(&mut start_corrected_epoch(0..8), 3, 5.5, 120.0);
+}
