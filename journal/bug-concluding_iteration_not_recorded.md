@@ -6,6 +6,6 @@ A model found it while it searched for a model tester's cycles that were `not_re
 
 **Fix.** If a region's holders have failed twice and a copy was refused, the recorder removes the last iteration from the certificates. A [correction](bug-provisional_copy_recorded.md) restores it if the details turn up.
 
-**Test.** `a_power_failure_while_the_iteration_concludes_loses_no_delivered_allocation`.
+**Test.** `a_power_failure_while_the_iteration_concludes_loses_no_delivered_allocation`. On 24 running agents that had offered 36 m³, the cycle was `not_recorded`, and is now billed in full.
 
 **Cost.** Such a cycle has no heads, and `verify` exits with 3 if a device had them.

@@ -63,7 +63,7 @@ impl Correction {
         let Some(stored_bytes) = ledger.read_incomplete_receipts(cycle)? else { return Ok(None) };
         let (manifest, certificates) = ledger.read_certificates(cycle)?;
         let replay = manifest.start_replay(registry, cycle, &certificates)?;
-        let (round, result_fetch) = (replay.get_round().clone(), ResultFetch::new(&manifest, cycle, &replay));
+        let round = replay.get_round().clone();
         let Some(receipts) = Receipts::decode_receipts(&manifest.mesh, &round, &stored_bytes)? else {
             return Ok(None);
         };
@@ -74,6 +74,8 @@ impl Correction {
                 .filter_map(|region| ReceiptFetch::new((&manifest.mesh, &round), *region, agent, &receipts))
                 .chain(ReceiptFetch::create_for_absent_nodes(&round, &receipts)),
         );
+        let offered_stages = receipts.list_offers(&manifest.mesh, &round).stage_indexes;
+        let result_fetch = ResultFetch::new(&manifest, cycle, &replay, &offered_stages);
         let mut regions = ledger.read_regions(cycle)?;
         regions.retain(|(region, _)| round.holders.contains_key(region));
         let stored_evidence = Evidence { certificates, regions };
@@ -146,6 +148,17 @@ impl Correction {
         let record = CycleRecord { manifest: self.manifest.clone(), row, devices, evidence };
         ledger.replace_cycle([&self.stored_evidence.certificates, &self.stored_bytes], &record)
     }
+
+    /// Calls [`Self::write_cycle`] on the file of `writer`, and returns the event that reports it.
+    fn store_cycle(&self, writer: &LedgerWriter, registry: &Registry, cycle: u64) -> Option<RecorderEvent> {
+        match writer.open_ledger(true).and_then(|mut ledger| self.write_cycle(&mut ledger, registry, cycle)) {
+            Ok(is_written) => is_written.then_some(RecorderEvent::Corrected { cycle }),
+            Err(error) => Some(RecorderEvent::Delayed {
+                cycle,
+                cause: format!("its correction cannot be stored: {error}"),
+            }),
+        }
+    }
 }
 
 /// The state of each recent cycle of the file.
@@ -163,7 +176,7 @@ impl Corrections {
         (mut poll_budget, is_recorder_idle): (usize, bool),
     ) -> Result<(), LedgerError> {
         let Some(stored) = writer.get_stored_cycles() else { return Ok(()) };
-        let (unix_s, mut may_read) = (report.mesh_unix_s, true);
+        let (unix_s, initial_budget, mut may_read) = (report.mesh_unix_s, poll_budget, true);
         self.0.retain(|cycle, _| stored.contains_key(cycle));
         for &cycle in stored.keys() {
             let state = self.0.entry(cycle).or_insert(CorrectionState::Unread { pause_s: 0.0..0.0 });
@@ -184,25 +197,24 @@ impl Corrections {
                     if is_recorder_idle
                         || correction.manifest.mesh.get_policy().period >= MIN_THOROUGH_PERIOD =>
                 {
-                    if correction.poll_receipts(source, (unix_s, absent_devices), &mut poll_budget)?
-                        || correction.poll_results((source, registry), report, &mut poll_budget)?
-                    {
-                        let write_cycle = |mut ledger| correction.write_cycle(&mut ledger, registry, cycle);
-                        match writer.open_ledger(true).and_then(write_cycle) {
-                            Ok(is_written) => {
-                                events.extend(is_written.then_some(RecorderEvent::Corrected { cycle }))
-                            }
-                            Err(error) => events.push_back(RecorderEvent::Delayed {
-                                cycle,
-                                cause: format!("its correction cannot be stored: {error}"),
-                            }),
-                        }
+                    if correction.poll_receipts(source, (unix_s, absent_devices), &mut poll_budget)? {
+                        events.extend(correction.store_cycle(writer, registry, cycle));
                         *state = CorrectionState::schedule_retry(unix_s);
                     } else if correction.is_finished() {
                         *state = CorrectionState::Finished;
                     }
                 }
                 _ => {}
+            }
+        }
+        // No bill depends on a later result, so those are fetched one at a time, and only while nothing else is.
+        for (&cycle, state) in self.0.iter_mut().filter(|_| is_recorder_idle) {
+            if let CorrectionState::Fetching(correction) = state
+                && poll_budget == initial_budget
+                && correction.poll_results((source, registry), report, &mut poll_budget)?
+            {
+                events.extend(correction.store_cycle(writer, registry, cycle));
+                *state = CorrectionState::schedule_retry(unix_s);
             }
         }
         Ok(())

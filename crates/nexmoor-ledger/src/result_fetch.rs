@@ -1,6 +1,6 @@
 //! Fetches the results that a stored cycle lacks, since the holders that had them were unreachable when it was recorded.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use nexmoor_agent::types::ArchiveReport;
@@ -14,12 +14,17 @@ use crate::ledger::Evidence;
 use crate::recorder::list_names;
 use crate::{ArchiveSource, LedgerError, LedgerManifest};
 
+/// The copies without further results that end a fetch, unless a receipt proves one. Most such rounds were replaced.
+const SAMPLE_COUNT: usize = 3;
+
 pub(crate) struct ResultFetch {
     cycle: u64,
     /// The indexes of the stages whose results the stored cycle lacks.
     unfinished_stages: Vec<usize>,
     /// The holders of all regions that have not given their copy of the certificates.
     holders: VecDeque<String>,
+    /// How many more copies are fetched.
+    remaining_count: usize,
     failure_count: usize,
     /// The Unix times between which no holder is asked.
     pause_s: Range<f64>,
@@ -35,15 +40,23 @@ fn list_unfinished_stages(manifest: &LedgerManifest, replay: &RoundReplay) -> Ve
 }
 
 impl ResultFetch {
-    /// Returns `None` if `stored` has the result of every stage.
-    pub fn new(manifest: &LedgerManifest, cycle: u64, stored: &RoundReplay) -> Option<Self> {
+    /// Returns `None` if `stored` has the result of every stage. Some device has offered each of `offered_stages`.
+    pub fn new(
+        manifest: &LedgerManifest,
+        cycle: u64,
+        stored: &RoundReplay,
+        offered_stages: &BTreeSet<u16>,
+    ) -> Option<Self> {
         stored.find_unfinished_stage()?;
         let mut nodes = Vec::from_iter(stored.get_round().holders.values().flatten().copied());
         nodes.sort_unstable();
         nodes.dedup();
+        let unfinished_stages = list_unfinished_stages(manifest, stored);
+        let has_proof = offered_stages.iter().any(|index| unfinished_stages.contains(&usize::from(*index)));
         Some(Self {
             cycle,
-            unfinished_stages: list_unfinished_stages(manifest, stored),
+            unfinished_stages,
+            remaining_count: if has_proof { nodes.len() } else { nodes.len().min(SAMPLE_COUNT) },
             holders: list_names(&manifest.mesh, nodes).map(String::from).collect(),
             failure_count: 0,
             // Each holder gives one copy, and may still finish the round within its cycle.
@@ -53,9 +66,9 @@ impl ResultFetch {
         })
     }
 
-    /// Returns whether every holder has given a copy without further results.
+    /// Returns whether enough holders have given a copy without further results.
     pub fn is_exhausted(&self) -> bool {
-        self.holders.is_empty() && self.replacement.is_none()
+        self.remaining_count == 0 && self.replacement.is_none()
     }
 
     /// Starts to fetch the regions of `certificates`, if those are valid and have more results than the stored ones.
@@ -108,6 +121,7 @@ impl ResultFetch {
                 }
             }
         } else if let Some(holder) = self.holders.front()
+            && self.remaining_count > 0
             && *poll_budget > 0
             && !self.pause_s.contains(&unix_s)
         {
@@ -124,7 +138,7 @@ impl ResultFetch {
                 }
                 PartStatus::Complete(certificates) => {
                     self.holders.pop_front();
-                    self.failure_count = 0;
+                    (self.remaining_count, self.failure_count) = (self.remaining_count - 1, 0);
                     self.handle_certificates((manifest, registry), (stored, &report.device.0), certificates);
                 }
             }
