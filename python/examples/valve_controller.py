@@ -136,8 +136,12 @@ class MeshState:
     def claim_round(self, agent: nexmoor.Agent, answer: nexmoor.Answer) -> bool:
         """Marks the binding round of `answer` as used, and returns whether this run may deliver it."""
         status, checkpoint = self.read_status(agent), self.checkpoint
+        checkpoint_round = checkpoint.used_round
+        if checkpoint_round == math.inf and status.catch_up_round is not None:
+            # The agent was catching up when the checkpoint was written.
+            checkpoint_round = status.catch_up_round - 1
         is_undelivered = answer.round > self.used_round or (
-            answer.binding_cycle in checkpoint.cycles and answer.round > checkpoint.used_round
+            answer.binding_cycle in checkpoint.cycles and answer.round > checkpoint_round
         )
         self.used_round = max(self.used_round, answer.round)
         # The ledger bills no round that a device has missed, and has fetched after a restart of its agent.

@@ -273,8 +273,9 @@ def test_a_restart_after_outage_water_delivers_no_late_round_of_that_cycle(site)
 
 
 @pytest.mark.parametrize("stop_s", [100_060, 100_115, 100_125])
-def test_restarts_after_the_binding_round_deliver_it_exactly_once(site, tmp_path, stop_s):
-    site.checkpoint_path = tmp_path / "checkpoint"
+@pytest.mark.parametrize("catch_up_round", [0, 1001])
+def test_restarts_after_the_binding_round_deliver_it_exactly_once(site, tmp_path, stop_s, catch_up_round):
+    site.checkpoint_path, site.catch_up_round = tmp_path / "checkpoint", catch_up_round
     site.run_until(stop_s)
     for start_s in [100_140.0, 100_160.0]:
         site.true_s = start_s
