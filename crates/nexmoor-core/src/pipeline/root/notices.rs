@@ -34,7 +34,13 @@ impl Notices {
         mut summaries: impl Iterator<Item = &'a Summary>,
     ) {
         let key = (notice.region, leader);
-        if self.0.get(&key).is_none_or(|held| held.notice.time_ms <= notice.time_ms) {
+        // The scheduled round waits only for a straggler, so the notice of a later batch must not end that wait.
+        let is_replaced = |held: &HeldNotice| {
+            let awaits_straggler = !held.is_fulfilled && held.notice.demand == Demand::Straggler;
+            held.notice.time_ms <= notice.time_ms
+                && (!awaits_straggler || matches!(notice.demand, Demand::None | Demand::Straggler))
+        };
+        if self.0.get(&key).is_none_or(is_replaced) {
             let is_fulfilled =
                 notice.demand == Demand::None || summaries.any(|summary| fulfills_notice(summary, &notice));
             self.0.insert(key, HeldNotice { notice, leader, start: now, is_fulfilled });
@@ -135,6 +141,18 @@ mod tests {
             add_notice(&mut notices, leader, time_ms, demand, &[]);
         }
         assert_eq!((list_awaited_leaders(&notices), notices.list_notices().count()), ([4].into(), 2));
+    }
+
+    #[test]
+    fn the_notice_of_a_straggler_stays_until_its_summary_arrives() {
+        let mut notices = Notices::default();
+        let get_demand = |notices: &Notices| notices.list_notices().next().unwrap().notice.demand;
+        add_notice(&mut notices, 3, 10, Demand::Straggler, &[]);
+        add_notice(&mut notices, 3, 20, Demand::Recovery, &[]);
+        assert_eq!(get_demand(&notices), Demand::Straggler);
+        notices.handle_summary(&create_summary(1, Some(15)));
+        add_notice(&mut notices, 3, 30, Demand::Recovery, &[]);
+        assert_eq!(get_demand(&notices), Demand::Recovery);
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod limits;
 mod lost_demands;
 mod records;
 mod returns;
+mod second_readings;
 mod summary_size;
 mod table_limit;
 mod undecided_rounds;

@@ -1,0 +1,96 @@
+//! A binding round counts the second reading of a window, although a leader holds the first and so does not poll its device.
+
+use std::time::Duration;
+
+use nexmoor_core::NodeId;
+use nexmoor_core::wire::{Item, Message, RequestBody};
+use nexmoor_testbed::simulator::Simulation;
+
+use super::super::{PERIOD_S, SHARE, create_scenario, has_binding_answers, start_settled_mesh};
+use super::list_site_members;
+use crate::schedules::injector::Injector;
+use crate::schedules::{SETTLE_S, drop_items, edit_messages};
+
+const WINDOW_END_S: f64 = PERIOD_S + 20.0;
+
+/// Returns a settled mesh of seven adjacent devices, and those in the order in which they lead.
+fn start_mesh() -> (Simulation, Vec<NodeId>) {
+    let links = (0..7).flat_map(|second| (0..second).map(move |first| (first, second)));
+    let mut scenario = create_scenario(7, links);
+    scenario.deployment.workflow.policy.input_window = Duration::from_secs_f64(WINDOW_END_S - PERIOD_S);
+    let simulation = start_settled_mesh(&scenario);
+    let members = list_site_members(&simulation, 0);
+    (simulation, members)
+}
+
+fn submit_reading(simulation: &mut Simulation, time_s: f64, device: NodeId, value: f64) {
+    simulation.run_until(time_s);
+    simulation.submit_input(device, &[value]).unwrap();
+}
+
+fn drop_records(simulation: &mut Simulation, device: NodeId) {
+    drop_items(
+        simulation,
+        move |item| matches!(item, Item::Record { record, .. } if record.content.node == device),
+    );
+}
+
+/// Waits for the binding round, and returns the reading of `device` that it counts.
+#[track_caller]
+fn wait_for_bound_reading(simulation: &mut Simulation, device: NodeId) -> f64 {
+    assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, device)));
+    simulation.get_agent(device).unwrap().get_binding_answers()[SHARE].value.as_ref().unwrap()[0].round()
+}
+
+#[test]
+fn the_lost_record_of_a_later_reading_is_repeated() {
+    // Readings that are over 1 s apart are no burst. A device forgets its first record after 16 further ones.
+    for lost_count in [1, 16] {
+        let (mut simulation, members) = start_mesh();
+        let device = members[6];
+        submit_reading(&mut simulation, PERIOD_S + 0.2, device, 2.0);
+        simulation.run_for(0.5);
+        drop_records(&mut simulation, device);
+        for index in (1..=lost_count).map(f64::from) {
+            submit_reading(&mut simulation, PERIOD_S + 0.2 + 1.02 * index, device, 2.0 + index);
+        }
+        simulation.run_for(0.5);
+        drop_items(&mut simulation, |_| false);
+        assert_eq!(wait_for_bound_reading(&mut simulation, device), f64::from(2 + lost_count));
+    }
+}
+
+#[test]
+fn a_reading_after_the_poll_of_another_member_reaches_the_holder_of_the_first() {
+    let (mut simulation, members) = start_mesh();
+    let (device, poller) = (members[6], members[1]);
+    let injector = Injector::install_filter(&mut simulation, poller);
+    submit_reading(&mut simulation, PERIOD_S + 1.0, device, 2.0);
+    simulation.run_until(WINDOW_END_S - 1.0);
+    let round = simulation.get_status(device).unwrap().round.get_next();
+    injector.send_request(&mut simulation, &[device], RequestBody::Poll { round });
+    simulation.run_for(0.5);
+    // A member that leads a roll call of its own passes no record on.
+    edit_messages(
+        &mut simulation,
+        [poller],
+        |message| !matches!(message, Message::Routed(envelope) if matches!(envelope.item, Item::Record { .. })),
+    );
+    simulation.submit_input(device, &[3.0]).unwrap();
+    assert_eq!(wait_for_bound_reading(&mut simulation, device), 3.0);
+}
+
+/// See `journal/bug-second_reading_lost.md`.
+#[test]
+#[should_panic(expected = "the device is present with its first reading")]
+fn known_issue_a_second_reading_that_misses_the_roll_call_counts_or_its_device_is_absent() {
+    let (mut simulation, members) = start_mesh();
+    let device = members[6];
+    submit_reading(&mut simulation, PERIOD_S + 1.0, device, 2.0);
+    simulation.run_for(1.0);
+    drop_records(&mut simulation, device);
+    submit_reading(&mut simulation, WINDOW_END_S - 1.0, device, 3.0);
+    let reading = wait_for_bound_reading(&mut simulation, device);
+    let absent = &simulation.get_agent(device).unwrap().get_binding_answers()[SHARE].absent;
+    assert!(reading == 3.0 || absent.contains(&device), "the device is present with its first reading");
+}
