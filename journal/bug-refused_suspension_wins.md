@@ -26,7 +26,7 @@ Only a decision drops an order, refuses a client, or serves as the base of a com
 
 Signatures in the proposal would add 64 bytes for each parameter to every round, and ordinary devices see only the round's header.
 The mark is not signed. A corrupt neighbor can use it to choose between two authentic orders of one version that no known decision has judged.
-If new limits of a parameter refuse its decided value, an older order within those limits that a returning device still holds is valid again, until the parameter is set.
+New limits that refused the decided value [let an older order return](bug-superseded_quota_returns.md).
 
 ## Cost
 

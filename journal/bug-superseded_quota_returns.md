@@ -1,7 +1,25 @@
-# A superseded quota returns after its range is narrowed (open)
+# A superseded quota returned after its range was narrowed
 
 Found by a model tester on running agents. A device went off with the quota 5, and 15 was acknowledged. A plan set the maximum 10 and the default 1. When the device returned, 5 took effect.
 
-Narrowing a range revokes no version in `OrderRules::from_predecessor`, and `convert_values` forgets the decided version.
+## Cause
 
-The cause is from reading the code. No fix was tried, for lack of time, and there is no test.
+The succession dropped the value with its version, and the manifest revoked no order.
+
+## Fix
+
+Narrowing a parameter revokes its orders, as removing it does. A decided value within the new limits stays in force through the checkpoint.
+A device keeps an order outside the limits until the succession and reports it, so a recovery knows that it has superseded the others.
+
+## Test
+
+`a_superseded_quota_does_not_return_after_its_range_is_narrowed` in `crates/nexmoor/tests/agent/order_recovery.rs`, which got 5 on agent processes without the fix, and the random histories of `crates/nexmoor-testbed/tests/simulation/fleet/order_histories.rs`.
+
+## Rejected and remaining
+
+Keeping the refused value's version in the log needs no revocation, but an epoch loses it.
+The revocation ends at the new floor, so it misses a version that a program has chosen more than 2⁴³ above the old one.
+
+## Cost
+
+An order of that parameter that is still undecided at the switch gets a 409. A lost device no longer brings back one that an epoch [has missed](bug-K-A13.md).

@@ -108,16 +108,20 @@ impl SignedParameter {
         Self { name: name.into(), version, value, signature }
     }
 
-    /// Checks the name, limits and signature, and returns the parameter's index in the workflow.
-    pub fn validate(&self, mesh: &Mesh, verifier: &dyn Verifier) -> Result<usize, InputError> {
-        let manifest = mesh.get_manifest();
-        let mut fields = manifest.workflow.parameters.iter().enumerate();
+    /// Checks the name and the limits, and returns the parameter's index in the workflow.
+    fn check_content(&self, mesh: &Mesh) -> Result<usize, InputError> {
+        let mut fields = mesh.get_manifest().workflow.parameters.iter().enumerate();
         let Some((index, field)) = fields.find(|(_, field)| field.name == self.name) else {
             return Err(InputError::UnknownParameter(self.name.clone()));
         };
-        check_range(&self.name, self.value, field.minimum, field.maximum)?;
+        check_range(&self.name, self.value, field.minimum, field.maximum).map(|()| index)
+    }
+
+    /// Checks the name, limits and signature, and returns the parameter's index in the workflow.
+    pub fn validate(&self, mesh: &Mesh, verifier: &dyn Verifier) -> Result<usize, InputError> {
+        let index = self.check_content(mesh)?;
         let digest = Self::compute_digest(&self.name, self.version, self.value);
-        if !manifest.verify_daily_signature(digest, &self.signature, verifier) {
+        if !mesh.get_manifest().verify_daily_signature(digest, &self.signature, verifier) {
             return Err(InputError::BadSignature(self.name.clone()));
         }
         check_revocation(mesh, Some(&self.name), self.version).map(|()| index)
@@ -198,39 +202,55 @@ impl Order {
         check_revocation(mesh, self.get_key(), self.get_version()).is_err()
     }
 
-    /// Returns whether a manifest has revoked the version or the key of this storable order, so that no round takes it.
+    /// Returns whether a manifest has revoked the version, value or key of this storable order, so that no round takes it.
     pub(crate) fn is_revoked(&self, environment: &Environment) -> bool {
         let Environment { mesh, verifier, .. } = environment;
         self.has_revoked_version(mesh)
+            || self.is_outside_workflow(mesh)
             || (!mesh.get_manifest().lineage.order_rules.former_keys.is_empty()
                 && self.validate(mesh, &**verifier).is_err())
     }
 
-    /// Returns whether a device may store this order, which a rotation or the removal of its parameter may have revoked.
-    /// If it was decided before that rotation, or that removal never ran, its value is still in force, and a recovery
-    /// needs its signature.
-    pub(crate) fn is_storable(&self, environment: &Environment, is_decided: bool) -> bool {
-        let Environment { mesh, verifier, .. } = environment;
-        let has_former_signature = || {
-            let (digest, signature) = match self {
-                Self::Parameter(SignedParameter { name, version, value, signature }) => {
-                    (SignedParameter::compute_digest(name, *version, *value), signature)
-                }
-                Self::Suspension(SignedSuspension { version, devices, signature }) => {
-                    (SignedSuspension::compute_digest(*version, devices), signature)
-                }
-            };
-            mesh.get_manifest().verify_former_signature(digest, signature, &**verifier)
-        };
-        // `None` selects the revocation of all keys. `validate` checks the signature after the content, and the version last.
-        check_revocation(mesh, None, self.get_version()).is_ok()
-            && match self.validate(mesh, &**verifier) {
-                Ok(()) | Err(InputError::BelowFloor { .. }) => true,
-                Err(InputError::BadSignature(_)) => {
-                    is_decided && self.get_version() <= MAX_PLAUSIBLE_VERSION && has_former_signature()
-                }
-                Err(_) => false,
+    /// Returns the digest that the signature covers, and the signature.
+    pub fn compute_signed_digest(&self) -> (Digest, &Signature) {
+        match self {
+            Self::Parameter(SignedParameter { name, version, value, signature }) => {
+                (SignedParameter::compute_digest(name, *version, *value), signature)
             }
+            Self::Suspension(SignedSuspension { version, devices, signature }) => {
+                (SignedSuspension::compute_digest(*version, devices), signature)
+            }
+        }
+    }
+
+    /// Returns whether the signature is valid, or is by a former key that was revoked after `manifest_version`.
+    pub(crate) fn has_signature_since(&self, environment: &Environment, manifest_version: u64) -> bool {
+        let (manifest, verifier) = (environment.mesh.get_manifest(), &*environment.verifier);
+        let (digest, signature) = self.compute_signed_digest();
+        manifest.verify_daily_signature(digest, signature, verifier)
+            || (self.get_version() <= MAX_PLAUSIBLE_VERSION
+                && manifest.find_revoking_version(digest, signature, verifier).map(u64::from)
+                    > Some(manifest_version))
+    }
+
+    /// Returns whether the workflow lacks the parameter, or its limits refuse the value.
+    pub(crate) fn is_outside_workflow(&self, mesh: &Mesh) -> bool {
+        matches!(self, Self::Parameter(parameter) if parameter.check_content(mesh).is_err())
+    }
+
+    /// Returns whether a device may store this order, which a rotation or a change of its parameter may have revoked.
+    /// Until the succession, its value may be in force or have superseded others, and a recovery needs its signature.
+    pub(crate) fn is_storable(&self, environment: &Environment) -> bool {
+        let Environment { mesh, verifier, .. } = environment;
+        match self.validate(mesh, &**verifier) {
+            Ok(()) => true,
+            Err(InputError::SuspensionTooLarge) => false,
+            // `None` selects the revocation of all keys.
+            Err(_) => {
+                check_revocation(mesh, None, self.get_version()).is_ok()
+                    && self.has_signature_since(environment, 0)
+            }
+        }
     }
 
     /// Returns whether `values` hold this order.

@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use nexmoor_core::Mesh;
 use nexmoor_core::agent::{Receipt, Ticket};
 use nexmoor_core::crypto::SoftwareVerifier;
-use nexmoor_core::input::{InputError, Order, SUSPENSION_NAME, SignedParameter, SignedSuspension};
+use nexmoor_core::input::{InputError, Order, SUSPENSION_NAME};
 use nexmoor_core::manifest::InputField;
 use serde_json::{Map, Value};
 use tokio::time::Instant;
@@ -139,14 +139,7 @@ fn check_version_floor(driver: &Driver, order: &Order) -> Result<(), InputError>
 /// Refuses a signature that is valid under only one of the running and the pending manifest. The switch would
 /// drop a value of the former key after its acknowledgment.
 fn refuse_during_rotation(driver: &Driver, order: &Order) -> Result<(), ApiError> {
-    let (digest, signature) = match order {
-        Order::Parameter(SignedParameter { name, version, value, signature }) => {
-            (SignedParameter::compute_digest(name, *version, *value), signature)
-        }
-        Order::Suspension(SignedSuspension { version, devices, signature }) => {
-            (SignedSuspension::compute_digest(*version, devices), signature)
-        }
-    };
+    let (digest, signature) = order.compute_signed_digest();
     let is_valid =
         |mesh: &Mesh| mesh.get_manifest().verify_daily_signature(digest, signature, &SoftwareVerifier);
     if driver.fleet.get_pending_mesh().is_some_and(|pending| is_valid(pending) != is_valid(driver.get_mesh()))

@@ -85,18 +85,17 @@ impl Manifest {
             || self.list_order_keys().any(|key| verifier.verify_signature(key, digest, signature))
     }
 
-    /// Returns whether `signature` on `digest` is by a key that a rotation without `--drop-parameters` has revoked.
-    pub fn verify_former_signature(
+    /// Returns the version of the rotation without `--drop-parameters` that has revoked the key of `signature` on `digest`.
+    pub fn find_revoking_version(
         &self,
         digest: Digest,
         signature: &Signature,
         verifier: &dyn Verifier,
-    ) -> bool {
-        self.lineage
-            .order_rules
-            .former_keys
-            .iter()
-            .any(|key| verifier.verify_signature(key, digest, signature))
+    ) -> Option<u32> {
+        let mut former_keys = self.lineage.order_rules.former_keys.iter();
+        former_keys
+            .find(|(key, _)| verifier.verify_signature(key, digest, signature))
+            .map(|(_, version)| *version)
     }
 
     /// Returns the keys that may sign parameters and suspensions.

@@ -26,7 +26,7 @@ enum EarlierDevices {
 /// Fields of the lineage that take no byte while they are empty.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct LineageExtension {
-    former_keys: Vec<PublicKey>,
+    former_keys: Vec<(PublicKey, u32)>,
     replicated_versions: Vec<RangeInclusive<u32>>,
     formerly_lost: Vec<(NodeId, u32)>,
 }

@@ -39,6 +39,12 @@ pub enum DescentError {
          `nexmoor rotate-key operator` again"
     )]
     OtherOperatorKey(u32),
+    #[error(
+        "the manifest was planned from a copy that lacks a parameter, or the limits of one, of version {0}, so it could \
+         drop an acknowledged value; save `GET /v1/archive/manifest` of a running agent as manifest.bin in the plan \
+         directory, and repeat the change from it"
+    )]
+    ForgottenParameter(u32),
 }
 
 impl KeyHistory {
@@ -92,10 +98,12 @@ impl Manifest {
             Ok(())
         } else if self.operator_key != earlier.operator_key {
             Err(DescentError::OtherOperatorKey(earlier.version))
-        } else if self.descends_from(earlier) {
-            Ok(())
-        } else {
+        } else if !self.descends_from(earlier) {
             Err(DescentError::Diverged { version: self.version, known_version: earlier.version })
+        } else if self.omits_revocation(earlier) {
+            Err(DescentError::ForgottenParameter(earlier.version))
+        } else {
+            Ok(())
         }
     }
 

@@ -5,6 +5,7 @@
 use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
@@ -28,15 +29,15 @@ pub struct OrderRules {
     pub version_floor: u64,
     /// The orders up to this version are invalid.
     revoked_version: Option<u64>,
-    /// The same for each parameter that a manifest has removed.
+    /// The same for each parameter that a manifest has removed or narrowed.
     removed_parameters: BTreeMap<String, u64>,
     /// The first manifest version whose decided values stay in force under this manifest's keys. It is `None` if no
     /// rotation has said so, and only the retained signatures count.
     first_retained_manifest: Option<u32>,
-    /// The latest keys that a rotation has revoked, newest first. No round takes their orders, but a recovery needs the
-    /// signature on a value that was decided before the switch.
+    /// The latest keys that a rotation has revoked, newest first, each with that rotation's manifest version. No round takes
+    /// their orders, but a recovery needs the signature on a value that was decided before the switch.
     #[serde(skip)]
-    pub(crate) former_keys: Vec<PublicKey>,
+    pub(crate) former_keys: Vec<(PublicKey, u32)>,
 }
 
 impl OrderRules {
@@ -44,22 +45,50 @@ impl OrderRules {
     pub fn from_predecessor(previous: &Manifest, manifest: &Manifest, starts_epoch: bool) -> Self {
         let mut rules = previous.lineage.order_rules.clone();
         let raised_floor = rules.compute_raised_floor(&[]);
-        let mut may_forget_versions = starts_epoch;
-        for ParameterField { name, minimum, maximum, .. } in &previous.workflow.parameters {
-            let field = manifest.workflow.parameters.iter().find(|field| field.name == *name);
-            may_forget_versions |=
-                field.is_none_or(|field| field.minimum > *minimum || field.maximum < *maximum);
-            if field.is_none() {
-                rules.removed_parameters.insert(name.clone(), raised_floor);
-            }
-        }
-        if may_forget_versions {
+        if starts_epoch {
             rules.version_floor = raised_floor;
         }
-        let is_revoked = |key: &PublicKey| manifest.list_order_keys().all(|other| other != key);
-        rules.former_keys.splice(..0, previous.list_order_keys().copied().filter(is_revoked));
-        rules.former_keys.truncate(MAX_FORMER_KEY_COUNT);
+        manifest
+            .list_restricted_parameters(previous)
+            .for_each(|name| rules.revoke_parameter(name, raised_floor));
+        rules.add_former_keys(manifest.list_revoked_keys(previous));
         rules
+    }
+
+    /// Returns the rules of `manifest` with those of the `running` one, of which an older copy of the plan directory
+    /// knows nothing. A thief may have signed `running`, so no version is taken that could block later orders.
+    pub fn from_running(running: &Manifest, manifest: &Manifest) -> Self {
+        let (mut rules, other) = (manifest.lineage.order_rules.clone(), &running.lineage.order_rules);
+        if manifest.descends_from(running) && !manifest.omits_revocation(running) {
+            return rules;
+        }
+        if other.version_floor <= MAX_FLOOR_BASE {
+            rules.version_floor = rules.version_floor.max(other.version_floor);
+        }
+        let raised_floor = rules.compute_raised_floor(&[]);
+        manifest
+            .list_restricted_parameters(running)
+            .for_each(|name| rules.revoke_parameter(name, raised_floor));
+        let former_keys = other.former_keys.iter().take(MAX_FORMER_KEY_COUNT);
+        rules.add_former_keys(
+            former_keys.map(|(key, version)| (*key, running.version.min(*version))).collect(),
+        );
+        rules.add_former_keys(manifest.list_revoked_keys(running));
+        rules
+    }
+
+    /// Revokes the orders of the parameter `name`. The mesh may forget its decided version, after which a superseded
+    /// order would be the highest.
+    fn revoke_parameter(&mut self, name: &str, raised_floor: u64) {
+        self.removed_parameters.insert(name.into(), raised_floor);
+        self.version_floor = raised_floor;
+    }
+
+    fn add_former_keys(&mut self, added: Vec<(PublicKey, u32)>) {
+        self.former_keys.retain(|(key, _)| added.iter().all(|(other, _)| other != key));
+        self.former_keys.splice(..0, added);
+        self.former_keys.sort_by_key(|(_, version)| Reverse(*version));
+        self.former_keys.truncate(MAX_FORMER_KEY_COUNT);
     }
 
     /// Keeps the decided values in force across a rotation, whichever key signed them. If one of the `order_versions` in
@@ -103,6 +132,32 @@ impl OrderRules {
     pub(crate) fn is_value_retained(&self, manifest_version: u32, version: u64) -> bool {
         version <= MAX_PLAUSIBLE_VERSION
             && self.first_retained_manifest.is_some_and(|first| first <= manifest_version)
+    }
+}
+
+impl Manifest {
+    /// Returns the names of the parameters of `earlier` that this manifest removes or narrows.
+    fn list_restricted_parameters<'a>(&self, earlier: &'a Self) -> impl Iterator<Item = &'a str> {
+        let is_restricted = |ParameterField { name, minimum, maximum, .. }: &&ParameterField| {
+            let field = self.workflow.parameters.iter().find(|field| field.name == *name);
+            field.is_none_or(|field| field.minimum > *minimum || field.maximum < *maximum)
+        };
+        earlier.workflow.parameters.iter().filter(is_restricted).map(|field| field.name.as_str())
+    }
+
+    /// Returns whether this manifest removes or narrows a parameter of `earlier` without raising the floor, so that its
+    /// planner cannot have known `earlier`. The manifests of release 0.3.0 have no floor.
+    pub(super) fn omits_revocation(&self, earlier: &Self) -> bool {
+        (1..=earlier.version).contains(&self.lineage.key_history.first_version)
+            && self.lineage.order_rules.version_floor <= earlier.lineage.order_rules.version_floor
+            && self.list_restricted_parameters(earlier).next().is_some()
+    }
+
+    /// Returns the order keys of `earlier` that this manifest lacks, each with this manifest's version.
+    fn list_revoked_keys(&self, earlier: &Self) -> Vec<(PublicKey, u32)> {
+        let revoked =
+            earlier.list_order_keys().filter(|key| self.list_order_keys().all(|other| other != *key));
+        revoked.map(|key| (*key, self.version)).collect()
     }
 }
 

@@ -67,7 +67,7 @@ pub(super) fn handle_order(
     if receipt == Some(Receipt::Superseded) || !runtime.get_device_state().orders.is_order_new(&new) {
         return true;
     }
-    let is_valid = new.order.is_storable(&runtime.environment, new.is_decided);
+    let is_valid = new.order.is_storable(&runtime.environment);
     if is_valid && !is_void(runtime, &new.order) {
         runtime.store.modify_state().device.orders.insert_order(new.clone());
         spread_order(runtime, &new.order, Some(index));

@@ -65,13 +65,9 @@ impl StoredOrders {
         &self.0[self.find_range(key)]
     }
 
-    /// Returns the first revoked order of each key.
-    pub fn list_revoked(&self, environment: &Environment) -> Vec<Order> {
-        let mut revoked = Vec::from_iter(
-            self.0.iter().map(|held| &held.order).filter(|order| order.is_revoked(environment)).cloned(),
-        );
-        revoked.dedup_by(|later, first| later.get_key() == first.get_key());
-        revoked
+    /// Returns the first revoked order of each key, and the first decided one.
+    pub fn list_revoked(&self, environment: &Environment) -> Vec<StoredOrder> {
+        self.clone().retain_valid(|held| held.order.is_revoked(environment)).list_offered().cloned().collect()
     }
 
     /// Returns the orders that the neighbors get.

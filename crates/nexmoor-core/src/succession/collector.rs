@@ -95,15 +95,17 @@ impl ReportCollector {
             return Verdict::Done;
         }
         let ids = Vec::from_iter(checkpoints.iter().map(|checkpoint| checkpoint.compute_id()));
+        let order_ids = report.revoked_orders.iter().map(|(id, _)| id);
         if ids != report.checkpoints
             || !verify_report(environment, signed)
-            || !revoked_orders.is_sorted_by(|first, second| first.get_key() < second.get_key())
-            || !verify_revoked_orders(environment, revoked_orders, &report.revoked_orders)
+            || !revoked_orders.is_sorted_by_key(Order::get_key)
+            || revoked_orders.windows(3).any(|orders| orders[0].get_key() == orders[2].get_key())
+            || !verify_revoked_orders(environment, revoked_orders, order_ids.clone())
         {
             return Verdict::Garbled;
         }
         self.checkpoints.extend(ids.into_iter().zip(checkpoints.iter().cloned()));
-        self.revoked_orders.extend(report.revoked_orders.iter().copied().zip(revoked_orders.iter().cloned()));
+        self.revoked_orders.extend(order_ids.copied().zip(revoked_orders.iter().cloned()));
         self.ballots.extend(ballot.map(|ballot| (report.node, ballot.clone())));
         self.reports.insert(report.node, signed.clone());
         self.update_selection(&environment.mesh);

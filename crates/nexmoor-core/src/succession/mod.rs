@@ -26,7 +26,6 @@ use self::report::{build_report, get_next_round};
 pub use self::selection::{Inheritance, ReportSet};
 use crate::NodeId;
 use crate::crypto::Digest;
-use crate::input::Order;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::{Audience, Publication, Slot, Topic};
 use crate::wire::{Ballot, Certificate, Item, RequestBody, SuccessionReply, SuccessionRequest};
@@ -132,7 +131,9 @@ impl SuccessionRoles {
             .clone()
             .filter(|_| report.latest.is_some() && !is_lock_void);
         let orders = runtime.get_device_state().orders.list_revoked(&runtime.environment);
-        report.revoked_orders = orders.iter().map(Order::compute_id).collect();
+        report.revoked_orders =
+            orders.iter().map(|held| (held.order.compute_id(), held.is_decided)).collect();
+        let orders = orders.into_iter().map(|held| held.order).collect();
         let signed = Arc::new(runtime.environment.sign_value(report));
         let reply = SuccessionReply::Report(signed, checkpoints, ballot, orders);
         runtime.send_reply(recipient, &Item::Succession(reply));

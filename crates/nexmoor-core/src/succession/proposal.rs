@@ -78,21 +78,27 @@ pub(super) fn verify_revoked_orders<'a>(
     ids: impl IntoIterator<Item = &'a Digest>,
 ) -> bool {
     orders.iter().map(Order::compute_id).eq(ids.into_iter().copied())
-        && orders.iter().all(|order| order.is_storable(environment, true))
+        && orders.iter().all(|order| order.is_storable(environment))
 }
 
-/// Returns the values of the `revoked_orders` of `inheritance`. A former key may be stolen, so its order must be corroborated.
-fn recover_revoked_values(
-    environment: &Environment,
-    inheritance: &Inheritance,
-    revoked_orders: &[Order],
-) -> OperatorValues {
+/// Returns the latest values among the `revoked_orders` of `inheritance` and this device's valid orders. A former key
+/// may be stolen, so its order must be corroborated once a log has run without that key.
+fn recover_values(runtime: &Runtime, inheritance: &Inheritance, revoked_orders: &[Order]) -> OperatorValues {
+    let (environment, mesh) = (&runtime.environment, &runtime.environment.mesh);
     let orders = revoked_orders.iter().zip(inheritance.revoked_orders.values());
-    let trusted = orders.filter(|(order, is_corroborated)| order.is_storable(environment, **is_corroborated));
-    let trusted = Vec::from_iter(trusted.map(|(order, _)| order));
-    Order::select_values(&environment.mesh, |key| {
-        trusted.iter().copied().filter(|order| order.get_key() == key).max_by_key(|order| order.get_rank())
-    })
+    let trusted = Vec::from_iter(orders.filter(|(order, support)| {
+        support.is_corroborated || order.has_signature_since(environment, support.log_version)
+    }));
+    let [decided, undecided] = [true, false].map(|is_decided| {
+        Order::select_values(mesh, |key| {
+            let candidates = trusted
+                .iter()
+                .filter(|(order, support)| order.get_key() == key && support.is_decided == is_decided);
+            let latest = candidates.map(|(order, _)| *order).max_by_key(|order| order.get_rank());
+            latest.filter(|order| !order.is_outside_workflow(mesh))
+        })
+    });
+    decided.merge_values(&runtime.operator_values).merge_values(&undecided)
 }
 
 /// Returns the values of the checkpoint, or else of the `revoked_orders`, and of this device's orders where those are newer.
@@ -102,8 +108,7 @@ fn merge_operator_values(
     revoked_orders: &[Order],
 ) -> OperatorValues {
     let Some(checkpoint) = &inheritance.checkpoint else {
-        return recover_revoked_values(&runtime.environment, inheritance, revoked_orders)
-            .merge_values(&runtime.operator_values);
+        return recover_values(runtime, inheritance, revoked_orders);
     };
     let mut values = checkpoint.operator_values.merge_values(&runtime.operator_values);
     // The order lists names, which a replaced device keeps.

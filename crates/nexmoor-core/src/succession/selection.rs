@@ -31,12 +31,23 @@ pub struct Inheritance {
     pub starts_epoch: bool,
     /// The empty disks of the first council that may vote for it.
     pub empty_disks: Vec<u64>,
-    /// Without a checkpoint: the id of each revoked order that may be in force, and whether it is corroborated.
-    pub revoked_orders: BTreeMap<Digest, bool>,
+    /// Without a checkpoint: the id of each revoked order that may be in force.
+    pub revoked_orders: BTreeMap<Digest, OrderSupport>,
     /// [`Report::missing_for`] of the checkpoint. It is empty unless the councils vouch for it.
     pub missing_for: Vec<(u64, NodeSet)>,
     /// The plan of each region.
     pub plans: Vec<Arc<DerivationPlan>>,
+}
+
+/// What the reporters of the latest log state about a revoked order.
+#[derive(Debug, PartialEq)]
+pub struct OrderSupport {
+    /// The manifest version of that log.
+    pub log_version: u64,
+    /// Whether half of them list the order.
+    pub is_corroborated: bool,
+    /// Whether one of them knows it to be decided.
+    pub is_decided: bool,
 }
 
 /// The verified reports of distinct devices.
@@ -283,19 +294,27 @@ impl<'a> ReportSet<'a> {
     }
 
     /// Returns the revoked orders of the reporters that know the latest log. Only its succession can have ended their
-    /// values, and a device that holds that decision drops them. One is corroborated if half of those reporters list it.
-    fn list_revoked_orders(&self) -> BTreeMap<Digest, bool> {
+    /// values, and a device that holds that decision drops them.
+    fn list_revoked_orders(&self) -> BTreeMap<Digest, OrderSupport> {
         let get_version = |report: &Report| get_log_version(report.next_round);
         let informed =
             self.reports.iter().copied().filter(|report| {
                 !report.councils.is_empty() && report.next_round <= self.mesh.get_base_round()
             });
-        let latest_version = informed.clone().map(get_version).max();
-        let latest = Vec::from_iter(informed.filter(|report| Some(get_version(report)) == latest_version));
-        let ids = latest.iter().flat_map(|report| collect_unique_ids(report.revoked_orders.iter().copied()));
-        let mut ids = Vec::from_iter(ids);
-        ids.sort_unstable();
-        ids.chunk_by(PartialEq::eq).map(|equal| (equal[0], 2 * equal.len() >= latest.len())).collect()
+        let log_version = informed.clone().map(get_version).max().unwrap_or_default();
+        let latest = Vec::from_iter(informed.filter(|report| get_version(report) == log_version));
+        let mut mentions = BTreeMap::<_, Vec<_>>::new();
+        for (id, is_decided) in
+            latest.iter().flat_map(|report| BTreeMap::from_iter(report.revoked_orders.iter().copied()))
+        {
+            mentions.entry(id).or_default().push(is_decided);
+        }
+        let build_support = |marks: Vec<bool>| OrderSupport {
+            log_version,
+            is_corroborated: 2 * marks.len() >= latest.len(),
+            is_decided: marks.contains(&true),
+        };
+        mentions.into_iter().map(|(id, marks)| (id, build_support(marks))).collect()
     }
 
     /// Returns the [`Report::missing_for`] of `checkpoint`, if its reporters alone would vouch for `checkpoint`.

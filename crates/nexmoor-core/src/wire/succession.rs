@@ -148,8 +148,9 @@ pub struct Report {
     pub site_members: NodeSet,
     /// Whether the device had left its site, so that its tables may be of any age.
     pub is_former_member: bool,
-    /// The id of each stored order that the running manifest has revoked, and whose value may still be in force.
-    pub revoked_orders: Vec<Digest>,
+    /// The id of each stored order that the running manifest has revoked, and that the device's log may hold, with
+    /// whether it is known to be decided.
+    pub revoked_orders: Vec<(Digest, bool)>,
     /// The devices that `absence_timeout` tracks in the proposal of `latest`, by the seconds that have elapsed.
     pub missing_for: Vec<(u64, NodeSet)>,
 }

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use nexmoor_core::Manifest;
 use nexmoor_core::crypto::{Digest, SigningKey};
-use nexmoor_core::manifest::{OperatorCertificate, SignedManifest, VERSIONS_PER_GENERATION};
+use nexmoor_core::manifest::{OperatorCertificate, OrderRules, SignedManifest, VERSIONS_PER_GENERATION};
 
 use super::{KeyRole, compute_next_version, generate_key, get_public_key};
 use crate::lineage::{build_available_lineage, find_last_unreplicated_version, list_forgotten_devices};
@@ -91,6 +91,7 @@ fn issue_daily_key(
     manifest.workflow.policy.absence_timeout = previous.get_absence_timeout();
     manifest.lineage = build_available_lineage(previous, &manifest, &running.unavailable)?;
     if let Some(running) = &running.manifest {
+        manifest.lineage.order_rules = OrderRules::from_running(running, &manifest);
         let last_version = &mut manifest.lineage.last_unreplicated_version;
         *last_version = find_last_unreplicated_version(running).min(running.version).max(*last_version);
         manifest.lineage.formerly_lost.extend(list_forgotten_devices(&manifest, running));

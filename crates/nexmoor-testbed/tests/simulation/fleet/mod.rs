@@ -5,6 +5,7 @@ mod corruption;
 mod epochs;
 mod faults;
 mod lineage;
+mod order_histories;
 mod orders;
 mod schedule;
 mod succession;

@@ -217,7 +217,8 @@ impl OutboundFilter for OrderForger {
             ..
         }) = &mut message
         {
-            let report = Report { revoked_orders: vec![self.order.compute_id()], ..signed.content.clone() };
+            let report =
+                Report { revoked_orders: vec![(self.order.compute_id(), true)], ..signed.content.clone() };
             *signed = Arc::new(Signed::sign(&self.mesh, &self.device_key, report));
             *orders = vec![self.order.clone()];
         }

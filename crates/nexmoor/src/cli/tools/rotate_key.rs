@@ -57,19 +57,21 @@ fn format_parameters(parameters: &[ParameterReport]) -> String {
     assignments.reduce(|list, item| list + ", " + &item).unwrap_or_else(|| "none".into())
 }
 
-/// Returns `None` if no present or former key of `manifest` has signed, or if the version exceeds [`MAX_PLAUSIBLE_VERSION`]
+/// Returns `None` if no present or former key of the `manifests` has signed, or if the version exceeds [`MAX_PLAUSIBLE_VERSION`]
 /// and could thus block later values.
 fn compute_retention_digest(
-    manifest: &Manifest,
+    manifests: &[&Manifest],
     digest: Digest,
     signature: &[u8],
     version: u64,
 ) -> Option<Digest> {
     let signature = Signature::from_bytes(signature.try_into().ok()?);
-    (version <= MAX_PLAUSIBLE_VERSION
-        && (manifest.verify_daily_signature(digest, &signature, &SoftwareVerifier)
-            || manifest.verify_former_signature(digest, &signature, &SoftwareVerifier)))
-    .then(|| Delegation::compute_retention_digest(digest, &signature))
+    let has_signed = |manifest: &&Manifest| {
+        manifest.verify_daily_signature(digest, &signature, &SoftwareVerifier)
+            || manifest.find_revoking_version(digest, &signature, &SoftwareVerifier).is_some()
+    };
+    (version <= MAX_PLAUSIBLE_VERSION && manifests.iter().any(has_signed))
+        .then(|| Delegation::compute_retention_digest(digest, &signature))
 }
 
 /// Returns the status of an agent of the mesh of `previous`, and what the rotation continues of it.
@@ -151,11 +153,12 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
                 "warning: the mesh has not switched to an earlier rotation with --drop-parameters, which still applies"
             );
         }
+        let manifests = Vec::from_iter(running.manifest.iter().chain([&previous]));
         let is_retained = |version| version <= MAX_PLAUSIBLE_VERSION && !is_drop_pending;
         if let Some(SignedSuspension { version, devices, signature }) = status.suspension.map(Into::into) {
             let digest = SignedSuspension::compute_digest(version, &devices);
             retained_signatures.extend(compute_retention_digest(
-                &previous,
+                &manifests,
                 digest,
                 &signature.to_bytes(),
                 version,
@@ -167,7 +170,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         for parameter in status.parameters {
             let ParameterReport { name, version, value, signature } = &parameter;
             let digest = SignedParameter::compute_digest(name, *version, *value);
-            retained_signatures.extend(compute_retention_digest(&previous, digest, signature, *version));
+            retained_signatures.extend(compute_retention_digest(&manifests, digest, signature, *version));
             let is_declared = (previous.workflow.parameters.iter())
                 .any(|field| field.name == *name && (field.minimum..=field.maximum).contains(value));
             ensure!(
