@@ -9,6 +9,6 @@ Both commands still list it. A neighbor's later receipt is kept beside its earli
 
 **Not chosen.** Exit code 0 for every unconfirmed device would let a farm delete its receipts, and would hide [an unbilled region](bug-region_unbilled.md).
 
-**Tests.** `a_cycle_with_failed_devices_is_complete_once_their_neighbors_have_answered_after_its_end` and `deleting_a_confirmation_does_not_make_its_device_pass_as_silent`.
+**Tests.** `a_cycle_with_failed_devices_is_complete_once_their_neighbors_have_answered_after_its_end` and `deleting_a_confirmation_does_not_make_its_device_pass_as_silent`. With one of 12 running agents killed just before its result, both commands exited with 3, and now with 0.
 
 **Cost.** A deleted receipt passes as a silent device if no neighbor had heard of that offer when it signed after the cycle's end. A cycle in which a whole region lost its receipts still exits with 3.

@@ -9,7 +9,7 @@ Only a record can tell whether an earlier run delivered a round, so it writes a 
 
 The ledger now also bills an absent device for the round in which it caught up, and the controller skips the earlier rounds that the ledger does not bill.
 
-**Result.** In 30 cycles of 15 s on 12 agents, with kills, pauses and cuts, the former controller missed 75 of 279 billed allocations. This one missed 0 of 283, and delivered none twice or unbilled.
+**Result.** In 30 cycles of 15 s on 12 agents, with kills, pauses and cuts, the former controller missed 75 of 279 billed allocations. This one missed 0 of 283, and delivered none twice or unbilled. [Further seasons](ledger-seasons.md) show what it still misses.
 
 **Failed attempts.** Serving the first cycle and retrying alone left 39 of the 42. Reading `incarnation` passed against the scripted agent and delivered nothing on real ones, since Python's `Status` had no such field.
 
