@@ -108,21 +108,11 @@ fn a_dead_site_is_replaced_although_all_other_devices_restart() {
         let mut run = Run::start(&[index], FaultKind::Crash, Fault::NEVER_S, Fault::NEVER_S);
         inject_fault(&mut run.simulation, FaultKind::Crash, &Vec::from_iter((0..96).map(NodeId)), 1.0);
         run.simulation.run_for(1.1);
-        let (failed, end_s) = (run.failed.clone(), run.simulation.get_time_s() + SETTLE_S);
+        let failed = run.failed.clone();
         run.suspend_nodes(&failed);
         run.assert_total(&[&failed[..], &[run.device]].concat(), 95.0);
-        let is_replaced = |mesh: &Simulation, node: NodeId| {
-            let configuration = mesh.get_status(node).unwrap().configuration;
-            failed.iter().all(|node| !configuration.regions[0].contains(*node))
-        };
-        // The round that has settled replaces the site. Its configuration reaches the others behind the outcomes.
-        let proposer = run.simulation.get_mesh().get_first_configuration().list_proposers()[0];
-        assert!(is_replaced(&run.simulation, proposer), "site {index}");
-        let remaining_s = end_s - run.simulation.get_time_s();
-        assert!(
-            run.simulation.wait_until(remaining_s, |mesh| is_replaced(mesh, run.observer)),
-            "site {index}"
-        );
+        let configuration = run.simulation.get_status(run.observer).unwrap().configuration;
+        assert!(failed.iter().all(|node| !configuration.regions[0].contains(*node)), "site {index}");
     }
 }
 
