@@ -1,8 +1,11 @@
 //! A quick set of the fault search, and proof that the search can fail.
 
+use nexmoor_core::NodeId;
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::search::{Case, FailureKind, MeshSize, check_seed};
+use nexmoor_testbed::simulator::Simulation;
 
+use super::list_settled_answers;
 use crate::support::get_seeds;
 
 #[test]
@@ -22,4 +25,19 @@ fn a_mesh_that_cannot_settle_fails_and_its_schedule_is_minimized() {
     case.scenario.faults.push(silence.clone());
     assert_eq!(case.check_promises().unwrap_err().kind, FailureKind::Recovery);
     assert_eq!(case.minimize_schedule(FailureKind::Recovery).scenario.faults, [silence]);
+}
+
+/// On this chain, every pair of the collecting site with a common neighbor includes the corrupt device 15.
+#[test]
+fn a_member_that_its_site_needs_gets_no_honest_device_suspended() {
+    let mut scenario = Case::generate(1_304_284, MeshSize::Small).unwrap().scenario;
+    scenario.faults.retain(|fault| fault.kind.is_corrupt_firmware() && fault.nodes == [NodeId(15)]);
+    assert_eq!(scenario.faults.len(), 1);
+    for seed in [1, 2, 1_304_284] {
+        let mut simulation = Simulation::new(&scenario, seed).unwrap();
+        simulation.run_until(220.0);
+        let answers = Vec::from_iter(list_settled_answers(simulation.get_history()));
+        assert!(answers.iter().any(|answer| answer.binding_cycle > Some(0)));
+        assert!(answers.iter().all(|answer| !answer.suspended.contains(&NodeId(12))), "seed {seed}");
+    }
 }
