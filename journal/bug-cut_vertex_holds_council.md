@@ -29,6 +29,21 @@ Five devices can still stop a sparse mesh. The meshes, of 10 generated ones, in 
 Two devices sufficed in 2 of the 120 meshes of the first two rows, and one site in 4. No placement helps in general: a ring has a third that holds six of any 16 members, and two devices cut it off.
 The search is a heuristic, so a better council may exist in some of these meshes. `known_issue_five_devices_cut_six_council_members_off_a_sparse_mesh` shows it.
 
+### No council of 16 closes it
+
+An integer program looked for 16 members of which no loss of k devices takes six, over the cuts that the test's search finds in 40,000 steps. It ran on 100 meshes: `farms`, `uneven`, `grid` and `robust`, 24 to 250 devices, seeds 1 to 5.
+
+| result for five devices | meshes |
+| --- | --- |
+| The planned council survives every cut that was found. | 40 |
+| No council does. This includes the test's mesh, and every grid of 24. | 21 |
+| Another council might. | 39 |
+
+The second row is a proof, since further cuts only add constraints. The third is an upper bound: it ignores roots, sites and the cuts around the new members. A better council might tolerate at least one more device in 50 meshes.
+That placement was not built. Every agent would have to repeat its search, it needs a new `placement_version`, and it lengthens every round's routes.
+
+A smaller quorum is no fix either. Ten survivors may include only five signers of the last decision, and five members may be corrupt.
+
 ## Cost
 
 A spread council has longer routes. On a mesh of 40 with four corrupt devices, the busiest device sent 425 kB and 481 kB in a cycle in two runs with it, where the compact placement stayed below 400 kB; later builds stayed below too.
