@@ -164,6 +164,32 @@ impl<'a> Recovery<'a> {
         }
     }
 
+    /// Checks that each of `members` holds every stage of the binding round, if one of them holds any and the cycle of
+    /// `start_s` has not ended. A later round may have settled all the same.
+    fn check_binding_answers(&self, members: &[NodeId]) -> Result<(), String> {
+        let find_cycle = |time_s: f64| (time_s / self.case.scenario.get_cycle_duration_s()) as usize;
+        let list_reasons = |node: &NodeId| {
+            let answers =
+                self.simulation.get_agent(*node).map_or(&[][..], |agent| agent.get_binding_answers());
+            Vec::from_iter(answers.iter().map(|answer| answer.reason))
+        };
+        let is_bound = find_cycle(self.simulation.get_time_s()) == find_cycle(self.start_s)
+            && members.iter().any(|node| !list_reasons(node).is_empty());
+        // An interrupted iteration never runs again: see `journal/bug-binding_iteration_lost.md`.
+        let stage_count = STAGE_NAMES.len() - usize::from(self.case.may_iterate());
+        for node in members.iter().filter(|_| is_bound) {
+            let reasons = list_reasons(node);
+            if reasons.is_empty() || reasons[..stage_count].contains(&Some(Reason::InProgress)) {
+                return Err(format!(
+                    "device {} lacks binding answers at {:.2} s: reasons {reasons:?}",
+                    node.0,
+                    self.simulation.get_time_s()
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the time that the slowest member took, or a description of one that did not settle.
     pub fn measure_time(&self) -> Result<f64, String> {
         let mut members = self.members.clone();
@@ -188,24 +214,24 @@ impl<'a> Recovery<'a> {
         }
         let (end_s, late_bindings) =
             (self.start_s + self.case.get_settle_limit_s(), list_late_bindings(self.simulation));
-        members.iter().try_fold(0.0, |longest_s: f64, node| {
+        let longest_s = members.iter().try_fold(0.0, |longest_s: f64, node| {
             let may_be_weak = self.may_be_weak(*node, &robust_flags);
-            let is_final = |answer: &&&AnswerEvent| {
-                let is_ended = match answer.reason {
-                    None => answer.stage_index + 1 == STAGE_NAMES.len(),
-                    // The records are checked below, so no device has an input that had to survive.
-                    Some(Reason::NoContributors) => true,
-                    Some(reason) => {
-                        may_be_weak && matches!(reason, Reason::WeakTopology | Reason::CorruptNeighbor)
-                    }
-                };
-                is_ended && find_uncounted(answer).is_none()
+            let is_ended = |answer: &AnswerEvent| match answer.reason {
+                None => answer.stage_index + 1 == STAGE_NAMES.len(),
+                // The records are checked below, so no device has an input that had to survive.
+                Some(Reason::NoContributors) => true,
+                Some(reason) => {
+                    may_be_weak && matches!(reason, Reason::WeakTopology | Reason::CorruptNeighbor)
+                }
             };
+            let is_final = |answer: &&&AnswerEvent| is_ended(answer) && find_uncounted(answer).is_none();
             let answers = &answers[node.to_index()];
             let cycle = (self.start_s / self.case.scenario.get_cycle_duration_s()) as usize;
             let mut bindings =
                 answers.iter().copied().chain(late_bindings.iter().filter(|answer| answer.node == *node));
-            if self.is_last_cycle() && bindings.all(|answer| answer.binding_cycle != Some(cycle)) {
+            if self.is_last_cycle()
+                && bindings.all(|answer| answer.binding_cycle != Some(cycle) || !is_ended(answer))
+            {
                 let last = answers.last().map(|answer| (answer.round.0, answer.reason));
                 return Err(format!(
                     "device {} has no binding answer in cycle {cycle}: last answer {last:?}",
@@ -236,6 +262,8 @@ impl<'a> Recovery<'a> {
                         last.first().and_then(|answer| find_uncounted(answer)).map(|node| node.0),
                     )
                 })
-        })
+        })?;
+        self.check_binding_answers(&members)?;
+        Ok(longest_s)
     }
 }

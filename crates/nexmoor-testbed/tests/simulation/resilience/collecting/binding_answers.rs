@@ -1,13 +1,17 @@
 //! A device that restarts gets the cycle's binding answer, whatever its collecting site has missed or lost.
 
+use nexmoor_core::wire::{Item, Message};
 use nexmoor_core::{NodeId, Reason};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind};
 use nexmoor_testbed::simulator::Simulation;
 
-use super::super::{GROUNDWATER, PERIOD_S, SHARE, generate_with, has_binding_answers, start_settled_mesh};
+use super::super::{
+    GROUNDWATER, PERIOD_S, SHARE, WINDOW_S, create_ring, generate_with, has_binding_answers,
+    start_settled_mesh,
+};
 use super::{create_dense_ring, list_site_members};
-use crate::schedules::{SETTLE_S, acknowledge_input, inject_fault};
+use crate::schedules::{SETTLE_S, acknowledge_input, edit_messages, inject_fault};
 
 fn restart_nodes(simulation: &mut Simulation, nodes: &[NodeId]) {
     inject_fault(simulation, FaultKind::Crash, nodes, 0.5);
@@ -89,4 +93,61 @@ fn the_stages_before_an_iteration_outlive_the_restart_of_its_whole_site() {
     assert!(simulation.wait_until(SETTLE_S, |mesh| get_answer(mesh, SHARE) == expected));
     assert_eq!(get_answer(&simulation, GROUNDWATER).unwrap().reason, Some(Reason::NoRound));
     assert!(simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled));
+}
+
+/// The first member leads the round and its release. Its outcomes and announcements are lost, and it then dies or goes on.
+#[test]
+fn a_decided_round_reaches_the_devices_although_its_leader_sends_no_outcome() {
+    for is_killed in [true, false] {
+        let mut simulation = start_settled_mesh(&create_ring(7));
+        let mesh = simulation.get_mesh().clone();
+        let leader = mesh.get_first_configuration().regions[0].list_members()[0];
+        edit_messages(&mut simulation, [leader], |message| match message {
+            Message::Routed(envelope) => !matches!(envelope.item, Item::Outcome(_)),
+            _ => !matches!(message, Message::Announcement(_)),
+        });
+        simulation.run_until(PERIOD_S + WINDOW_S);
+        assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, leader)));
+        if is_killed {
+            inject_fault(&mut simulation, FaultKind::Crash, &[leader], PERIOD_S);
+        }
+        // No time is promised while a leader stays corrupt.
+        simulation.run_for(if is_killed { SETTLE_S } else { 2.0 * SETTLE_S });
+        let unbound =
+            mesh.get_nodes().filter(|node| *node != leader && !has_binding_answers(&simulation, *node));
+        assert_eq!(Vec::from_iter(unbound), [], "is_killed: {is_killed}");
+    }
+}
+
+/// Only the leading proposer runs the stages of a replaced binding round again, and it has lost that decision.
+#[test]
+fn a_proposer_that_lacks_the_binding_decision_runs_its_stages_after_a_power_failure() {
+    let scenario = generate_with(GenerateOptions::new(Kind::Calm, 40, 5), &[]);
+    let mut simulation = start_settled_mesh(&scenario);
+    let mesh = simulation.get_mesh().clone();
+    let (nodes, proposers) =
+        (Vec::from_iter(mesh.get_nodes()), mesh.get_first_configuration().list_proposers());
+    assert!(!mesh.get_first_configuration().regions[0].contains(proposers[1]));
+    simulation.submit_input(scenario.readings[0].node, &scenario.readings[1].values).unwrap();
+    simulation.run_for(SETTLE_S);
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &proposers[1..2], 0.5);
+    simulation.run_for(SETTLE_S);
+    restart_nodes(&mut simulation, &nodes);
+    inject_fault(&mut simulation, FaultKind::Crash, &proposers[..1], PERIOD_S);
+    assert!(simulation.wait_until(SETTLE_S, |mesh| mesh.is_settled(proposers[1])));
+    let is_bound = simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, proposers[1]));
+    assert!(is_bound, "{:?}", simulation.get_agent(proposers[1]).unwrap().get_binding_answers());
+}
+
+/// Conclusions are only in memory, and an iteration runs only once for a round.
+#[test]
+#[should_panic(expected = "the binding heads have not returned")]
+fn known_issue_the_binding_heads_of_an_iteration_return_after_a_power_failure() {
+    let scenario =
+        generate_with(GenerateOptions::new(Kind::Calm, 8, 1), &[("groundwater.method", "block_jacobi")]);
+    let mut simulation = start_settled_mesh(&scenario);
+    restart_nodes(&mut simulation, &Vec::from_iter((0..8).map(NodeId)));
+    simulation.run_for(SETTLE_S);
+    assert_eq!(simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[SHARE].reason, None);
+    assert!(has_binding_answers(&simulation, NodeId(0)), "the binding heads have not returned");
 }
