@@ -1,4 +1,4 @@
-# A device that was off missed its neighbor's new address (open for new keys)
+# A device that was off missed its neighbor's new address (open if both move)
 
 Found by a model tester on running agents. A leaf was off while a fleet change moved its neighbor. It stayed on the former manifest, with `neighbor_unresponsive`.
 
@@ -17,8 +17,9 @@ The handshake may be a replay, which then gets copies of encrypted frames and ta
 
 ## Remaining
 
-A device has no link to the new manifest if all its neighbors have new keys, or if its own address has changed too. It would have to take a manifest from senders that it cannot authenticate.
-`known_issue_a_device_that_was_off_does_not_reach_a_neighbor_with_a_new_key` shows the first.
+A [neighbor with a new key](bug-new_key_strands_device.md) is fixed apart. A device still has no link to the new manifest if its own address has changed too, or if each neighbor has both a new key and a new address.
+If both ends have moved, each sends to an address that the other does not have, so no datagram arrives. A fix needs the former addresses in the manifest, and was not tried.
+`known_issue_a_device_that_was_off_does_not_reach_a_neighbor_if_both_have_new_addresses` shows it.
 
 ## Cost
 

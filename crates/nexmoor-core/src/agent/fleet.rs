@@ -137,6 +137,7 @@ impl Agent {
         let [address, previous_address] = [&*self, predecessor]
             .map(|agent| &agent.get_mesh().get_manifest().devices[agent.get_node().to_index()].address);
         if address != previous_address
+            || predecessor.slots.links.get_unverified_index().is_some()
             || self.get_mesh().get_manifest().radio != predecessor.get_mesh().get_manifest().radio
             || !self.list_link_keys().eq(predecessor.list_link_keys())
         {

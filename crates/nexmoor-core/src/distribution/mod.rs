@@ -190,6 +190,8 @@ impl Distribution {
 
     /// Forgets what a neighbor with a new session has reported. No neighbor can lack a mesh's first manifest.
     pub fn handle_connection(&mut self, peer: usize) {
+        // The unverified link follows those of the manifest.
+        self.peers.resize(self.peers.len().max(peer + 1), Peer::default());
         self.peers[peer] = Peer {
             running_version: 0,
             progress: (0, 0),
@@ -232,7 +234,7 @@ impl Distribution {
 
     /// Starts on `header`, abandoning an older update.
     fn start_update(&mut self, now: Instant, header: ManifestHeader, sender: Option<usize>) {
-        let phase = Phase::Downloading(Box::new(Download::new(&header, self.peers.len())));
+        let phase = Phase::Downloading(Box::new(Download::new(&header, self.peers.len() + 1)));
         let abandons_council = header.epoch_version > self.running.get_header().version;
         self.update = Some(Update { header, first_seen: now, progress_time: now, abandons_council, phase });
         for (index, peer) in self.peers.iter_mut().enumerate() {
@@ -364,14 +366,18 @@ impl Distribution {
     }
 
     /// Returns whether the delay has passed, or the mesh has visibly switched: two neighbors, of which at most one
-    /// is corrupt, or all responsive ones run the new manifest.
+    /// is corrupt, or all responsive ones run the new manifest. The unverified link counts only if no other responds.
     pub fn is_activation_due(&self, now: Instant, links: &Links) -> bool {
         let Some(UpdateStatus { version, activation_time: Some(time), .. }) = self.get_status() else {
             return false;
         };
-        let responsive = || (0..self.peers.len()).filter(|peer| links.is_responsive(*peer));
-        let switched_count = responsive().filter(|peer| self.peers[*peer].running_version == version).count();
-        time <= now || switched_count >= responsive().count().clamp(1, 2)
+        let mut responsive = Vec::from_iter((0..self.peers.len()).filter(|peer| links.is_responsive(*peer)));
+        if responsive.len() > 1 {
+            responsive.retain(|peer| Some(*peer) != links.get_unverified_index());
+        }
+        let switched_count =
+            responsive.iter().filter(|peer| self.peers[**peer].running_version == version).count();
+        time <= now || switched_count >= responsive.len().clamp(1, 2)
     }
 
     /// Sends the requests and reports that are due, and sets the next timeout.

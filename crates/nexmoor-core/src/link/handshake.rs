@@ -25,11 +25,14 @@ const AGREEMENTS_PER_MESSAGE: usize = 2;
 const PROLOGUE: &[u8] = b"nexmoor link version 4";
 pub(super) const INITIATION_TAG: u8 = 0x80;
 pub(super) const RESPONSE_TAG: u8 = 0x81;
+const KEY_NOTICE_TAG: u8 = 0x82;
 const MAX_CANDIDATES: usize = 3;
 const MAX_COMPLETED_INITIATIONS: usize = 4;
 /// A token bucket limits the responses, and so the traffic that replayed initiations can cause.
 const RESPONSE_INTERVAL: Duration = Duration::from_millis(250);
 const RESPONSE_BURST: u32 = 12;
+/// Limits the key notices apart from the responses, so that forged initiations cannot use up those.
+const KEY_NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A tag, an ephemeral key and an authentication tag.
 pub(super) type HandshakeFrame = [u8; MIN_FRAME_BYTES];
@@ -77,13 +80,32 @@ pub(super) struct Identity {
     public_key: [u8; 32],
     seed: [u8; 32],
     handshake_count: u64,
+    /// Whether an initiation that fails authentication is answered with a notice of `public_key`.
+    pub sends_key_notices: bool,
+    /// The version that a key notice states, and that a received one must exceed.
+    pub manifest_version: u32,
 }
 
 impl Identity {
     pub fn new(secret: [u8; 32], seed: [u8; 32], now: Instant) -> Self {
         let seed =
             blake3::Hasher::new_keyed(&seed).update(&secret).update(&now.0.to_le_bytes()).finalize().into();
-        Self { secret, public_key: derive_link_public_key(&secret), seed, handshake_count: 0 }
+        Self {
+            secret,
+            public_key: derive_link_public_key(&secret),
+            seed,
+            handshake_count: 0,
+            sends_key_notices: false,
+            manifest_version: 0,
+        }
+    }
+
+    /// Returns the key that `frame` claims, if it is a key notice of a later manifest for this device. Nothing authenticates it.
+    pub fn read_key_notice(&self, frame: &[u8]) -> Option<[u8; 32]> {
+        let (key, rest) = frame.strip_prefix(&[KEY_NOTICE_TAG])?.split_first_chunk()?;
+        let version = u32::from_le_bytes(*rest.first_chunk()?);
+        (version > self.manifest_version && frame == build_key_notice(key, version, &self.public_key))
+            .then_some(*key)
     }
 
     fn create_builder<'a>(&'a mut self, remote_key: &'a [u8; 32]) -> Result<Builder<'a>, snow::Error> {
@@ -95,6 +117,16 @@ impl Identity {
             .local_private_key(&self.secret)?
             .remote_public_key(remote_key)
     }
+}
+
+/// Returns a tag, `sender_key`, the manifest `version`, and a checksum that also covers `recipient_key`.
+fn build_key_notice(sender_key: &[u8; 32], version: u32, recipient_key: &[u8; 32]) -> HandshakeFrame {
+    let mut frame = [KEY_NOTICE_TAG; MIN_FRAME_BYTES];
+    let content = [&sender_key[..], &version.to_le_bytes()].concat();
+    let (body, checksum) = frame[1..].split_at_mut(content.len());
+    body.copy_from_slice(&content);
+    blake3::Hasher::new_keyed(recipient_key).update(body).finalize_xof().fill(checksum);
+    frame
 }
 
 fn read_frame(state: &mut HandshakeState, frame: &HandshakeFrame) -> Option<()> {
@@ -124,10 +156,13 @@ struct Candidate {
 }
 
 pub(super) struct Handshake {
-    remote_key: [u8; 32],
+    pub remote_key: [u8; 32],
     pub has_smaller_key: bool,
     /// The number of initiations that have failed authentication since the last handshake frame that passed it.
     pub rejected_initiation_count: u8,
+    /// The unsent answer to an initiation that has failed authentication.
+    key_notice: Option<HandshakeFrame>,
+    next_notice_time: Instant,
     initiator: Option<Box<Initiator>>,
     candidates: VecDeque<Candidate>,
     /// Initiations that led to a session, and can only recur as duplicates or replays.
@@ -142,6 +177,8 @@ impl Handshake {
             remote_key,
             has_smaller_key: identity.public_key < remote_key,
             rejected_initiation_count: 0,
+            key_notice: None,
+            next_notice_time: Instant::default(),
             initiator: None,
             candidates: VecDeque::new(),
             completed_initiations: Vec::new(),
@@ -197,6 +234,11 @@ impl Handshake {
             self.rejected_initiation_count = 0;
         } else {
             self.rejected_initiation_count = self.rejected_initiation_count.saturating_add(1);
+            if identity.sends_key_notices && now >= self.next_notice_time {
+                self.next_notice_time = now + KEY_NOTICE_INTERVAL;
+                self.key_notice =
+                    Some(build_key_notice(&identity.public_key, identity.manifest_version, &self.remote_key));
+            }
             return;
         }
         self.bucket_full_time = self.bucket_full_time.max(now) + RESPONSE_INTERVAL;
@@ -224,11 +266,13 @@ impl Handshake {
     }
 
     pub fn is_response_due(&self) -> bool {
-        self.candidates.iter().any(|candidate| candidate.is_response_due)
+        self.key_notice.is_some() || self.candidates.iter().any(|candidate| candidate.is_response_due)
     }
 
     pub fn take_response(&mut self) -> Option<HandshakeFrame> {
-        let candidate = self.candidates.iter_mut().find(|candidate| candidate.is_response_due)?;
+        let Some(candidate) = self.candidates.iter_mut().find(|candidate| candidate.is_response_due) else {
+            return self.key_notice.take();
+        };
         candidate.is_response_due = false;
         Some(candidate.response)
     }

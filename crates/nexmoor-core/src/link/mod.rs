@@ -3,6 +3,9 @@
 //! A link sends state, not a queue: each (peer, key) slot holds one message, which is delivered at least
 //! once unless it is replaced, cancelled or evicted. Order is not guaranteed. A frame is built only when
 //! the radio can take it, and an idle link sends nothing.
+//!
+//! A neighbor that a later manifest has replaced states its new key in a key notice. One **unverified link** to such a key
+//! may follow the configured ones. Anybody may be at its other end.
 
 mod acknowledgment;
 mod backoff;
@@ -117,6 +120,8 @@ pub struct Links {
     events: VecDeque<LinkEvent>,
     /// The earliest time of the next attempt of [`Self::identify_peer`].
     next_identification: Instant,
+    /// If the last of `peers` is the unverified link: the index of the configured peer whose address it shares.
+    replaced_peer: Option<usize>,
 }
 
 impl Links {
@@ -134,6 +139,7 @@ impl Links {
             scheduler: Scheduler::default(),
             events: VecDeque::new(),
             next_identification: now,
+            replaced_peer: None,
         }
     }
 
@@ -183,9 +189,37 @@ impl Links {
 
     /// Handles a frame that claims to come from `peer`. A garbled or replayed frame is a lost frame.
     pub fn handle_frame(&mut self, now: Instant, peer: usize, frame: &[u8]) {
-        if let Some(peer) = self.peers.get_mut(peer) {
-            peer.handle_frame(now, frame, &mut self.identity, &mut self.pacer, &mut self.events);
+        if let Some(key) = self.identity.read_key_notice(frame) {
+            return self.handle_key_notice(now, peer, key);
         }
+        let unverified = self.get_unverified_index().filter(|_| self.replaced_peer == Some(peer));
+        for index in [peer].into_iter().chain(unverified) {
+            if let Some(peer) = self.peers.get_mut(index) {
+                peer.handle_frame(now, frame, &mut self.identity, &mut self.pacer, &mut self.events);
+            }
+        }
+    }
+
+    /// Sets the running `manifest_version`, and whether an initiation that fails authentication is answered with a key notice.
+    pub fn set_key_notices(&mut self, manifest_version: u32, is_enabled: bool) {
+        self.identity.manifest_version = manifest_version;
+        self.identity.sends_key_notices = is_enabled;
+    }
+
+    /// Returns the peer index of the unverified link, which is the number of configured peers.
+    pub fn get_unverified_index(&self) -> Option<usize> {
+        self.replaced_peer.map(|_| self.peers.len() - 1)
+    }
+
+    /// Opens the unverified link to `key` if `peer` is unresponsive. An open one is probed, so that it closes if it is dead.
+    fn handle_key_notice(&mut self, now: Instant, peer: usize, key: [u8; 32]) {
+        let replaced = self.peers.get(peer).filter(|peer| !peer.is_responsive());
+        let Some(config) = replaced.and_then(|peer| peer.build_replacement_config(key)) else { return };
+        if let Some(index) = self.get_unverified_index() {
+            return self.probe_peer(now, index);
+        }
+        self.peers.push(Peer::new(self.peers.len(), &config, &self.identity, &self.pacer));
+        self.replaced_peer = Some(peer);
     }
 
     /// Returns the unresponsive peer that has written the initiation `frame`, whose sender is unknown.
@@ -199,13 +233,21 @@ impl Links {
         };
         (now >= self.next_identification).then_some(())?;
         self.next_identification = now + IDENTIFICATION_INTERVAL;
-        self.peers.iter().position(|peer| peer.is_unresponsive_initiator(initiation, &mut self.identity))
+        let index =
+            self.peers.iter().position(|peer| peer.is_unresponsive_initiator(initiation, &mut self.identity));
+        index.filter(|_| index != self.get_unverified_index())
     }
 
     /// Handles the expiry of the time from [`Self::poll_timeout`]. An early call has no effect.
     pub fn handle_timeout(&mut self, now: Instant) {
         for peer in &mut self.peers {
             peer.handle_timeout(now, &mut self.pacer, &mut self.events);
+        }
+        if let Some((replaced, index)) = self.replaced_peer.zip(self.get_unverified_index())
+            && (self.is_responsive(replaced) || self.peers[index].has_timed_out())
+        {
+            self.peers.pop();
+            (self.replaced_peer, self.scheduler) = Default::default();
         }
     }
 
@@ -219,7 +261,9 @@ impl Links {
             let peer = &mut self.peers[selection.peer];
             if let Some(frame) = peer.build_frame(now, selection, &mut self.identity, &mut self.pacer) {
                 self.scheduler.record_frame(selection, frame.len(), self.pacer.get_max_frame_bytes());
-                return Some((selection.peer, frame));
+                let replaced =
+                    self.replaced_peer.filter(|_| self.get_unverified_index() == Some(selection.peer));
+                return Some((replaced.unwrap_or(selection.peer), frame));
             }
         }
     }

@@ -29,22 +29,29 @@ async fn a_device_that_cannot_bind_its_new_address_gets_the_corrected_plan() {
     assert_settled(&agents[3].wait_for_fresh_answer().await, 0.25, 1);
 }
 
-#[tokio::test]
-async fn a_device_that_was_off_reaches_a_neighbor_with_a_new_address() {
+/// Gives the `moved` devices new addresses while device 1 is off, and returns its manifest version after its return.
+async fn read_version_after_move(moved: &[usize]) -> u32 {
     let mesh = TestMesh::new(2);
     let mut agents = mesh.install_devices();
     agents[0].submit_moisture(0.25).await;
     agents.pop();
-    let nodes = fs::read_to_string(mesh.get_path("nodes.csv")).unwrap();
-    let address = mesh.plan.mesh.get_manifest().devices[0].address.as_deref().unwrap();
-    let moved_nodes = nodes.replace(&format!("0,{address}"), &format!("0,{}", address.replace(".2:", ".3:")));
-    fs::write(mesh.get_path("nodes.csv"), moved_nodes).unwrap();
+    let mut nodes = fs::read_to_string(mesh.get_path("nodes.csv")).unwrap();
+    for &index in moved {
+        let address = mesh.plan.mesh.get_manifest().devices[index].address.as_deref().unwrap();
+        nodes = nodes
+            .replace(&format!("{index},{address}"), &format!("{index},{}", address.replace(".2:", ".3:")));
+    }
+    fs::write(mesh.get_path("nodes.csv"), nodes).unwrap();
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
     mesh.update_manifest("plan", &agents, 2).await;
     let returned = mesh.start_device("device1");
     tokio::time::sleep(std::time::Duration::from_secs(5)).await;
-    let version = returned.client.get_status().await.unwrap().manifest_version;
-    assert_eq!(version, 2, "the device keeps the former manifest");
+    returned.client.get_status().await.unwrap().manifest_version
+}
+
+#[tokio::test]
+async fn a_device_that_was_off_reaches_a_neighbor_with_a_new_address() {
+    assert_eq!(read_version_after_move(&[0]).await, 2, "the device keeps the former manifest");
 }
 
 #[tokio::test]
@@ -68,13 +75,40 @@ async fn a_device_that_was_off_reaches_neighbors_that_exchanged_addresses() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the device keeps the former manifest")]
-async fn known_issue_a_device_that_was_off_does_not_reach_a_neighbor_with_a_new_key() {
+async fn a_neighbor_with_a_new_key_supplies_its_manifest_once_that_is_submitted() {
     let mesh = TestMesh::new(2);
     drop(mesh.install_devices());
     mesh.run_checked("plan . --out plan --replace 0", 0, "Replaced: 0");
-    let (_replacement, returned) = (mesh.install_device("0", "replacement0"), mesh.start_device("device1"));
-    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
-    let version = returned.client.get_status().await.unwrap().manifest_version;
-    assert_eq!(version, 2, "the device keeps the former manifest");
+    let agents = [mesh.install_device("0", "replacement0"), mesh.start_device("device1")];
+    agents[0].wait_for_status(|status| status.neighbors[0].has_key_mismatch).await;
+    agents[1].wait_for_status(|status| status.neighbors[0].has_key_mismatch).await;
+    assert_eq!(agents[1].client.get_status().await.unwrap().manifest_version, 1);
+    mesh.run_checked(&format!("update-manifest plan --agent {}", agents[0].address), 0, "version 2");
+    agents[1].wait_for_status(|status| status.manifest_version == 2).await;
+}
+
+#[tokio::test]
+async fn a_device_that_was_off_reaches_a_neighbor_with_a_new_key() {
+    let mesh = TestMesh::new(7);
+    let pairs = (0..6).flat_map(|second| (0..second).map(move |first| (first, second))).chain([(5, 6)]);
+    let links = String::from_iter(pairs.map(|(first, second)| format!("{first},{second},0,1\n")));
+    fs::write(mesh.get_path("links.csv"), format!("node_a,node_b,loss,delay_ms\n{links}")).unwrap();
+    let mut agents = mesh.install_devices();
+    for agent in &agents {
+        agent.submit_moisture(0.25).await;
+    }
+    agents.truncate(5);
+    mesh.run_checked("plan . --out plan --replace 5", 0, "Replaced: 5");
+    agents.push(mesh.install_device("5", "replacement5"));
+    mesh.update_manifest("plan", &agents, 2).await;
+    let returned = mesh.start_device("device6");
+    returned.wait_for_status(|status| status.manifest_version == 2).await;
+    returned.submit_moisture(1.0).await;
+    assert_settled(&returned.wait_for_fresh_answer().await, 0.375, 6);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the device keeps the former manifest")]
+async fn known_issue_a_device_that_was_off_does_not_reach_a_neighbor_if_both_have_new_addresses() {
+    assert_eq!(read_version_after_move(&[0, 1]).await, 2, "the device keeps the former manifest");
 }
