@@ -1,6 +1,7 @@
 //! Relates a manifest to its predecessor: who endorses its first decision, who is new, and the epoch.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use nexmoor_core::manifest::{Committee, CycleReset, Epoch, KeyHistory, KeyPrefix, Lineage, OrderRules};
@@ -24,6 +25,16 @@ pub(crate) fn find_last_unreplicated_version(manifest: &Manifest) -> u32 {
         0 => manifest.version,
         _ => manifest.lineage.last_unreplicated_version,
     }
+}
+
+/// Returns [`Lineage::replicated_versions`]. Only the first manifest without replicas adds the versions before it, since its
+/// devices must know of them.
+fn list_replicated_versions(previous: &Manifest, manifest: &Manifest) -> Vec<RangeInclusive<u32>> {
+    let mut versions = previous.lineage.replicated_versions.clone();
+    if previous.workflow.policy.input_replicas > 0 && manifest.workflow.policy.input_replicas == 0 {
+        versions.push(previous.lineage.last_unreplicated_version.saturating_add(1)..=previous.version);
+    }
+    versions
 }
 
 /// Returns the lineage of `manifest`, which follows `previous`. `avoided` names devices that are down.
@@ -88,6 +99,7 @@ pub(crate) fn build_lineage(
         founders: Some(founders),
         avoided,
         last_unreplicated_version: find_last_unreplicated_version(previous),
+        replicated_versions: list_replicated_versions(previous, manifest),
         formerly_lost,
         cycle_reset: select_cycle_reset(&previous_mesh, manifest, new_epoch.is_some()),
         placement_version: Lineage::PLACEMENT_VERSION,
