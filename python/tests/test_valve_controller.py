@@ -94,7 +94,7 @@ def test_the_script_delivers_in_an_outage_only_if_asked_to(mesh, tmp_path):
         assert "close" in scheduled
         assert (next(default), next(scheduled)) == ("close", "deliver 0.500 m3")
         mesh.kill_agent(FIRST)
-        assert (next(default), next(scheduled)) == ("close", "deliver 0.500 m3")
+        assert (next(default), next(scheduled)) == ("close", "close")
 
 
 def test_a_change_of_period_keeps_the_cycle_numbers_and_the_deliveries(mesh, tmp_path):
@@ -225,6 +225,39 @@ def test_no_outage_water_is_delivered_beside_a_binding_round(site, fault):
     vars(site).update(fault, allocation_m3=0.0)
     site.run_until(100_690, outage_m3=2.0)
     assert site.deliveries == []
+
+
+def test_a_submission_that_times_out_does_not_hide_the_binding_round(site):
+    def submit_input(values, timeout_s):
+        site.advance_time(5.0)
+        raise nexmoor.NoReplyError("timed out")
+
+    site.submit_input = submit_input
+    site.run_until(100_390, outage_m3=2.0)
+    assert site.deliveries == [(1001, 1.0), (1002, 1.0), (1003, 1.0)]
+
+
+@pytest.mark.parametrize("failure_s", [100_100, 100_120])
+@pytest.mark.parametrize("method_name", ["get_status", "submit_input", "wait_for_binding_answer"])
+def test_one_request_timeout_skips_no_cycle(site, method_name, failure_s):
+    method, errors = getattr(site, method_name), [nexmoor.NoReplyError("timed out")]
+
+    def call_method(*arguments, **options):
+        if errors and site.true_s >= failure_s:
+            site.advance_time(5.0)
+            raise errors.pop()
+        return method(*arguments, **options)
+
+    setattr(site, method_name, call_method)
+    site.run_until(100_290)
+    assert (site.deliveries, errors) == ([(1001, 1.0), (1002, 1.0)], [])
+
+
+def test_a_silent_agent_is_no_outage(site):
+    restart = {"is_agent_down": False, "has_rounds": False}
+    stop = {"is_agent_down": True, "has_rounds": True}
+    site.run_until(100_890, (100_105, stop), (100_410, restart), (100_610, stop), outage_m3=2.0)
+    assert site.deliveries == [(1005, 2.0)]
 
 
 def test_outage_water_is_delivered_within_its_own_cycle(site):
