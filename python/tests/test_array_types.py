@@ -88,3 +88,29 @@ def test_ambiguous_labels_are_refused(nodes, labels, cause):
 def test_an_input_whose_iteration_yields_no_values_in_order_is_refused(value):
     with pytest.raises(TypeError, match="input sun is a"):
         flatten_input({"sun": value})
+
+
+@pytest.mark.parametrize(
+    ("nodes", "index"),
+    [
+        (["001", "004", "002", "003"], pandas.Index([1, 2, 3, 4], name="node_id")),
+        (["001", "004", "002", "003"], pandas.Index([1, 2, 3, 4])),
+        (["V-1", "V-4", "V-2", "V-3"], pandas.Index([1, 2, 3, 4], name="valve")),
+        (["V-1", "V-4", "V-2", "V-3"], pandas.Index(["v01", "v02", "v03", "v04"])),
+    ],
+)
+def test_labels_that_spell_the_nodes_differently_are_refused(nodes, index):
+    with pytest.raises(ValueError, match="labels of recharge"):
+        Deployment.from_irrigation(
+            networkx.path_graph(nodes), numpy.identity(4), pandas.Series(VALUES, index)
+        )
+
+
+@pytest.mark.parametrize("name", ["wells.csv", "workflow.toml"])
+def test_a_file_of_another_deployment_that_plan_would_read_is_refused(tmp_path, name):
+    deployment = Deployment.from_irrigation(networkx.path_graph(4), numpy.identity(4), VALUES)
+    for _ in range(2):
+        Deployment(deployment.graph, {name: b""}, {}).write_directory(tmp_path)
+    with pytest.raises(FileExistsError, match=name):
+        deployment.write_directory(tmp_path)
+    assert not (tmp_path / "aquifer.mtx").exists()

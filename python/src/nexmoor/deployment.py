@@ -2,6 +2,7 @@
 
 import csv
 import io
+import re
 from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -11,6 +12,8 @@ if TYPE_CHECKING:
     import networkx
 
 LINK_COLUMNS = ("loss", "delay_ms")
+IMPLICIT_FILE_NAMES = ("wells.csv", "workflow.toml")
+"""The files that replace a deployment's order of rows or its workflow, if `nexmoor plan` finds them."""
 
 
 def format_device_name(node: Hashable) -> str:
@@ -55,15 +58,25 @@ def format_array(array: Any, comment: str = "") -> bytes:
     return content.getvalue()
 
 
+def normalize_label(label: str) -> str:
+    """Returns `label` in lower case, without punctuation, spaces and leading zeros."""
+    return re.sub(r"(?!^-)[\W_]|(?<!\d)0+(?=\d)", "", label.casefold())
+
+
 def order_by_node(name: str, array: Any, graph: "networkx.Graph[Any]") -> Any:
-    """Reorders each axis of a pandas object whose labels are nodes. Other axes and arrays keep their order."""
+    """Reorders each axis of a pandas object whose labels are nodes, and refuses labels that may be meant as nodes.
+
+    Other axes and arrays keep their order.
+    """
     node_names = [format_device_name(node) for node in graph]
+    node_keys = list(map(normalize_label, node_names))
     axis_orders: list[list[int]] = []
     for axis, index in enumerate(getattr(array, "axes", [])):
         positions = {format_device_name(label): position for position, label in enumerate(index)}
         has_all_nodes = len(index) == len(node_names) and positions.keys() == set(node_names)
+        label_keys = list(map(normalize_label, positions))
         if index.name is None and index.dtype.kind in "iu":
-            if has_all_nodes and list(positions) != node_names:
+            if label_keys != node_keys and sorted(label_keys) == sorted(node_keys):
                 raise ValueError(
                     f"the unnamed integer labels of {name} may be row numbers or nodes, and the orders differ; "
                     "pass .loc[list(graph)] for nodes, or .to_numpy() for the order of the graph"
@@ -74,6 +87,15 @@ def order_by_node(name: str, array: Any, graph: "networkx.Graph[Any]") -> Any:
         elif not positions.keys().isdisjoint(node_names):
             raise ValueError(
                 f"some labels of {name} are nodes; expected every node of the graph exactly once"
+            )
+        elif label_keys != node_keys and (
+            not set(label_keys).isdisjoint(node_keys)
+            or (axis == 0 and index.name is not None and len(index) == len(graph))
+        ):
+            raise ValueError(
+                f"the labels of {name}, such as {next(iter(positions))!r}, are not the nodes, such as "
+                f"{node_names[0]!r}; spell them alike, as with dtype=str in read_csv, or pass .to_numpy() "
+                "for the order of the graph"
             )
     if (
         len(axis_orders) == 1
@@ -147,7 +169,17 @@ class Deployment:
         return cls(graph, files | {"workflow.toml": workflow.encode()}, settings or {})
 
     def write_directory(self, directory: str | Path, addresses: Mapping[Hashable, str] | None = None) -> None:
-        """Writes the input files of `nexmoor plan`. `addresses` replaces the nodes' `address` attributes."""
+        """Writes the input files of `nexmoor plan`. `addresses` replaces the nodes' `address` attributes.
+
+        Raises FileExistsError if `directory` has a wells.csv or workflow.toml that this deployment would not replace.
+        """
+        for path in Path(directory).glob("*"):
+            name = path.name.lower().removesuffix(".gz")
+            if name in IMPLICIT_FILE_NAMES and name not in self.files:
+                raise FileExistsError(
+                    f"{path} is not part of this deployment, but nexmoor plan would read it; remove it, "
+                    "or write it after this call"
+                )
         nodes = [
             {**attributes, "node_id": node} | ({"address": addresses[node]} if addresses else {})
             for node, attributes in self.graph.nodes(data=True)
