@@ -73,7 +73,9 @@ fn an_inch_mark_does_not_close_a_quotation_mark() {
     let format_caps =
         |note| format!("group_by,group,cap_m3,note\nfarm,East,1,\"board decision\nfarm,North,3,{note}\n");
     assert_error(list_caps(FARMS, &format_caps("6\" meter")).unwrap_err(), &["line 2", "quotation mark"]);
-    let notes = read_caps(STAGE, FARMS, &format_caps("6\"")).unwrap().1.join("\n");
+    assert_error(list_caps(FARMS, &format_caps("6\"")).unwrap_err(), &["line 2", "quotation mark"]);
+    let caps = "group_by,group,cap_m3,note\nfarm,East,1,\"board decision\nof May 3, by Ann, Bob, Eve\"\n";
+    let notes = read_caps(STAGE, FARMS, caps).unwrap().1.join("\n");
     assert_error(notes, &["caps.csv, line 2: a quoted cell continues on the next line"]);
     let links = "node_a,node_b,loss,delay_ms,note\nV-1,V-2,0.125,30.5,\"a 6\"\" mast\r\nby the gate\"\r\nV-2,V-3,0.25,40,6\"";
     assert_equals_clean_file("links.csv", links);
@@ -204,4 +206,41 @@ fn totals_titles_and_other_columns_that_only_resemble_data_are_accepted() {
     }
     let nodes = "node_id;x_m;y_m;capacity_m3\nV-1;10.125;1.250;1.5\nV-2;0;0;\nV-3;0;0;";
     assert_eq!(read_with("nodes.csv", nodes).unwrap().devices[0].position, [10.125, 1.25]);
+}
+
+#[test]
+fn ditto_marks_swallow_no_row() {
+    for caps in [
+        "group_by,group,cap_m3,note\nfarm,East,1,\"\nfarm,North,3,\"\n",
+        "note;group_by;group;cap_m3\r\n\";farm;East;1\r\n\";farm;North;3\r\n",
+        "group_by,group,note,cap_m3\nfarm,East,\",1\nfarm,North,\",3\n",
+    ] {
+        assert_error(list_caps(FARMS, caps).unwrap_err(), &["caps.csv, line 2", "ditto"]);
+    }
+    let links = "node_a,node_b,note\nV-1,V-2,mast\nV-2,V-3,\"\nV-1,V-3,\"";
+    assert_error(read_with("links.csv", links).unwrap_err(), &["links.csv, line 3", "ditto"]);
+    for note in ["\nsee Ann, Bob\n", "12 Main St, Unit 4,\nFresno, CA"] {
+        let caps = format!("group_by,group,cap_m3,note\nfarm,East,1,\"{note}\"\nfarm,North,3,");
+        assert_eq!(list_caps(FARMS, &caps).unwrap(), [1.0, 3.0]);
+    }
+}
+
+#[test]
+fn a_mark_that_groups_the_digits_of_one_number_is_not_decimal_in_another() {
+    for caps in [
+        "group_by\tgroup\tCap (L)\nfarm\tEast\t1.200.000\nfarm\tNorth\t350.000",
+        "group_by;group;Cap (L)\nfarm;East;1,200,000\nfarm;North;350,000",
+    ] {
+        assert_error(list_caps(FARMS, caps).unwrap_err(), &["caps.csv, line 3", "could be"]);
+    }
+    let caps = "group_by,group,cap_m3,gateway\nfarm,East,1.250,192.168.100.200";
+    assert_eq!(list_caps(FARMS, caps).unwrap(), [1.25]);
+}
+
+#[test]
+fn a_missing_value_marker_is_no_share() {
+    for marker in ["-", "n/a", "none"] {
+        let wells = format!("node_id,row,share\nV-1,1,\nV-2,2,{marker}\nV-3,3,1");
+        assert_error(read_with("wells.csv", &wells).unwrap_err(), &["line 3", "could be 0 or 1"]);
+    }
 }

@@ -89,13 +89,10 @@ impl<'a> Table<'a> {
             "ignored as a repeated header",
             header_lines.into_iter().filter(|line| *line != table.header.line),
         );
-        let continued = table
-            .records
-            .iter()
-            .filter(|record| table.cells.list_cells(record).any(|cell| cell.contains('\n')));
+        let continued = table.cells.multiline_records.iter().map(|(line, _)| *line);
         table.add_line_note(
             "a quoted cell continues on the next line, which is no row",
-            continued.map(|record| record.line),
+            continued.filter(|line| *line > table.header.line),
         );
         table.add_line_note("read as the units row", table.units_record.iter().map(|record| record.line));
         // Absent columns come last, so that the heading of a present one is not taken for their near miss.
@@ -103,7 +100,35 @@ impl<'a> Table<'a> {
         columns.into_iter().try_for_each(|column| table.add_column(column))?;
         let mut numeric = table.bindings.iter().filter(|binding| binding.column.is_numeric());
         numeric.try_for_each(|binding| table.check_split_numbers(binding.index))?;
+        table.check_multiline_records(text)?;
         Ok(table)
+    }
+
+    /// Refuses a record of which several lines would be rows if their quotation marks were text. Such a line has all
+    /// required cells, and either one of those is a number or it has a ditto mark.
+    fn check_multiline_records(&self, text: &str) -> Result<(), PlanError> {
+        let required = self.bindings.iter().filter(|binding| binding.column.role == Role::Required);
+        let has_number = required.clone().any(|binding| binding.column.is_numeric());
+        let is_row = |line: &&str| {
+            let cells = Vec::from_iter(line.split(char::from(self.header.delimiter)).map(str::trim));
+            let has_value = |binding: &Binding| {
+                let cell = cells.get(binding.index).map_or("", |cell| cell.trim_matches('"'));
+                let is_number = is_quantity(cell) || is_missing_value(cell);
+                if binding.column.is_numeric() && !cells.contains(&"\"") {
+                    is_number
+                } else {
+                    !cell.is_empty()
+                }
+            };
+            (has_number || cells.contains(&"\"")) && required.clone().all(has_value)
+        };
+        let mut records = self.cells.multiline_records.iter();
+        let ambiguous = records.find(|(_, bytes)| text[bytes.clone()].lines().filter(is_row).count() > 1);
+        ambiguous.map_or(Ok(()), |(line, _)| {
+            let message = "a quotation mark starts a cell that contains a later row; \
+                           replace ditto marks by their text, and remove other stray quotation marks";
+            Err(PlanError::from_line(&self.path, *line, message))
+        })
     }
 
     /// Refuses a row with more cells than the header, in which values may have shifted.

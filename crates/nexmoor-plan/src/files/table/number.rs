@@ -38,6 +38,9 @@ pub(super) struct NumberFormat {
     all_marks: DecimalMarks,
     /// Only the numeric columns that are read prove a mark.
     read_marks: DecimalMarks,
+    /// Whether a cell that is read, such as `1.200.000`, can only group its digits with that mark.
+    has_grouping_point: bool,
+    has_grouping_comma: bool,
     is_semicolon_delimited: bool,
 }
 
@@ -50,7 +53,12 @@ impl NumberFormat {
     }
 
     /// Adds the `cells` of a numeric column that is read.
-    pub(super) fn add_read_cells<'a>(&mut self, cells: impl Iterator<Item = &'a str>) {
+    pub(super) fn add_read_cells<'a>(&mut self, cells: impl Iterator<Item = &'a str> + Clone) {
+        let is_grouping = |mark: char| {
+            cells.clone().any(|cell| split_quantity(cell).0.matches(mark).count() > 1 && is_quantity(cell))
+        };
+        self.has_grouping_point |= is_grouping('.');
+        self.has_grouping_comma |= is_grouping(',');
         self.read_marks.add_cells(cells);
     }
 
@@ -62,10 +70,12 @@ impl NumberFormat {
     /// Parses `text`, or returns the cause as the rest of a sentence about it.
     pub(super) fn parse_number(self, text: &str) -> Result<f64, String> {
         // Spreadsheets use semicolons where the decimal mark is a comma.
-        let is_point_decimal =
-            !self.all_marks.has_comma && (self.read_marks.has_point || !self.is_semicolon_delimited);
-        let is_comma_decimal =
-            !self.all_marks.has_point && (self.read_marks.has_comma || self.is_semicolon_delimited);
+        let is_point_decimal = !self.all_marks.has_comma
+            && !self.has_grouping_point
+            && (self.read_marks.has_point || !self.is_semicolon_delimited);
+        let is_comma_decimal = !self.all_marks.has_point
+            && !self.has_grouping_comma
+            && (self.read_marks.has_comma || self.is_semicolon_delimited);
         if is_point_decimal && let Ok(value) = text.parse() {
             return Ok(value);
         }

@@ -23,6 +23,8 @@ pub(super) struct Record {
 pub(super) struct Cells {
     text: String,
     offsets: Vec<u32>,
+    /// The first line, and the bytes in the file's text, of each record that has a line break within quotes.
+    pub(super) multiline_records: Vec<(usize, Range<usize>)>,
 }
 
 impl Cells {
@@ -60,7 +62,8 @@ pub(super) fn split_records(
     let mut builder = csv::ReaderBuilder::new();
     let mut reader =
         builder.has_headers(false).flexible(true).delimiter(delimiter).from_reader(text.as_bytes());
-    let (mut cells, mut records) = (Cells { text: String::new(), offsets: vec![0] }, Vec::new());
+    let (mut cells, mut records) =
+        (Cells { text: String::new(), offsets: vec![0], multiline_records: Vec::new() }, Vec::new());
     let mut record = csv::StringRecord::new();
     // Reading flexible records from a string cannot fail.
     while records.len() < max_count && reader.read_record(&mut record).unwrap_or(false) {
@@ -86,6 +89,9 @@ pub(super) fn split_records(
                 false => format!("the row has {stored_count} cells; the limit is {MAX_COLUMN_COUNT}"),
             };
             return (cells, records, Some(PlanError::from_line(path, line, message)));
+        }
+        if record.as_slice().contains('\n') {
+            cells.multiline_records.push((line, offset as usize..offset as usize + source.len()));
         }
         let start = cells.offsets.len() as u32 - 1;
         for cell in record.iter().take(stored_count) {

@@ -6,7 +6,7 @@ use std::path::Path;
 use nexmoor_core::manifest::SparseMatrix;
 
 use super::constant::{UNLIMITED_RANGE, list_range_columns, read_valid_range};
-use crate::files::{Column, DeviceIndex, Row, TableReader, quote_text};
+use crate::files::{Column, DeviceIndex, Row, TableReader, is_missing_value, quote_text};
 use crate::{PlanError, format_list};
 
 /// The largest deviation from 1 of the sum of a device's shares that is rounding, as in three shares of 0.33.
@@ -24,6 +24,12 @@ pub(super) struct Wells(BTreeMap<String, BTreeMap<u32, Well>>);
 
 fn read_well(record: &Row) -> Result<Well, PlanError> {
     let valid_range = read_valid_range(record)?;
+    if is_missing_value(record.get_raw_text("share")) {
+        let text = quote_text(record.get_raw_text("share"));
+        return Err(
+            record.build_error(format!("share is {text}, which could be 0 or 1; write 0 for an observer"))
+        );
+    }
     let share = record.get_bounded_number("share", 0.0, 1.0 + MAX_SHARE_DEVIATION)?.unwrap_or(1.0);
     Ok(Well { share, valid_range })
 }
