@@ -32,10 +32,22 @@ pub(crate) struct DiskMonitor {
     is_needed: bool,
 }
 
+/// Returns when the outstanding write counts as failed, since no round can wait for it any longer.
+fn find_write_deadline(Runtime { environment, store, .. }: &Runtime) -> Option<Instant> {
+    let timeout = environment.mesh.get_policy().deadline.max(environment.timing.get_round_timeout());
+    Some(store.find_write_start(environment.now)? + timeout)
+}
+
+/// Returns whether the latest write has failed, or the outstanding one has timed out.
+fn has_write_failed(runtime: &Runtime) -> bool {
+    runtime.store.has_write_failed()
+        || find_write_deadline(runtime).is_some_and(|time| time <= runtime.environment.now)
+}
+
 impl DiskMonitor {
     /// Returns whether this device answers no probe, so that it does not return to a planned seat that it cannot serve.
     pub fn ignores_probes(runtime: &Runtime) -> bool {
-        runtime.store.has_write_failed()
+        has_write_failed(runtime)
             && runtime.environment.mesh.get_policy().input_replicas > 0
             && runtime.get_configuration().roots.len() > 1
     }
@@ -104,7 +116,10 @@ impl DiskMonitor {
 
     /// States a member's fault once in each round, and its end. `membership` is that of the latest outcome.
     pub fn advance_monitor(&mut self, runtime: &mut Runtime, membership: Option<&Membership>) {
-        let (round, has_write_failed) = (runtime.get_next_round(), runtime.store.has_write_failed());
+        if let Some(time) = find_write_deadline(runtime) {
+            runtime.environment.poll_deadline(time);
+        }
+        let (round, has_write_failed) = (runtime.get_next_round(), has_write_failed(runtime));
         runtime.transport.disk_faults.drop_expired(round);
         let is_failed = self.poll_slow_write(runtime) || has_write_failed;
         let is_member = is_failed && runtime.get_configuration().has_member(runtime.environment.node);

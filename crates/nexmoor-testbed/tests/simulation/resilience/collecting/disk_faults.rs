@@ -3,9 +3,10 @@
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Committee;
 use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::generate::{GenerateOptions, Kind};
 use nexmoor_testbed::simulator::Simulation;
 
-use super::super::{PERIOD_S, assert_total, has_binding_answers, start_settled_mesh};
+use super::super::{PERIOD_S, assert_total, generate_with, has_binding_answers, start_settled_mesh};
 use super::{create_dense_ring, list_site_members};
 use crate::schedules::{SETTLE_S, inject_fault};
 
@@ -70,6 +71,26 @@ fn council_members_whose_disks_fill_one_after_another_are_replaced() {
     let configuration = simulation.get_status(observer).unwrap().configuration;
     simulation.run_for(180.0);
     assert_eq!(simulation.get_status(observer).unwrap().configuration, configuration);
+}
+
+#[test]
+fn an_iteration_settles_after_the_writes_of_three_root_members_hang() {
+    let options = GenerateOptions {
+        cycle_count: 4,
+        cycle_duration_s: 120.0,
+        corrupt_fraction: Some(0.0),
+        ..GenerateOptions::new(Kind::Valley, 40, 1)
+    };
+    let scenario = generate_with(options, &[("groundwater.method", "jacobi")]);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(119.0);
+    let members = simulation.get_mesh().get_first_configuration().roots[0].members.clone();
+    assert!(has_binding_answers(&simulation, members[0]));
+    members[1..4].iter().for_each(|node| simulation.set_write_delay(*node, 3600.0));
+    for cycle in 2..4 {
+        simulation.run_until(f64::from(cycle) * 120.0 + 119.0);
+        assert!(has_binding_answers(&simulation, members[0]), "cycle {cycle}");
+    }
 }
 
 #[test]
