@@ -251,7 +251,9 @@ def list_well_ranges(aquifer):
 
 def test_the_valid_range_follows_the_type_of_the_cell(tmp_path):
     assert (list_well_ranges(import_valley(Valley(), tmp_path / "confined"))[1] == [0, numpy.inf]).all()
-    aquifer = import_valley(Valley(is_confined=False, length_unit=("feet", 0.3048)), tmp_path / "unconfined")
+    aquifer = import_valley(
+        Valley(is_confined=False, length_unit=("feet", 0.3048)), tmp_path / "unconfined", head_tolerance_m=2
+    )
     heads_m = aquifer.compute_heads_m(REFERENCE_M3)
     assert aquifer.valid_heads_m == pytest.approx(numpy.outer(heads_m, [0.85, 1.15]), abs=1e-4)
     valley = Valley(is_transient=True)

@@ -5,20 +5,20 @@ import pytest
 from modflow_valley import GRAPH, Valley
 from test_modflow import import_valley, pytestmark  # noqa: F401
 
-from nexmoor.modflow import import_model
+from nexmoor.modflow import Well, import_model
 
 #: The default of `head_tolerance_m`.
 TOLERANCE_M = 0.5
 
 
-def find_largest_allocations(aquifer):
-    """Returns the largest equal allocations whose heads are in range."""
+def find_largest_allocations(aquifer, devices=GRAPH):
+    """Returns the largest equal allocations of `devices` whose heads are in range."""
     lower_m3, upper_m3 = 0.5, 1000.0
     for _ in range(24):
         middle_m3 = (lower_m3 + upper_m3) / 2
-        is_in_range = aquifer.is_in_range(dict.fromkeys(GRAPH, middle_m3))
+        is_in_range = aquifer.is_in_range(dict.fromkeys(devices, middle_m3))
         lower_m3, upper_m3 = (middle_m3, upper_m3) if is_in_range else (lower_m3, middle_m3)
-    return dict.fromkeys(GRAPH, lower_m3)
+    return dict.fromkeys(devices, lower_m3)
 
 
 def deepen_aquifer(model):
@@ -57,3 +57,52 @@ def test_a_head_in_range_is_within_the_tolerance_of_modflow(tmp_path, valley, ed
 def test_a_smaller_tolerance_narrows_the_ranges(tmp_path):
     aquifer = import_valley(Valley(is_confined=False), tmp_path, head_tolerance_m=0.05)
     assert 0.005 < aquifer.measure_error_m(find_largest_allocations(aquifer)) < 0.05
+
+
+def create_square_model(directory, row_count, top_m, bottoms_m, head_m, **options):
+    simulation = flopy.mf6.MFSimulation(sim_ws=directory, verbosity_level=0)
+    flopy.mf6.ModflowTdis(simulation, time_units="days", perioddata=[(30, 1, 1)])
+    flopy.mf6.ModflowIms(
+        simulation, outer_dvclose=1e-8, inner_dvclose=1e-10, outer_maximum=500, linear_acceleration="bicgstab"
+    )
+    model = flopy.mf6.ModflowGwf(simulation, **options)
+    shape = {"nlay": len(bottoms_m), "nrow": row_count, "ncol": row_count}
+    flopy.mf6.ModflowGwfdis(
+        model, length_units="meters", delr=100, delc=100, top=top_m, botm=bottoms_m, **shape
+    )
+    flopy.mf6.ModflowGwfic(model, strt=head_m)
+    return model
+
+
+def import_square_model(model, cells, volume_m3):
+    """Imports `model` with a device in each of `cells`, which is its name. Each pumps `volume_m3` in a cycle."""
+    flopy.mf6.ModflowGwfwel(model, stress_period_data=[(cell, -288 * volume_m3) for cell in cells])
+    model.simulation.write_simulation(silent=True)
+    grid = model.modelgrid
+    wells = [Well(cell, grid.xcellcenters[cell[1:]], grid.ycellcenters[cell[1:]], cell[0]) for cell in cells]
+    return import_model(model.simulation.sim_path, wells)
+
+
+def test_the_neglected_flows_of_all_drains_together_are_within_the_tolerance(tmp_path):
+    model = create_square_model(tmp_path, 12, 42, [20, -30], 41)
+    flopy.mf6.ModflowGwfnpf(model, k=[10, 30], k33=0.01)
+    flopy.mf6.ModflowGwfghb(model, stress_period_data=[((1, row, 11), 39, 10) for row in range(12)])
+    flopy.mf6.ModflowGwfrcha(model, recharge=0.0005)
+    drains = [((0, row, column), 40, 200) for row in range(12) for column in range(12)]
+    flopy.mf6.ModflowGwfdrn(model, stress_period_data=drains)
+    cells = [(1, 3, 3), (1, 8, 7)]
+    aquifer = import_square_model(model, cells, 0.5)
+    allocations_m3 = find_largest_allocations(aquifer, cells)
+    assert allocations_m3[cells[0]] > 0.7
+    assert aquifer.measure_error_m(allocations_m3) < 0.05
+
+
+def test_one_well_at_its_limit_is_within_the_tolerance_of_modflow(tmp_path):
+    model = create_square_model(tmp_path, 9, 170, [0], 150, newtonoptions="NEWTON")
+    flopy.mf6.ModflowGwfnpf(model, k=10, icelltype=1)
+    flopy.mf6.ModflowGwfsto(model, iconvert=1, ss=1e-5, sy=0.2, transient={0: True})
+    flopy.mf6.ModflowGwfchd(model, stress_period_data=[((0, row, 0), 150) for row in range(9)])
+    cells = [(0, row, column) for row in range(1, 9, 2) for column in range(2, 9, 2)]
+    aquifer = import_square_model(model, cells, 5.0)
+    error_m = aquifer.measure_error_m(find_largest_allocations(aquifer, [cells[5]]))
+    assert TOLERANCE_M / 2 < error_m < TOLERANCE_M

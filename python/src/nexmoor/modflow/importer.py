@@ -101,8 +101,8 @@ def import_model(
     are for a model that declares none. With `replace_wells`, the allocations replace the model's own extraction
     in the cells where devices pump, and otherwise add to it. `condense` keeps only the rows of the wells' cells;
     by default, a model is condensed if it is large and that makes it smaller. `library` is the path of libmf6.
-    The heads are valid while no saturated thickness changes by more than the fraction `max_thickness_change`, and no
-    boundary's change of state would move the head of its cell, nor a change of stage any head, by more than
+    The heads are valid while no saturated thickness changes by more than the fraction `max_thickness_change`, and
+    neither the boundaries' changes of state nor the changes of stage would move any head by more than
     `boundary_tolerance_m`. With convertible cells or CSUB, they also end where a run of MODFLOW finds a well's head
     off by `head_tolerance_m`.
     """
@@ -137,8 +137,11 @@ def import_model(
 
     kept_rows = numpy.unique([well.row for well in well_rows])
     has_well = numpy.isin(rows, kept_rows) | (equations.pumping_rates > 0)
+    head_tolerance = head_tolerance_m / unit_length_m
     ranges = intersect_ranges(
-        compute_cell_ranges(equations, has_well, model.get_cells_per_layer(), max_thickness_change),
+        compute_cell_ranges(
+            equations, has_well, model.get_cells_per_layer(), max_thickness_change, head_tolerance
+        ),
         compute_boundary_ranges(equations, boundary_tolerance_m / unit_length_m),
     )
     stage_ranges = compute_stage_ranges(
@@ -158,7 +161,7 @@ def import_model(
             equations.pumping_rates * is_replaced,
             ranges,
             model.compute_equations,
-            head_tolerance_m / unit_length_m,
+            head_tolerance,
         )
         ranges = intersect_ranges(ranges, well_ranges)
     if condense is None:

@@ -4,6 +4,7 @@ A range is a row of two heads in the model's units, and no limit is infinite.
 """
 
 import contextlib
+import functools
 from collections.abc import Callable, Iterable, Mapping
 
 import numpy
@@ -23,18 +24,32 @@ MAX_CONFIRMATION_COUNT = 16
 """The most runs for each limit. Each narrows the range by up to half."""
 LIMIT_MARGIN = 0.9
 """The fraction of a well's estimated limit that the next run tries."""
+MAX_WELL_GROUP_COUNT = 8
+"""The most runs in which only some wells pump. Beyond as many wells, several share a run."""
+PATTERN_MARGIN = 0.75
+"""The fraction of the tolerance that those runs may reach, since a mix of their patterns can have a larger error."""
 MIN_RISE_FRACTION = 0.01
 """The least rise of a routed boundary's cell in that run, relative to the largest, so that no range is a point."""
 
 
 def compute_cell_ranges(
-    equations: Equations, has_well: NDArray[numpy.bool_], cells_per_layer: int, max_thickness_change: float
+    equations: Equations,
+    has_well: NDArray[numpy.bool_],
+    cells_per_layer: int,
+    max_thickness_change: float,
+    tolerance: float,
 ) -> Vector:
-    """Limits the change of a well's saturated thickness, and elsewhere that of the whole column of cells."""
+    """Limits the change of a well's saturated thickness, and elsewhere that of the whole column of cells.
+
+    Unconfined flow is linear in the square of the thickness b, so a fall of d leaves the tangent off by up to
+    b - d - sqrt(b**2 - 2 * b * d), whichever wells cause it. That error is limited to `tolerance`.
+    """
     heads, tops, bottoms = equations.heads, equations.tops, equations.bottoms
     levels, columns = heads.clip(bottoms, tops), equations.nodes % cells_per_layer
     thicknesses = numpy.where(has_well, levels - bottoms, numpy.bincount(columns, levels - bottoms)[columns])
-    lows, highs = levels - max_thickness_change * thicknesses, levels + max_thickness_change * thicknesses
+    tolerated_changes = numpy.sqrt(2 * tolerance * thicknesses.clip(min=2 * tolerance)) - tolerance
+    changes = numpy.minimum(max_thickness_change * thicknesses, tolerated_changes)
+    lows, highs = levels - changes, levels + changes
     minimums = numpy.where(equations.is_convertible, lows, numpy.where(has_well, bottoms, -numpy.inf))
     minimums[heads <= bottoms] = -numpy.inf
     maximums = numpy.where(equations.is_convertible & (highs < tops), highs, numpy.inf)
@@ -45,9 +60,16 @@ def compute_cell_ranges(
 
 
 def compute_boundary_ranges(equations: Equations, tolerance: float) -> Vector:
-    """Lets a head pass a change of state until the neglected flow would move it by `tolerance`."""
-    other_shares = (1 - equations.boundary_conductances / equations.matrix.diagonal()).clip(0, 1)
-    return equations.boundary_ranges + numpy.outer(tolerance * other_shares, [-1, 1])
+    """Lets the heads pass their changes of state until all neglected flows together would move one by `tolerance`.
+
+    Only a true head that starts near its change of state may pass it, by `tolerance`. The tangent lags behind the
+    true heads by the `errors` that those flows cause, so each range ends that much earlier.
+    """
+    distances = abs(equations.boundary_ranges - equations.heads[:, None]).min(axis=1)
+    overshoots = tolerance * (distances <= 2 * tolerance)
+    neglected_flows = equations.boundary_conductances * overshoots
+    errors = abs(scipy.sparse.linalg.spsolve(equations.matrix.tocsc(), neglected_flows)).clip(max=tolerance)
+    return equations.boundary_ranges + numpy.outer(overshoots - errors, [-1, 1])
 
 
 def compute_stage_ranges(
@@ -112,23 +134,38 @@ def compute_well_ranges(
     """Limits the pumped heads, so that the tangent is within `tolerance` of MODFLOW at the rows of `is_answered`.
 
     Only the pumped rows' inflows change, so no head changes more than it does with all of those rows at their limits.
-    A run confirms the tangent there, for a fall and for a rise, and the limit shrinks until it does.
+    The flow between the wells is largest if a few are at their limits and the others stop. Runs confirm the tangent
+    in each of those patterns, and the limit shrinks until they do.
     No run leaves `other_ranges`, or raises a head more than stopping the `replaced_rates` would.
     """
     ranges = numpy.tile([-numpy.inf, numpy.inf], (len(equations.heads), 1))
     if not is_pumped.any():
         return ranges
-    matrix, responses = equations.matrix, is_pumped.astype(float)
-    if not is_pumped.all():
-        other_equations = matrix[~is_pumped]
-        responses[~is_pumped] = scipy.sparse.linalg.spsolve(
-            other_equations[:, ~is_pumped].tocsc(), -(other_equations @ responses)
-        )
-    lows, highs = (other_ranges - equations.heads[:, None]).T
-    highs = highs.clip(max=scipy.sparse.linalg.spsolve(matrix.tocsc(), replaced_rates).clip(min=0))
+    matrix, (lows, highs) = equations.matrix, (other_ranges - equations.heads[:, None]).T
+    factors = scipy.sparse.linalg.splu(matrix.tocsc())
+    recoveries = factors.solve(replaced_rates).clip(min=0)
+    highs = highs.clip(max=recoveries)
 
-    def measure_error(limit: float) -> float:
-        changes = (limit * responses).clip(lows, highs)
+    def compute_largest_fall(row: int) -> float:
+        """Returns the change of the head at `row` at which its well alone takes any head out of `other_ranges`."""
+        responses = factors.solve((numpy.arange(len(lows)) == row).astype(float))
+        is_coupled = responses > 0
+        with numpy.errstate(over="ignore"):
+            inflow = ((lows - recoveries)[is_coupled] / responses[is_coupled]).max(initial=-numpy.inf)
+        return float(recoveries[row] + inflow * responses[row])
+
+    def compute_changes(is_at_limit: NDArray[numpy.bool_], limits: Vector | float) -> Vector:
+        """The heads of `is_at_limit` change by `limits`, and the other wells stop."""
+        changes = numpy.where(is_at_limit, limits, 0.0)
+        if not is_at_limit.all():
+            other_equations = matrix[~is_at_limit]
+            changes[~is_at_limit] = scipy.sparse.linalg.spsolve(
+                other_equations[:, ~is_at_limit].tocsc(),
+                replaced_rates[~is_at_limit] - other_equations @ changes,
+            )
+        return numpy.asarray(changes.clip(lows, highs))
+
+    def estimate_error(changes: Vector) -> float:
         try:
             probe = run_model(dict(zip(equations.nodes.tolist(), (matrix @ changes).tolist(), strict=True)))
         except ModflowError:
@@ -137,19 +174,36 @@ def compute_well_ranges(
         _, rows, probe_rows = numpy.intersect1d(equations.nodes, probe.nodes, return_indices=True)
         errors = numpy.full(len(changes), numpy.inf)
         errors[rows] = abs(probe.heads[probe_rows] - equations.heads[rows] - changes[rows])
-        return float(errors[is_answered].max())
+        return float(errors[is_answered].max()) / PATTERN_MARGIN
 
-    def confirm_limit(widest_limit: float) -> float:
-        limit = widest_limit
+    def confirm_limit(limit: float, compute_pattern: Callable[[float], Vector], max_error: float) -> float:
         for _ in range(MAX_CONFIRMATION_COUNT):
-            if limit == 0 or (error := measure_error(limit)) <= tolerance:
+            if limit == 0 or (error := estimate_error(compute_pattern(limit))) <= max_error:
                 return limit
             # The error is mostly of second order.
-            limit *= max(0.5, LIMIT_MARGIN * numpy.sqrt(tolerance / error))
+            limit *= max(0.5, LIMIT_MARGIN * numpy.sqrt(max_error / error))
         return 0.0
 
-    for side, widest_limit in enumerate([lows[is_pumped].min(), highs[is_pumped].max()]):
-        if (limit := confirm_limit(widest_limit)) != widest_limit:
+    def compute_joint_changes(limit: float) -> Vector:
+        return compute_changes(is_pumped, limit)
+
+    def compute_group_changes(is_member: NDArray[numpy.bool_], rise: float, fall: float) -> Vector:
+        changes = compute_changes(is_member, largest_falls.clip(min=fall))
+        return numpy.minimum(changes, compute_joint_changes(rise))
+
+    widest_limits = lows[is_pumped].min(), highs[is_pumped].max()
+    fall, rise = (confirm_limit(limit, compute_joint_changes, tolerance) for limit in widest_limits)
+    largest_falls = numpy.zeros(len(lows))
+    largest_falls[is_pumped] = list(map(compute_largest_fall, numpy.flatnonzero(is_pumped).tolist()))
+    groups = numpy.where(is_pumped, is_pumped.cumsum() % MAX_WELL_GROUP_COUNT, -1)
+    for group in numpy.unique(groups[is_pumped]):
+        compute_pattern = functools.partial(compute_group_changes, groups == group)
+        if estimate_error(compute_pattern(rise, fall)) > tolerance:
+            # The rise of the other wells must leave a part of the tolerance for the fall.
+            rise = confirm_limit(rise, functools.partial(compute_pattern, fall=0.0), tolerance / 2)
+            fall = confirm_limit(fall, functools.partial(compute_pattern, rise), tolerance)
+    for side, limit in enumerate([fall, rise]):
+        if limit != widest_limits[side]:
             ranges[is_pumped, side] = equations.heads[is_pumped] + limit
     return ranges
 
