@@ -52,6 +52,20 @@ async fn a_parameter_needs_the_operator_signature_and_a_higher_version() {
 }
 
 #[tokio::test]
+async fn an_undecided_order_refuses_no_other_that_a_round_may_still_hold() {
+    let mesh = TestMesh::new(3);
+    let agent = mesh.start_agent(0);
+    for (version, value) in [(2, 2.0), (2, 30.0), (1, 5.0)] {
+        let order = SignedParameter::sign(&mesh.plan.operator_key, "quota_m3", version, value);
+        let body = serde_json::to_string(&ParameterRequest::from(order)).unwrap();
+        assert_eq!(agent.post_json("/v1/parameters?timeout_s=0", &body).status, 202, "value {value}");
+    }
+    let _others = [1, 2].map(|index| mesh.start_agent(index));
+    agent.submit_moisture(0.5).await;
+    assert_eq!(agent.wait_for_fresh_answer().await.parameters["quota_m3"], Some(30.0));
+}
+
+#[tokio::test]
 async fn concurrent_submissions_share_writes() {
     let mesh = TestMesh::new(1);
     let agent = mesh.start_agent(0);
