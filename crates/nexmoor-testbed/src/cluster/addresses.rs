@@ -6,6 +6,8 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use super::{ClusterError, ClusterOptions};
 
@@ -27,6 +29,17 @@ fn is_port_free(port: u16) -> bool {
         && TcpListener::bind(get_loopback_address(port)).is_ok()
 }
 
+/// Binds the lock at `port` again. A child that another thread has forked shares the former socket until its `exec`.
+fn wait_for_lock(port: u16) -> std::io::Result<UdpSocket> {
+    let deadline = Instant::now() + Duration::from_secs(3);
+    loop {
+        match UdpSocket::bind(get_loopback_address(port)) {
+            Err(_) if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(20)),
+            result => return result,
+        }
+    }
+}
+
 impl Ports {
     /// Returns the ports from `options.base_port`, or else those of the `previous` launcher, or else free ones.
     pub fn reserve(
@@ -42,7 +55,7 @@ impl Ports {
         }
         let Some(numbers) = previous else { return Self::reserve_free_ports(node_count) };
         let lock_block = |port: u16| {
-            UdpSocket::bind(get_loopback_address(port)).map_err(|error| {
+            wait_for_lock(port).map_err(|error| {
                 ClusterError::Invalid(format!("cannot reserve the run's ports from {port} again: {error}"))
             })
         };
@@ -56,7 +69,9 @@ impl Ports {
     fn reserve_free_ports(node_count: usize) -> Result<Self, ClusterError> {
         let mut blocks: Vec<_> = RESERVABLE_PORTS.step_by(BLOCK_SIZE.into()).collect();
         // Starting at a different block makes it unlikely that an interrupted run's ports are taken.
-        let first_block = std::process::id() as usize * 97 % blocks.len();
+        static RESERVATION_COUNT: AtomicUsize = AtomicUsize::new(0);
+        let reservation_index = RESERVATION_COUNT.fetch_add(1, Ordering::Relaxed);
+        let first_block = (std::process::id() as usize * 97 + reservation_index * 5) % blocks.len();
         blocks.rotate_left(first_block);
         let (mut numbers, mut locks) = (Vec::new(), Vec::new());
         for block in blocks {
@@ -83,5 +98,16 @@ impl Ports {
         let name = &hosts.names[hosts.find_host(node_index, self.numbers.len())];
         name.parse::<IpAddr>()
             .map_or_else(|_| format!("{name}:{port}"), |ip| SocketAddr::new(ip, port).to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_cluster_leaves_the_ports_of_a_stopped_one_free() {
+        let stopped = Ports::reserve_free_ports(1).unwrap().numbers;
+        assert_ne!(Ports::reserve_free_ports(1).unwrap().numbers, stopped);
     }
 }
