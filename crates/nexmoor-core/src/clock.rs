@@ -254,7 +254,10 @@ impl Clock {
     fn poll_doubt(&mut self, runtime: &mut Runtime) -> bool {
         let Runtime { environment, transport, .. } = runtime;
         let (now, timeout) = (environment.now, environment.timing.get_timeout(0));
-        let has_disagreement = transport.forwarder.neighbors.has_other_mesh_time(environment, timeout * 3);
+        // Even a small error moves the end of the input window. Polled times differ by the errors of their polls.
+        let tolerance =
+            if self.has_reference() { timeout * 3 } else { Duration::from_micros(CLOCK_TOLERANCE_US) };
+        let has_disagreement = transport.forwarder.neighbors.has_other_mesh_time(environment, tolerance);
         self.disagreement_start = has_disagreement.then(|| self.disagreement_start.unwrap_or(now));
         let is_expired = self.reference.is_some_and(|held| now >= held.time + REFERENCE_LIFETIME);
         if is_expired && self.find_correction().is_none() {

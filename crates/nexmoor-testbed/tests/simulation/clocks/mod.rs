@@ -5,6 +5,7 @@ mod expiry;
 mod first_starts;
 mod mesh_time;
 mod schedule;
+mod small_errors;
 
 use std::time::Duration;
 
