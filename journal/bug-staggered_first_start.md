@@ -12,4 +12,4 @@ The model checker finds that schedule (`the_checker_finds_two_decisions_if_a_tok
 
 **Tests.** `devices_that_start_after_a_failure_restore_the_quorum` failed before. `copied_tokens_do_not_vote_once_the_log_has_seen_their_devices` and `a_late_member_votes_beside_a_corrupt_one_or_beside_copies_of_every_token` guard the other side.
 
-**Cost.** A few bytes in each decision while a planned member has never started. A log of an earlier release lists nobody, so it keeps the former rule until its next manifest. A member that votes before any round has heard it is still listed, and a copy of its token counts as a rolled-back disk.
+**Cost.** A few bytes in each decision while a planned member has never started. A log of an earlier release lists nobody, so its members [read their entries](bug-upgrade_ignores_tokens.md). A member that votes before any round has heard it is still listed, and a copy of its token counts as a rolled-back disk.

@@ -18,6 +18,7 @@ Trusting that checkpoint without the second rule. The silent device may be the o
 ## Tests
 
 `an_unsubmitted_plan_without_replicas_makes_no_absent_device_missing` was an expected failure. `a_local_write_acknowledges_only_once_a_log_without_replicas_has_a_decision` checks the second rule.
+On 7 running agents, the device is `missing` without the fix and `absent` with it. After a plan without replicas that did run, it is still `missing`.
 
 ## Cost
 

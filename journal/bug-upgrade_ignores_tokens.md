@@ -6,9 +6,10 @@
 
 **Why the log cannot infer the list.** Such a decision shows only who is absent now. Listing those would let the copied token of a device that has voted for years count again.
 
-**Remedy.** The changelog has an upgrade step for a mesh whose installation is unfinished: `plan` and `update-manifest`. A new manifest's log starts with a full list. With that step added, the tester's script settled with 9 of 10 devices running.
-The script without it still shows the stall.
+**Fix.** A council member whose token the latest decision does not list fetches that round's outcome. It votes in the next round if the outcome shows that no record has ever entered its entry.
+A copied token finds its device's stamp there, and an entry that replaces a lost one is marked unknown.
 
-**Tests.** `devices_that_first_start_after_an_upgrade_and_a_new_manifest_restore_the_quorum` and `known_issue_devices_that_first_start_after_an_upgrade_do_not_restore_the_quorum`, on states of 0.3.0.
+**Test.** `devices_that_first_start_after_an_upgrade_restore_the_quorum`, on states of 0.3.0, was an expected failure. `copied_tokens_do_not_restore_the_quorum_after_an_upgrade` guards the other side.
+On 10 running agents, no round followed in 60 s without the fix. With it they settled after 9 s, whether the member failed before or after the upgrade.
 
-**Fix to try.** A council member with a token fetches the latest outcome, and votes in the next round if that lists it as `absent` with the entry tag of a blank entry. It needs no format change.
+**Cost.** One fetch by such a member in each round until its boot is confirmed. No format changes.

@@ -75,7 +75,7 @@ pub struct DiskHistory {
     pub is_founder: bool,
     /// The disk has every vote of the member in this round and later ones.
     pub complete_from: Option<crate::Round>,
-    /// Whether the latest decision lists the member as one that the log has never heard. Otherwise a mark may be a copy.
+    /// Whether the latest decision, or its table, shows that the log has never heard the member. Otherwise a mark may be a copy.
     pub is_unstarted: bool,
     /// Whether every quorum holds another member whose disk is complete, and so remembers for this one.
     pub is_remembered: bool,

@@ -219,7 +219,20 @@ fn devices_that_first_start_after_an_upgrade_and_a_new_manifest_restore_the_quor
 }
 
 #[test]
-#[should_panic(expected = "expected 0.4")]
-fn known_issue_devices_that_first_start_after_an_upgrade_do_not_restore_the_quorum() {
+fn devices_that_first_start_after_an_upgrade_restore_the_quorum() {
     wait_for_value(&mut start_late_devices(false), 1, 0.4, 60.0);
+}
+
+#[test]
+fn copied_tokens_do_not_restore_the_quorum_after_an_upgrade() {
+    let mut simulation = start_late_devices(false);
+    wait_for_value(&mut simulation, 1, 0.4, 60.0);
+    for device in 6..8 {
+        add_fault(&mut simulation, FaultKind::Crash, device, 1.0);
+        simulation.reinstall_device(NodeId(device));
+    }
+    simulation.run_for(2.0);
+    simulation.submit_input(NodeId(0), &[0.9, 1.0, 1.0, 9.0]).unwrap();
+    simulation.run_for(60.0);
+    assert!(!is_acknowledged(&simulation, 0));
 }
