@@ -4,6 +4,7 @@ mod cell_results;
 mod certificates;
 mod collecting;
 mod committees;
+mod degraded_devices;
 mod findings;
 mod floods;
 mod forgeries;

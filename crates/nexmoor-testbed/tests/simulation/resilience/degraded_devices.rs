@@ -1,0 +1,122 @@
+//! A leader that keeps failing and returning, or whose links are slow, must cost a round little more than its death.
+
+use std::time::Duration;
+
+use nexmoor_core::NodeId;
+use nexmoor_testbed::fault::{Fault, FaultKind};
+use nexmoor_testbed::simulator::Simulation;
+
+use super::{create_scenario, has_binding_answers};
+use crate::schedules::{SETTLE_S, get_total, inject_fault};
+use crate::support::get_seeds;
+
+const NODE_COUNT: u32 = 24;
+const PERIOD_S: f64 = 60.0;
+const WINDOW_S: f64 = 20.0;
+const FAULT_START_S: f64 = 50.0;
+const FAULT_END_S: f64 = 4.0 * PERIOD_S;
+/// How much later than after the leader's death a binding round may be.
+const MARGIN_S: f64 = 8.0;
+
+/// Returns a mesh at `FAULT_START_S` and its first proposer.
+fn start_mesh(seed: u64) -> (Simulation, NodeId) {
+    let links = (0..NODE_COUNT).flat_map(|node| [1, 3].map(|step| (node, (node + step) % NODE_COUNT)));
+    let mut scenario = create_scenario(NODE_COUNT, links);
+    let policy = &mut scenario.deployment.workflow.policy;
+    (policy.period, policy.input_window) =
+        (Duration::from_secs_f64(PERIOD_S), Duration::from_secs_f64(WINDOW_S));
+    for (index, device) in scenario.deployment.devices.iter_mut().enumerate() {
+        device.group = format!("farm {}", index / 6);
+    }
+    let mut simulation = Simulation::new(&scenario, seed).unwrap();
+    simulation.run_until(FAULT_START_S);
+    assert!(simulation.is_mesh_settled());
+    let leader = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    (simulation, leader)
+}
+
+/// Returns the longest time of three cycles from the window's end until all devices but the leader have binding answers
+/// and count each other's new inputs.
+fn measure_latency(seed: u64, inject: impl Fn(&mut Simulation, NodeId)) -> f64 {
+    let (mut simulation, leader) = start_mesh(seed);
+    inject(&mut simulation, leader);
+    let others = Vec::from_iter(simulation.get_mesh().get_nodes().filter(|node| *node != leader));
+    let measure_cycle = |cycle: f64| {
+        simulation.run_until(cycle * PERIOD_S + 4.0);
+        others.iter().for_each(|node| simulation.submit_input(*node, &[cycle + 1.0]).unwrap());
+        simulation.run_until(cycle * PERIOD_S + WINDOW_S);
+        let expected = Some(others.len() as f64 * (cycle + 1.0) + 1.0);
+        _ = simulation.wait_until(PERIOD_S - WINDOW_S, |mesh| {
+            others.iter().all(|node| has_binding_answers(mesh, *node) && get_total(mesh, *node) == expected)
+        });
+        simulation.get_time_s() - cycle * PERIOD_S - WINDOW_S
+    };
+    let latencies_s = [1.0, 2.0, 3.0].map(measure_cycle);
+    println!("seed {seed}: {latencies_s:.1?} s");
+    latencies_s.into_iter().fold(0.0, f64::max)
+}
+
+/// Asserts that the fault which `inject` starts for each of `cases` costs little more than the leader's death.
+#[track_caller]
+fn assert_latencies<T: Copy + std::fmt::Debug>(cases: &[T], inject: impl Fn(&mut Simulation, NodeId, T)) {
+    let mut late_cases = Vec::new();
+    for seed in get_seeds(1..2) {
+        let death_s = measure_latency(seed, |mesh, leader| {
+            inject_fault(mesh, FaultKind::Crash, &[leader], Fault::NEVER_S)
+        });
+        for case in cases {
+            let latency_s = measure_latency(seed, |mesh, leader| inject(mesh, leader, *case));
+            if latency_s > SETTLE_S.min(death_s + MARGIN_S) {
+                late_cases
+                    .push(format!("seed {seed}, {case:?}: {latency_s:.1} s, and {death_s:.1} s if dead"));
+            }
+        }
+    }
+    assert!(late_cases.is_empty(), "later than after the leader's death: {late_cases:#?}");
+}
+
+fn repeat_fault(
+    simulation: &mut Simulation,
+    kind: FaultKind,
+    node: NodeId,
+    [downtime_s, uptime_s]: [f64; 2],
+) {
+    let starts_s = (0..).map(|index| FAULT_START_S + f64::from(index) * (downtime_s + uptime_s));
+    for start_s in starts_s.take_while(|start_s| *start_s < FAULT_END_S) {
+        simulation.inject_fault(&Fault::new(kind.clone(), [node.0], start_s, start_s + downtime_s)).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "later than after the leader's death")]
+fn known_issue_a_leader_in_a_crash_loop_costs_little_more_than_a_dead_one() {
+    assert_latencies(
+        &[[2.0, 1.5], [2.0, 5.0], [0.5, 2.0], [5.0, 3.0], [2.0, 12.0]],
+        |mesh, leader, times_s| repeat_fault(mesh, FaultKind::Crash, leader, times_s),
+    );
+}
+
+#[test]
+#[should_panic(expected = "later than after the leader's death")]
+fn known_issue_a_leader_that_keeps_pausing_costs_little_more_than_a_dead_one() {
+    assert_latencies(&[[4.0, 1.0], [8.0, 2.0]], |mesh, leader, times_s| {
+        repeat_fault(mesh, FaultKind::Pause, leader, times_s)
+    });
+}
+
+#[test]
+#[should_panic(expected = "later than after the leader's death")]
+fn known_issue_a_leader_with_slow_links_costs_little_more_than_a_dead_one() {
+    assert_latencies(&[0.2, 0.4, 0.6, 1.0, 1.5, 2.2, 3.0], Simulation::set_link_delay);
+}
+
+#[test]
+fn a_device_with_slow_links_still_settles_on_its_own_input() {
+    let (mut simulation, leader) = start_mesh(1);
+    simulation.set_link_delay(leader, 1.0);
+    simulation.run_until(2.0 * PERIOD_S + 4.0);
+    simulation.submit_input(leader, &[2.0]).unwrap();
+    simulation.run_until(2.0 * PERIOD_S + WINDOW_S + SETTLE_S);
+    assert!(has_binding_answers(&simulation, leader));
+    assert_eq!(get_total(&simulation, leader), Some(f64::from(NODE_COUNT + 1)));
+}
