@@ -87,18 +87,23 @@ fn recover_values(runtime: &Runtime, inheritance: &Inheritance, revoked_orders: 
     let (environment, mesh) = (&runtime.environment, &runtime.environment.mesh);
     let orders = revoked_orders.iter().zip(inheritance.revoked_orders.values());
     let trusted = Vec::from_iter(orders.filter(|(order, support)| {
-        support.is_corroborated || order.has_signature_since(environment, support.log_version)
+        (support.is_corroborated || order.has_signature_since(environment, support.log_version))
+            && (support.is_decided || !order.is_outside_workflow(mesh))
     }));
     let [decided, undecided] = [true, false].map(|is_decided| {
         Order::select_values(mesh, |key| {
             let candidates = trusted
                 .iter()
                 .filter(|(order, support)| order.get_key() == key && support.is_decided == is_decided);
-            let latest = candidates.map(|(order, _)| *order).max_by_key(|order| order.get_rank());
-            latest.filter(|order| !order.is_outside_workflow(mesh))
+            candidates.map(|(order, _)| *order).max_by_key(|order| order.get_rank())
         })
     });
-    decided.merge_values(&runtime.operator_values).merge_values(&undecided)
+    let mut values = decided.merge_values(&runtime.operator_values).merge_values(&undecided);
+    // A decided value outside the limits has superseded the earlier ones all the same.
+    for (parameter, field) in values.parameters.iter_mut().zip(&mesh.get_manifest().workflow.parameters) {
+        parameter.take_if(|(_, value)| !(field.minimum..=field.maximum).contains(value));
+    }
+    values
 }
 
 /// Returns the values of the checkpoint, or else of the `revoked_orders`, and of this device's orders where those are newer.

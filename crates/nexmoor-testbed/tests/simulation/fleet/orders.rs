@@ -175,6 +175,62 @@ fn an_epoch_does_not_revive_a_removed_parameter_that_one_device_holds() {
     assert_eq!(get_used_limit(&simulation, 0), default, "the removed limit is in force");
 }
 
+/// Returns a mesh that has acknowledged the limit 5 with `version` and then 15, which device 1 has missed, and a
+/// deployment whose maximum is 10. That device returns after 100 s.
+fn supersede_limit(version: u64) -> (Simulation, Deployment) {
+    let mut scenario = create_small_scenario(9);
+    let mut simulation = start_simulation(&scenario, 1);
+    acknowledge_limit(&mut simulation, 1, version, 5.0);
+    add_fault(&mut simulation, FaultKind::Crash, 1, 100.0);
+    acknowledge_limit(&mut simulation, 0, version + 1, 15.0);
+    scenario.deployment.workflow.parameters[0].maximum = 10.0;
+    (simulation, scenario.deployment)
+}
+
+fn assert_narrowing_revives_no_limit(order_version: u64) {
+    let (mut simulation, narrowed) = supersede_limit(order_version);
+    submit_update(&mut simulation, &narrowed, 0);
+    simulation.run_for(200.0);
+    run_fresh_round(&mut simulation, NodeId(1));
+    assert_eq!(get_used_limit(&simulation, 1), Some(1.0), "the superseded limit is in force");
+}
+
+#[test]
+fn a_superseded_order_does_not_return_after_a_narrowing() {
+    assert_narrowing_revives_no_limit(1);
+}
+
+#[test]
+#[should_panic(expected = "the superseded limit is in force")]
+fn known_issue_a_narrowing_does_not_revoke_a_version_far_above_the_floor() {
+    assert_narrowing_revives_no_limit(1 << 50);
+}
+
+#[test]
+fn an_epoch_that_narrows_a_parameter_takes_no_superseded_order() {
+    let (mut simulation, narrowed) = supersede_limit(1);
+    recover_wiped_devices(&mut simulation, &narrowed, 2..9);
+    assert_eq!(get_used_limit(&simulation, 0), Some(1.0));
+    assert_eq!(recover_from_tie(15.0, 5.0), Some(1.0));
+}
+
+/// Returns the limit of an epoch that sets the maximum 10. Devices 1 and 2 were cut off with the losing order of a tie.
+fn recover_from_tie(decided_value: f64, losing_value: f64) -> Option<f64> {
+    let mut scenario = create_small_scenario(9);
+    let mut simulation = start_simulation(&scenario, 1);
+    isolate_nodes(&mut simulation, &[NodeId(1), NodeId(2)], 100.0);
+    submit_limit(&mut simulation, 2, 1, losing_value);
+    acknowledge_limit(&mut simulation, 0, 1, decided_value);
+    scenario.deployment.workflow.parameters[0].maximum = 10.0;
+    recover_wiped_devices(&mut simulation, &scenario.deployment, 3..9);
+    get_used_limit(&simulation, 0)
+}
+
+#[test]
+fn an_epoch_prefers_the_decided_one_of_two_revoked_orders_of_one_version() {
+    assert_eq!(recover_from_tie(2.0, 8.0), Some(2.0));
+}
+
 /// Returns a mesh that has rotated the returned daily key, which had set the limit 10 after the rotation was planned.
 fn rotate_key_after_limit(scenario: &Scenario) -> (Simulation, SigningKey) {
     let mut simulation = start_simulation(scenario, 1);

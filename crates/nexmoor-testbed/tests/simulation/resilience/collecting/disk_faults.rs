@@ -56,6 +56,20 @@ fn a_site_with_slow_disks_keeps_working_if_only_one_other_is_left() {
     assert!(simulation.get_mesh().get_nodes().all(|node| has_binding_answers(&simulation, node)));
 }
 
+/// Every quorum of the council needs one of the six slow disks, while 32 other devices could take their seats.
+#[test]
+#[should_panic(expected = "the slow disks delay the binding round")]
+fn known_issue_council_members_with_slow_disks_are_not_replaced() {
+    let mut simulation = start_settled_mesh(&create_dense_ring(NODE_COUNT));
+    let victims = simulation.get_mesh().get_first_configuration().council.members[10..].to_vec();
+    victims.iter().for_each(|node| simulation.set_write_delay(*node, 20.0));
+    simulation.run_until(3.0 * PERIOD_S);
+    let window_s = simulation.get_mesh().get_policy().input_window.as_secs_f64();
+    simulation.run_for(window_s + SETTLE_S);
+    let observer = find_other_node(&simulation, &victims);
+    assert!(has_binding_answers(&simulation, observer), "the slow disks delay the binding round");
+}
+
 #[test]
 fn council_members_whose_disks_fill_one_after_another_are_replaced() {
     let mut scenario = create_dense_ring(NODE_COUNT);
