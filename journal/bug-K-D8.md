@@ -1,5 +1,27 @@
-# Open: a corrupt proposer keeps the latest answers partial
+# A corrupt proposer keeps the latest answers partial (partly open)
 
-Found by the [review of the protocol](protocol-review.md#open), by reading. One corrupt root member can start rounds that it does not finish, keep changing a summarizer's query, and split the root's votes on an iteration. No answer is wrong.
+Found by a model's [review of the protocol](protocol-review.md#open), by reading. One corrupt root member can keep changing a summarizer's query, propose rounds without a result, and split the root's votes on an iteration. No answer is wrong.
+In the simulator, ten queries a second kept 7 devices partial for the whole 80 s of the run. On 17 devices the same cost 4 s.
 
-**Fix to try.** Root members would ask the regions themselves, and sites would keep a draft for each proposer. That has not been attempted, and no test is expected to fail on it yet.
+## Cause
+
+A site member had one query, and each request replaced it, with the summary that was being signed.
+
+## Fix
+
+A member queues one request for each proposer, and answers one before it starts the next (`log/summarizer.rs`).
+
+## Test
+
+`a_proposer_that_keeps_changing_the_query_stops_no_summary` in `crates/nexmoor-testbed/tests/simulation/schedules/corrupt_leaders.rs`. No firmware of the agent processes sends such requests, so it ran in the simulator only.
+
+## Open
+
+- The root endorses a false claim that regions are unreadable, at a limited rate. `known_issue_a_corrupt_proposer_makes_the_answers_of_a_connected_mesh_partial` is expected to fail. Root members would have to ask those regions themselves, which was not attempted.
+- The split of an iteration's votes was not run.
+
+A first proposer that sent no request to conclude or release cost at most 13 s.
+
+## Cost
+
+A stand-in whose query differs waits for the signatures on its predecessor's summary.

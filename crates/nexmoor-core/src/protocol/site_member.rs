@@ -157,7 +157,7 @@ impl SiteMember {
                 }
             }
             RequestBody::Summarize { query, .. } if is_from_root => {
-                self.summarizer.handle_summarize(header.author, query);
+                self.summarizer.handle_summarize(runtime, header.author, query);
                 if !header.is_repetition {
                     return Verdict::Done;
                 }

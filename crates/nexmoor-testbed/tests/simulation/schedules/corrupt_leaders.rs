@@ -6,10 +6,12 @@ use nexmoor_core::crypto::Digest;
 use nexmoor_core::wire::{
     Ballot, Basis, Batch, BatchHeader, Boot, Certificate, Dependency, Endorsement, FailureEvidence, Item,
     Justification, Membership, NodeSet, Proposal, ProposalChoice, RecordStamp, Request, RequestBody,
-    RoundHeader, Statement, Summary,
+    RoundHeader, Statement, Summary, SummaryQuery,
 };
-use nexmoor_core::{NodeId, Round};
+use nexmoor_core::{NodeId, Reason, Round};
 use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::history::HistoryEvent;
+use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::injector::{Injector, certify_statement};
@@ -31,7 +33,11 @@ impl Fixture {
     fn new(node_count: u32, select_corrupt: impl Fn(&[NodeId]) -> NodeId) -> Self {
         let links = (0..node_count).flat_map(|second| (0..second).map(move |first| (first, second)));
         let scenario = crate::support::create_scenario(node_count, links).add_readings(0, |_| vec![1.0]);
-        let (mut simulation, _) = start_settled_mesh(&scenario);
+        Self::from_scenario(&scenario, select_corrupt)
+    }
+
+    fn from_scenario(scenario: &Scenario, select_corrupt: impl Fn(&[NodeId]) -> NodeId) -> Self {
+        let (mut simulation, _) = start_settled_mesh(scenario);
         let corrupt = select_corrupt(&simulation.get_mesh().get_first_configuration().list_proposers());
         let items = Arc::<Mutex<Vec<Item>>>::default();
         let injector = Injector::install_filter(&mut simulation, corrupt);
@@ -116,24 +122,26 @@ impl Fixture {
         }
     }
 
-    /// Returns the proposal on `summary`, or on an unreadable region, that changes no committee.
+    /// Returns the proposal on `summary`, or on an unreadable region, that changes no committee. Further regions are
+    /// unreadable.
     fn build_proposal(&self, summary: Option<&Summary>) -> Proposal {
         let (previous, mesh) = (self.get_decided_proposal(), self.simulation.get_mesh());
-        let (round, unreadable) = (
-            previous.round.get_next(),
-            Membership { missing: mesh.get_nodes().collect(), ..Membership::default() },
-        );
+        let (round, read_offsets_s) = (previous.round.get_next(), vec![0; mesh.get_regions().len()]);
+        let unreadable_regions = mesh.get_regions()[summary.iter().len()..].to_vec();
+        let missing =
+            unreadable_regions.iter().flat_map(|region| mesh.get_zone_nodes(*region)).copied().collect();
         let header = RoundHeader {
             round,
             binding_cycle: None,
             inputs_fixed_s: summary.map_or(0, |summary| summary.read_s),
             inputs: RoundHeader::hash_inputs(summary.map(|summary| summary.inputs)),
-            membership: summary.map_or(unreadable, |summary| summary.membership.clone()),
+            membership: Membership {
+                missing,
+                ..summary.map(|summary| summary.membership.clone()).unwrap_or_default()
+            },
             ..RoundHeader::clone(previous.get_header().unwrap())
         };
-        let basis =
-            Basis { header: Arc::new(header), read_offsets_s: vec![0], surveys: vec![None], root_index: 0 };
-        let unreadable_regions = mesh.get_regions().iter().copied().filter(|_| summary.is_none()).collect();
+        let basis = Basis { header: Arc::new(header), read_offsets_s, surveys: vec![None], root_index: 0 };
         Proposal { round, basis: Some(Arc::new(basis)), unreadable_regions, ..Proposal::clone(&previous) }
     }
 
@@ -152,10 +160,10 @@ impl Fixture {
             cycle: None,
             may_keep_basis: false,
             evidence: Some(FailureEvidence { unresponsive, ..FailureEvidence::default() }),
-            time_s: 0,
+            time_s: summary.map_or(0, |summary| summary.read_s),
         };
-        let summaries =
-            vec![summary.map(|summary| summary.get_digest(self.simulation.get_mesh()).to_prefix())];
+        let mut summaries = vec![None; self.simulation.get_mesh().get_regions().len()];
+        summaries[0] = summary.map(|summary| summary.get_digest(self.simulation.get_mesh()).to_prefix());
         let body = RequestBody::Endorse { round: proposal.round, choice, summaries };
         self.request_vote(Endorsement { proposal }, body)
     }
@@ -246,6 +254,44 @@ fn a_proposer_gets_only_a_few_rounds_without_a_result_in_a_row() {
         fixture.request_endorsement(None, NodeSet::default())
     });
     assert_eq!(results, [true, true, true, false]);
+}
+
+/// The root endorses the claim that all regions but one are unreadable, and the council decides it.
+#[test]
+#[should_panic(expected = "connected devices are missing")]
+fn known_issue_a_corrupt_proposer_makes_the_answers_of_a_connected_mesh_partial() {
+    let links = (0..40).flat_map(|node| (1..=8).map(move |step| (node, (node + step) % 40)));
+    let mut scenario = crate::support::create_scenario(40, links).add_readings(0, |_| vec![1.0]);
+    scenario.deployment.workflow.policy.region_size = 1;
+    let mut fixture = Fixture::from_scenario(&scenario, |proposers| proposers[2]);
+    let summary = fixture.build_summary(&[]);
+    fixture.send_summary(&summary);
+    fixture.simulation.take_history();
+    if fixture.request_endorsement(Some(&summary), NodeSet::default()) {
+        let endorsement = Endorsement { proposal: Arc::new(fixture.build_proposal(Some(&summary))) };
+        let members = fixture.simulation.get_mesh().get_first_configuration().roots[0].members.clone();
+        fixture.send_item(Item::Endorsement(fixture.certify_statement(endorsement, &members)));
+    }
+    fixture.simulation.run_for(SETTLE_S);
+    let has_missing_devices = |event: &HistoryEvent| matches!(event, HistoryEvent::Answer(answer) if answer.reason == Some(Reason::MissingDevices));
+    assert!(
+        !fixture.simulation.get_history().iter().any(has_missing_devices),
+        "connected devices are missing"
+    );
+}
+
+#[test]
+fn a_proposer_that_keeps_changing_the_query_stops_no_summary() {
+    let mut fixture = Fixture::new(7, |proposers| proposers[6]);
+    let (device, region) = (fixture.list_site_members()[4], fixture.simulation.get_mesh().get_regions()[0]);
+    fixture.simulation.submit_input(device, &[5.0]).unwrap();
+    fixture.assert_total_despite(12.0, |fixture, index| {
+        // No member signs a summary for the unknown device 7.
+        let (round, suspended) = (get_next_round(&fixture.simulation, device), NodeId(u32::from(index) % 8));
+        let query =
+            SummaryQuery { round, roll_call_round: round, suspended: NodeSet::from_iter([suspended]) };
+        fixture.send_request(RequestBody::Summarize { region, query });
+    });
 }
 
 #[test]
