@@ -10,6 +10,7 @@ A script with an emptied proposer shows the same three labels. The original run 
 
 **Test.** `a_proposer_that_lacks_the_binding_decision_runs_its_stages_after_a_power_failure`. Without the fix, the allocation was still `in_progress` after 130 s.
 With it, the latest round settled about 21 s after the restart and the binding one about 10 s later, with the first proposer dead.
+On 64 real agents, c43ac2c showed the three labels after 90 s. With the fix, all had their binding heads after 37 s, on busy cores.
 
 **Wrong guesses.** 480 random power failures with crashed or deaf leaders did not show it, nor did a proposer that was merely off: most proposers of a small mesh are site members too.
 

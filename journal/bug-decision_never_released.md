@@ -6,6 +6,6 @@ Seed 1302546 of the [fault search](fault-search.md) found it with a replaying le
 
 **Fix.** A device that has held a decision for a round timeout without an outcome of its basis fetches it. Its neighbors then follow.
 
-**Test.** `a_decided_round_reaches_the_devices_although_its_leader_sends_no_outcome`, which failed without the fix.
+**Test.** `a_decided_round_reaches_the_devices_although_its_leader_sends_no_outcome`, which failed without the fix. On seven real agents, c43ac2c had not delivered the binding answers 35 s after the kill, and the fix took 23 s on busy cores.
 
 **Cost.** Members send fetches when a release takes longer than a round timeout.

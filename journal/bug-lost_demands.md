@@ -1,6 +1,6 @@
 # A stored input got no round in time (fixed)
 
-A model developer scripted both cases while working on the results of the [fault search](fault-search.md). Neither was run on real agents.
+A model developer scripted both cases while working on the results of the [fault search](fault-search.md). Five short steps on real agents passed with and without the fix. The second case was not run there.
 
 | trigger | cause | fix |
 | --- | --- | --- |

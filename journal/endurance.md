@@ -20,3 +20,5 @@ Of seeds 1 to 8, five passed all 2,000 cycles (1, 4, 6, 7 and 8), on builds befo
 
 After [the fix for returning members](bug-full_disks_return_to_council.md), seeds 2, 3, 5 and the 20 new seeds 9 to 28 each passed all 2,000 cycles.
 The failures in the last row were never traced, so it is unknown which change ended them, or whether the random streams only shifted.
+
+On bbc035d with the four commits up to 6068601, the new seeds 101 to 106 each passed all 2,000 cycles. The time did not suffice for 20.

@@ -80,7 +80,29 @@ The search also expected the neighbors of a device to settle after its repair al
 - On `wisun_fsk_50`, a round of 13 to 16 devices can outlast the round timeout. Two proposers and several collecting leaders then compete.
 - 59 of the 20,000 seeds from 5,000,000 are late or unsettled.
 - Seed 5010259 reports a stale input at a suspended device with `input_replicas = 0`. By its trace the table held the newer input, and the history only the device's first seal. The checker is unchanged.
-- Of the 1,200 seeds from 1,200,000, none broke a safety rule and 1200140 was late. Three more failed, and are not traced:
-  - 1200392 stays at `newer_input`.
-  - 1200591 decides no round on 14 devices, with stuck firmware, an old disk and a damaged one before the first decision.
-  - 1201064 has no binding answer in its last cycle, on 7 devices with `input_replicas = 0` and an `absence_timeout` of 60 s. One crash suffices.
+
+## The last runs before 0.4.0
+
+The search first accepted any binding answer of the last cycle, even a partial one. It now requires every stage, also after the last fault.
+
+| commit | seeds | safety failures | late or unsettled |
+| --- | --- | --- | --- |
+| before be6f7eb | 1,200 from 1,200,000 | 0 | 4 |
+| c43ac2c | 3,000 from 1,300,000 | 0 | 8 |
+| ef58ce0, with that check | 3,000 from 1,303,000 | 1, [fixed](bug-site_needs_corrupt_member.md) | 5, and 27 [without binding heads](bug-binding_iteration_lost.md), which the check has exempted since |
+| bbc035d, with the four commits up to 6068601 | 5,500 from 1,400,000 | 0 | 7: 1400523, and six that took 30.2 to 34.6 s |
+
+The goal was 20,000 seeds on the last commit, for which the time did not suffice. These seeds did not settle within the search's wait:
+
+| seed | trace | state |
+| --- | --- | --- |
+| 1302546 | The leader never released a decided round. | [Fixed](bug-decision_never_released.md). |
+| 1201064, 1400523 | Without replicas, the rounds wait for an `absence_timeout`, which outlasts the search's last cycle. The next cycle is bound. | The contract allows it. The search is unchanged. |
+| 1200392 | 53 devices form regions of about two each, whose stand-ins saturate the radio after 41 s of burst loss. | Open. It took just over 30 s on ef58ce0. |
+| 1200591 | The first proposer has stuck firmware, and gets no proposal endorsed. The summaries reach the second only after 150 s, probably since a `Postponed` reply extends their failover by 120 s. | Open. The emptied device settles after 250 s. |
+| 1300479 | A crash makes a flooder a cut vertex. After its repair, no request passes it until the cycle ends. | Open. It looks like the flooder that stops without a restart. |
+| 1300972 | On `wisun_fsk_50` with a period of 45 s, a corrupt leader keeps its region's other device absent in most cycles. | Open. |
+| 1301792 | Not traced. | It passes on the last commit. |
+| 1303345 | Five devices with `witness_count = 4`, a repaired flooder and a damaged disk: no proposal is decided for 45 s. | Open. It takes 39 s. |
+| 1405783 | After a flood, two proposers interrupt each other's views for 27 s. | Open. It takes 47 s. |
+| 1405894 | On a chain with five lost disks, a corrupt member confirms a device's records, whichever member they were sent to. | Open. That device takes 212 s. |
