@@ -1,24 +1,26 @@
-# A replaced table took the input of a replayed record
+# A replaced table admits a replayed record (open)
 
-Found by a model's [review](protocol-review.md) of the protocol. It needs the loss of all three sites of a region, the suspension of its devices, and a replayed record that lists the reserved boot id, after a corrupt hint or an earlier replacement. An older input then came back.
+Found by a model's [review](protocol-review.md) of the protocol. It needs the loss of all three sites of a region, the suspension of its devices, and a replayed record that lists the reserved boot id, after a corrupt hint or an earlier replacement. An older input then comes back.
 
 ## Cause
 
-Every replaced table has the same reserved boot id, so listing it proves no time.
+Every replaced table has the same reserved boot id.
 
-## Fix
+## Attempts
 
-Such a record also names the round p after the latest decision that its device knows. A newer input is acknowledged in round p at the earliest, and its table is replaced in p + 1.
-So an entry whose first record comes by round p + 1 may take the input. Otherwise it takes only the stamp and stays `missing`. The outcome tells the device, which signs again.
+The record also named the round p after the latest decision that its device knew. A newer input is acknowledged in round p at the earliest, and its table is replaced in p + 1.
+So an entry took the input only if its first record came by round p + 1. Otherwise it took the stamp and stayed `missing`, and the device signed again after the outcome.
 
-**Failed attempt.** The record first had to name exactly the current round. One that just missed its round then cost a round without a result, which the root rations.
-`a_resumed_device_is_missing_while_neither_it_nor_its_former_replicas_can_be_reached` took 42 s, and failed.
+That closed the replay in the test below, and in the model checker with hints of the reserved id at any time. All simulations passed. It was still undone, because it delayed the recovery without any corrupt device.
+On 96 running agents, all sites of a region were wiped, it was suspended and resumed, and its last device then started. The mesh settled in 3 s before the change. With it, one run had not after 90 s, and another not after 20 s.
+By reading, a device that is two decisions behind needs a round that still lists it as `missing`, and the root endorses only one such round in two round timeouts.
+
+A further attempt has to bring the device the latest decision with the hint, and the leader must start no round for an older record.
 
 ## Test
 
-`a_replaced_table_takes_no_input_from_a_record_for_an_earlier_replacement`, and in the model checker `stored_inputs_count_after_a_table_is_replaced`, whose hints may now name the reserved id at any time. Both fail without the fix.
-The replay was not run on real agents.
+`crates/nexmoor-testbed/tests/simulation/resilience/collecting/limits.rs`: `known_issue_a_replaced_table_admits_a_record_for_an_earlier_replacement`.
 
 ## Cost
 
-A device that is two decisions behind needs one more round to return to a replaced table. So does a device without any input after an epoch that recovers the tables.
+None.

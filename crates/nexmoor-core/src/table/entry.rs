@@ -57,7 +57,8 @@ fn find_own_input(record: &Record) -> Option<&Input> {
 }
 
 impl Entry {
-    /// The boot of an entry that replaces a lost one. A record lists it only once its device has been told of it.
+    /// The boot of an entry that replaces a lost one. A record lists it only once its device has been told of it, so no
+    /// delayed record can bring back an older input.
     pub const LOST_BOOT: Boot = Boot([u8::MAX; 6]);
 
     /// Returns an entry without a record. `is_unknown` says that it replaces a lost one.
@@ -93,35 +94,14 @@ impl Entry {
             .is_some_and(|(held, input)| held.id == input.id && held.submitted_s != input.reading.submitted_s)
     }
 
-    /// Returns whether the entry may replace a lost one, and has taken no input since. No stamp then orders a record after
-    /// the lost input, so the record has to prove its time by [`Record::polled_round`].
-    pub fn needs_recent_record(&self) -> bool {
-        self.is_unknown && self.input.is_none() && self.stamp.boot != Boot::default()
-    }
-
-    /// Returns whether `record`, which is applied in `round`, is too recent to precede a lost input. After it was signed, one
-    /// round would have had to acknowledge that input, and another to replace the table, before this entry's first record.
-    fn is_recent_record(&self, round: Round, record: &Record) -> bool {
-        let first_round = if self.is_input_refused { self.record_round } else { round };
-        record.polled_round.is_some_and(|polled_round| polled_round.get_next() >= first_round)
-    }
-
     /// Applies `record` in `round`, if it is admissible.
     pub fn apply_record(&mut self, mesh: &Mesh, round: Round, record: &Record) {
         if !self.admits_record(record) {
             return;
         }
         let is_input_admitted = self.admits_input(record);
-        let may_be_replayed = self.needs_recent_record() && !self.is_recent_record(round, record);
         (self.stamp, self.accused, self.is_faulty) =
             (record.stamp, record.accused, record.proves_fault(mesh));
-        // The entry keeps the round of the first such record, so later rounds do not outdate the device's next one.
-        if may_be_replayed {
-            if !core::mem::replace(&mut self.is_input_refused, true) {
-                self.record_round = round;
-            }
-            return;
-        }
         // Without replicas, a record from before the round may precede an acknowledged input.
         if mesh.get_policy().input_replicas > 0 || record.polled_round == Some(round) {
             (self.record_round, self.polled_s) = (round, record.polled_s);

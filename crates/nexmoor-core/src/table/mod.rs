@@ -111,8 +111,7 @@ impl Table {
         }
         let mut entries = self.entries;
         for ((node, entry), base) in mesh.get_zone_nodes(region).iter().zip(&mut entries).zip(&base.entries) {
-            // Such an entry is missing anyway, and an earlier round would let it take a replayed record.
-            if unheard.contains(*node) && !entry.needs_recent_record() {
+            if unheard.contains(*node) {
                 entry.record_round = base.record_round;
             }
         }

@@ -154,18 +154,14 @@ impl Device {
             (entry.stamp.boot, entry.stamp.sequence) <= (previous.stamp.boot, previous.stamp.sequence);
         let violations = [
             (STAMPS_ADVANCE, is_earlier && !previous.is_unknown),
-            (INPUTS_ADVANCE, !entry.is_unknown && get_serial(&entry) < state.counted_serial),
+            (INPUTS_ADVANCE, get_serial(&entry) < state.counted_serial),
             (
                 STORED_INPUTS_COUNT,
-                entry.is_input_refused
-                    && !entry.is_unknown
-                    && record.input.is_some()
-                    && self.keeps_stored_inputs(state),
+                entry.is_input_refused && record.input.is_some() && self.keeps_stored_inputs(state),
             ),
         ];
         state.violation = violations.into_iter().find(|(_, is_violated)| *is_violated).map(|(name, _)| name);
-        (state.counted_serial, state.entry) =
-            (get_serial(&entry).or(state.counted_serial), Hashed::new(entry));
+        (state.counted_serial, state.entry) = (get_serial(&entry), Hashed::new(entry));
         self.offer_outcome(state);
         Some(())
     }
@@ -262,10 +258,8 @@ impl Model for Device {
                 state.counts[2] += 1;
                 state.boot.advance_stamp();
                 let hints = (1..state.counts[0]).map(|number| Boot([number; 6]));
-                // A corrupt member may hint the reserved id before the table is replaced.
-                let hints = hints.chain(self.has_reset.then_some(Entry::LOST_BOOT)).filter(|_| has_hints);
+                let hints = hints.chain(state.is_reset.then_some(Entry::LOST_BOOT)).filter(|_| has_hints);
                 let mut record = state.boot.build_record(input.as_ref(), ancestry, hints);
-                record.polled_round = (self.has_reset && has_hints).then(|| state.round.get_next());
                 record.is_input_current |= self.is_weakened(Weakening::TrustedDisk);
                 state.records.push(Hashed::new(record));
             }
@@ -313,7 +307,6 @@ impl Model for Device {
             Property::<Self>::sometimes("the last boot is confirmed with the last input", |model, state| {
                 state.boot.get_confirmed_round().is_some()
                     && state.counts == model.limits
-                    && state.is_reset == model.has_reset
                     && get_serial(&state.entry.0) == Some(model.limits[1].into())
             }),
             Property::<Self>::sometimes("the table's input replaces that of an old disk", |model, state| {
