@@ -23,4 +23,4 @@ Such a member is listed in `absent` and does not count toward `quorum`. It tests
 Slow disks are not replaced, and neither are failed ones with `input_replicas = 0`. With a write of 5 s on every disk of 48 devices the binding round took 140 s, and with 8 s it missed its cycle.
 
 Slow disks remain open, and no fix was attempted. A round has five writes that follow each other, so 8 s on every disk is 40 s before any radio time, whichever devices hold the seats. The rest of the delay was not traced.
-`known_issue_council_members_with_slow_disks_are_not_replaced` is expected to fail with six slow council members, and passed with five. Letting them withdraw like failed ones was rejected without a run: their new inputs would stop counting, and with many slow disks, seat after seat would change until the quorum is gone.
+`known_issue_council_members_with_slow_disks_are_not_replaced` is expected to fail with six slow council members, and passed with five.
