@@ -23,6 +23,8 @@ use crate::{Instant, NodeId, Version};
 
 /// A publisher uses one part in this many of its airtime.
 const AIRTIME_DIVISOR: u32 = 3;
+/// The multiple of a value's airtime that the budget must hold, for its retransmissions.
+const BUDGET_MARGIN: f32 = 1.5;
 /// Bounds the signatures where the radio is fast.
 const MIN_SEND_INTERVAL: Duration = Duration::from_millis(2);
 /// Hop times between two values of one tag. More frames would queue in a stalled radio, ahead of the newest.
@@ -58,6 +60,11 @@ pub(crate) struct Publisher {
     was_reply: bool,
     /// The earliest time of the next message.
     release: Instant,
+    /// The earliest time of the next value or repetition. It also awaits the airtime budget, since a value that waits
+    /// in a link would time out, and its successors on other routes would queue beside it.
+    value_release: Instant,
+    /// The time of the latest value or repetition, and its airtime with [`BUDGET_MARGIN`].
+    latest_value: (Instant, Duration),
 }
 
 impl Publisher {
@@ -147,16 +154,28 @@ impl Publisher {
     /// Returns whether the pacing allows a new value of `slot`, and otherwise arms the timer for that.
     fn poll_send_time(&self, environment: &mut Environment, slot: &TagSlot) -> bool {
         let interval = environment.timing.get_hop_time(1).mul_f32(MIN_TAG_INTERVAL_HOPS);
-        environment.poll_deadline(self.release.max(slot.last_sent + interval))
+        environment.poll_deadline(self.value_release.max(slot.last_sent + interval))
     }
 
-    /// Delays the next message by the airtime that `item` takes to `targets`.
-    fn charge_airtime(&mut self, runtime: &mut Runtime, targets: &[NodeId], item: &Item) {
+    /// Delays the next message by the airtime that `item` takes to `targets`, and returns that airtime.
+    fn charge_airtime(&mut self, runtime: &mut Runtime, targets: &[NodeId], item: &Item) -> Duration {
         let Runtime { environment, transport, .. } = runtime;
         let byte_count = encode_value(&(item, targets)).len() + HEADER_BYTES;
         let airtime = environment.mesh.get_manifest().radio.get_airtime(byte_count as u32)
             * transport.count_first_hops(environment, targets);
         self.release = environment.now + (airtime * AIRTIME_DIVISOR).max(MIN_SEND_INTERVAL);
+        self.value_release = self.value_release.max(self.release);
+        airtime
+    }
+
+    /// Delays the next value until the budget has room for one like the latest. If the rounds leave none, it awaits
+    /// the guaranteed share instead.
+    fn update_value_release(&mut self, environment: &Environment) {
+        let ((sent, airtime), radio) = (self.latest_value, &environment.mesh.get_manifest().radio);
+        let room_time =
+            environment.now + radio.compute_background_delay(airtime, environment.budget_refill_time);
+        self.value_release =
+            room_time.min(sent + radio.compute_background_share_time(airtime)).max(self.release);
     }
 
     fn answer_request(&mut self, runtime: &mut Runtime, incarnation: u64, request: &PubsubMessage) {
@@ -201,7 +220,8 @@ impl Publisher {
                 self.leases.expect_acknowledgment(index, sequence);
             }
         }
-        self.charge_airtime(runtime, &targets, &item);
+        let airtime = self.charge_airtime(runtime, &targets, &item).mul_f32(BUDGET_MARGIN);
+        self.latest_value = (runtime.environment.now, airtime);
         if !is_repetition {
             runtime.send_item(Audience::Each, &targets, &item);
         }
@@ -213,7 +233,9 @@ impl Publisher {
             let slot = self.slots.get(&lease.tag)?;
             let is_new =
                 lease.sent_sequence < slot.sequence && self.poll_send_time(&mut runtime.environment, slot);
-            (is_new || is_overdue(runtime, lease)).then_some((slot.last_sent, &lease.tag))
+            let is_repeated =
+                is_overdue(runtime, lease) && runtime.environment.poll_deadline(self.value_release);
+            (is_new || is_repeated).then_some((slot.last_sent, &lease.tag))
         });
         due.min().map(|(_, tag)| tag.clone())
     }
@@ -226,6 +248,7 @@ impl Publisher {
             slot.is_none_or(|slot| slot.get_timeout_count() + u32::from(slot.is_due(now)) < MAX_TIMEOUT_COUNT)
                 && !runtime.environment.poll_deadline(lease.start + LEASE_DURATION)
         });
+        self.update_value_release(&runtime.environment);
         if self.release <= now {
             let tag = self.poll_due_tag(runtime);
             self.was_reply = !self.requests.is_empty() && (tag.is_none() || !self.was_reply);
@@ -248,7 +271,7 @@ impl Publisher {
                     response_time,
                     ..Publication::new(Audience::Each, [lease.subscriber].into(), item.clone())
                 });
-                slot.replace_repetition(item, if *last_sent == now { now } else { self.release });
+                slot.replace_repetition(item, if *last_sent == now { now } else { self.value_release });
             }
         }
     }

@@ -59,7 +59,7 @@ impl Signable for PubsubMessage {
 }
 
 impl PubsubMessage {
-    /// Returns a key that is equal for this message and a later one that makes it obsolete on the same route.
+    /// Returns a key that is equal for this message and a later one that makes it obsolete for the same targets.
     pub(crate) fn get_slot_key(&self) -> impl Serialize {
         let lease_holder = match self.body {
             PubsubBody::LeaseRequest { .. } => Some(self.author),

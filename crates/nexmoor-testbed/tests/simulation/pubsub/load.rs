@@ -125,3 +125,32 @@ fn a_hundred_devices_that_subscribe_at_once_are_all_served() {
     );
     assert_eq!(repetition_count, 0);
 }
+
+/// Publishes 2,000 bytes four times a second for a minute, at a duty cycle of 1%. The simulation limits the pending bytes.
+fn exhaust_airtime_budget(period_s: u64, seed: u64) -> PubsubRun {
+    let mut scenario = create_mesh(7, 0.2);
+    scenario.deployment.radio.duty_cycle_ppm = Some(10_000);
+    scenario.deployment.workflow.policy.period = std::time::Duration::from_secs(period_s);
+    let mut run = PubsubRun { value_byte_count: 2000, ..PubsubRun::new(&scenario, seed) };
+    [1, 3, 6].into_iter().for_each(|subscriber| run.add_subscription((subscriber, 0, "busy")));
+    run.run_for(20.0);
+    for _ in 0..240 {
+        run.publish_value(0, "busy");
+        run.run_for(0.25);
+    }
+    run
+}
+
+#[test]
+fn superseded_values_do_not_queue_behind_an_exhausted_airtime_budget() {
+    for seed in get_seeds(0..3) {
+        let delay_s = exhaust_airtime_budget(300, seed).wait_for_newest_values(300.0);
+        println!("seed {seed}: the newest value took {delay_s:.0} s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bytes are pending; the limit is")]
+fn known_issue_superseded_values_queue_if_the_rounds_take_most_of_the_budget() {
+    exhaust_airtime_budget(60, 0).wait_for_newest_values(3600.0);
+}

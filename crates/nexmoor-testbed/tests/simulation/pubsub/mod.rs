@@ -42,6 +42,8 @@ struct PubsubRun {
     received: BTreeMap<Subscription, Vec<Received>>,
     checked_event_count: usize,
     next_read_s: f64,
+    /// The length to which each value is padded.
+    value_byte_count: usize,
 }
 
 fn create_mesh(node_count: u32, loss: f32) -> Scenario {
@@ -83,6 +85,7 @@ impl PubsubRun {
             received: BTreeMap::new(),
             checked_event_count: 0,
             next_read_s: 0.0,
+            value_byte_count: 8,
         }
     }
 
@@ -99,7 +102,9 @@ impl PubsubRun {
     /// Returns the value's index, or `None` if the agent does not run.
     fn publish_value(&mut self, publisher: u32, tag: &'static str) -> Option<usize> {
         let (index, seed) = (self.published.len(), self.seed);
-        let value = create_value(&(index as u64).to_le_bytes());
+        let mut bytes = (index as u64).to_le_bytes().to_vec();
+        bytes.resize(self.value_byte_count, 0);
+        let value = create_value(&bytes);
         let version = self
             .simulation
             .update_agent(NodeId(publisher), |agent, now| agent.publish_value(now, tag, value))?;
@@ -147,7 +152,8 @@ impl PubsubRun {
         for (time_s, node, event) in &events[self.checked_event_count..] {
             let Event::Delivery(delivery) = event else { continue };
             let context = || format!("seed {}: {node:?} at {time_s} s: {delivery:?}", self.seed);
-            let value_index = u64::from_le_bytes(delivery.value.bytes[..].try_into().unwrap()) as usize;
+            assert_eq!(delivery.value.bytes.len(), self.value_byte_count);
+            let value_index = u64::from_le_bytes(delivery.value.bytes[..8].try_into().unwrap()) as usize;
             let (published_s, publisher, tag) = self.published[value_index];
             assert_eq!((delivery.publisher.0, delivery.tag.as_str()), (publisher, tag), "{}", context());
             let age_s = delivery.age.as_secs_f64();
