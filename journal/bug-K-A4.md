@@ -12,8 +12,8 @@ The record also named the round p after the latest decision that its device knew
 So an entry took the input only if its first record came by round p + 1. Otherwise it took the stamp and stayed `missing`, and the device signed again after the outcome.
 
 That closed the replay in the test below, and in the model checker with hints of the reserved id at any time. All simulations passed. It was still undone, because it delayed the recovery without any corrupt device.
-On 96 running agents, all sites of a region were wiped, it was suspended and resumed, and its last device then started. The mesh settled in 3 s before the change. With it, one run had not after 90 s, and another not after 20 s.
-By reading, a device that is two decisions behind needs a round that still lists it as `missing`, and the root endorses only one such round in two round timeouts.
+On 96 running agents, all sites of a region were wiped, it was suspended and resumed, and its last device then started. Without the change, all four runs settled within 20 s. With it, neither of two had after 90 s.
+By reading, a device that is two decisions behind needs a round that still lists it as `missing`, and the root endorses only one such round in two round timeouts. That is not confirmed: a simulation of the case took only 14 s instead of 9 s.
 
 A further attempt has to bring the device the latest decision with the hint, and the leader must start no round for an older record.
 
