@@ -11,11 +11,19 @@ export function createElement(tag, properties = {}, ...children) {
 }
 
 const renderedKeys = new WeakMap();
+const deferredFrames = new WeakMap();
 
 /** Rebuilds `element` only if `data` changed, so that a refresh does not interrupt a click or move the focus. */
 export function renderIfChanged(element, data, buildChildren) {
   const key = JSON.stringify(data);
+  cancelAnimationFrame(deferredFrames.get(element));
   if (renderedKeys.get(element) === key) return;
+  // A button that is replaced between its press and its release gets no click.
+  if (element.querySelector("button:active")) {
+    const retryRendering = () => renderIfChanged(element, data, buildChildren);
+    deferredFrames.set(element, requestAnimationFrame(retryRendering));
+    return;
+  }
   renderedKeys.set(element, key);
   element.replaceChildren(...buildChildren().filter((child) => child !== null));
 }

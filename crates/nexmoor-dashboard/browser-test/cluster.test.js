@@ -73,6 +73,24 @@ test("a test cluster", async (context) => {
     await waitForText(page, "#stages", "groundwater16 of 16");
   });
 
+  await context.test("completes a click on a button whose card changes while it is pressed", async () => {
+    const renderButton = (text) =>
+      page.evaluate(async (text) => {
+        const { createButton, renderIfChanged } = await import("./dom.js");
+        window.container ??= document.body.appendChild(document.createElement("dialog"));
+        window.container.showModal();
+        renderIfChanged(window.container, text, () => [createButton(text, () => (window.isClicked = true))]);
+      }, text);
+    await renderButton("Before");
+    await page.getByRole("button", { name: "Before" }).hover();
+    await page.mouse.down();
+    await renderButton("After");
+    await page.mouse.up();
+    await page.getByRole("button", { name: "After" }).waitFor();
+    await page.evaluate(() => window.container.remove());
+    assert.equal(await page.evaluate(() => window.isClicked), true);
+  });
+
   for (const [action, key, expected] of [
     ["Kill", "absent", [5]],
     ["Restart", "absent", []],
