@@ -6,6 +6,7 @@ mod failover;
 mod limits;
 mod lost_demands;
 mod records;
+mod reruns;
 mod returns;
 mod second_readings;
 mod summary_size;
