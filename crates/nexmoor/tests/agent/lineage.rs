@@ -286,3 +286,27 @@ async fn a_change_that_needs_a_suspended_device_which_is_down_is_refused() {
     mesh.run_checked("plan . --out plan --replace 2", 0, "Replaced: 2");
     run_at_agent(&mesh, &agents[0], "update-manifest plan", 1, "the remaining ones that are down: 3;");
 }
+
+#[tokio::test]
+async fn a_rotation_from_a_backup_changes_no_default_that_is_in_force() {
+    let (mesh, agents) = start_mesh(1).await;
+    let workflow = fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
+    let plan_default = |default: u32| {
+        let parameter = format!("[[parameter]]\nname = 'cap'\ndefault = {default}\n");
+        fs::write(mesh.get_path("workflow.toml"), workflow.clone() + &parameter).unwrap();
+        mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    };
+    for (version, default) in [(2, 5), (3, 1)] {
+        plan_default(default);
+        mesh.update_manifest("plan", &agents, version).await;
+        run_at_agent(
+            &mesh,
+            &agents[0],
+            "rotate-key operator backup",
+            1,
+            &format!("would remove cap={default}"),
+        );
+        fs::copy(mesh.get_path("plan/manifest.bin"), mesh.get_path("backup/manifest.bin")).unwrap();
+    }
+    run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 0, "Wrote manifest");
+}

@@ -57,6 +57,14 @@ fn format_parameters(parameters: &[ParameterReport]) -> String {
     assignments.reduce(|list, item| list + ", " + &item).unwrap_or_else(|| "none".into())
 }
 
+fn format_removal_error(name: &str, value: f64) -> String {
+    format!(
+        "this plan is older than the running manifest, and would remove {name}={value}. If you have planned that \
+         parameter, save `GET /v1/archive/manifest` as manifest.bin in the plan directory, and rotate again. If \
+         only a stolen key has, pass --drop-parameters"
+    )
+}
+
 /// Returns `None` if no present or former key of the `manifests` has signed, or if the version exceeds [`MAX_PLAUSIBLE_VERSION`]
 /// and could thus block later values.
 fn compute_retention_digest(
@@ -167,18 +175,22 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
                 summary.retained_suspensions = devices.into_iter().map(DeviceName).collect();
             }
         }
+        // The status omits a parameter whose default is in force, such as a cap of caps.csv.
+        for field in newer.iter().flat_map(|manifest| &manifest.workflow.parameters) {
+            let is_set = status.parameters.iter().any(|parameter| parameter.name == field.name);
+            let is_kept = (previous.workflow.parameters.iter())
+                .any(|own| own.name == field.name && own.default == field.default);
+            if let Some(default) = field.default {
+                ensure!(is_set || is_kept, format_removal_error(&field.name, default));
+            }
+        }
         for parameter in status.parameters {
             let ParameterReport { name, version, value, signature } = &parameter;
             let digest = SignedParameter::compute_digest(name, *version, *value);
             retained_signatures.extend(compute_retention_digest(&manifests, digest, signature, *version));
             let is_declared = (previous.workflow.parameters.iter())
                 .any(|field| field.name == *name && (field.minimum..=field.maximum).contains(value));
-            ensure!(
-                is_declared || newer.is_none(),
-                "this plan is older than the running manifest, and would remove {name}={value}. If you have added that \
-                 parameter, save `GET /v1/archive/manifest` as manifest.bin in the plan directory, and rotate again. If \
-                 only a stolen key has, pass --drop-parameters"
-            );
+            ensure!(is_declared || newer.is_none(), format_removal_error(name, *value));
             match is_declared && is_retained(*version) {
                 true => summary.retained_parameters.push(parameter),
                 false => summary.dropped_parameters.push(parameter),
