@@ -16,4 +16,4 @@ The replay returns the accusations in the certified table, and the ledger applie
 
 ## Cost
 
-One search for robust devices for each distinct set of accused neighbors. An accusation that begins between a device's record and its outcome shows one cycle late.
+One search for robust devices for each distinct set of accused neighbors. Accusations that change within a cycle needed [a further fix](bug-repaired_neighbor_unbilled.md).

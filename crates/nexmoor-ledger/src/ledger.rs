@@ -351,13 +351,13 @@ impl Ledger {
     }
 
     /// Returns the encoded receipts of `cycle` unless all its devices are settled, so that it lacks no receipt or result.
-    pub(crate) fn read_incomplete_receipts(&self, cycle: u64) -> Result<Option<Vec<u8>>, LedgerError> {
+    pub fn read_incomplete_receipts(&self, cycle: u64) -> Result<Option<Vec<u8>>, LedgerError> {
         let query = "SELECT content FROM regions WHERE cycle = ?1 AND region = ?2
             AND EXISTS (SELECT * FROM devices WHERE cycle = ?1 AND state != 'settled')";
         Ok(self.query_rows(query, (cycle, PartKey::RECEIPT_REGION.0), |row| row.get(0))?.pop())
     }
 
-    /// Returns the size of the certificates and receipts of `cycle`, which grows with each correction of its rows.
+    /// Returns the size of the certificates and receipts of `cycle`, which grows with each result or receipt that a correction adds.
     pub fn count_evidence_bytes(&self, cycle: u64) -> Result<u64, LedgerError> {
         let query = "SELECT length(content) FROM certificates WHERE cycle = ?1
             UNION ALL SELECT length(content) FROM regions WHERE cycle = ?1 AND region = ?2";

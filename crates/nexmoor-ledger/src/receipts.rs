@@ -55,6 +55,8 @@ pub(crate) struct Offers {
     pub stage_indexes: BTreeSet<u16>,
     /// The devices in the state [`OfferState::Unknown`] that provably told no neighbor of an offer until the cycle's end.
     pub silent_nodes: BTreeSet<NodeId>,
+    /// For each device that its own receipt or a summary confirms: whether it withheld the offer because it accused a neighbor.
+    pub withholdings: BTreeMap<NodeId, bool>,
 }
 
 /// The verified receipts and summaries of one round that confirm or deny its offer.
@@ -67,6 +69,10 @@ pub(crate) struct Receipts {
     summaries: Vec<Signed<OfferSummary>>,
     /// The devices that a summary or a neighbor's receipt confirms.
     attested_nodes: BTreeSet<NodeId>,
+    /// The devices that a summary confirms. It lists none that withheld a stage.
+    summarized_nodes: BTreeSet<NodeId>,
+    /// The devices with a receipt in `own` or `later_receipts` that confirms the offer and does not withhold it.
+    released_nodes: BTreeSet<NodeId>,
     /// By region: the devices whose denials a summary lists. It is empty from [`MIN_THOROUGH_PERIOD`] on.
     summarized_denials: BTreeMap<ZoneId, BTreeSet<NodeId>>,
     stage_indexes: BTreeSet<u16>,
@@ -149,9 +155,13 @@ impl Receipts {
         if round.absent.contains(node) && !(state == OfferState::Confirmed && offer.is_after_catch_up) {
             return Some(Coverage::Final);
         }
+        let is_released =
+            find_allocation_position(mesh, round, offer.round, offer.list_released_stages()).is_some();
+        let keeps_release = is_released || !self.released_nodes.contains(&node);
         // What has been derived from a held receipt must also follow from the one that replaces it.
         let is_complete = self.own.get(&node).is_none_or(|(held, held_state)| {
             *held_state == state
+                && keeps_release
                 && held.get_offer().informants.iter().all(|other| offer.informants.contains(other))
         });
         if is_complete {
@@ -163,9 +173,13 @@ impl Receipts {
                 }));
             }
             self.own.insert(node, (receipt, state));
-        } else if coverage != Coverage::Running {
+        } else if coverage != Coverage::Running && (keeps_release || !self.later_receipts.contains_key(&node))
+        {
             self.later_receipts.insert(node, receipt);
+        } else {
+            return Some(coverage);
         }
+        self.released_nodes.extend(is_released.then_some(node));
         Some(coverage)
     }
 
@@ -186,7 +200,8 @@ impl Receipts {
                 .filter(|node| is_present(round, **node) && group.nodes.contains(**node));
             if find_allocation_position(mesh, round, group.round, &group.stage_indexes).is_some() {
                 self.stage_indexes.extend(&group.stage_indexes);
-                nodes.for_each(|node| has_new_state |= self.attested_nodes.insert(*node));
+                self.attested_nodes.extend(nodes.clone());
+                nodes.for_each(|node| has_new_state |= self.summarized_nodes.insert(*node));
             } else if group.is_final && mesh.get_policy().period < MIN_THOROUGH_PERIOD {
                 let denials = self.summarized_denials.entry(region).or_default();
                 nodes.for_each(|node| has_new_state |= denials.insert(*node));
@@ -211,6 +226,22 @@ impl Receipts {
             None if self.count_missing_denials(mesh, node) == Some(0) => OfferState::Denied,
             None => OfferState::Unknown,
         }
+    }
+
+    /// Returns whether `node` has withheld the offer, if its own receipt or a summary states that.
+    fn find_withholding(&self, node: NodeId) -> Option<bool> {
+        match self.own.get(&node) {
+            Some((_, state)) => {
+                (*state == OfferState::Confirmed).then(|| !self.released_nodes.contains(&node))
+            }
+            None => self.summarized_nodes.contains(&node).then_some(false),
+        }
+    }
+
+    /// Returns whether `node` is undecided, or may have released a withheld offer since its latest receipt.
+    fn needs_receipt(&self, mesh: &Mesh, node: NodeId) -> bool {
+        self.get_state(mesh, node) == OfferState::Unknown
+            || (self.find_withholding(node) == Some(true) && !self.has_last_receipt(node))
     }
 
     /// Returns whether `node` has given its own receipt after the cycle's end.
@@ -251,6 +282,10 @@ impl Receipts {
             states: nodes.map(|node| (node, self.get_state(mesh, node))).collect(),
             stage_indexes: self.stage_indexes.clone(),
             silent_nodes: self.list_silent_nodes(mesh, round),
+            withholdings: mesh
+                .get_nodes()
+                .filter_map(|node| Some((node, self.find_withholding(node)?)))
+                .collect(),
         }
     }
 }
@@ -292,7 +327,7 @@ impl ReceiptFetch {
         receipts: &Receipts,
     ) -> Option<Self> {
         let mut undecided_nodes = list_present_nodes(mesh, round, region);
-        undecided_nodes.retain(|node| receipts.get_state(mesh, *node) == OfferState::Unknown);
+        undecided_nodes.retain(|node| receipts.needs_receipt(mesh, *node));
         undecided_nodes.sort_by_key(|node| mesh.get_manifest().devices[node.to_index()].name != agent);
         let holders = round.holders.get(&region).into_iter().flatten().copied();
         let collectors = holders.filter(|node| mesh.is_in_zone(*node, region) && is_present(round, *node));
@@ -378,10 +413,13 @@ impl ReceiptFetch {
 
     /// Selects the devices of the next pass: the undecided ones, and their present neighbors.
     fn start_pass(&mut self, (mesh, round): (&Mesh, &CertifiedRound), unix_s: f64, receipts: &Receipts) {
-        self.undecided_nodes.retain(|node| receipts.get_state(mesh, *node) == OfferState::Unknown);
+        self.undecided_nodes.retain(|node| receipts.needs_receipt(mesh, *node));
+        // No recording waits for a withheld offer, and no neighbor knows of its release.
+        let is_unknown = |node| receipts.get_state(mesh, node) == OfferState::Unknown;
         self.is_offer_expected =
-            self.running_nodes.drain(..).any(|node| self.undecided_nodes.contains(&node));
-        let present_nodes = self.undecided_nodes.iter().filter(|node| is_present(round, **node));
+            self.running_nodes.drain(..).any(|node| self.undecided_nodes.contains(&node) && is_unknown(node));
+        let present_nodes =
+            self.undecided_nodes.iter().filter(|node| is_present(round, **node) && is_unknown(**node));
         let neighbors = present_nodes.flat_map(|node| list_region_neighbors(mesh, *node));
         let mut nodes = BTreeSet::from_iter(neighbors.filter(|node| is_present(round, *node)));
         nodes.extend(&self.undecided_nodes);

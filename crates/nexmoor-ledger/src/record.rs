@@ -115,10 +115,11 @@ pub fn list_weaknesses(mesh: &Mesh, excluded: &[NodeId], suspended: &[NodeId]) -
     reasons
 }
 
-/// Replaces the weakness of each device that accuses a neighbor, which that device treats like an excluded one.
+/// Replaces the weakness of each device that accuses a neighbor, which that device treats like an excluded one. An accusation
+/// can begin or end within the cycle, so those of the round count only where `offers` do not state the effect.
 fn apply_accusations(
     mesh: &Mesh,
-    replay: &RoundReplay,
+    (replay, offers): (&RoundReplay, &Offers),
     [excluded, suspended]: [&[NodeId]; 2],
     weaknesses: &mut [Option<Reason>],
 ) {
@@ -129,7 +130,17 @@ fn apply_accusations(
         );
         let own_weaknesses = (weaknesses_by_accused.entry(accused))
             .or_insert_with_key(|accused| list_weaknesses(mesh, &[excluded, accused].concat(), suspended));
-        weaknesses[node.to_index()] = own_weaknesses[node.to_index()];
+        let weakness = &mut weaknesses[node.to_index()];
+        if weakness.is_some() || !offers.withholdings.contains_key(node) {
+            *weakness = own_weaknesses[node.to_index()];
+        }
+    }
+    for (node, _) in offers.withholdings.iter().filter(|(_, is_withheld)| **is_withheld) {
+        weaknesses[node.to_index()] = match mesh.get_policy().weak_nodes {
+            WeakNodePolicy::SettleIfVerified => None,
+            WeakNodePolicy::AlwaysPartial => Some(Reason::WeakTopology),
+            WeakNodePolicy::PartialIfExposed => Some(Reason::CorruptNeighbor),
+        };
     }
 }
 
@@ -155,8 +166,8 @@ pub(crate) fn compute_rows(
     };
     let [excluded, suspended] = [&round.excluded, &round.suspended].map(|nodes| Vec::from_iter(nodes.iter()));
     let mut weaknesses = list_weaknesses(mesh, &excluded, &suspended);
-    if offers.is_some() {
-        apply_accusations(mesh, &replay, [&excluded, &suspended], &mut weaknesses);
+    if let Some(offers) = offers {
+        apply_accusations(mesh, (&replay, offers), [&excluded, &suspended], &mut weaknesses);
     }
     let build_row = |(node, DeviceResult { input, is_counted, values }): (NodeId, DeviceResult)| {
         let is_excluded = round.excluded.contains(node);

@@ -48,6 +48,8 @@ pub struct Offer {
     pub informants: NodeSet,
     /// Whether the boot that first offered the round had caught up in it or in an earlier one.
     pub is_after_catch_up: bool,
+    /// How many of the last `stage_indexes` have been partial ever since their arrival, because this device accuses a neighbor.
+    pub withheld_stage_count: u16,
 }
 
 /// An [`Offer`] with its device's signature, which does not cover a manifest, since that may have changed meanwhile.
@@ -65,8 +67,14 @@ impl Offer {
             stage_indexes: Vec::new(),
             informants: NodeSet::default(),
             is_after_catch_up: false,
+            withheld_stage_count: 0,
             coverage: Coverage::Unknown,
         }
+    }
+
+    /// Returns the `stage_indexes` that are not withheld.
+    pub fn list_released_stages(&self) -> &[u16] {
+        &self.stage_indexes[..self.stage_indexes.len().saturating_sub(self.withheld_stage_count.into())]
     }
 
     fn get_digest(&self) -> Digest {
@@ -153,10 +161,15 @@ impl OfferLog {
         self.offers.values_mut().filter_map(take_offer).collect()
     }
 
-    /// Adds the `offers` of earlier boots, oldest first. Of a cycle's versions, the one with the most stages counts.
+    /// Adds the `offers` of earlier boots, oldest first. Of a cycle's versions, the one with the most released stages counts.
     pub fn restore_offers(&mut self, now: Instant, offers: Vec<Offer>) {
         let get_rank = |offer: &Offer| {
-            (offer.stage_indexes.len(), offer.coverage == Coverage::Final, offer.informants.get_count())
+            (
+                offer.list_released_stages().len(),
+                offer.stage_indexes.len(),
+                offer.coverage == Coverage::Final,
+                offer.informants.get_count(),
+            )
         };
         for offer in offers {
             if self.find_offer(offer.cycle).is_none_or(|held| get_rank(held) <= get_rank(&offer)) {
@@ -192,7 +205,14 @@ impl OfferLog {
     }
 
     /// Notes the binding outcome that the clients can read now. This boot has caught up in `confirmed_round`.
-    pub fn record_offer(&mut self, runtime: &Runtime, outcomes: &Outcomes, confirmed_round: Option<Round>) {
+    /// `is_withheld` is whether an accusation keeps that outcome partial.
+    pub fn record_offer(
+        &mut self,
+        runtime: &Runtime,
+        outcomes: &Outcomes,
+        confirmed_round: Option<Round>,
+        is_withheld: bool,
+    ) {
         let (environment, cycle) = (&runtime.environment, runtime.environment.get_cycle_position().cycle);
         let uptime = environment.now - *self.start.get_or_insert(environment.now);
         let first_open_cycle = self.cycle.replace(cycle).unwrap_or(cycle);
@@ -222,7 +242,11 @@ impl OfferLog {
                 *offer = Offer { round, is_after_catch_up, ..Offer::create_empty(cycle) };
             }
             offer.stage_indexes.push(index);
+            offer.withheld_stage_count += u16::from(is_withheld);
             self.manifest_cycle = Some((environment.mesh.get_manifest().version, cycle));
+        }
+        if !is_withheld && self.find_offer(cycle).is_some_and(|offer| offer.withheld_stage_count > 0) {
+            self.modify_offer(environment.now, cycle).withheld_stage_count = 0;
         }
         if view.evaluator.is_complete() {
             outcomes

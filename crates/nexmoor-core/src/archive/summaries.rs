@@ -143,6 +143,10 @@ impl Summaries {
             && offer.cycle == cycle
         {
             collection.awaited_nodes.remove(&source);
+            // A group cannot state withheld stages, so the observer asks that device.
+            if offer.withheld_stage_count > 0 {
+                return;
+            }
             let is_offered = |index: &u16| offer.stage_indexes.contains(index);
             let stage_indexes = Vec::from_iter((0..environment.stages.len() as u16).filter(is_offered));
             let key = (offer.round, stage_indexes, offer.coverage == Coverage::Final);

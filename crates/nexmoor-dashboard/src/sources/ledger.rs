@@ -28,13 +28,16 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Added to a time, so that a cycle's start lies in that cycle despite rounding errors.
 const TIME_TOLERANCE_S: f64 = 1e-3;
 
+/// A cycle with its [`Ledger::count_evidence_bytes`] and [`Ledger::read_incomplete_receipts`], which a correction changes.
+type CycleKey = (CycleRow, u64, Option<Vec<u8>>);
+
 pub(super) struct LedgerReader {
     path: PathBuf,
     registry: Registry,
     ledger: Ledger,
     layout: Option<Arc<Layout>>,
-    /// The cycle of `layout` that was read last, with its [`Ledger::count_evidence_bytes`].
-    cached_cycle: Option<((CycleRow, u64), Observation)>,
+    /// The cycle of `layout` that was read last.
+    cached_cycle: Option<(CycleKey, Observation)>,
     /// The reasons of the partial devices in the on-time history, by cycle, round and that size.
     cached_failures: BTreeMap<(u64, u64, u64), Vec<Reason>>,
 }
@@ -154,7 +157,11 @@ impl LedgerReader {
     }
 
     fn read_cycle(&mut self, layout: &Layout, row: CycleRow) -> Result<Observation, LedgerError> {
-        let key = (row.clone(), self.ledger.count_evidence_bytes(row.cycle)?);
+        let key = (
+            row.clone(),
+            self.ledger.count_evidence_bytes(row.cycle)?,
+            self.ledger.read_incomplete_receipts(row.cycle)?,
+        );
         if let Some((_, observation)) = self.cached_cycle.as_ref().filter(|(cached, _)| *cached == key) {
             return Ok(observation.clone());
         }

@@ -207,3 +207,17 @@ fn an_absent_device_counts_for_the_round_in_which_it_catches_up() {
     }
     assert!(catch_up_count > 0);
 }
+
+/// See `journal/bug-restarted_absent_device_unbilled.md`.
+#[test]
+#[should_panic(expected = "a settled binding allocation is not billed")]
+fn known_issue_an_absent_device_counts_for_a_round_that_it_offers_after_a_restart() {
+    let (node, file) = (NodeId(8), TemporaryLedger::new());
+    let scenario = build_short_scenario(9, 3, 60.0).add_fault(FaultKind::Crash, [node.0], 50.0, 80.0);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(119.0);
+    assert_eq!(simulation.get_agent(node).unwrap().get_binding_answers()[1].reason, None);
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 175.0);
+    let released = list_released_devices(&file, &simulation, 1).unwrap();
+    assert!(released.contains(&node), "a settled binding allocation is not billed");
+}

@@ -216,3 +216,32 @@ fn a_device_that_fails_after_it_reported_does_not_count_as_released() {
         "a device that was not offered its water counts as released"
     );
 }
+
+/// The last device is a leaf, whose firmware is corrupt until 20 s into cycle 2. A region of 25 has a summary.
+#[test]
+fn a_held_back_device_counts_if_its_neighbor_is_repaired_within_the_cycle() {
+    for (node_count, start_s) in [(9, 110.0), (9, 185.0), (25, 110.0), (25, 185.0)] {
+        let mut scenario = build_short_scenario(node_count, 5, 60.0);
+        let (leaf, links) = (NodeId(node_count as u32 - 1), &mut scenario.deployment.links);
+        let kept = links.iter().find(|link| link.nodes.contains(&leaf)).unwrap().nodes;
+        links.retain(|link| link.nodes == kept || !link.nodes.contains(&leaf));
+        let firmware = FaultKind::CorruptFirmware(FirmwareMode::Covert { relative_bias: 0.1 });
+        let scenario = scenario.add_fault(firmware, [leaf.0], 0.0, 140.0).add_fault(
+            FaultKind::Crash,
+            [leaf.0],
+            140.0,
+            141.0,
+        );
+        let (neighbor, mut simulation) = (kept[0].min(kept[1]), Simulation::new(&scenario, 1).unwrap());
+        simulation.run_until(140.0);
+        let offered = list_offered_devices(&simulation, 2);
+        assert!(!offered.is_empty() && !offered.contains(&neighbor));
+        let (simulation, file) = record_scenario(&scenario, start_s..290.0);
+        let [held_back, repaired] =
+            [1, 2].map(|index| list_released_devices(&file, &simulation, index).unwrap());
+        assert!(
+            !held_back.contains(&neighbor) && repaired.contains(&neighbor),
+            "{node_count} devices from {start_s} s"
+        );
+    }
+}

@@ -1,0 +1,11 @@
+# An absent device offers water after a restart, and is not billed (open)
+
+Found by a model tester on running agents. An agent restarted during a link outage, and the link returned after the binding round. The example valve, which kept running, delivered that round's water. The ledger released 0, and `export` and `verify` exited with 0.
+
+**Cause.** The ledger discards an absent device's receipt for a round before its catch-up, since a client that started with the agent must not act on that round.
+
+**Fixed for the example.** The valve [skips such a round](bug-valve_skips_billed_cycle.md). In the tester's script it now closes in that cycle, and its deliveries match the ledger. The script still fails, since its own client takes every settled binding answer.
+
+**Rejected, without trying them.** Billing the offer would charge a device that returns from a long power failure for a cycle that its valve has to skip. Not offering the round breaks the promise that a device which restarts within a cycle still gets it.
+
+**Test.** `known_issue_an_absent_device_counts_for_a_round_that_it_offers_after_a_restart` is expected to fail.
