@@ -63,7 +63,7 @@ class FileDevice:
 
 @dataclass(frozen=True)
 class OutageSchedule:
-    """Delivers `volume_m3` in each cycle once the agent has reported no binding round for `after_s`.
+    """Delivers `volume_m3` in each cycle once there has been no binding round for `after_s`.
 
     It keeps a crop alive through a long outage. It is off by default because that water is outside the quota:
     turn it on only with a volume that the cooperative has set aside. See journal/client-contract.md.
@@ -117,8 +117,6 @@ class MeshState:
     """Whether the agent was catching up at the latest call of `read_status`."""
     bound_cycle: int | None = None
     """The latest cycle with a partial binding answer, such as `infeasible`. That is no outage."""
-    unbound_cycle: int | None = None
-    """The latest cycle for which the agent reported no binding round when the wait had ended. Only that is an outage."""
 
     def read_status(self, agent: nexmoor.Agent) -> nexmoor.Status:
         # Reading the boot clock first keeps a delayed reply from making the time too early.
@@ -204,8 +202,6 @@ def request_allocation(
             except nexmoor.WaitTimeoutError as error:
                 if error.answer.binding_cycle == cycle:
                     mesh.bound_cycle = cycle
-                elif not is_waiting:
-                    mesh.unbound_cycle = cycle
                 mesh.read_status(agent)
             else:
                 # A later cycle's allocation is delivered in that cycle.
@@ -264,8 +260,8 @@ def run_controller(
                 checkpoint.write_statement(cycles, mesh.used_round)
             # After its start, a pause or a step of the time, this controller has not watched the whole cycle.
             is_watched = previous_cycle == cycle - 1
-            watched_s = (end_s - start_s) * is_watched
-            is_outage_due = outage.volume_m3 > 0 and is_watched and outage_s + watched_s >= outage.after_s
+            outage_s += (end_s - start_s) * is_watched
+            is_outage_due = outage.volume_m3 > 0 and is_watched and outage_s >= outage.after_s
             # Outage water is delivered shortly before the cycle's end, since the binding round may come until then.
             margin_s = min((end_s - start_s) / 4, RETRY_INTERVAL_S) * is_outage_due
             volume_m3 = request_allocation(agent, device, schedule, cycle, mesh, margin_s)
@@ -278,9 +274,8 @@ def run_controller(
                 volume_m3 = request_allocation(agent, device, schedule, cycle, mesh, margin_s)
             if volume_m3 is not None or mesh.bound_cycle == cycle:
                 outage_s = 0.0
-            elif mesh.unbound_cycle == cycle:
-                outage_s += watched_s
-                volume_m3 = outage.volume_m3 * is_outage_due
+            elif is_outage_due:
+                volume_m3 = outage.volume_m3
             if volume_m3 and cycle in checkpoint.cycles:
                 checkpoint.write_statement(
                     [other for other in checkpoint.cycles if other > cycle], mesh.used_round

@@ -94,7 +94,7 @@ def test_the_script_delivers_in_an_outage_only_if_asked_to(mesh, tmp_path):
         assert "close" in scheduled
         assert (next(default), next(scheduled)) == ("close", "deliver 0.500 m3")
         mesh.kill_agent(FIRST)
-        assert (next(default), next(scheduled)) == ("close", "close")
+        assert (next(default), next(scheduled)) == ("close", "deliver 0.500 m3")
 
 
 def test_a_change_of_period_keeps_the_cycle_numbers_and_the_deliveries(mesh, tmp_path):
@@ -251,13 +251,6 @@ def test_one_request_timeout_skips_no_cycle(site, method_name, failure_s):
     setattr(site, method_name, call_method)
     site.run_until(100_290)
     assert (site.deliveries, errors) == ([(1001, 1.0), (1002, 1.0)], [])
-
-
-def test_a_silent_agent_is_no_outage(site):
-    restart = {"is_agent_down": False, "has_rounds": False}
-    stop = {"is_agent_down": True, "has_rounds": True}
-    site.run_until(100_890, (100_105, stop), (100_410, restart), (100_610, stop), outage_m3=2.0)
-    assert site.deliveries == [(1005, 2.0)]
 
 
 def test_outage_water_is_delivered_within_its_own_cycle(site):
