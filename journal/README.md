@@ -7,6 +7,7 @@ The [manual](../README.md#documentation) describes the present.
 
 Each `bug-NAME.md` records one bug: who found it, how it showed, its cause, the fix with its test and cost, and what failed. A name is that of the script that first showed the bug, or an id such as `K-A1` for one that
 earlier entries had recorded. The testers were models. The README lists the [open ones](../README.md#known-issues), [formats-of-0.4](formats-of-0.4.md) the formats that the fixes changed, and [corrections-of-0.4](corrections-of-0.4.md) what they taught.
+[earlier-limits](earlier-limits.md) has the ids that are limits or gaps in the tests.
 
 ## The protocol
 

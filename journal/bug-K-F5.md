@@ -2,6 +2,6 @@
 
 Recorded in [fleet-changes](fleet-changes.md).
 
-**Wait or airtime?** Not airtime, so a bug: the device cannot fetch the former manifest's answer. This is by that entry; it was neither reproduced nor traced.
+**Wait or airtime?** Not airtime, so a bug: the device cannot fetch the former manifest's answer.
 
-No fix was attempted for this entry, and it has no test of its own.
+[switch_drops_binding_answer](bug-switch_drops_binding_answer.md) has the test that is expected to fail, and the fix for a switch without a restart.

@@ -9,6 +9,6 @@ polled since its start. Right clocks never poll, so every member did so after it
 
 **Fix.** A cycle that the log binds while a member's time is in it confirms that time. Only a member that has seen no such cycle since its start, or whose clocks have jumped, still polls.
 
-**Test.** `known_issue_a_reading_that_is_stored_during_a_partition_misses_the_binding_round`. Without the fix it fails on "the cycle has no binding round", which is not its expected failure.
+**Test.** `a_reading_that_is_stored_during_a_partition_counts_or_its_device_is_absent`. Its predecessor, then an expected failure, failed without the fix on another assertion: "the cycle has no binding round".
 
 **Cost.** One flag.
