@@ -1,5 +1,8 @@
 //! A leader that stops or lies at the end of the input window costs a view, not the cycle.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Configuration;
 use nexmoor_core::manifest::WeakNodePolicy;
@@ -7,7 +10,10 @@ use nexmoor_core::wire::{Envelope, Item, Message};
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::simulator::Simulation;
 
-use super::{MEAN, PERIOD_S, WINDOW_S, create_regions, has_binding_answers, start_settled_mesh};
+use super::{
+    MEAN, PERIOD_S, SHARE, WINDOW_S, create_regions, create_ring, has_binding_answers, list_settled_answers,
+    start_settled_mesh,
+};
 use crate::schedules::{SETTLE_S, edit_messages, inject_fault};
 
 /// The leader passes every test and confirms every request, but originates no request and no certificate.
@@ -61,4 +67,31 @@ fn a_failed_collecting_leader_costs_a_view() {
 #[test]
 fn a_failed_computing_leader_costs_a_view() {
     assert_failover(|configuration| configuration.regions[0].list_computing_members()[0]);
+}
+
+/// Returns the cycles of 12 s within which an honest device gets its share. The first proposer has `mode` in cycles 2 to 21.
+fn list_served_cycles(mode: FirmwareMode) -> BTreeSet<usize> {
+    let (mut scenario, period_s) = (create_ring(9), 12.0);
+    let policy = &mut scenario.deployment.workflow.policy;
+    (policy.period, policy.input_window) = (Duration::from_secs_f64(period_s), Duration::from_secs(2));
+    policy.weak_nodes = WeakNodePolicy::SettleIfVerified;
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(2.0 * period_s);
+    let leader = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    inject_fault(&mut simulation, FaultKind::CorruptFirmware(mode), &[leader], 20.0 * period_s);
+    simulation.run_until(30.0 * period_s);
+    let answers = list_settled_answers(simulation.get_history())
+        .filter(|answer| answer.node == NodeId(3) && answer.stage_index == SHARE);
+    BTreeSet::from_iter(answers.filter_map(|answer| {
+        answer.binding_cycle.filter(|cycle| *cycle == (answer.time_s / period_s) as usize)
+    }))
+}
+
+/// See `journal/bug-stealth_firmware_stops_rounds.md`.
+#[test]
+#[should_panic(expected = "most cycles have no allocation")]
+fn known_issue_a_corrupt_first_proposer_stops_no_mesh_whose_period_is_shorter_than_its_turn() {
+    let cycles = list_served_cycles(FirmwareMode::Stealth { relative_bias: 0.1 });
+    assert_eq!(cycles.range(24..30).count(), 6, "a cycle is lost after the repair: {cycles:?}");
+    assert!(cycles.range(2..22).count() >= 10, "most cycles have no allocation: {cycles:?}");
 }
