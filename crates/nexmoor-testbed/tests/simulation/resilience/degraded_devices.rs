@@ -88,8 +88,7 @@ fn repeat_fault(
 }
 
 #[test]
-#[should_panic(expected = "later than after the leader's death")]
-fn known_issue_a_leader_in_a_crash_loop_costs_little_more_than_a_dead_one() {
+fn a_leader_in_a_crash_loop_costs_little_more_than_a_dead_one() {
     assert_latencies(
         &[[2.0, 1.5], [2.0, 5.0], [0.5, 2.0], [5.0, 3.0], [2.0, 12.0]],
         |mesh, leader, times_s| repeat_fault(mesh, FaultKind::Crash, leader, times_s),
