@@ -460,7 +460,8 @@ impl Recorder {
         )
     }
 
-    /// Advances the fetches until one is complete. Corrections get the polls that those leave.
+    /// Advances the fetches until one is complete. Corrections get the polls that those leave. The polls for past cycles
+    /// without a known round do not count against them: such a cycle may never have had one, and only the probed one uses the radio.
     fn poll_cycles(
         &mut self,
         (source, registry): (&mut impl ArchiveSource, &Registry),
@@ -473,14 +474,18 @@ impl Recorder {
         self.probed_cycle.take_if(|cycle| has_probe_failed || !self.fetches.contains_key(cycle));
         cycles.sort_by_cached_key(|cycle| self.rank_cycle(*cycle, report));
         // Half of the agent's downloads stay free for another observer.
-        let mut poll_budget = MAX_DOWNLOAD_COUNT / 2;
+        let (mut poll_budget, mut speculative_poll_count) = (MAX_DOWNLOAD_COUNT / 2, 0);
         while let Some(cycle) = cycles.pop().filter(|_| poll_budget > 0 && self.writer.has_capacity()) {
             let mut fetch = self
                 .fetches
                 .remove(&cycle)
                 .filter(|fetch| !self.is_outdated(fetch, report))
                 .unwrap_or_else(|| self.create_fetch(agent_mesh, report, cycle));
+            let previous_budget = poll_budget;
             let result = self.poll_parts((source, registry), report, &mut fetch, &mut poll_budget);
+            if cycle < report.finished_cycle && !self.has_known_round(cycle, report) {
+                speculative_poll_count += previous_budget - poll_budget;
+            }
             if let Some(verified) = fetch
                 .verified
                 .take_if(|verified| fetch.parts.is_empty() && verified.receipt_fetches.is_empty())
@@ -503,11 +508,12 @@ impl Recorder {
         }
         let absent_nodes =
             self.latest_round.iter().flat_map(|latest| latest.absent.iter().chain(latest.suspended.iter()));
+        let is_idle = poll_budget + speculative_poll_count == MAX_DOWNLOAD_COUNT / 2;
         self.corrections.poll_cycles(
             (source, registry),
             (report, &list_names(agent_mesh, absent_nodes).collect()),
             (&self.writer, &mut self.events),
-            (poll_budget, poll_budget == MAX_DOWNLOAD_COUNT / 2),
+            (poll_budget + speculative_poll_count.saturating_sub(1), is_idle),
         )
     }
 

@@ -5,9 +5,10 @@ use nexmoor_ledger::{ExportOptions, Grouping, RecorderEvent, UnconfirmedCycle, e
 use nexmoor_processors::build_registry;
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
+use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
-use crate::offers::find_offer_time_s;
+use crate::offers::{find_offer_time_s, list_offered_devices};
 use crate::simulated_agent::SimulatedAgent;
 use crate::{TemporaryLedger, build_options, build_short_scenario};
 
@@ -84,6 +85,34 @@ fn receipts_that_arrive_after_80_minutes_correct_the_stored_cycle() {
         verification.failures.is_empty() && verification.unconfirmed_cycles.is_empty(),
         "{verification:?}"
     );
+}
+
+#[test]
+fn a_late_receipt_corrects_its_cycle_after_a_manifest_switch() {
+    let start_switch = |scenario: &Scenario| {
+        let mut simulation = Simulation::new(scenario, 1).unwrap();
+        simulation.run_until(8.0);
+        simulation.plan_update(&scenario.deployment, &[]).unwrap();
+        simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+        simulation
+    };
+    for period_s in [16.0, 8.0] {
+        let scenario = build_short_scenario(9, 24, period_s);
+        let mut simulation = start_switch(&scenario);
+        assert!(
+            simulation
+                .wait_until(90.0, |simulation| list_offered_devices(simulation, 4).contains(&NodeId(8)))
+        );
+        let pause_s = simulation.get_time_s() + 0.001;
+        let scenario = scenario.add_fault(FaultKind::Pause, [8], pause_s, pause_s + 35.0);
+        let (mut simulation, file) = (start_switch(&scenario), TemporaryLedger::new());
+        let mut recorder = file.create_recorder();
+        for (elapsed_s, expected_count) in [(34.0, "8"), (100.0, "9")] {
+            SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, pause_s + elapsed_s);
+            let settled_counts = file.export_column(&build_export_options(None), "settled_count");
+            assert_eq!(settled_counts[4], expected_count, "period_s = {period_s}");
+        }
+    }
 }
 
 #[test]
