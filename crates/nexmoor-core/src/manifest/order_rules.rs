@@ -145,12 +145,13 @@ impl Manifest {
         earlier.workflow.parameters.iter().filter(is_restricted).map(|field| field.name.as_str())
     }
 
-    /// Returns whether this manifest removes or narrows a parameter of `earlier` without raising the floor, so that its
+    /// Returns whether this manifest removes or narrows a parameter of `earlier` without revoking its orders, so that its
     /// planner cannot have known `earlier`. The manifests of release 0.3.0 have no floor.
     pub(super) fn omits_revocation(&self, earlier: &Self) -> bool {
+        let (rules, earlier_floor) = (&self.lineage.order_rules, earlier.lineage.order_rules.version_floor);
         (1..=earlier.version).contains(&self.lineage.key_history.first_version)
-            && self.lineage.order_rules.version_floor <= earlier.lineage.order_rules.version_floor
-            && self.list_restricted_parameters(earlier).next().is_some()
+            && (self.list_restricted_parameters(earlier))
+                .any(|name| rules.find_revoked_version(Some(name)) <= Some(earlier_floor))
     }
 
     /// Returns the order keys of `earlier` that this manifest lacks, each with this manifest's version.

@@ -135,6 +135,34 @@ async fn a_plan_from_a_backup_drops_no_parameter_that_the_backup_lacks() {
     assert_eq!(fetch_parameter(&agents, "cap_m3").await, Some(1.0));
 }
 
+#[tokio::test]
+async fn a_backup_that_raises_the_version_floor_drops_no_parameter_that_it_lacks() {
+    let mesh = TestMesh::new(1);
+    let agents = mesh.install_devices();
+    let address = agents[0].address;
+    let workflow = fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
+    let narrowed = workflow.replace("\"quota_m3\"\n", "\"quota_m3\"\nmaximum = 10\n");
+    for (backup, option, text) in [("epoch", " --new-epoch", &workflow), ("narrowed", "", &narrowed)] {
+        mesh.copy_directory("plan", backup);
+        fs::write(mesh.get_path("workflow.toml"), text).unwrap();
+        (0..2).for_each(|_| mesh.run_checked(&format!("plan . --out {backup}{option}"), 0, "Wrote"));
+    }
+    fs::write(mesh.get_path("workflow.toml"), workflow + "[[parameter]]\nname = 'cap_m3'\n").unwrap();
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    agents[0].submit_moisture(0.25).await;
+    mesh.update_manifest("plan", &agents, 2).await;
+    acknowledge_order(&mesh, &agents[0], "set-parameter cap_m3=1", "plan/daily.key");
+    for backup in ["epoch", "narrowed"] {
+        mesh.run_checked(&format!("update-manifest {backup} --agent {address}"), 1, "lacks a parameter");
+        mesh.run_checked(
+            &format!("rotate-key operator {backup} --agent {address}"),
+            1,
+            "would remove cap_m3=1",
+        );
+        assert_eq!(fetch_parameter(&agents, "cap_m3").await, Some(1.0));
+    }
+}
+
 /// Devices 0 and 1 are off while the quota is acknowledged, and the rotation takes effect only with the epoch.
 #[tokio::test]
 async fn an_epoch_keeps_a_quota_of_a_former_key_that_one_of_three_devices_holds() {

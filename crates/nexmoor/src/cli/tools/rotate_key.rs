@@ -141,7 +141,9 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             ));
         }
     };
-    let newer = running.manifest.as_ref().filter(|manifest| manifest.version >= previous.version);
+    // Refused plans raise the version of a backup, so a higher version does not show that it continues the running one.
+    let newer = (running.manifest.as_ref())
+        .filter(|manifest| manifest.version >= previous.version || previous.check_descent(manifest).is_err());
     if let Some(newer) = newer {
         // The lineage differs in every version, and the rotation writes its own.
         let restored = Manifest { lineage: newer.lineage.clone(), ..previous.clone() };
