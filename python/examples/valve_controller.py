@@ -255,8 +255,10 @@ def run_controller(
         while True:
             previous_cycle, (schedule, cycle) = cycle, wait_for_cycle(agent, mesh, schedule, cycle)
             start_s, end_s = schedule.get_cycle_start(cycle), schedule.get_cycle_start(cycle + 1)
-            if previous_cycle is not None or cycle not in checkpoint.cycles:
-                cycles = [other for other in (cycle, cycle + 1) if other not in delivered_cycles]
+            cycles = [other for other in (cycle, cycle + 1) if other not in delivered_cycles]
+            # A previous run's statement on this cycle has an earlier round, so it stays until the wait has ended.
+            is_inherited = previous_cycle is None and cycle in checkpoint.cycles
+            if not is_inherited:
                 checkpoint.write_statement(cycles, mesh.used_round)
             # After its start, a pause or a step of the time, this controller has not watched the whole cycle.
             is_watched = previous_cycle == cycle - 1
@@ -276,10 +278,8 @@ def run_controller(
                 outage_s = 0.0
             elif is_outage_due:
                 volume_m3 = outage.volume_m3
-            if volume_m3 and cycle in checkpoint.cycles:
-                checkpoint.write_statement(
-                    [other for other in checkpoint.cycles if other > cycle], mesh.used_round
-                )
+            if cycle in checkpoint.cycles and (volume_m3 or cycle + 1 not in checkpoint.cycles):
+                checkpoint.write_statement([other for other in cycles if other > cycle], mesh.used_round)
             is_blocked = cycle in delivered_cycles or cycle in checkpoint.cycles
             if volume_m3 and not is_blocked and schedule.get_cycle(mesh.get_time_s()) == cycle:
                 device.deliver_water(volume_m3)

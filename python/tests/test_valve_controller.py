@@ -309,6 +309,38 @@ def test_restarts_after_the_binding_round_deliver_it_exactly_once(site, tmp_path
     assert site.deliveries == [(1001, 1.0)]
 
 
+@pytest.mark.parametrize("first_allocation_m3", [0.0, 1.0])
+def test_restarts_across_two_consecutive_rounds_deliver_each_once(site, tmp_path, first_allocation_m3):
+    site.checkpoint_path = tmp_path / "checkpoint"
+    site.run_until(100_090)
+    for start_s in [100_140.0, 100_240.0, 100_260.0]:
+        site.true_s, site.allocation_m3 = start_s, first_allocation_m3 if start_s < 100_200 else 1.0
+        site.run_until(start_s + 10)
+    assert site.deliveries == [(1001, 1.0)] * (first_allocation_m3 > 0) + [(1002, 1.0)]
+
+
+def test_a_stale_checkpoint_permits_no_second_delivery_of_the_next_cycle(site, tmp_path):
+    site.run_until(100_230)
+    site.checkpoint_path, site.mesh_error_s = tmp_path / "checkpoint", -100
+    valve_controller.Checkpoint(site.checkpoint_path).write_statement([1000, 1001], 1000)
+    site.read_moisture, site.delete_input = lambda: float("not a number"), lambda timeout_s: None
+    site.run_until(100_240)
+    site.mesh_error_s, site.read_moisture = 0, lambda: 0.3
+    site.run_until(100_290)
+    assert site.deliveries == [(1001, 1.0), (1002, 1.0)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-checkpoint_skips_billed_cycle.md")
+def test_a_reboot_during_the_catch_up_skips_no_billed_cycle(site, tmp_path):
+    site.checkpoint_path, site.true_s, site.catch_up_round = tmp_path / "checkpoint", 100_101.0, 1001
+    site.run_until(100_115)
+    # The second boot catches up in the round after the binding one.
+    site.true_s, get_status = 100_140.0, site.get_status
+    site.get_status = lambda: SimpleNamespace(**vars(get_status()) | {"round": 1002, "catch_up_round": 1002})
+    site.run_until(100_190)
+    assert site.deliveries == [(1001, 1.0)]
+
+
 @pytest.mark.parametrize("byte_count", [0, 10, None])
 def test_a_damaged_or_restored_checkpoint_causes_no_second_delivery(site, tmp_path, byte_count):
     site.checkpoint_path = tmp_path / "checkpoint"
