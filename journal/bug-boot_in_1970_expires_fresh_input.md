@@ -32,6 +32,5 @@ By reading, the age of an absent device's input is also still wrong in these cas
 | case | effect |
 | --- | --- |
 | The proposer alone has restarted since the step, or the root does not endorse it. | It ages by the step. |
-| No round held the input before the step. | It ages by the step. |
-| A manifest switch follows, or 16 other steps precede it, within `max_input_age`. | It ages by the step. |
+| An epoch without a checkpoint follows, or 16 other steps precede it, within `max_input_age`. | It ages by the step. |
 | The clocks step back. | It counts that much longer. |

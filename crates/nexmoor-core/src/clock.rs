@@ -96,6 +96,14 @@ pub(crate) fn poll_date_check(runtime: &mut Runtime) -> bool {
     needs_poll
 }
 
+/// Returns whether the next binding round needs a new input before its date is checked: the mesh time is in the cycle that
+/// the log binds next, or a roll call has polled this device (`is_polled`) and it holds no binding round of that cycle or a later one.
+pub(crate) fn is_input_due(runtime: &Runtime, is_polled: bool) -> bool {
+    let next_cycle = find_latest_binding_cycle(runtime).map(|latest| latest.saturating_add(1));
+    let cycle = Some(runtime.environment.get_cycle_position().cycle);
+    cycle == next_cycle || (is_polled && cycle > next_cycle)
+}
+
 fn find_latest_binding_cycle(runtime: &Runtime) -> Option<u64> {
     runtime.get_latest_proposal().get_header()?.get_latest_binding_cycle()
 }

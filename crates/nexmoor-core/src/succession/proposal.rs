@@ -148,7 +148,11 @@ pub(super) fn build_proposal(
         used_cycles: UsedCycles::from_intervals(policy, elapsed).merge_cycles(&checkpoint.used_cycles),
         missing_since: inheritance.missing_for.clone(),
         operator_values: merge_operator_values(runtime, inheritance, revoked_orders),
-        extension: ProposalExtension { empty_disks: inheritance.empty_disks.clone(), ..Default::default() },
+        extension: ProposalExtension {
+            empty_disks: inheritance.empty_disks.clone(),
+            clock_steps: inheritance.clock_steps.clone(),
+            ..Default::default()
+        },
         ..Proposal::clone(mesh.get_initial_proposal())
     }
 }

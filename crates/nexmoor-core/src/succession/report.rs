@@ -173,12 +173,10 @@ pub(super) fn build_report(
         (!members.is_empty() && members.iter().all(|(_, other)| *other != key))
             || mesh.get_manifest().lineage.was_lost_after(node, log.index.version)
     };
-    let ballot = member
-        .earlier_ballot
-        .as_ref()
-        .filter(|_| !is_lock_void && mesh.get_manifest().get_absence_timeout().is_some());
+    let ballot = member.earlier_ballot.as_ref().filter(|_| !is_lock_void);
+    let has_absence_timeout = mesh.get_manifest().get_absence_timeout().is_some();
     let ballot_log = member.earlier_logs.iter().rfind(|log| !log.held_checkpoints.is_empty());
-    let missing_for = ballot.zip(ballot_log).map(|(ballot, log)| {
+    let missing_for = ballot.zip(ballot_log).filter(|_| has_absence_timeout).map(|(ballot, log)| {
         Translation::new(mesh, log, &nodes_by_key).convert_missing_devices(&ballot.content.proposal)
     });
     let report = Report {
@@ -203,6 +201,9 @@ pub(super) fn build_report(
         site_members: list_site_members(&checkpoints, indexed_members, is_recovery),
         revoked_orders: Vec::new(),
         missing_for: missing_for.unwrap_or_default(),
+        clock_steps: ballot
+            .map(|ballot| ballot.content.proposal.extension.clock_steps.clone())
+            .unwrap_or_default(),
     };
     (report, checkpoints)
 }

@@ -12,8 +12,8 @@ use crate::crypto::Digest;
 use crate::ids::collect_unique_ids;
 use crate::manifest::{Committee, Configuration, Lineage, get_log_version};
 use crate::wire::{
-    Agreement, Checkpoint, CheckpointId, Copies, DerivationPlan, FormerCommittee, NodeSet, Report, Signed,
-    Source,
+    Agreement, Checkpoint, CheckpointId, ClockSteps, Copies, DerivationPlan, FormerCommittee, NodeSet,
+    Report, Signed, Source,
 };
 use crate::{Mesh, NodeId, Round, ZoneId};
 
@@ -35,6 +35,8 @@ pub struct Inheritance {
     pub revoked_orders: BTreeMap<Digest, OrderSupport>,
     /// [`Report::missing_for`] of the checkpoint. It is empty unless the councils vouch for it.
     pub missing_for: Vec<(u64, NodeSet)>,
+    /// [`Report::clock_steps`] of the checkpoint, under the same condition.
+    pub clock_steps: ClockSteps,
     /// The plan of each region.
     pub plans: Vec<Arc<DerivationPlan>>,
 }
@@ -317,12 +319,18 @@ impl<'a> ReportSet<'a> {
         mentions.into_iter().map(|(id, marks)| (id, build_support(marks))).collect()
     }
 
-    /// Returns the [`Report::missing_for`] of `checkpoint`, if its reporters alone would vouch for `checkpoint`.
-    fn select_missing_devices(&self, checkpoint: CheckpointId) -> Option<Vec<(u64, NodeSet)>> {
+    /// Returns the value of `get_field` for `checkpoint` if its reporters alone would vouch for `checkpoint`, or else the default.
+    fn select_claim<T: Clone + Default + PartialEq + 'a>(
+        &self,
+        checkpoint: Option<CheckpointId>,
+        get_field: fn(&Report) -> &T,
+    ) -> T {
+        let Some(checkpoint) = checkpoint else { return T::default() };
         let find_claim = |report: &'a Report| {
-            Some(&report.missing_for).filter(|groups| report.latest == Some(checkpoint) && !groups.is_empty())
+            Some(get_field(report))
+                .filter(|claim| report.latest == Some(checkpoint) && **claim != T::default())
         };
-        let is_vouched = |claim: &&Vec<(u64, NodeSet)>| {
+        let is_vouched = |claim: &&T| {
             let restrict_report = |report: &&'a Report| Report {
                 checkpoints: Vec::from_iter((find_claim(report) == Some(*claim)).then_some(checkpoint)),
                 ..Report::clone(report)
@@ -331,7 +339,7 @@ impl<'a> ReportSet<'a> {
             ReportSet { mesh: self.mesh, reports: reports.iter().collect() }
                 .proves_checkpoint(Some(checkpoint))
         };
-        self.reports.iter().copied().filter_map(find_claim).find(is_vouched).cloned()
+        self.reports.iter().copied().filter_map(find_claim).find(is_vouched).cloned().unwrap_or_default()
     }
 
     /// Returns the tables of `region` that each of `members` holds. Nothing proves them complete.
@@ -450,15 +458,14 @@ impl<'a> ReportSet<'a> {
         let voters = self.reports.iter().filter(|report| starts_epoch && council.contains(report.node));
         let empty_disks = voters.filter_map(|report| report.disk_nonce).collect();
         let revoked_orders = if checkpoint.is_none() { self.list_revoked_orders() } else { BTreeMap::new() };
-        let missing_for =
-            selected.flatten().and_then(|id| self.select_missing_devices(id)).unwrap_or_default();
         Some(Inheritance {
             checkpoint,
             is_complete,
             starts_epoch,
             empty_disks,
             revoked_orders,
-            missing_for,
+            missing_for: self.select_claim(selected.flatten(), |report| &report.missing_for),
+            clock_steps: self.select_claim(selected.flatten(), |report| &report.clock_steps),
             plans,
         })
     }

@@ -17,12 +17,24 @@ pub struct ClockStep {
     pub end_s: u64,
     /// The seconds that the clocks have skipped.
     pub length_s: u64,
+    /// The backward step that it corrects: the last round before that step, and its seconds. The inputs up to that round
+    /// have aged by those seconds.
+    pub backward_step: Option<(Round, u64)>,
 }
 
 impl ClockStep {
     /// Returns whether a clock that shows `time_s` has taken this step.
     fn is_taken(&self, time_s: u64) -> bool {
         time_s >= self.end_s.saturating_sub(self.length_s / 2)
+    }
+
+    /// Returns this step without the seconds that only correct a backward step after `round`.
+    fn subtract_correction(&self, round: Round) -> Self {
+        let corrected = self.backward_step.filter(|(last_round, _)| round <= *last_round);
+        Self {
+            length_s: self.length_s.saturating_sub(corrected.map_or(0, |(_, length_s)| length_s)),
+            ..*self
+        }
     }
 
     /// Returns `date_s` by the clocks after this step.
@@ -43,17 +55,24 @@ impl ClockSteps {
 
     /// Returns the seconds that have elapsed from the Unix second `date_s` to `time_s`.
     pub(crate) fn compute_age_s(&self, date_s: u64, time_s: u64) -> u64 {
-        self.compute_age_since_round(Round(0), date_s, time_s)
+        self.compute_age_since_round(None, date_s, time_s)
     }
 
     /// Returns the age of `input` at `time_s`. Its device has already moved a date past the steps of earlier rounds.
     pub(crate) fn compute_input_age_s(&self, input: &EntryInput, time_s: u64) -> u64 {
-        self.compute_age_since_round(input.round, input.submitted_s, time_s)
+        self.compute_age_since_round(Some(input.round), input.submitted_s, time_s)
     }
 
-    fn compute_age_since_round(&self, first_round: Round, date_s: u64, time_s: u64) -> u64 {
-        let taken = self.0.iter().filter(|(round, step)| *round >= first_round && step.is_taken(time_s));
-        time_s.saturating_sub(taken.fold(date_s, |date_s, (_, step)| step.shift_date(date_s)))
+    fn compute_age_since_round(&self, first_round: Option<Round>, date_s: u64, time_s: u64) -> u64 {
+        let taken =
+            self.0.iter().filter(|(round, step)| Some(*round) >= first_round && step.is_taken(time_s));
+        let steps = taken.map(|(_, step)| first_round.map_or(*step, |round| step.subtract_correction(round)));
+        time_s.saturating_sub(steps.fold(date_s, |date_s, step| step.shift_date(date_s)))
+    }
+
+    /// Returns the seconds of the steps that the clocks have undone by `time_s`.
+    pub(crate) fn compute_undone_s(&self, time_s: u64) -> u64 {
+        self.0.iter().filter(|(_, step)| !step.is_taken(time_s)).map(|(_, step)| step.length_s).sum()
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -84,7 +103,7 @@ mod tests {
     #[test]
     fn a_step_counts_toward_no_age_and_is_dropped_once_undone_or_old() {
         let mut steps = ClockSteps::default();
-        steps.add_step(Round(1), ClockStep { end_s: 8200, length_s: 7200 });
+        steps.add_step(Round(1), ClockStep { end_s: 8200, length_s: 7200, backward_step: None });
         let dates_and_times = [(900, 8250), (900, 1050), (8100, 8250), (5000, 8250)];
         assert_eq!(
             dates_and_times.map(|(date_s, time_s)| steps.compute_age_s(date_s, time_s)),

@@ -1,8 +1,8 @@
 //! Measures a forward step of the mesh time on the monotonic clock, and has the log decide it before the next round reads ages.
 
-use crate::Instant;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
-use crate::wire::{ClockStep, Endorsement, Proposal, Statement};
+use crate::wire::{ClockStep, ClockSteps, Endorsement, Proposal, Statement};
+use crate::{Instant, Round};
 use alloc::sync::Arc;
 
 /// Returns the latest Unix second that `proposal` states.
@@ -32,6 +32,10 @@ pub(crate) struct StepDetector {
     log_time: Option<(u64, Instant)>,
     /// The offset of the mesh time when that last agreed with a new time of the log.
     offset_us: Option<i64>,
+    /// The latest round and its steps at that time.
+    log_state: (Round, ClockSteps),
+    /// The latest backward step, as far as no forward step has corrected it. See [`ClockStep::backward_step`].
+    backward_step: Option<(Round, u64)>,
 }
 
 impl StepDetector {
@@ -44,9 +48,29 @@ impl StepDetector {
             if environment.get_mesh_time().as_secs().abs_diff(time_s)
                 <= environment.timing.get_round_timeout().as_secs() * 2
             {
-                self.offset_us = Some(environment.get_mesh_offset_us());
+                self.record_offset(runtime);
             }
         }
+    }
+
+    /// Sets `offset_us`, and updates `backward_step` by its change.
+    fn record_offset(&mut self, runtime: &Runtime) {
+        let (environment, proposal) = (&runtime.environment, runtime.get_latest_proposal());
+        let offset_us = environment.get_mesh_offset_us();
+        let previous_us = self.offset_us.replace(offset_us).unwrap_or(offset_us);
+        let (round, steps) =
+            core::mem::replace(&mut self.log_state, (proposal.round, proposal.extension.clock_steps.clone()));
+        let change_s = offset_us.abs_diff(previous_us) / 1_000_000;
+        let is_step = |(_, length_s): &(Round, u64)| *length_s > get_min_length_s(runtime);
+        self.backward_step = if offset_us < previous_us {
+            // The log drops a forward step that is undone, so that part changes no age.
+            let undone_s = steps.compute_undone_s(environment.get_mesh_time().as_secs());
+            Some((round, change_s.saturating_sub(undone_s))).filter(is_step).or(self.backward_step)
+        } else {
+            self.backward_step
+                .map(|(round, length_s)| (round, length_s.saturating_sub(change_s)))
+                .filter(is_step)
+        };
     }
 
     /// Forgets a step that the root does not endorse.
@@ -70,7 +94,7 @@ impl StepDetector {
         let measured_us =
             u64::try_from(environment.get_mesh_offset_us().saturating_sub(self.offset_us?)).ok()?;
         let length_s = (measured_us / 1_000_000).min(self.compute_max_length_s(runtime, end_s)?);
-        let step = ClockStep { end_s, length_s };
+        let step = ClockStep { end_s, length_s, backward_step: self.backward_step };
         (length_s > get_min_length_s(runtime)).then(|| (step, build_step_proposal(previous, step)))
     }
 

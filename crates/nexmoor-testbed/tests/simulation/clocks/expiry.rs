@@ -219,7 +219,11 @@ fn a_root_endorses_no_step_that_discounts_elapsed_time() {
             _ => None,
         };
         let latest = items.lock().unwrap().iter().rev().find_map(find_proposal).unwrap();
-        let step = ClockStep { end_s: simulation.get_unix_time().as_secs() + offset_s as u64, length_s: 25 };
+        let step = ClockStep {
+            end_s: simulation.get_unix_time().as_secs() + offset_s as u64,
+            length_s: 25,
+            backward_step: None,
+        };
         let mut proposal = Proposal { round: latest.round.get_next(), ..Proposal::clone(&latest) };
         proposal.extension.clock_steps.add_step(proposal.round, step);
         let body = RequestBody::EndorseStep { round: proposal.round, step };
@@ -258,4 +262,138 @@ fn known_issue_a_step_during_a_restart_of_all_devices_keeps_their_inputs() {
     simulation.run_for(PERIOD_S);
     acknowledge_input(&mut simulation, NodeId(0), 5.0);
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 11.0, "the inputs have expired");
+}
+
+#[test]
+fn a_date_check_without_a_result_keeps_no_reading_out_of_the_binding_round() {
+    let mut scenario = limit_input_age(create_ring(40));
+    scenario.deployment.workflow.policy.input_window = Duration::from_secs(10);
+    // The second device has also missed a roll call.
+    for crash_s in [2.0 * PERIOD_S, PERIOD_S / 2.0] {
+        let mut simulation = start_settled_mesh(&scenario);
+        let configuration = simulation.get_mesh().get_first_configuration();
+        let node = simulation.get_mesh().get_nodes().find(|node| !configuration.has_member(*node)).unwrap();
+        simulation.run_until(crash_s);
+        inject_fault(&mut simulation, FaultKind::Crash, &[node], 2.0 * PERIOD_S + 6.0 - crash_s);
+        simulation.run_until(2.0 * PERIOD_S + 6.01);
+        drop_clock_polls(&mut simulation);
+        simulation.run_for(3.0);
+        simulation.submit_input(node, &[5.0]).unwrap();
+        simulation.run_for(PERIOD_S / 2.0);
+        let answer = &simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[0];
+        let latest = &simulation.get_agent(NodeId(0)).unwrap().get_answers()[0];
+        assert_eq!(get_total(&simulation, NodeId(0)), Some(44.0));
+        assert_eq!((&answer.value, answer.absent.len()), (&latest.value, 0), "crash_s {crash_s}");
+    }
+}
+
+#[test]
+fn the_correction_of_a_backward_step_leaves_each_input_its_true_age() {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(10)));
+    let nodes = list_devices(&simulation);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes[9..], PERMANENT_S);
+    simulation.run_until(MAX_AGE_S + PERIOD_S / 2.0);
+    step_clocks(&mut simulation, &nodes, -MAX_AGE_S);
+    simulation.run_for(PERIOD_S);
+    acknowledge_input(&mut simulation, nodes[8], 20.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes[8..9], PERMANENT_S);
+    step_clocks(&mut simulation, &nodes, MAX_AGE_S);
+    simulation.run_for(PERIOD_S);
+    acknowledge_input(&mut simulation, NodeId(0), 5.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 25.0);
+}
+
+#[test]
+fn the_input_of_an_absent_device_expires_by_its_true_age_after_a_step_and_two_switches() {
+    let scenario = limit_input_age(create_ring(7));
+    let mut simulation = start_settled_mesh(&scenario);
+    let nodes = list_devices(&simulation);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes[6..], PERMANENT_S);
+    step_clocks(&mut simulation, &nodes, 7200.0);
+    simulation.run_for(3.0 * PERIOD_S);
+    for version in [2, 3] {
+        let base_round = simulation.plan_update(&scenario.deployment, &[]).unwrap().mesh.get_base_round();
+        assert_eq!(simulation.submit_manifest(NodeId(0), version), Some(Ok(())));
+        simulation.run_for(2.0 * PERIOD_S);
+        assert!(simulation.get_status(NodeId(0)).unwrap().round > base_round);
+        assert_eq!(get_total(&simulation, NodeId(0)), Some(7.0), "version {version}");
+    }
+    acknowledge_input(&mut simulation, NodeId(0), 5.0);
+    simulation.run_until(MAX_AGE_S + PERIOD_S / 2.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 5.0);
+}
+
+#[test]
+fn a_step_adds_nothing_to_the_input_age_in_the_status_of_a_restarted_device() {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+    let nodes = list_devices(&simulation);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes[6..], 1.0);
+    simulation.run_for(PERIOD_S);
+    step_clocks(&mut simulation, &nodes, 7200.0);
+    simulation.run_for(PERIOD_S);
+    assert_eq!(run_fresh_round(&mut simulation, nodes[6]), 7.0);
+    let age_s = simulation.get_status(nodes[6]).unwrap().input_age.unwrap().as_secs_f64();
+    assert!((age_s - simulation.get_time_s()).abs() < 10.0, "age_s {age_s}");
+}
+
+/// See `journal/bug-clock_correction_revives_expired_input.md`.
+#[test]
+#[should_panic(expected = "the expired inputs count")]
+fn known_issue_inputs_expire_when_saved_clocks_are_corrected_after_an_outage() {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+    let nodes = list_devices(&simulation);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, MAX_AGE_S);
+    step_clocks(&mut simulation, &nodes, -MAX_AGE_S);
+    simulation.run_for(MAX_AGE_S + PERIOD_S);
+    step_clocks(&mut simulation, &nodes, MAX_AGE_S);
+    simulation.run_for(PERIOD_S);
+    acknowledge_input(&mut simulation, NodeId(0), 5.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 5.0, "the expired inputs count");
+}
+
+/// See `journal/bug-clock_step_expires_pending_input.md`.
+#[test]
+#[should_panic(expected = "the pending input has expired")]
+fn known_issue_a_step_keeps_an_input_that_no_round_has_held() {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+    let nodes = list_devices(&simulation);
+    simulation.run_until(PERIOD_S + 0.5);
+    simulation.submit_input(nodes[6], &[5.0]).unwrap();
+    simulation.run_for(1.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes[6..], PERMANENT_S);
+    step_clocks(&mut simulation, &nodes, 7200.0);
+    simulation.run_for(PERIOD_S / 2.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 11.0, "the pending input has expired");
+}
+
+/// Makes device 6 boot isolated with a clock error of `offset_s`, store the input 5, and restart. Then runs a period.
+fn restart_after_misdated_input(offset_s: f64) -> Simulation {
+    let (mut simulation, nodes) = (start_settled_mesh(&limit_input_age(create_ring(7))), [NodeId(6)]);
+    isolate_nodes(&mut simulation, &nodes, 4.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 0.1);
+    step_clocks(&mut simulation, &nodes, offset_s);
+    simulation.run_for(1.0);
+    simulation.submit_input(nodes[0], &[5.0]).unwrap();
+    simulation.run_for(1.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 0.1);
+    simulation.run_for(PERIOD_S);
+    simulation
+}
+
+/// See `journal/bug-restart_freezes_wrong_input_date.md`.
+#[test]
+#[should_panic(expected = "the recent input has expired")]
+fn known_issue_an_input_dated_in_the_past_counts_after_a_restart() {
+    let mut simulation = restart_after_misdated_input(-7200.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 11.0, "the recent input has expired");
+}
+
+/// See `journal/bug-future_dated_input_never_expires.md`.
+#[test]
+#[should_panic(expected = "the expired input counts")]
+fn known_issue_an_input_dated_in_the_future_expires_after_a_restart() {
+    let mut simulation = restart_after_misdated_input(7200.0);
+    simulation.run_for(MAX_AGE_S);
+    acknowledge_input(&mut simulation, NodeId(0), 2.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 2.0, "the expired input counts");
 }

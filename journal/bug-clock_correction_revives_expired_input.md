@@ -1,0 +1,19 @@
+# A correction of the clocks made an expired input count
+
+**Found by** a model tester, on seven running agents with `max_input_age = "60s"`. All clocks stepped back by 60 s and were corrected. A round then counted an absent device's input of 100 s.
+
+**Cause.** A regression of [the decided steps](bug-boot_in_1970_expires_fresh_input.md#the-input-of-an-absent-device). The log discounted the forward step from each age, and knew nothing of the backward one.
+
+**Fix.** The proposer also measures the latest backward step, and a forward step states it with the last round before it. Inputs up to that round are discounted only the remainder, and later ones the whole step.
+
+**Test.** `the_correction_of_a_backward_step_leaves_each_input_its_true_age`, which failed before.
+On the seven agents, the input no longer counts after the correction.
+
+**Cost.** A few bytes in each step.
+
+## Still open
+
+A mesh that boots with saved clocks after an outage has measured no backward step, so the outage adds to no age even after the correction (`known_issue_inputs_expire_when_saved_clocks_are_corrected_after_an_outage`).
+Every disk and clock then equals those of a short restart and a forward step, after which acknowledged inputs must count. Without decided steps those are dropped, which is worse than an input that counts for at most one more `max_input_age`.
+
+By reading, the same holds if the proposer has restarted since the backward step, and for all but the latest of several backward steps.
