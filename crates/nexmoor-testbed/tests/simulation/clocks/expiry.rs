@@ -397,3 +397,19 @@ fn known_issue_an_input_dated_in_the_future_expires_after_a_restart() {
     acknowledge_input(&mut simulation, NodeId(0), 2.0);
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 2.0, "the expired input counts");
 }
+
+/// See `journal/bug-clock_step_lost_at_switch.md`.
+#[test]
+#[should_panic(expected = "the status counts the step")]
+fn known_issue_a_step_adds_nothing_to_the_input_age_in_the_status_outside_the_committees() {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(40)));
+    let (nodes, configuration) = (list_devices(&simulation), simulation.get_mesh().get_first_configuration());
+    let node = *nodes.iter().find(|node| !configuration.has_member(**node)).unwrap();
+    inject_fault(&mut simulation, FaultKind::Crash, &[node], 1.0);
+    simulation.run_for(PERIOD_S);
+    step_clocks(&mut simulation, &nodes, 7200.0);
+    simulation.run_for(PERIOD_S);
+    assert_eq!(run_fresh_round(&mut simulation, node), 40.0);
+    let age_s = simulation.get_status(node).unwrap().input_age.unwrap().as_secs_f64();
+    assert!(age_s < MAX_AGE_S, "the status counts the step");
+}
