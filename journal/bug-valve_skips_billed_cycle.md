@@ -17,3 +17,5 @@ The ledger now also bills an absent device for the round in which it caught up, 
 
 **Cost.** Four `fsync` calls in each cycle, and one request each second while the agent is down. At most one delivery now assumes that `fsync` holds, and that no disk image of the last two periods is restored.
 A controller that is down for a whole cycle beside a running agent is still billed, since the ledger records offers.
+
+**A changed test.** The pause in `test_a_reply_that_a_pause_has_outdated_is_not_delivered` now starts a cycle later, since the controller serves its first cycle. Its assertion is the same, and a second model checked the change.

@@ -113,8 +113,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         parameters: parameters.collect(),
         input_age_s: status.input_age.map(|age| age.as_secs_f64()),
         stored_version: status.stored_version.map(Into::into),
-        acknowledged_version: if has_replicas { status.acknowledged_version } else { status.stored_version }
-            .map(Into::into),
+        acknowledged_version: status.acknowledged_version.map(Into::into),
         refused_inputs: driver.submissions.refused_inputs.clone(),
         suspension: status.suspension.map(Into::into),
         replicas: term

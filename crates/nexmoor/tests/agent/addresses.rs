@@ -75,7 +75,7 @@ async fn a_device_that_was_off_reaches_neighbors_that_exchanged_addresses() {
 }
 
 #[tokio::test]
-async fn a_neighbor_with_a_new_key_supplies_its_manifest_once_that_is_submitted() {
+async fn a_replacement_spreads_no_plan_that_the_running_mesh_has_not_checked() {
     let mesh = TestMesh::new(2);
     drop(mesh.install_devices());
     mesh.run_checked("plan . --out plan --replace 0", 0, "Replaced: 0");
@@ -84,7 +84,9 @@ async fn a_neighbor_with_a_new_key_supplies_its_manifest_once_that_is_submitted(
     agents[1].wait_for_status(|status| status.neighbors[0].has_key_mismatch).await;
     assert_eq!(agents[1].client.get_status().await.unwrap().manifest_version, 1);
     mesh.run_checked(&format!("update-manifest plan --agent {}", agents[0].address), 0, "version 2");
-    agents[1].wait_for_status(|status| status.manifest_version == 2).await;
+    tokio::time::sleep(std::time::Duration::from_secs(15)).await;
+    assert_eq!(agents[1].client.get_status().await.unwrap().manifest_version, 1);
+    mesh.update_manifest("plan", &agents[1..], 2).await;
 }
 
 #[tokio::test]

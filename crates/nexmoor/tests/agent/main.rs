@@ -16,6 +16,7 @@ mod keys;
 mod limits;
 mod lineage;
 mod link_local;
+mod local_acknowledgments;
 mod order_history;
 mod order_recovery;
 mod orders;
