@@ -90,7 +90,7 @@ The search first accepted any binding answer of the last cycle, even a partial o
 | before be6f7eb | 1,200 from 1,200,000 | 0 | 4 |
 | c43ac2c | 3,000 from 1,300,000 | 0 | 8 |
 | ef58ce0, with that check | 3,000 from 1,303,000 | 1, [fixed](bug-site_needs_corrupt_member.md) | 5, and 27 [without binding heads](bug-binding_iteration_lost.md), which the check has exempted since |
-| bbc035d, with the four commits up to 6068601 | 5,500 from 1,400,000 | 0 | 7: 1400523, and six that took 30.2 to 34.6 s |
+| bbc035d, with the four commits up to 6068601 | 6,000 from 1,400,000 | 0 | 9: 1400523, 1405783, 1405894, and six that took 30.2 to 34.6 s |
 
 The goal was 20,000 seeds on the last commit, for which the time did not suffice. These seeds did not settle within the search's wait:
 

@@ -310,3 +310,22 @@ async fn a_rotation_from_a_backup_changes_no_default_that_is_in_force() {
     }
     run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 0, "Wrote manifest");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the rotation reverts the default")]
+async fn known_issue_a_rotation_from_a_backup_with_a_higher_version_reverts_a_default() {
+    let (mesh, agents) = start_mesh(1).await;
+    let workflow = fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
+    let plan_default = |default: u32, directory: &str| {
+        let parameter = format!("[[parameter]]\nname = 'cap'\ndefault = {default}\n");
+        fs::write(mesh.get_path("workflow.toml"), workflow.clone() + &parameter).unwrap();
+        mesh.run_checked(&format!("plan . --out {directory}"), 0, "Wrote ");
+    };
+    plan_default(9, "plan");
+    fs::copy(mesh.get_path("plan/manifest.bin"), mesh.get_path("backup/manifest.bin")).unwrap();
+    (0..2).for_each(|_| plan_default(9, "backup"));
+    plan_default(1, "plan");
+    mesh.update_manifest("plan", &agents, 3).await;
+    let output = mesh.run_command(&format!("rotate-key operator backup --agent {}", agents[0].address));
+    assert!(!output.status.success(), "the rotation reverts the default");
+}
