@@ -24,3 +24,7 @@ Of those that we traced, the record arrived after the roll call had closed, and 
 
 A leader cannot tell a device whose second record is delayed from one that took a single reading. Only a record of every device after the window would, which doubles the records and puts them all on the round's critical path. We did not build that.
 It would list the device as `absent`, and still count its earlier reading (`known_issue_a_second_reading_that_misses_the_roll_call_counts_or_its_device_is_absent`).
+
+## A probable cost at 4,000 devices
+
+`streaming` fell from 96% on time to 77% over the commits that include this fix, and then to 68%; see [the comparison](corrections-of-0.4.md#what-the-fixes-cost). The fix was not measured alone. We kept it, since a late answer is better than one on an old reading.

@@ -17,3 +17,7 @@ If no site can sign, the one with the most live members is repaired, and fetches
 ## Cost
 
 One partial round before the binding one. A loss between two roll calls is noticed only at the next. Letting one site's quorum store the table was not tried, since it would weaken T3.
+
+## Open: the script fails now and then
+
+It showed the stall in 2 of 5 runs on 9a64926, in 1 of 4 on 5ca621d, and in 0 of 5 on c43ac2c, so this may be a regression. No round followed the farm's loss for 120 s. It is not traced.

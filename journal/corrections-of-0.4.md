@@ -16,5 +16,25 @@ A tester who read the change and compared it with the released binary found them
 
 **A second reader is needed for new tests too.** Two tests that were less than an hour old had been loosened after such a shift. Readers found both in the diffs.
 
-**Not done.** The fault search ran on about 1,300 seeds of intermediate builds, not on 20,000 of the final one. Seed 811296 reported a breach of the rule on absence (`jacobi`, a slow radio, `input_replicas = 0`, an `absence_timeout` of 10 s), and seeds 811281 and 820330 never settled.
-None is traced. The performance tables were not measured again.
+**Later passes repeated that pattern.** Three model testers of the last fixes found 12 bugs, 6 of them regressions. One more change [inverted a released test](bug-valve_slow_disk.md) on a wrong instruction, and was undone.
+On 9a64926, 108 of the 109 scripts passed, four as corrected copies, and [one fails now and then](bug-two_sites_lost.md).
+
+## What the fixes cost
+
+Simulated, on seeds 7401 to 7403, with no safety violation. Shares are on time, and seconds are the worst cycle's.
+
+| case | 0.3.0 | c43ac2c | 7e4a071 |
+| --- | --- | --- | --- |
+| `field`, 4,000 | 100, 100, 91% | all 100% | all 100% |
+| `dusk`, 4,000 | 97, 100, 72% | 96, 96, 88% | 96, 99, 76% |
+| `streaming`, 4,000 | all 100% | 93, 96, 100% | 92, 43, 67% |
+| `field` on `hopping`, 4,000, within 90 s | all 83% | 86, 67, 83% | 83, 70, 83% |
+| `storm`, 4,000 | 37, 40, 46 s | 46, 38, 70 s | 37, 44, 30 s |
+| `blackout`, 4,000 | 29, 29, 25 s | 24, 27, 25 s | 24, 24, 23 s |
+| `valley`, 4,000 | 19, 23, 18 s | 20, 20, 18 s | 19, 21, 18 s |
+| `valley`, 1,000 | 11, 13, 13 s | 11, 15, 14 s | 10, 15, 22 s |
+| `jacobi`, 4,000 | 49, 44, 40 s | 48, 45, 43 s | 51, 45, 43 s |
+| `hopping`, 4,000 | 133, 128, 82 s | 62, 86, 60 s | 65, 99, 81 s |
+| slow radio, 4,000 | 70, 96, 109 s | 62, 65, 56 s | 62, 69, 56 s |
+
+**Not done.** [The fault search](fault-search.md) did not run 20,000 seeds of the final build. The tables of docs/performance.md were not measured again.

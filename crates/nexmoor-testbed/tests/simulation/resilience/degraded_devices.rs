@@ -119,3 +119,30 @@ fn a_device_with_slow_links_still_settles_on_its_own_input() {
     assert!(has_binding_answers(&simulation, leader));
     assert_eq!(get_total(&simulation, leader), Some(f64::from(NODE_COUNT + 1)));
 }
+
+#[test]
+fn no_route_circles_a_ring_to_avoid_a_degraded_device() {
+    let mut scenario = create_scenario(80, (0..80).map(|node| (node, (node + 1) % 80)));
+    let policy = &mut scenario.deployment.workflow.policy;
+    (policy.period, policy.input_window) = (Duration::from_secs(300), Duration::from_secs_f64(WINDOW_S));
+    let [once_s, twice_s] = [&[308.0][..], &[298.0, 308.0]].map(|restart_times_s| {
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        let mesh = simulation.get_mesh().clone();
+        for time_s in restart_times_s {
+            simulation.run_until(*time_s);
+            inject_fault(
+                &mut simulation,
+                FaultKind::Crash,
+                &mesh.get_first_configuration().list_proposers()[..1],
+                1.0,
+            );
+        }
+        simulation.run_until(300.0 + WINDOW_S);
+        assert!(
+            simulation
+                .wait_until(100.0, |state| mesh.get_nodes().all(|node| has_binding_answers(state, node)))
+        );
+        simulation.get_time_s() - 300.0 - WINDOW_S
+    });
+    assert!(twice_s < 1.5 * once_s, "{twice_s} s after two restarts, and {once_s} s after one");
+}
