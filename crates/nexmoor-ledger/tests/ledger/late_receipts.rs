@@ -99,16 +99,19 @@ fn a_late_receipt_corrects_its_cycle_after_a_manifest_switch() {
     for period_s in [16.0, 8.0] {
         let scenario = build_short_scenario(9, 24, period_s);
         let mut simulation = start_switch(&scenario);
-        assert!(
-            simulation
-                .wait_until(90.0, |simulation| list_offered_devices(simulation, 4).contains(&NodeId(8)))
-        );
-        let pause_s = simulation.get_time_s() + 0.001;
-        let scenario = scenario.add_fault(FaultKind::Pause, [8], pause_s, pause_s + 35.0);
-        let (mut simulation, file) = (start_switch(&scenario), TemporaryLedger::new());
+        let file = TemporaryLedger::new();
         let mut recorder = file.create_recorder();
+        // The recorder's traffic moves the time of the offer, so a run without it cannot predict that.
+        while !list_offered_devices(&simulation, 4).contains(&NodeId(8)) {
+            let end_s = simulation.get_time_s() + 0.01;
+            assert!(end_s < 98.0, "device 8 has not offered cycle 4");
+            SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, end_s);
+        }
+        let pause_s = simulation.get_time_s();
+        simulation.inject_fault(&Fault::new(FaultKind::Pause, [8], pause_s, pause_s + 35.0)).unwrap();
         for (elapsed_s, expected_count) in [(34.0, "8"), (100.0, "9")] {
             SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, pause_s + elapsed_s);
+            assert!(list_offered_devices(&simulation, 4).contains(&NodeId(8)));
             let settled_counts = file.export_column(&build_export_options(None), "settled_count");
             assert_eq!(settled_counts[4], expected_count, "period_s = {period_s}");
         }
