@@ -163,9 +163,32 @@ impl Correction {
 
 /// The state of each recent cycle of the file.
 #[derive(Default)]
-pub(crate) struct Corrections(BTreeMap<u64, CorrectionState>);
+pub(crate) struct Corrections {
+    states: BTreeMap<u64, CorrectionState>,
+    /// The size of each cycle's evidence when it was read.
+    evidence_sizes: BTreeMap<u64, u64>,
+    /// The sizes are compared with the file at a Unix time outside this interval.
+    comparison_pause_s: Range<f64>,
+}
 
 impl Corrections {
+    /// Removes the state of each cycle whose evidence has changed in the file, as by the restore of a backup.
+    fn remove_outdated_states(&mut self, writer: &LedgerWriter, unix_s: f64) {
+        if self.comparison_pause_s.contains(&unix_s) {
+            return;
+        }
+        self.comparison_pause_s = unix_s..unix_s + RETRY_INTERVAL_S;
+        let Ok(ledger) = writer.open_ledger(false) else { return };
+        for (cycle, expected_size) in &self.evidence_sizes {
+            let Ok(size) = ledger.count_evidence_bytes(*cycle) else { return };
+            if size != *expected_size
+                && !matches!(self.states.get(cycle), Some(CorrectionState::Unread { .. }))
+            {
+                self.states.remove(cycle);
+            }
+        }
+    }
+
     /// Reads at most one cycle from the file, polls up to `poll_budget` devices, and stores the receipts that they gave.
     /// Below [`MIN_THOROUGH_PERIOD`], it polls only if `is_recorder_idle`. `absent_devices` are those of the latest round.
     pub fn poll_cycles(
@@ -177,14 +200,18 @@ impl Corrections {
     ) -> Result<(), LedgerError> {
         let Some(stored) = writer.get_stored_cycles() else { return Ok(()) };
         let (unix_s, initial_budget, mut may_read) = (report.mesh_unix_s, poll_budget, true);
-        self.0.retain(|cycle, _| stored.contains_key(cycle));
+        self.states.retain(|cycle, _| stored.contains_key(cycle));
+        self.evidence_sizes.retain(|cycle, _| stored.contains_key(cycle));
+        self.remove_outdated_states(writer, unix_s);
         for &cycle in stored.keys() {
-            let state = self.0.entry(cycle).or_insert(CorrectionState::Unread { pause_s: 0.0..0.0 });
+            let state = self.states.entry(cycle).or_insert(CorrectionState::Unread { pause_s: 0.0..0.0 });
             match state {
                 CorrectionState::Unread { pause_s } if may_read && !pause_s.contains(&unix_s) => {
                     may_read = false;
-                    let read_cycle =
-                        |mut ledger| Correction::read_cycle(&mut ledger, registry, cycle, &report.device.0);
+                    let read_cycle = |mut ledger: Ledger| {
+                        self.evidence_sizes.insert(cycle, ledger.count_evidence_bytes(cycle)?);
+                        Correction::read_cycle(&mut ledger, registry, cycle, &report.device.0)
+                    };
                     *state = match writer.open_ledger(false).and_then(read_cycle) {
                         Ok(correction) => {
                             correction.map_or(CorrectionState::Finished, CorrectionState::Fetching)
@@ -208,7 +235,7 @@ impl Corrections {
             }
         }
         // No bill depends on a later result, so those are fetched one at a time, and only while nothing else is.
-        for (&cycle, state) in self.0.iter_mut().filter(|_| is_recorder_idle) {
+        for (&cycle, state) in self.states.iter_mut().filter(|_| is_recorder_idle) {
             if let CorrectionState::Fetching(correction) = state
                 && poll_budget == initial_budget
                 && correction.poll_results((source, registry), report, &mut poll_budget)?

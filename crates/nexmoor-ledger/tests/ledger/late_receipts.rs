@@ -88,6 +88,22 @@ fn receipts_that_arrive_after_80_minutes_correct_the_stored_cycle() {
 }
 
 #[test]
+fn a_running_recorder_corrects_a_restored_ledger_again() {
+    let ((mut simulation, _, agent), file) =
+        (start_simulation(FaultKind::Pause, 100.0, 450.0), TemporaryLedger::new());
+    let (mut agent, mut recorder) = (SimulatedAgent::new(&mut simulation, agent), file.create_recorder());
+    let read_settled_count = || file.export_column(&build_export_options(None), "settled_count").remove(0);
+    agent.record_until(&mut recorder, 440.0);
+    let backup = file.copy_and_alter("");
+    assert_ne!(read_settled_count(), "36");
+    agent.record_until(&mut recorder, 890.0);
+    assert_eq!(read_settled_count(), "36");
+    std::fs::copy(&backup.path, &file.path).unwrap();
+    agent.record_until(&mut recorder, 1100.0);
+    assert_eq!(read_settled_count(), "36", "the restored cycle was not corrected");
+}
+
+#[test]
 fn a_late_receipt_corrects_its_cycle_after_a_manifest_switch() {
     let start_switch = |scenario: &Scenario| {
         let mut simulation = Simulation::new(scenario, 1).unwrap();
