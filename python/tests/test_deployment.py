@@ -59,3 +59,12 @@ def test_nodes_that_are_whole_floats_get_their_answers():
     ):
         with pytest.raises(ValueError, match="device name '1'"):
             start()
+
+
+@pytest.mark.parametrize("values", [{"x": 1}, {"x": 1, "y": None}])
+def test_simulate_refuses_an_input_that_lacks_a_number(values):
+    fields = ", ".join(f"{{ name = '{name}', minimum = 0, maximum = 9 }}" for name in "xy")
+    workflow = f"input = [{fields}]\nstage = [{{ name = 'm', processor = 'mean', field = 'x' }}]"
+    deployment = nexmoor.Deployment.from_workflow(networkx.path_graph(3), workflow)
+    with pytest.raises(ValueError, match="the input of node 2 has no number for"):
+        nexmoor.simulate(deployment, {0: {"x": 4, "y": 0}, 1: {"x": 4, "y": 0}, 2: values}, duration_s=60)

@@ -256,6 +256,11 @@ def test_the_valid_range_follows_the_type_of_the_cell(tmp_path):
     )
     heads_m = aquifer.compute_heads_m(REFERENCE_M3)
     assert aquifer.valid_heads_m == pytest.approx(numpy.outer(heads_m, [0.85, 1.15]), abs=1e-4)
+    # The default of head_tolerance_m raises some minimums.
+    aquifer = import_valley(Valley(is_confined=False, length_unit=("feet", 0.3048)), tmp_path / "default")
+    minimum_ratios, maximum_ratios = aquifer.valid_heads_m.T / heads_m
+    assert maximum_ratios == pytest.approx(1.15, abs=1e-5)
+    assert (minimum_ratios.min(), minimum_ratios.max()) == pytest.approx((0.85, 0.903), abs=1e-3)
     valley = Valley(is_transient=True)
     model = valley.write_model(tmp_path / "storage")
     model.sto.iconvert, model.sto.sy, model.dis.top = 1, 0.1, 23.0

@@ -1,6 +1,7 @@
 """The error of a model that is not linear, at the limit of its valid heads."""
 
 import flopy
+import numpy
 import pytest
 from modflow_valley import GRAPH, Valley
 from test_modflow import import_valley, pytestmark  # noqa: F401
@@ -106,3 +107,17 @@ def test_one_well_at_its_limit_is_within_the_tolerance_of_modflow(tmp_path):
     aquifer = import_square_model(model, cells, 5.0)
     error_m = aquifer.measure_error_m(find_largest_allocations(aquifer, [cells[5]]))
     assert TOLERANCE_M / 2 < error_m < TOLERANCE_M
+
+
+def test_a_well_without_a_lower_limit_leaves_the_other_wells_a_range(tmp_path):
+    bottoms_m = numpy.zeros((9, 9))
+    bottoms_m[4, 7] = 60
+    model = create_square_model(tmp_path, 9, 70, [bottoms_m], 50)
+    # The head of the one confined cell is below its bottom.
+    flopy.mf6.ModflowGwfnpf(model, k=10, icelltype=[(bottoms_m == 0).astype(int)])
+    flopy.mf6.ModflowGwfchd(model, stress_period_data=[((0, row, 0), 50) for row in range(9)])
+    cells = [(0, 4, 3), (0, 4, 7)]
+    aquifer = import_square_model(model, cells, 0.5)
+    allocations_m3 = find_largest_allocations(aquifer, cells)
+    assert allocations_m3[cells[0]] > 1
+    assert aquifer.measure_error_m(allocations_m3) < TOLERANCE_M

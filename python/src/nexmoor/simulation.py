@@ -55,6 +55,10 @@ def simulate(
     """Submits each node's entry of `inputs` within the input window. `faults` are entries of faults.json."""
     flat_inputs = {node: flatten_input(values) for node, values in inputs.items()}
     fields = dict.fromkeys(name for values in flat_inputs.values() for name in values)
+    for node, values in flat_inputs.items():
+        # The simulator would skip the whole reading.
+        if values and (names := [name for name in fields if values.get(name) is None]):
+            raise ValueError(f"the input of node {node!r} has no number for {', '.join(names)}")
     readings = ({**values, "cycle": 0, "node_id": node} for node, values in flat_inputs.items())
     settings = {"cycle_duration_s": duration_s, "input_window_s": input_window_s}
     parameter_lists = {name: [float(value)] for name, value in (parameters or {}).items()}

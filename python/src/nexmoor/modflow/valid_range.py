@@ -192,7 +192,10 @@ def compute_well_ranges(
         return numpy.minimum(changes, compute_joint_changes(rise))
 
     widest_limits = lows[is_pumped].min(), highs[is_pumped].max()
-    fall, rise = (confirm_limit(limit, compute_joint_changes, tolerance) for limit in widest_limits)
+    # A run needs a finite fall, so a head without a lower limit starts with the thickness of its cell.
+    first_fall = numpy.where(numpy.isfinite(lows), lows, equations.bottoms - equations.tops)[is_pumped].min()
+    first_limits = first_fall, widest_limits[1]
+    fall, rise = (confirm_limit(limit, compute_joint_changes, tolerance) for limit in first_limits)
     largest_falls = numpy.zeros(len(lows))
     largest_falls[is_pumped] = list(map(compute_largest_fall, numpy.flatnonzero(is_pumped).tolist()))
     groups = numpy.where(is_pumped, is_pumped.cumsum() % MAX_WELL_GROUP_COUNT, -1)
