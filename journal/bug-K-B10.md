@@ -24,3 +24,5 @@ The lake's largest error in range is now 0.047 m. A stream of one reach, whose e
 and narrows the limits until every answered head is within `head_tolerance_m`. python/tests/test_modflow_tolerance.py covers a deep unconfined aquifer and inelastic interbeds.
 The default is 0.5 m, which is above the errors of the models in the manual. That bounds the error and does not remove it, so the bug stays open.
 It costs 1 to 32 more MODFLOW runs for a model that is not linear.
+
+**A renamed test.** `test_a_head_in_a_cell_that_modflow_dries_does_not_settle` became `test_no_head_settles_while_modflow_dries_a_cell`. It required that one head to be `out_of_range`, and now requires it of all heads.

@@ -16,6 +16,6 @@ All runs must stay within three quarters of the tolerance. That margin is empiri
 - Shrinking only the fall left no range if the rise of the stopped wells caused the error.
 
 **Test.** `test_one_well_at_its_limit_is_within_the_tolerance_of_modflow` failed before the fix. The 10 models are within 0.34 m at those vertices, and the tester's heads are `out_of_range` on real agents.
-`test_the_valid_range_follows_the_type_of_the_cell` checks the rule for the thickness, so it now passes a tolerance that does not bind.
+`test_the_valid_range_follows_the_type_of_the_cell` checks the rule for the thickness, so it passes a tolerance that does not bind, and then checks the narrower ranges of the default.
 
 **Cost.** Up to 8 more runs of MODFLOW for a model that is not linear, and more where a limit shrinks. The wells' ranges are narrower.

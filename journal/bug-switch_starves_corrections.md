@@ -13,4 +13,4 @@ In the tester's script, the water was billed within 20 s of the agent's return a
 **Cost.** Corrections share the radio with the search for earlier cycles. That search still sends the agent about 60 local requests a second.
 This cause does not explain the [backlog of missing cycles](ledger-seasons.md), since cycles with a known round were already polled first.
 
-**A wrong test.** Its first form took the time of the offer from a run without the recorder. After another change, the device was paused before it had offered anything. It now pauses on the offer of the same run, with the same assertions, and still fails without the fix.
+**A wrong test.** An earlier form took the time of the offer from a run without the recorder. After another change, the device was paused before it had offered anything. It now pauses on the offer of the same run, with the same assertions, and still fails without the fix.

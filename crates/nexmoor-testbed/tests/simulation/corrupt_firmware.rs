@@ -243,6 +243,14 @@ fn pubsub_floods_stop_no_round() {
 }
 
 #[test]
+#[should_panic(expected = "Some(Traffic(")]
+fn known_issue_a_pubsub_flood_exceeds_the_traffic_limit() {
+    let (scenario, _) =
+        create_scenario(&FirmwareMode::PubsubFlood { message_count: 5 }, Placement::Central, 1);
+    assert_outcome_within(&scenario, &run_scenario(&scenario, 1), 1, MAX_SENT_KB);
+}
+
+#[test]
 fn a_false_input_within_limits_changes_only_that_contribution() {
     for seed in get_seeds(1..2) {
         let (scenario, nodes) =

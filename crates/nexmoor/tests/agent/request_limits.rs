@@ -37,6 +37,18 @@ async fn an_abandoned_submission_does_not_replace_a_later_one() {
     }
 }
 
+#[test]
+#[should_panic(expected = "a half-closed connection got no reply")]
+fn known_issue_a_client_that_half_closes_gets_no_reply() {
+    let mesh = TestMesh::new(1);
+    let agent = mesh.start_agent(0);
+    let mut stream = agent.send_text(
+        "POST /v1/answers/mean/wait?min_round=1000&timeout_s=5 HTTP/1.1\r\nHost: localhost\r\n\r\n",
+    );
+    stream.shutdown(std::net::Shutdown::Write).unwrap();
+    assert!(stream.read_exact(&mut [0]).is_ok(), "a half-closed connection got no reply");
+}
+
 /// The server reads nothing while bytes after a request are unread, so it sees no end of the stream.
 #[test]
 fn abandoned_waits_free_their_connections() {

@@ -40,3 +40,11 @@ fn a_switch_after_the_new_period_began_repeats_no_number() {
     let rounds = change_period([60, 240], 330.0, 900.0);
     assert_eq!(rounds[4..], [(4, 1), (5, 1), (6, 2)]);
 }
+
+#[test]
+#[should_panic(expected = "no binding round in the new period's cycle")]
+fn known_issue_a_switch_after_a_longer_period_began_leaves_a_cycle_unbound() {
+    // The new period has a whole cycle from 480 to 720 s.
+    let rounds = change_period([60, 240], 330.0, 719.0);
+    assert!(rounds.iter().any(|(_, version)| *version == 2), "no binding round in the new period's cycle");
+}
