@@ -21,20 +21,66 @@ async fn the_status_acknowledges_no_input_under_an_undecided_plan_without_replic
     assert_ne!(status.stored_version, status.acknowledged_version);
 }
 
-#[tokio::test]
-#[should_panic(expected = "the installed manifest acknowledged the input")]
-async fn known_issue_a_wiped_device_acknowledges_under_its_installed_plan_without_replicas() {
-    let mesh = TestMesh::new(3);
+fn install_without_replicas(mesh: &TestMesh) -> [TestAgent; 3] {
     mesh.run_checked("plan . --out plan --set input_replicas=0", 0, "Wrote plan");
-    let agents = [0, 1, 2].map(|name| mesh.install_device(&name.to_string(), &format!("device{name}")));
+    [0, 1, 2].map(|name| mesh.install_device(&name.to_string(), &format!("device{name}")))
+}
+
+/// Returns a stopped mesh that has changed to replicas. `copy0` holds the data directory of device 0 before that change.
+async fn change_to_replicas() -> TestMesh {
+    let mesh = TestMesh::new(3);
+    let agents = install_without_replicas(&mesh);
     agents[0].wait_for_status(|status| !status.is_catching_up).await;
+    agents[0].submit_moisture(0.25).await;
+    mesh.copy_directory("device0/data", "copy0");
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
     mesh.update_manifest("plan", &agents, 2).await;
-    drop(agents);
+    mesh
+}
+
+#[tokio::test]
+async fn a_wiped_device_acknowledges_nothing_under_its_installed_plan_without_replicas() {
+    let mesh = change_to_replicas().await;
     fs::remove_dir_all(mesh.get_path("device0/data")).unwrap();
-    assert_eq!(
-        post_input(&mesh.start_device("device0")),
-        202,
-        "the installed manifest acknowledged the input"
-    );
+    for _ in 0..2 {
+        let status = post_input(&mesh.start_device("device0"));
+        assert_eq!(status, 202, "the installed manifest acknowledged the input");
+    }
+}
+
+#[tokio::test]
+async fn a_device_with_a_damaged_manifest_acknowledges_nothing_under_its_installed_plan_without_replicas() {
+    let mesh = change_to_replicas().await;
+    mesh.start_device("device0").store_moisture(0.25);
+    fs::write(mesh.get_path("device0/data/manifest.bin"), "damaged").unwrap();
+    let status = post_input(&mesh.start_device("device0"));
+    assert_eq!(status, 202, "the installed manifest acknowledged the input");
+}
+
+#[tokio::test]
+async fn a_wiped_device_acknowledges_locally_once_a_round_has_confirmed_it() {
+    let mesh = TestMesh::with_settings(4, &[("input_replicas", "0")]);
+    let mut agents = mesh.start_agents();
+    for agent in &agents {
+        agent.wait_for_status(|status| !status.is_catching_up).await;
+    }
+    agents[0].kill_process();
+    fs::remove_dir_all(mesh.get_path("0/data")).unwrap();
+    agents[0] = mesh.start_agent(0);
+    agents[0].submit_moisture(0.25).await;
+    agents.truncate(1);
+    assert_eq!(post_input(&agents[0]), 200);
+    agents.clear();
+    assert_eq!(post_input(&mesh.start_agent(0)), 200);
+}
+
+/// See `journal/bug-wiped_device_acknowledges_locally.md`.
+#[tokio::test]
+#[should_panic(expected = "the installed manifest acknowledged the input")]
+async fn known_issue_a_restored_device_acknowledges_under_its_installed_plan_without_replicas() {
+    let mesh = change_to_replicas().await;
+    fs::remove_dir_all(mesh.get_path("device0/data")).unwrap();
+    mesh.copy_directory("copy0", "device0/data");
+    let status = post_input(&mesh.start_device("device0"));
+    assert_eq!(status, 202, "the installed manifest acknowledged the input");
 }
