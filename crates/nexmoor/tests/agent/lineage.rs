@@ -312,8 +312,7 @@ async fn a_rotation_from_a_backup_changes_no_default_that_is_in_force() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the rotation reverts the default")]
-async fn known_issue_a_rotation_from_a_backup_with_a_higher_version_reverts_a_default() {
+async fn a_rotation_from_a_backup_with_a_higher_version_reverts_no_default() {
     let (mesh, agents) = start_mesh(1).await;
     let workflow = fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
     let plan_default = |default: u32, directory: &str| {
@@ -326,6 +325,12 @@ async fn known_issue_a_rotation_from_a_backup_with_a_higher_version_reverts_a_de
     (0..2).for_each(|_| plan_default(9, "backup"));
     plan_default(1, "plan");
     mesh.update_manifest("plan", &agents, 3).await;
+    agents[0].wait_for_fresh_answer().await;
     let output = mesh.run_command(&format!("rotate-key operator backup --agent {}", agents[0].address));
     assert!(!output.status.success(), "the rotation reverts the default");
+    run_at_agent(&mesh, &agents[0], "rotate-key daily backup", 1, "would remove cap=1");
+    // An unsubmitted change that was planned from the running manifest is intended.
+    plan_default(2, "plan");
+    rotate_key(&mesh, &agents, "daily", "plan", 5).await;
+    assert_eq!(agents[0].wait_for_fresh_answer().await.parameters["cap"], Some(2.0));
 }

@@ -59,7 +59,7 @@ fn format_parameters(parameters: &[ParameterReport]) -> String {
 
 fn format_removal_error(name: &str, value: f64) -> String {
     format!(
-        "this plan is older than the running manifest, and would remove {name}={value}. If you have planned that \
+        "this plan does not continue the running manifest, and would remove {name}={value}. If you have planned that \
          parameter, save `GET /v1/archive/manifest` as manifest.bin in the plan directory, and rotate again. If \
          only a stolen key has, pass --drop-parameters"
     )
@@ -141,9 +141,14 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             ));
         }
     };
-    // Refused plans raise the version of a backup, so a higher version does not show that it continues the running one.
-    let newer = (running.manifest.as_ref())
-        .filter(|manifest| manifest.version >= previous.version || previous.check_descent(manifest).is_err());
+    // Unsubmitted plans raise the version of a backup, and `check_descent` covers only revocations. So a difference is
+    // intended only if this directory has archived the running manifest as the predecessor of a plan.
+    let is_ancestor = |manifest: &Manifest| {
+        manifest.version < previous.version
+            && previous.check_descent(manifest).is_ok()
+            && directory.read_version(&previous, manifest.version).is_ok_and(|archived| archived == *manifest)
+    };
+    let newer = running.manifest.as_ref().filter(|manifest| !is_ancestor(manifest));
     if let Some(newer) = newer {
         // The lineage differs in every version, and the rotation writes its own.
         let restored = Manifest { lineage: newer.lineage.clone(), ..previous.clone() };
