@@ -18,7 +18,7 @@ A device keeps an order outside the limits until the succession and reports it, 
 ## Rejected and remaining
 
 Keeping the refused value's version in the log needs no revocation, but an epoch loses it.
-The revocation ends at the new floor, so it misses a version that a program has chosen more than 2⁴³ above the old one. `known_issue_a_narrowing_does_not_revoke_a_version_far_above_the_floor` is expected to fail.
+The revocation ends at the new floor, so [a higher version](bug-high_version_escapes_revocation.md) needed a further rule.
 The first fix dropped a decided value outside the limits before it had met the undecided orders, so a recovery took a superseded one in 3 of about 580 random histories. `an_epoch_that_narrows_a_parameter_takes_no_superseded_order` has that case.
 
 ## Cost

@@ -198,7 +198,7 @@ impl Order {
     }
 
     /// Returns whether a manifest has revoked the version.
-    fn has_revoked_version(&self, mesh: &Mesh) -> bool {
+    pub(crate) fn has_revoked_version(&self, mesh: &Mesh) -> bool {
         check_revocation(mesh, self.get_key(), self.get_version()).is_err()
     }
 

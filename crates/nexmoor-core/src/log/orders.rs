@@ -19,6 +19,8 @@ struct PendingOrder {
     is_valid: bool,
     /// The version of the manifest under which it was stored.
     manifest_version: u32,
+    /// The floor of that manifest.
+    version_floor: u64,
 }
 
 #[derive(Default)]
@@ -33,8 +35,9 @@ impl PendingOrders {
     pub fn inherit_orders(&mut self, environment: &Environment, predecessor: &Self) {
         self.orders.clone_from(&predecessor.orders);
         let rules = &environment.mesh.get_manifest().lineage.order_rules;
-        for PendingOrder { order, is_valid, manifest_version, .. } in &mut self.orders {
+        for PendingOrder { order, is_valid, manifest_version, version_floor, .. } in &mut self.orders {
             *is_valid &= !rules.drops_values_of(*manifest_version)
+                && !rules.has_revoked_since(order.get_key(), *version_floor)
                 && order.validate(&environment.mesh, &*environment.verifier).is_ok();
         }
     }
@@ -43,8 +46,10 @@ impl PendingOrders {
     pub fn insert_order(&mut self, environment: &Environment, ticket: Ticket, order: Order) {
         /// Bounds the memory of a client that retries while the mesh is cut off.
         const MAX_TICKET_COUNT: usize = 256;
-        let manifest_version = environment.mesh.get_manifest().version;
-        self.orders.push(PendingOrder { ticket, order, is_valid: true, manifest_version });
+        let manifest = environment.mesh.get_manifest();
+        let (manifest_version, version_floor) =
+            (manifest.version, manifest.lineage.order_rules.version_floor);
+        self.orders.push(PendingOrder { ticket, order, is_valid: true, manifest_version, version_floor });
         self.orders.drain(..self.orders.len().saturating_sub(MAX_TICKET_COUNT));
         self.compared_round = None;
     }

@@ -128,6 +128,16 @@ impl OrderRules {
         self.revoked_version.max(name.and_then(|name| self.removed_parameters.get(name).copied()))
     }
 
+    /// Returns whether the next revocation may end below `version`.
+    pub(crate) fn exceeds_next_floor(&self, version: u64) -> bool {
+        version > self.compute_raised_floor(&[])
+    }
+
+    /// Returns whether the orders of `name` have been revoked since a manifest whose floor was `earlier_floor`.
+    pub(crate) fn has_revoked_since(&self, name: Option<&str>, earlier_floor: u64) -> bool {
+        self.find_revoked_version(name) > Some(earlier_floor)
+    }
+
     /// Returns whether a value with `version`, decided under `manifest_version` and other keys, stays in force.
     pub(crate) fn is_value_retained(&self, manifest_version: u32, version: u64) -> bool {
         version <= MAX_PLAUSIBLE_VERSION

@@ -31,8 +31,11 @@ pub(super) fn spread_order(runtime: &mut Runtime, order: &Order, sender_index: O
 
 /// Returns whether `order` is revoked, and the latest decision does not show that its value is in force.
 fn is_void(runtime: &Runtime, order: &Order) -> bool {
-    order.is_revoked(&runtime.environment)
-        && !order.is_held_by(&runtime.environment.mesh, &runtime.get_latest_proposal().operator_values)
+    order.is_revoked(&runtime.environment) && !is_in_force(runtime, order)
+}
+
+fn is_in_force(runtime: &Runtime, order: &Order) -> bool {
+    order.is_held_by(&runtime.environment.mesh, &runtime.get_latest_proposal().operator_values)
 }
 
 fn request_orders(runtime: &mut Runtime) {
@@ -44,12 +47,16 @@ fn request_orders(runtime: &mut Runtime) {
 /// Follows the first decision that this device holds of a log with a succession. Only that can have kept the value of a
 /// revoked order in force, so the other revoked orders are dropped, and those that this device lacks are fetched.
 pub(super) fn apply_succession(runtime: &mut Runtime) {
-    let orders =
+    let mut orders =
         runtime.get_device_state().orders.clone().retain_valid(|held| !is_void(runtime, &held.order));
+    let revoked_orders = core::mem::take(&mut runtime.store.modify_state().device.revoked_orders);
+    let restored = revoked_orders.retain_valid(|held| is_in_force(runtime, &held.order));
+    orders.merge_orders(restored.clone());
     let stored =
         Order::select_values(&runtime.environment.mesh, |key| Some(&orders.list_orders(key).first()?.order));
     let lacks_order = stored.merge_values(&runtime.get_latest_proposal().operator_values) != stored;
     runtime.store.modify_state().device.orders = orders;
+    restored.list_offered().for_each(|held| spread_order(runtime, &held.order, None));
     if lacks_order {
         request_orders(runtime);
     }

@@ -148,6 +148,7 @@ impl From<Device> for DeviceState {
             ancestry,
             orders: orders.into_iter().collect(),
             submitted_version: 0,
+            ..Self::default()
         }
     }
 }

@@ -76,6 +76,7 @@ impl From<Device> for DeviceState {
             },
             orders: device.orders.into_iter().collect(),
             submitted_version: device.submitted_version,
+            ..Self::default()
         }
     }
 }

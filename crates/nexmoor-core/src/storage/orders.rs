@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Mesh;
 use crate::crypto::Digest;
-use crate::environment::Environment;
 use crate::input::Order;
 use crate::interface::Receipt;
 use crate::wire::RoundHeader;
@@ -63,11 +62,6 @@ impl StoredOrders {
     /// Returns the orders with `key`. The next round takes the first, if its version exceeds the decided one.
     pub fn list_orders(&self, key: Option<&str>) -> &[StoredOrder] {
         &self.0[self.find_range(key)]
-    }
-
-    /// Returns the first revoked order of each key, and the first decided one.
-    pub fn list_revoked(&self, environment: &Environment) -> Vec<StoredOrder> {
-        self.clone().retain_valid(|held| held.order.is_revoked(environment)).list_offered().cloned().collect()
     }
 
     /// Returns the orders that the neighbors get.

@@ -130,7 +130,7 @@ impl SuccessionRoles {
             .earlier_ballot
             .clone()
             .filter(|_| report.latest.is_some() && !is_lock_void);
-        let orders = runtime.get_device_state().orders.list_revoked(&runtime.environment);
+        let orders = runtime.get_device_state().list_revoked_orders(&runtime.environment);
         report.revoked_orders =
             orders.iter().map(|held| (held.order.compute_id(), held.is_decided)).collect();
         let orders = orders.into_iter().map(|held| held.order).collect();

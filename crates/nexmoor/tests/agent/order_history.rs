@@ -54,15 +54,15 @@ async fn a_quota_of_a_new_epoch_outranks_those_of_the_lost_devices() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("order_version_floor"), "{output:?}");
 }
 
-#[tokio::test]
-async fn the_orders_of_a_removed_parameter_do_not_return_with_a_device() {
+/// `first_options` are those of the first `set-parameter`, whose version the second increments.
+async fn assert_removal_revives_no_cap(first_options: &str) {
     let mesh = TestMesh::new(4);
     let workflow = fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
     let write_workflow = |suffix| fs::write(mesh.get_path("workflow.toml"), format!("{workflow}{suffix}"));
     write_workflow(CAP_PARAMETER).unwrap();
     let mut agents = start_mesh(&mesh).await;
-    for cap in [7, 5] {
-        acknowledge_order(&mesh, &agents[3], &format!("set-parameter cap_m3={cap}"), "daily");
+    for (cap, options) in [(7, first_options), (5, "")] {
+        acknowledge_order(&mesh, &agents[3], &format!("set-parameter cap_m3={cap}{options}"), "daily");
     }
     agents.truncate(3);
     for (version, suffix) in [(2, ""), (3, CAP_PARAMETER)] {
@@ -75,6 +75,16 @@ async fn the_orders_of_a_removed_parameter_do_not_return_with_a_device() {
     assert_eq!(returned.wait_for_fresh_answer().await.parameters["cap_m3"], Some(9.0));
     acknowledge_order(&mesh, &agents[0], "set-parameter cap_m3=1", "daily");
     assert_eq!(returned.wait_for_fresh_answer().await.parameters["cap_m3"], Some(1.0));
+}
+
+#[tokio::test]
+async fn the_orders_of_a_removed_parameter_do_not_return_with_a_device() {
+    assert_removal_revives_no_cap("").await;
+}
+
+#[tokio::test]
+async fn a_removal_revokes_a_version_far_above_the_floor() {
+    assert_removal_revives_no_cap(" --parameter-version 1800000000000000").await;
 }
 
 #[tokio::test]

@@ -37,6 +37,8 @@ struct History {
     generator: Generator,
     /// The key that signs the orders, by the first manifest version with it.
     keys: BTreeMap<u32, SigningKey>,
+    /// Whether an order's version is at least the Unix time in microseconds.
+    has_timestamp_versions: bool,
     planned_version: u32,
     submitted_version: u32,
     /// The latest version that has narrowed the range.
@@ -51,7 +53,7 @@ struct History {
 }
 
 impl History {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, has_timestamp_versions: bool) -> Self {
         let scenario = create_small_scenario(DEVICES.end);
         let simulation = start_simulation(&scenario, seed);
         Self {
@@ -59,6 +61,7 @@ impl History {
             simulation,
             deployment: scenario.deployment,
             generator: create_generator(seed, "order history", 0),
+            has_timestamp_versions,
             planned_version: 1,
             submitted_version: 1,
             narrowing_version: 0,
@@ -97,7 +100,9 @@ impl History {
         let device = self.generator.random_range(DEVICES);
         let Some(status) = self.simulation.get_status(NodeId(device)) else { return };
         let manifest = self.simulation.get_agent(NodeId(device)).unwrap().get_mesh().get_manifest();
-        let versions = status.parameters.iter().map(|parameter| parameter.version);
+        let timestamp =
+            self.has_timestamp_versions.then(|| self.simulation.get_unix_time().as_micros() as u64);
+        let versions = status.parameters.iter().map(|parameter| parameter.version).chain(timestamp);
         let version = versions.fold(manifest.lineage.order_rules.version_floor, u64::max) + 1;
         let offset = if self.generator.random_bool(0.4) { NARROW_MAXIMUM } else { 0.0 };
         let value = offset + 2.0 + self.submissions.len() as f64;
@@ -227,11 +232,10 @@ impl History {
     }
 }
 
-#[test]
-fn an_acknowledged_order_stays_in_force_in_random_histories() {
+fn check_random_histories(has_timestamp_versions: bool) {
     for seed in get_seeds(0..6) {
         println!("seed {seed}");
-        let mut history = History::new(seed);
+        let mut history = History::new(seed, has_timestamp_versions);
         history.plan_rotation();
         history.submit_manifest();
         for _ in 0..40 {
@@ -248,4 +252,14 @@ fn an_acknowledged_order_stays_in_force_in_random_histories() {
         history.simulation.run_for(200.0);
         history.check_limit();
     }
+}
+
+#[test]
+fn an_acknowledged_order_stays_in_force_in_random_histories() {
+    check_random_histories(false);
+}
+
+#[test]
+fn an_acknowledged_order_stays_in_force_in_random_histories_with_timestamps_as_versions() {
+    check_random_histories(true);
 }

@@ -201,9 +201,20 @@ fn a_superseded_order_does_not_return_after_a_narrowing() {
 }
 
 #[test]
-#[should_panic(expected = "the superseded limit is in force")]
-fn known_issue_a_narrowing_does_not_revoke_a_version_far_above_the_floor() {
+fn a_narrowing_revokes_a_version_far_above_the_floor() {
     assert_narrowing_revives_no_limit(1 << 50);
+}
+
+/// See `journal/bug-high_version_escapes_revocation.md`.
+#[test]
+#[should_panic(expected = "the superseded limit is in force")]
+fn known_issue_a_replayed_order_with_a_version_far_above_the_floor_returns_after_a_narrowing() {
+    let (mut simulation, narrowed) = supersede_limit(1 << 50);
+    let version = submit_update(&mut simulation, &narrowed, 0);
+    wait_for_value(&mut simulation, version, 4.0, 60.0);
+    submit_limit(&mut simulation, 2, 1 << 50, 5.0);
+    simulation.run_for(15.0);
+    assert_eq!(get_used_limit(&simulation, 0), Some(1.0), "the superseded limit is in force");
 }
 
 #[test]
