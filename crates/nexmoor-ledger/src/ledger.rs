@@ -270,6 +270,11 @@ impl Ledger {
         Ok(self.select_cycles("true ORDER BY round DESC LIMIT 1", [])?.pop())
     }
 
+    /// Returns the cycle with the highest round among those of a manifest before `version`, without its parameters.
+    pub(crate) fn find_latest_cycle_before(&self, version: u32) -> Result<Option<CycleRow>, LedgerError> {
+        Ok(self.select_cycles("manifest_version < ? ORDER BY round DESC LIMIT 1", [version])?.pop())
+    }
+
     /// Returns the stored cycles from `first_cycle` on, with their rounds.
     pub(crate) fn list_rounds(&self, first_cycle: u64) -> Result<BTreeMap<u64, Option<u64>>, LedgerError> {
         let query = "SELECT cycle, round FROM certificates LEFT JOIN cycles USING (cycle) WHERE cycle >= ?";

@@ -106,6 +106,8 @@ pub struct Recorder {
     latest_round: Option<CertifiedRound>,
     /// The holders of the agent's region in the latest round that was verified under an earlier manifest.
     former_holders: Vec<String>,
+    /// The same for the file's latest cycle under an earlier manifest, or `None` until that has been read.
+    stored_holders: Option<Vec<String>>,
     /// The oldest cycle that the sites may hold.
     first_cycle: u64,
     /// The one cycle for which a holder is being asked although no certificate shows that it had a round.
@@ -137,6 +139,12 @@ pub(crate) fn list_names(mesh: &Mesh, nodes: impl IntoIterator<Item = NodeId>) -
     nodes.into_iter().map(|node| mesh.get_manifest().devices[node.to_index()].name.as_str())
 }
 
+/// Returns the names of the holders of the agent's region in `round`.
+fn list_region_holders(mesh: &Mesh, round: &CertifiedRound, report: &ArchiveReport) -> Vec<String> {
+    let holders = round.holders.get(&find_agent_region(mesh, report)).into_iter().flatten();
+    list_names(mesh, holders.copied()).map(String::from).collect()
+}
+
 /// Returns the cycles that the sites may hold: those up to the finished one by the agent's clock, and, since that may be
 /// wrong, those up to the latest binding one. A round in the next cycle by that clock is still running.
 fn list_retained_cycles(mesh: &Mesh, report: &ArchiveReport) -> BTreeSet<u64> {
@@ -156,6 +164,7 @@ impl Recorder {
             manifest: None,
             latest_round: None,
             former_holders: Vec::new(),
+            stored_holders: None,
             first_cycle: 0,
             probed_cycle: None,
             has_probe_failed: false,
@@ -183,11 +192,9 @@ impl Recorder {
                     Arc::new(LedgerManifest::decode(source.read_manifest()?, &report.recovery_key)?);
                 self.writer.cache_manifest(manifest.clone());
                 if let Some((former, latest)) = self.manifest.as_ref().zip(self.latest_round.take()) {
-                    let holders =
-                        latest.holders.get(&find_agent_region(&former.mesh, &report)).into_iter().flatten();
-                    self.former_holders =
-                        list_names(&former.mesh, holders.copied()).map(String::from).collect();
+                    self.former_holders = list_region_holders(&former.mesh, &latest, &report);
                 }
+                self.stored_holders = None;
                 self.manifest.insert(manifest).clone()
             }
         };
@@ -203,6 +210,21 @@ impl Recorder {
         self.writer.synchronize_file(self.manifest.as_deref(), self.first_cycle, &mut self.events)
     }
 
+    /// Returns the value for `stored_holders`. A switch while no recorder ran may have replaced all holders.
+    fn read_stored_holders(&self, registry: &Registry, report: &ArchiveReport) -> Option<Vec<String>> {
+        self.writer.get_stored_cycles()?;
+        let mut ledger = self.writer.open_ledger(false).ok()?;
+        let row = ledger.find_latest_cycle_before(report.manifest_version).ok()?;
+        match row.map(|row| ledger.start_replay(registry, row.cycle)) {
+            Some(Ok((manifest, replay))) => {
+                Some(list_region_holders(&manifest.mesh, replay.get_round(), report))
+            }
+            Some(Err(LedgerError::Locked)) => None,
+            // `verify` reports a cycle that is invalid.
+            _ => Some(Vec::new()),
+        }
+    }
+
     /// Every site member holds the certificates, so those of the agent's region are asked first.
     fn create_fetch(&self, mesh: &Mesh, report: &ArchiveReport, cycle: u64) -> CycleFetch {
         let (planned, region) = (mesh.get_first_configuration(), find_agent_region(mesh, report));
@@ -212,7 +234,9 @@ impl Recorder {
             .chain(planned.regions.iter().map(|sites| sites.0[0].members[0]));
         let holders = (list_names(mesh, verified).chain(report.holders.iter().map(|name| name.0.as_str())))
             .chain(list_names(mesh, planned))
-            .chain(self.former_holders.iter().map(String::as_str));
+            .chain(
+                self.former_holders.iter().chain(self.stored_holders.iter().flatten()).map(String::as_str),
+            );
         let mut certificates = PartFetch::new(PartKey { cycle, region: None }, holders, &report.device.0);
         certificates.rotate_holders(self.probe_failure_count);
         let has_known_round = self.has_known_round(cycle, report);
@@ -224,7 +248,8 @@ impl Recorder {
         let Some(part) = fetch.parts.first().filter(|_| fetch.verified.is_none()) else { return false };
         !part.is_due(report.mesh_unix_s)
             && ((!fetch.has_known_round && self.has_known_round(part.key.cycle, report))
-                || report.holders.iter().any(|name| !part.has_holder(&name.0)))
+                || (report.holders.iter().map(|name| &name.0).chain(self.stored_holders.iter().flatten()))
+                    .any(|name| !part.has_holder(name)))
     }
 
     /// Returns the list of used cycles of the earliest round from which every binding round up to the latest is verified.
@@ -532,6 +557,9 @@ impl Recorder {
         let agent = self.follow_agent(source);
         self.synchronize_file()?;
         let (report, agent_mesh) = agent?;
+        if self.stored_holders.is_none() {
+            self.stored_holders = self.read_stored_holders(registry, &report);
+        }
         self.poll_cycles((source, registry), &report, &agent_mesh)?;
         Ok(self.events.pop_front())
     }

@@ -1,11 +1,13 @@
 //! Which devices the recorder asks for a cycle, and which cycles no device holds.
 
-use nexmoor_core::NodeId;
+use nexmoor_core::manifest::Link;
+use nexmoor_core::{Mesh, NodeId};
 use nexmoor_testbed::fault::{Fault, FaultKind};
+use nexmoor_testbed::generate::{GenerateOptions, Topology, generate_scenario};
 use nexmoor_testbed::simulator::Simulation;
 
 use crate::simulated_agent::SimulatedAgent;
-use crate::{TemporaryLedger, build_short_scenario};
+use crate::{TemporaryLedger, build_options, build_short_scenario};
 
 #[test]
 fn records_a_mesh_whose_sites_have_all_moved() {
@@ -32,4 +34,32 @@ fn a_cycle_is_recorded_although_all_its_holders_restart_before_it_is_recorded() 
     SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 170.0);
     let first = file.open_ledger().find_next_cycle(0.0).unwrap().unwrap();
     assert_eq!(first.cycle, simulation.get_first_cycle(), "a delivered cycle is not recorded");
+}
+
+#[test]
+fn a_restarted_recorder_asks_the_holders_of_the_previous_manifest() {
+    let options = GenerateOptions {
+        topology: Some(Topology::Chain),
+        cycle_duration_s: 60.0,
+        input_window_s: 2.0,
+        ..build_options(80, 12)
+    };
+    let scenario = generate_scenario(&options).unwrap();
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    let list_holders = |mesh: &Mesh| mesh.get_first_configuration().regions[0].list_members();
+    let former_holders = list_holders(simulation.get_mesh());
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 55.0);
+    simulation.run_until(140.0);
+    let mut deployment = scenario.deployment.clone();
+    for nodes in [[10, 70], [30, 71], [50, 72]] {
+        deployment.links.push(Link { nodes: nodes.map(NodeId), ..deployment.links[0] });
+    }
+    let holders = list_holders(&simulation.plan_update(&deployment, &[]).unwrap().mesh);
+    assert!(!holders.iter().any(|node| former_holders.contains(node)), "{former_holders:?}, {holders:?}");
+    simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    simulation.run_until(330.0);
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 700.0);
+    let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
+    assert_eq!(rows.last().unwrap().manifest_version, 2);
+    assert_eq!(Vec::from_iter(rows[..3].iter().map(|row| row.cycle - rows[0].cycle)), [0, 1, 2]);
 }
