@@ -12,6 +12,7 @@ Usage: python valve_controller.py MOISTURE_FILE [--agent HOST:PORT] [--outage-m3
 
 import argparse
 import contextlib
+import copy
 import json
 import logging
 import math
@@ -23,6 +24,7 @@ from collections import deque
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol
+from urllib.parse import quote
 
 import nexmoor
 
@@ -32,6 +34,7 @@ RECONNECT_INTERVAL_S = 1.0
 MAX_WRITE_DURATION_S = 0.5
 INVALID_INPUT_STATUS = 422
 MAX_CYCLE_COUNT = 10_000
+DEVICE_PLACEHOLDER = "{device}"
 
 logger = logging.getLogger("valve_controller")
 
@@ -79,14 +82,27 @@ class Checkpoint:
     A missing, damaged or copied file states nothing. It names at most two cycles, so neither does an older disk image.
     """
 
-    def __init__(self, path: Path | None = None) -> None:
+    def __init__(self, path: Path | None = None, current_cycle: int = 0) -> None:
         self.path, self.cycles, self.used_round = path, list[int](), math.inf
-        with contextlib.suppress(OSError, TypeError, ValueError):
+        try:
             if path:
                 cycles, used_round, change_s = json.loads(path.read_text())
                 # No copy can keep the inode's change time.
                 if abs(path.stat().st_ctime - change_s) < MAX_WRITE_DURATION_S:
                     self.cycles, self.used_round = list(cycles), float(used_round)
+        except (FileNotFoundError, TypeError, ValueError):
+            pass
+        except OSError:
+            # A later run may read the file, so it blocks the cycles that it may name, and permits no round.
+            self.cycles, self.used_round = [current_cycle, current_cycle + 1], sys.float_info.max
+
+    def permits_round(self, answer: nexmoor.Answer, status: nexmoor.Status) -> bool:
+        """Returns whether the statement proves that no run before it has delivered the round of `answer`."""
+        used_round = self.used_round
+        if used_round == math.inf and status.catch_up_round is not None:
+            # The agent was catching up when the checkpoint was written.
+            used_round = status.catch_up_round - 1
+        return answer.binding_cycle in self.cycles and answer.round > used_round
 
     def write_statement(self, cycles: list[int], used_round: float) -> None:
         """Replaces the statement. If the disk fails, the former one stays, since a later run may read it."""
@@ -105,24 +121,52 @@ class Checkpoint:
             logger.warning("the checkpoint was not written, so a cycle may be skipped: %s", error)
 
 
+class OutageState:
+    """What a run needs to deliver outage water before it has reached its agent, and so knows no cycle."""
+
+    def __init__(self, path: Path | None) -> None:
+        self.path, self.period_s = path, math.inf
+        self.may_have_delivered = False
+        """Whether such a delivery may lie in the current cycle."""
+        with contextlib.suppress(OSError, TypeError, ValueError):
+            if path:
+                period_s, self.may_have_delivered = json.loads(path.read_text())
+                self.period_s = float(period_s)
+
+    def write_state(self, period_s: float, may_have_delivered: bool) -> None:
+        """Replaces the state if it differs. If the disk fails, the former one stays."""
+        try:
+            if self.path and (period_s, may_have_delivered) != (self.period_s, self.may_have_delivered):
+                with self.path.open("w") as file:
+                    json.dump([period_s, may_have_delivered], file)
+                    file.flush()
+                    os.fsync(file)
+                self.period_s, self.may_have_delivered = period_s, may_have_delivered
+        except OSError as error:
+            logger.warning("%s was not written, so outage water may be skipped: %s", self.path, error)
+
+
 @dataclass
 class MeshState:
     """The mesh's time and rounds, as the agent last reported them. The device's wall clock is never read."""
 
+    device_name: str = ""
     offset_s: float = 0.0
     used_round: float = math.inf
     """No binding round up to this one is delivered. A previous run may have delivered any that the agent knew."""
     checkpoint: Checkpoint = field(default_factory=Checkpoint)
+    inherited_checkpoint: Checkpoint = field(default_factory=Checkpoint)
+    """The previous run's statement, which this run may have replaced under a wrong time."""
     was_catching_up: bool = False
     """Whether the agent was catching up at the latest call of `read_status`."""
     bound_cycle: int | None = None
-    """The latest cycle with a partial binding answer, such as `infeasible`. That is no outage."""
+    """The latest cycle whose wait has seen a binding answer. A partial one, such as `infeasible`, is no outage either."""
 
     def read_status(self, agent: nexmoor.Agent) -> nexmoor.Status:
         # Reading the boot clock first keeps a delayed reply from making the time too early.
         boot_s = time.clock_gettime(time.CLOCK_BOOTTIME)
         status = agent.get_status()
-        self.offset_s = status.mesh_time_unix_s - boot_s
+        self.device_name, self.offset_s = str(status.device), status.mesh_time_unix_s - boot_s
         # An agent that has caught up knows every round that it has offered, in this boot or an earlier one.
         # Its round falls only if the device has been installed in a new mesh.
         if status.catch_up_round is not None:
@@ -135,13 +179,9 @@ class MeshState:
 
     def claim_round(self, agent: nexmoor.Agent, answer: nexmoor.Answer) -> bool:
         """Marks the binding round of `answer` as used, and returns whether this run may deliver it."""
-        status, checkpoint = self.read_status(agent), self.checkpoint
-        checkpoint_round = checkpoint.used_round
-        if checkpoint_round == math.inf and status.catch_up_round is not None:
-            # The agent was catching up when the checkpoint was written.
-            checkpoint_round = status.catch_up_round - 1
-        is_undelivered = answer.round > self.used_round or (
-            answer.binding_cycle in checkpoint.cycles and answer.round > checkpoint_round
+        status, checkpoints = self.read_status(agent), (self.checkpoint, self.inherited_checkpoint)
+        is_undelivered = answer.round > self.used_round or any(
+            checkpoint.permits_round(answer, status) for checkpoint in checkpoints
         )
         self.used_round = max(self.used_round, answer.round)
         # The ledger bills no round that a device has missed, and has fetched after a restart of its agent.
@@ -175,7 +215,7 @@ def submit_reading(agent: nexmoor.Agent, device: Device) -> bool:
 
 def request_allocation(
     agent: nexmoor.Agent,
-    device: Device,
+    device: Device | None,
     schedule: nexmoor.Schedule,
     cycle: int,
     mesh: MeshState | None = None,
@@ -184,11 +224,12 @@ def request_allocation(
     """Returns the volume to deliver in `cycle`, or None if its binding round did not reach this controller.
 
     It waits until `margin_s` before the cycle's end, and uses no round that `mesh` marks as used.
+    Without a `device`, it submits no reading.
     """
     mesh = mesh or MeshState(used_round=0)
     try:
         mesh.read_status(agent)
-        if not submit_reading(agent, device):
+        if device and not submit_reading(agent, device):
             return 0.0
         # The wait also ends if the mesh's time steps back by more than a cycle.
         start_s, end_s = schedule.get_cycle_start(cycle - 1), schedule.get_cycle_start(cycle + 1) - margin_s
@@ -204,6 +245,7 @@ def request_allocation(
                     mesh.bound_cycle = cycle
                 mesh.read_status(agent)
             else:
+                mesh.bound_cycle = cycle
                 # A later cycle's allocation is delivered in that cycle.
                 if answer.binding_cycle != cycle or not mesh.claim_round(agent, answer):
                     return 0.0
@@ -215,14 +257,23 @@ def request_allocation(
     return 0.0 if mesh.bound_cycle == cycle else None
 
 
-def wait_for_schedule(agent: nexmoor.Agent, mesh: MeshState) -> nexmoor.Schedule:
+def wait_for_schedule(
+    agent: nexmoor.Agent, mesh: MeshState, device: Device, outage: OutageSchedule, state: OutageState
+) -> nexmoor.Schedule:
+    """Returns the agent's schedule. Until then, it delivers outage water once in each period of `state`."""
+    due_s = time.clock_gettime(time.CLOCK_BOOTTIME) + max(outage.after_s, state.period_s)
     while True:
         try:
             mesh.read_status(agent)
             return agent.get_schedule()
         except nexmoor.NexmoorError as error:
             logger.warning("no schedule: %s", error)
-            time.sleep(RECONNECT_INTERVAL_S)
+        if outage.volume_m3 > 0 and time.clock_gettime(time.CLOCK_BOOTTIME) >= due_s:
+            state.write_state(state.period_s, may_have_delivered=True)
+            if state.may_have_delivered:
+                device.deliver_water(outage.volume_m3)
+            due_s = time.clock_gettime(time.CLOCK_BOOTTIME) + state.period_s
+        time.sleep(RECONNECT_INTERVAL_S)
 
 
 def wait_for_cycle(
@@ -240,13 +291,25 @@ def wait_for_cycle(
 
 
 def run_controller(
-    agent: nexmoor.Agent, device: Device, outage: OutageSchedule, checkpoint_path: Path | None = None
+    agent: nexmoor.Agent,
+    device: Device,
+    outage: OutageSchedule,
+    checkpoint_path: Path | None = None,
+    outage_path: Path | None = None,
 ) -> None:
+    """Runs until an exception. The device's name replaces `DEVICE_PLACEHOLDER` in `checkpoint_path`."""
     try:
         device.close_valve()
-        checkpoint, outage_s = Checkpoint(checkpoint_path), 0.0
-        mesh, delivered_cycles = MeshState(checkpoint=checkpoint), deque[int](maxlen=MAX_CYCLE_COUNT)
-        schedule = wait_for_schedule(agent, mesh)
+        outage_state, outage_s = OutageState(outage_path), 0.0
+        mesh, delivered_cycles = MeshState(), deque[int](maxlen=MAX_CYCLE_COUNT)
+        schedule = wait_for_schedule(agent, mesh, device, outage, outage_state)
+        if checkpoint_path:
+            name = checkpoint_path.name.replace(DEVICE_PLACEHOLDER, quote(mesh.device_name, safe=""))
+            checkpoint_path = checkpoint_path.with_name(name)
+        mesh.checkpoint = checkpoint = Checkpoint(checkpoint_path, schedule.get_cycle(mesh.get_time_s()))
+        mesh.inherited_checkpoint = copy.copy(checkpoint)
+        if outage_state.may_have_delivered:
+            delivered_cycles.append(schedule.get_cycle(mesh.get_time_s()))
         # Shortly before a cycle's end, a previous run may have delivered its outage water, so that cycle is skipped.
         now_s = mesh.get_time_s()
         cycle: int | None = schedule.get_cycle(now_s)
@@ -255,6 +318,9 @@ def run_controller(
         while True:
             previous_cycle, (schedule, cycle) = cycle, wait_for_cycle(agent, mesh, schedule, cycle)
             start_s, end_s = schedule.get_cycle_start(cycle), schedule.get_cycle_start(cycle + 1)
+            if outage.volume_m3 > 0 or outage_state.may_have_delivered:
+                is_delivered = outage_state.may_have_delivered and cycle in delivered_cycles
+                outage_state.write_state(round(end_s - start_s, 3), is_delivered)
             cycles = [other for other in (cycle, cycle + 1) if other not in delivered_cycles]
             # A previous run's statement on this cycle has an earlier round, so it stays until the wait has ended.
             is_inherited = previous_cycle is None and cycle in checkpoint.cycles
@@ -274,9 +340,7 @@ def run_controller(
             while volume_m3 is None and start_s <= (now_s := mesh.get_time_s()) < end_s - margin_s:
                 time.sleep(min(RECONNECT_INTERVAL_S, end_s - margin_s - now_s))
                 volume_m3 = request_allocation(agent, device, schedule, cycle, mesh, margin_s)
-            if volume_m3 is not None or mesh.bound_cycle == cycle:
-                outage_s = 0.0
-            elif is_outage_due:
+            if volume_m3 is None and mesh.bound_cycle != cycle and is_outage_due:
                 volume_m3 = outage.volume_m3
             if cycle in checkpoint.cycles and (volume_m3 or cycle + 1 not in checkpoint.cycles):
                 checkpoint.write_statement([other for other in cycles if other > cycle], mesh.used_round)
@@ -286,6 +350,11 @@ def run_controller(
                 delivered_cycles.append(cycle)
             elif not is_closed:
                 device.close_valve()
+            # After a failure of the sensor, the binding round still decides whether this cycle is an outage.
+            if outage.volume_m3 > 0 and volume_m3 == 0 and mesh.bound_cycle != cycle:
+                request_allocation(agent, None, schedule, cycle, mesh)
+            if mesh.bound_cycle == cycle:
+                outage_s = 0.0
     finally:
         device.close_valve()
 
@@ -314,7 +383,9 @@ def main() -> None:
         )
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     agent, device = nexmoor.Agent(arguments.agent, timeout_s=5.0), FileDevice(arguments.moisture_file)
-    run_controller(agent, device, outage, Path(f"{arguments.moisture_file}.{agent.address}.checkpoint"))
+    checkpoint_path = arguments.moisture_file.with_name(f"valve.{DEVICE_PLACEHOLDER}.checkpoint")
+    outage_path = Path(f"{arguments.moisture_file}.{agent.address}.outage")
+    run_controller(agent, device, outage, checkpoint_path, outage_path)
 
 
 if __name__ == "__main__":

@@ -114,3 +114,12 @@ def test_a_file_of_another_deployment_that_plan_would_read_is_refused(tmp_path, 
     with pytest.raises(FileExistsError, match=name):
         deployment.write_directory(tmp_path)
     assert not (tmp_path / "aquifer.mtx").exists()
+
+
+def test_a_data_frame_of_recharges_is_read_by_its_values():
+    graph, frame = networkx.path_graph(3), pandas.DataFrame([[7.0, 8.0, 9.0]])
+    expected = Deployment.from_irrigation(graph, numpy.eye(3), [7, 8, 9]).files
+    for recharge in frame, frame.T, frame.rename_axis(columns="node_id")[[2, 0, 1]]:
+        assert Deployment.from_irrigation(graph, numpy.eye(3), recharge).files == expected
+    with pytest.raises(ValueError, match=r"recharge has the shape \(2, 3\)"):
+        Deployment.from_irrigation(graph, numpy.eye(3), pandas.concat([frame, frame]))

@@ -5,6 +5,7 @@ import networkx
 import pytest
 
 import nexmoor
+from nexmoor.binary import run_command
 
 MANUAL_PATH = Path(__file__).parents[2] / "docs" / "python.md"
 
@@ -68,3 +69,18 @@ def test_simulate_refuses_an_input_that_lacks_a_number(values):
     deployment = nexmoor.Deployment.from_workflow(networkx.path_graph(3), workflow)
     with pytest.raises(ValueError, match="the input of node 2 has no number for"):
         nexmoor.simulate(deployment, {0: {"x": 4, "y": 0}, 1: {"x": 4, "y": 0}, 2: values}, duration_s=60)
+
+
+def test_a_written_directory_has_the_settings(irrigation, tmp_path):
+    def plan_directory(settings):
+        deployment = nexmoor.Deployment.from_irrigation(
+            irrigation.graph, irrigation.aquifer, irrigation.recharge, settings=settings
+        )
+        addresses = {node: f"127.0.0.1:{7500 + index}" for index, node in enumerate(irrigation.graph)}
+        deployment.write_directory(tmp_path / "input", addresses)
+        return str(run_command("plan", tmp_path / "input", f"--out={tmp_path / 'plan'}"))
+
+    assert "block_jacobi" in plan_directory({"period": "1h", "groundwater.method": "block_jacobi"})
+    with pytest.raises(nexmoor.CommandError, match="period is 500ms"):
+        plan_directory({"period": "500ms"})
+    assert "block_jacobi" not in plan_directory({})

@@ -122,7 +122,7 @@ class ScriptedSite:
         self.true_s, self.end_s, self.clock_error_s, self.mesh_error_s = 100_050.0, 0.0, 0.0, 0.0
         self.allocation_m3, self.has_rounds, self.is_disk_full = 1.0, True, False
         self.events, self.deliveries, self.pause_s, self.first_round = [], [], 0.0, 0
-        self.schedule = nexmoor.Schedule(100.0, 0.0, 10.0)
+        self.schedule, self.outage_path = nexmoor.Schedule(100.0, 0.0, 10.0), None
         self.is_agent_down, self.catch_up_round, self.absent, self.checkpoint_path = False, 0, [], None
         clock = SimpleNamespace(
             time=lambda: self.true_s + self.clock_error_s,
@@ -144,7 +144,11 @@ class ScriptedSite:
         self.end_s, self.events = end_s, list(events)
         with pytest.raises(KeyboardInterrupt):
             valve_controller.run_controller(
-                self, self, valve_controller.OutageSchedule(outage_m3, 200.0), self.checkpoint_path
+                self,
+                self,
+                valve_controller.OutageSchedule(outage_m3, 200.0),
+                self.checkpoint_path,
+                self.outage_path,
             )
 
     def get_schedule(self):
@@ -379,3 +383,74 @@ def test_the_status_names_the_round_in_which_a_restarted_agent_caught_up(mesh):
     mesh.agents[FIRST].wait_for_answer("mean_moisture")
     status = mesh.agents[FIRST].get_status()
     assert former_round < status.catch_up_round <= status.round
+
+
+def test_a_sensor_error_does_not_restart_the_outage_time(site):
+    site.has_rounds, site.delete_input = False, lambda timeout_s: None
+    site.read_moisture = lambda: float("" if 100_300 <= site.true_s < 100_301 else "0.3")
+    site.run_until(100_599, outage_m3=2.0)
+    assert site.deliveries == [(1002, 2.0), (1004, 2.0), (1005, 2.0)]
+
+
+def test_cycles_with_a_binding_round_and_a_failed_sensor_are_no_outage(site):
+    site.delete_input = lambda timeout_s: None
+    site.read_moisture = lambda: float("" if site.true_s < 100_400 else "0.3")
+    site.run_until(100_599, (100_400, {"has_rounds": False}), outage_m3=2.0)
+    assert site.deliveries == [(1005, 2.0)]
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_a_start_without_the_agent_delivers_outage_water_once_in_each_cycle(site, tmp_path, has_restart):
+    site.checkpoint_path, site.outage_path = tmp_path / "checkpoint", tmp_path / "outage"
+    site.run_until(100_105, outage_m3=2.0)
+    site.is_agent_down = True
+    if has_restart:
+        site.run_until(100_409, outage_m3=2.0)
+    site.run_until(100_590, (100_410, {"is_agent_down": False}), outage_m3=2.0)
+    site.true_s = 100_605.0
+    site.run_until(100_690, outage_m3=2.0)
+    assert site.deliveries == [(1003, 2.0), (1004, 2.0), (1005, 1.0), (1006, 1.0)]
+
+
+@pytest.mark.parametrize("mesh_error_s", [-3600, 3600])
+def test_a_reboot_with_a_wrong_mesh_time_keeps_the_checkpoint(site, tmp_path, mesh_error_s):
+    site.checkpoint_path = tmp_path / "checkpoint"
+    site.run_until(100_115)
+    site.true_s, site.mesh_error_s = 100_140.0, mesh_error_s
+    site.run_until(100_290, (100_142, {"mesh_error_s": 0}))
+    assert site.deliveries == [(1001, 1.0), (1002, 1.0)]
+
+
+def test_a_run_that_cannot_open_the_checkpoint_causes_no_second_delivery(site, tmp_path, monkeypatch):
+    def fail_open(*_arguments, **_options):
+        raise PermissionError("permission denied")
+
+    site.checkpoint_path = tmp_path / "checkpoint"
+    site.run_until(100_110)
+    with monkeypatch.context() as patch:
+        patch.setattr(valve_controller.Path, "open", fail_open)
+        site.run_until(100_130)
+    site.run_until(100_190)
+    assert site.deliveries == [(1001, 1.0)]
+
+
+def test_all_spellings_of_an_address_share_one_checkpoint(site, tmp_path, monkeypatch):
+    monkeypatch.setattr(nexmoor, "Agent", lambda *_arguments, **_options: site)
+    monkeypatch.setattr(valve_controller, "FileDevice", lambda _path: site)
+    monkeypatch.setattr(valve_controller.signal, "signal", lambda *_arguments: None)
+    for address, end_s in ("127.0.0.1:1", 100_110), ("localhost:1", 100_130), ("127.0.0.1:1", 100_190):
+        site.address, site.end_s = address, end_s
+        monkeypatch.setattr(sys, "argv", ["valve_controller.py", str(tmp_path / "moisture")])
+        with pytest.raises(KeyboardInterrupt):
+            valve_controller.main()
+    assert site.deliveries == [(1001, 1.0)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-valve_stays_open_after_agent_failure.md"
+)
+def test_a_failure_of_the_agent_ends_a_delivery(site):
+    close_times_s = []
+    site.close_valve = lambda: close_times_s.append(site.true_s)
+    site.run_until(100_190, (100_130, {"is_agent_down": True}))
+    assert any(100_130 <= time_s < 100_145 for time_s in close_times_s)

@@ -2,6 +2,7 @@
 
 import csv
 import io
+import json
 import re
 from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import dataclass, field
@@ -14,6 +15,7 @@ if TYPE_CHECKING:
 LINK_COLUMNS = ("loss", "delay_ms")
 IMPLICIT_FILE_NAMES = ("wells.csv", "workflow.toml")
 """The files that replace a deployment's order of rows or its workflow, if `nexmoor plan` finds them."""
+OVERRIDES_HEADER = b"\n[overrides]\n"
 
 
 def format_device_name(node: Hashable) -> str:
@@ -56,6 +58,21 @@ def format_array(array: Any, comment: str = "") -> bytes:
         content, array.reshape(-1, 1) if array.ndim == 1 else array, comment=comment, precision=17
     )
     return content.getvalue()
+
+
+def format_overrides(settings: Mapping[str, str | float]) -> bytes:
+    """Returns `settings` as the last table of a workflow.toml."""
+    lines = (
+        [key, str(value).lower() if isinstance(value, bool) else str(value)]
+        for key, value in settings.items()
+    )
+    text = "".join(" = ".join(json.dumps(part, ensure_ascii=False) for part in line) + "\n" for line in lines)
+    return OVERRIDES_HEADER + text.encode()
+
+
+def has_only_overrides(workflow: bytes) -> bool:
+    """Returns whether `workflow` has no other content than `format_overrides` returns."""
+    return workflow.startswith(OVERRIDES_HEADER) and workflow.count(b"\n[") == 1
 
 
 def normalize_label(label: str) -> str:
@@ -141,7 +158,13 @@ class Deployment:
             if unknown := [node for node in recharge if node not in graph]:
                 raise ValueError(f"recharge has a value for {unknown[0]!r}, which is no node of the graph")
             recharge = [recharge[node] for node in graph]
-        values = list(order_by_node("recharge", recharge, graph))
+        ordered = order_by_node("recharge", recharge, graph)
+        # Iterating a DataFrame yields its column labels.
+        if hasattr(ordered, "columns"):
+            if 1 not in ordered.shape:
+                raise ValueError(f"recharge has the shape {ordered.shape}; expected one row or one column")
+            ordered = ordered.to_numpy().ravel()
+        values = list(ordered)
         if len(values) != len(graph):
             raise ValueError(f"recharge has {len(values)} values; the graph has {len(graph)} nodes")
         rows = (
@@ -173,13 +196,18 @@ class Deployment:
 
         Raises FileExistsError if `directory` has a wells.csv or workflow.toml that this deployment would not replace.
         """
+        files, needs_overrides = dict(self.files), bool(self.settings)
         for path in Path(directory).glob("*"):
             name = path.name.lower().removesuffix(".gz")
-            if name in IMPLICIT_FILE_NAMES and name not in self.files:
+            if path.name == "workflow.toml" and has_only_overrides(path.read_bytes()):
+                needs_overrides = True
+            elif name in IMPLICIT_FILE_NAMES and name not in self.files:
                 raise FileExistsError(
                     f"{path} is not part of this deployment, but nexmoor plan would read it; remove it, "
                     "or write it after this call"
                 )
+        if needs_overrides:
+            files["workflow.toml"] = files.get("workflow.toml", b"") + format_overrides(self.settings)
         nodes = [
             {**attributes, "node_id": node} | ({"address": addresses[node]} if addresses else {})
             for node, attributes in self.graph.nodes(data=True)
@@ -195,12 +223,5 @@ class Deployment:
             "links.csv": format_table(["node_a", "node_b", *LINK_COLUMNS], links),
         }
         Path(directory).mkdir(parents=True, exist_ok=True)
-        for name, content in {**self.files, **tables}.items():
+        for name, content in (files | tables).items():
             Path(directory, name).write_bytes(content)
-
-    def format_options(self) -> list[str]:
-        """Returns `settings` as command line options."""
-        return [
-            f"--set={key}={str(value).lower() if isinstance(value, bool) else value}"
-            for key, value in self.settings.items()
-        ]

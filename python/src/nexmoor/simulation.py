@@ -70,7 +70,7 @@ def simulate(
         (directory / "scenario.json").write_text(json.dumps(settings | parameter_lists))
         (directory / "faults.json").write_text(json.dumps([convert_fault(fault) for fault in faults]))
         history_path = directory / "history.jsonl"
-        options = [f"--history={history_path}", f"--seed={seed}", *deployment.format_options()]
+        options = [f"--history={history_path}", f"--seed={seed}"]
         report = run_command("simulate", directory, *options)
         with history_path.open("rb") as lines:
             events = [json.loads(line) for line in lines]

@@ -202,7 +202,13 @@ pub(crate) fn parse_document(
         root.extend(parse_table(default_text)?);
     }
     let mut lines = WorkflowLines::index(text, file);
-    overrides.iter().try_for_each(|(key, value)| apply_override(&mut root, &mut lines, key, value))?;
+    let stored_overrides: BTreeMap<String, String> = (root.remove("overrides").map(convert_value))
+        .transpose()
+        .map_err(|cause| lines.build_error("overrides", format!("overrides: {cause}")))?
+        .unwrap_or_default();
+    for (key, value) in stored_overrides.into_iter().chain(overrides.iter().cloned()) {
+        apply_override(&mut root, &mut lines, &key, &value)?;
+    }
     let inputs = Entry::take_all(&mut root, "input", &lines)?;
     let parameters = Entry::take_all(&mut root, "parameter", &lines)?;
     let stages = Entry::take_all(&mut root, "stage", &lines)?;

@@ -1,0 +1,13 @@
+# Two spellings of the agent's address delivered a cycle twice
+
+Found by a model tester on running agents. A service stopped, a manual run with `localhost` delivered the cycle, and the restarted service delivered it again. The checkpoint, itself a fix, caused this.
+
+**Cause.** The checkpoint's name held the address as typed, so the manual run left the service's statement in place. A run that could not open the file did the same.
+
+**Fix.** The file is named by the device's name, which the agent reports. A run that cannot read it delivers nothing in the two cycles that it may name, until a write has succeeded.
+
+**Limit.** Runs with sensor files in different directories share no checkpoint. The manual says so.
+
+**Test.** `test_all_spellings_of_an_address_share_one_checkpoint` and `test_a_run_that_cannot_open_the_checkpoint_causes_no_second_delivery`, which failed before.
+
+**Cost.** A checkpoint under the former name is not read, which can skip one cycle.
