@@ -173,12 +173,13 @@ impl ArchiveWriter {
         Ok(Self { writes, results, is_busy: true, thread })
     }
 
-    /// Hands `agent` its stored archive once that has been read, and notes the end of a write.
-    pub fn poll_results(&mut self, agent: &mut Agent, now: nexmoor_core::Instant, context: &mut Context<'_>) {
+    /// Returns the stored archive once that has been read, and notes the end of a write.
+    pub fn poll_results(&mut self, context: &mut Context<'_>) -> Option<StoredArchive> {
+        let mut archive = None;
         while let Poll::Ready(Some(stored)) = self.results.poll_recv(context) {
-            self.is_busy = false;
-            stored.into_iter().for_each(|stored| agent.restore_archive(now, stored));
+            (self.is_busy, archive) = (false, archive.or(stored));
         }
+        archive
     }
 
     /// Starts the next write of `agent`, unless one is outstanding.

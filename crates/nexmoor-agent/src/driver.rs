@@ -2,7 +2,7 @@
 //!
 //! It never blocks, and it sleeps until a datagram, a request, a write result or a timer arrives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -137,7 +137,10 @@ impl Driver {
         loop {
             self.counters.loop_passes += 1;
             let now = self.get_now();
-            self.archive_writer.poll_results(&mut self.agent, now, context);
+            if let Some(stored) = self.archive_writer.poll_results(context) {
+                self.agent.restore_archive(now, stored);
+                self.add_former_addresses();
+            }
             let timeout = self.drain_outputs();
             self.archive_writer.start_write(&mut self.agent);
             let now = self.get_now();
@@ -223,6 +226,21 @@ impl Driver {
         );
     }
 
+    /// Adds the neighbors' addresses in the archived manifests, except those that the running one gives to a device.
+    pub fn add_former_addresses(&mut self) {
+        let (mesh, mut entries) = (self.get_mesh(), BTreeSet::new());
+        let running = mesh.get_manifest();
+        for former in self.agent.list_former_manifests().filter_map(|signed| signed.to_manifest().ok()) {
+            let nodes = running.map_nodes(&former);
+            entries.extend(mesh.get_neighbors(self.get_node()).iter().filter_map(|neighbor| {
+                let address = &former.devices[nodes[neighbor.node.to_index()]?.to_index()].address;
+                let is_unused = running.devices.iter().all(|device| device.address != *address);
+                Some((neighbor.node, address.as_ref().filter(|_| is_unused)?.to_string()))
+            }));
+        }
+        entries.into_iter().for_each(|(node, address)| self.links.add_former_address(node, address));
+    }
+
     fn update_wall_clock(&mut self, now: Instant) {
         let unix_time = self.hooks.get_unix_time();
         let unix_origin = unix_time.saturating_sub(now - Instant(0));
@@ -245,6 +263,9 @@ impl Driver {
     }
 
     fn forward_frame(&mut self, now: Instant, Frame { direction, neighbor, bytes }: &Frame) {
+        if matches!(direction, Direction::Outbound) && !self.agent.is_neighbor_responsive(*neighbor) {
+            self.links.probe_former_addresses(*neighbor, bytes);
+        }
         match direction {
             Direction::Inbound => self.agent.handle_frame(now, *neighbor, bytes),
             Direction::Outbound if self.links.send_frame(*neighbor, bytes) => {

@@ -406,6 +406,7 @@ impl Driver {
         self.agent.activate_manifest(config, self.get_now(), self.hooks.get_unix_time())?;
         self.hooks.configure_agent(&mut self.agent, &mesh, node);
         self.update_neighbors();
+        self.add_former_addresses();
         // Dropping the senders wakes the readers, which subscribe again under the new ids.
         self.tag_watchers = Default::default();
         info!(version = mesh.get_manifest().version, "manifest activated");

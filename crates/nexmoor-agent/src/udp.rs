@@ -2,7 +2,7 @@
 //!
 //! A datagram is one frame, and its source address names the neighbor; the link layer authenticates it. Any
 //! send or receive error is a lost frame. A neighbor that runs a later manifest may have another address, which is learned
-//! from its handshake and used beside the listed one.
+//! from its handshake and used beside the listed one. One that runs an earlier manifest may have a former address.
 //!
 //! The zone of a link-local address, as in `[fe80::1%wpan0]:4700`, names an interface of the device that has the
 //! address. So a socket that is bound to an interface sends through it, whatever the neighbor's zone is.
@@ -27,6 +27,8 @@ pub(crate) struct UdpLinks {
     /// The text of the bound address, if it has a zone.
     zoned_address: Option<String>,
     neighbors: Vec<(NodeId, watch::Receiver<Option<SocketAddr>>)>,
+    /// The addresses that earlier manifests gave the neighbors.
+    former_addresses: Vec<(NodeId, watch::Receiver<Option<SocketAddr>>)>,
     /// The other source of each neighbor's handshake, until a datagram arrives from its listed address.
     learned_addresses: BTreeMap<NodeId, SocketAddr>,
     /// One task for each neighbor that has a host name. Dropping the set aborts them.
@@ -122,6 +124,7 @@ impl UdpLinks {
             zoned_address: split_zoned_address(address).map(|_| address.into()),
             socket: Some(socket),
             neighbors: Vec::new(),
+            former_addresses: Vec::new(),
             learned_addresses: BTreeMap::new(),
             resolvers: JoinSet::new(),
         })
@@ -163,21 +166,37 @@ impl UdpLinks {
     pub fn set_neighbors(&mut self, neighbors: impl Iterator<Item = (NodeId, String)>) {
         self.resolvers = JoinSet::new();
         self.neighbors.clear();
+        self.former_addresses.clear();
         self.learned_addresses.clear();
         for (node, address) in neighbors {
-            let unzoned = self.get_scope_id().and(split_zoned_address(&address)).map(|parts| parts.0);
-            let literal = unzoned.or_else(|| address.parse().ok());
-            let (sender, receiver) =
-                watch::channel(literal.and_then(|remote| convert_address(self.local_address, remote)));
-            if literal.is_none() {
-                self.resolvers.spawn(resolve_periodically(self.local_address, address, sender));
-            }
+            let receiver = self.resolve_address(address);
             self.neighbors.push((node, receiver));
         }
     }
 
+    /// Adds an `address` that `neighbor` has for as long as it lacks the running manifest.
+    pub fn add_former_address(&mut self, neighbor: NodeId, address: String) {
+        let receiver = self.resolve_address(address);
+        self.former_addresses.push((neighbor, receiver));
+    }
+
+    fn resolve_address(&mut self, address: String) -> watch::Receiver<Option<SocketAddr>> {
+        let unzoned = self.get_scope_id().and(split_zoned_address(&address)).map(|parts| parts.0);
+        let literal = unzoned.or_else(|| address.parse().ok());
+        let (sender, receiver) =
+            watch::channel(literal.and_then(|remote| convert_address(self.local_address, remote)));
+        if literal.is_none() {
+            self.resolvers.spawn(resolve_periodically(self.local_address, address, sender));
+        }
+        receiver
+    }
+
     pub fn get_address(&self, neighbor: NodeId) -> Option<SocketAddr> {
-        let mut address = (*self.neighbors.iter().find(|(node, _)| *node == neighbor)?.1.borrow())?;
+        self.read_address(&self.neighbors.iter().find(|(node, _)| *node == neighbor)?.1)
+    }
+
+    fn read_address(&self, receiver: &watch::Receiver<Option<SocketAddr>>) -> Option<SocketAddr> {
+        let mut address = (*receiver.borrow())?;
         if let (SocketAddr::V6(remote), Some(scope_id)) = (&mut address, self.get_scope_id())
             && remote.ip().is_unicast_link_local()
         {
@@ -199,6 +218,18 @@ impl UdpLinks {
         is_sent
     }
 
+    /// Sends a copy of `frame` to each former address of `neighbor` that [`Self::send_frame`] does not use.
+    pub fn probe_former_addresses(&self, neighbor: NodeId, frame: &[u8]) {
+        let former = self.former_addresses.iter().filter(|(node, _)| *node == neighbor);
+        for address in former.filter_map(|(_, receiver)| self.read_address(receiver)) {
+            if let Some(socket) = &self.socket
+                && self.learned_addresses.get(&neighbor) != Some(&address)
+            {
+                let _ = socket.send_to(frame, address);
+            }
+        }
+    }
+
     /// Returns the possible senders and the length of the next datagram. Fails if none is queued. `identify_sender`
     /// gets every frame, since a later manifest may give one neighbor's listed address to another.
     pub fn receive_frame(
@@ -209,9 +240,12 @@ impl UdpLinks {
         let (byte_count, source) =
             self.socket.as_ref().ok_or(std::io::ErrorKind::NotConnected)?.recv_from(buffer)?;
         let is_source = |address: SocketAddr| address.ip() == source.ip() && address.port() == source.port();
-        let neighbor = self.neighbors.iter().find(|(_, address)| address.borrow().is_some_and(is_source));
-        let listed = neighbor.map(|(node, _)| *node);
-        let identified = identify_sender(&buffer[..byte_count]).filter(|node| Some(*node) != listed);
+        let [listed, former] = [&self.neighbors, &self.former_addresses].map(|entries| {
+            entries.iter().find(|(_, address)| address.borrow().is_some_and(is_source)).map(|(node, _)| *node)
+        });
+        let identified = identify_sender(&buffer[..byte_count])
+            .or(former.filter(|_| listed.is_none()))
+            .filter(|node| Some(*node) != listed);
         self.learned_addresses.extend(identified.map(|node| (node, source)));
         let learned = self.learned_addresses.iter().filter(|(_, address)| is_source(**address));
         let senders = Vec::from_iter(listed.into_iter().chain(learned.map(|(node, _)| *node)));

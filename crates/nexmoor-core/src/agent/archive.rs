@@ -79,6 +79,11 @@ impl Agent {
         self.protocol.participant.outcomes.get_latest()?.evaluator.header.get_latest_binding_cycle()
     }
 
+    /// Returns the archived manifests that this device ran before the present one.
+    pub fn list_former_manifests(&self) -> impl Iterator<Item = &Arc<SignedManifest>> {
+        self.protocol.archive.list_former_manifests()
+    }
+
     /// Returns the signed form of the running manifest.
     pub fn get_signed_manifest(&self) -> &Arc<SignedManifest> {
         self.distribution.get_running_manifest()

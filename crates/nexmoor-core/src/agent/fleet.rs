@@ -102,6 +102,11 @@ impl Agent {
         index.is_some_and(|index| self.slots.links.get_link_statistics(index).has_rejected_handshake)
     }
 
+    /// Returns whether the link to `neighbor` has a session and is not unresponsive.
+    pub fn is_neighbor_responsive(&self, neighbor: NodeId) -> bool {
+        self.slots.get_link_index(neighbor).is_some_and(|index| self.slots.links.is_responsive(index))
+    }
+
     /// Returns the unresponsive neighbor whose key has authenticated `frame`, if that starts a handshake. It finds a neighbor
     /// that a later manifest has given another address. The frame may be a replay, and the attempts are rate-limited.
     pub fn identify_neighbor(&mut self, now: Instant, frame: &[u8]) -> Option<NodeId> {

@@ -100,8 +100,12 @@ impl Archive {
         }
     }
 
+    pub fn list_former_manifests(&self) -> impl Iterator<Item = &Arc<SignedManifest>> {
+        self.former_manifests.iter().map(|(manifest, _)| manifest)
+    }
+
     pub fn find_manifest(&self, version: u64) -> Option<&Arc<SignedManifest>> {
-        let former = self.former_manifests.iter().map(|(manifest, _)| manifest);
+        let former = self.list_former_manifests();
         let mut manifests = self.running_manifest.iter().map(|(manifest, _)| manifest).chain(former);
         manifests.find(|manifest| u64::from(manifest.get_header().version) == version)
     }

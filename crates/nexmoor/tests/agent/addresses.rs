@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::UdpSocket;
 
-use crate::harness::{TestMesh, assert_settled, has_problem};
+use crate::harness::{TestAgent, TestMesh, assert_settled, has_problem};
 
 #[tokio::test]
 async fn a_device_that_cannot_bind_its_new_address_gets_the_corrected_plan() {
@@ -29,12 +29,7 @@ async fn a_device_that_cannot_bind_its_new_address_gets_the_corrected_plan() {
     assert_settled(&agents[3].wait_for_fresh_answer().await, 0.25, 1);
 }
 
-/// Gives the `moved` devices new addresses while device 1 is off, and returns its manifest version after its return.
-async fn read_version_after_move(moved: &[usize]) -> u32 {
-    let mesh = TestMesh::new(2);
-    let mut agents = mesh.install_devices();
-    agents[0].submit_moisture(0.25).await;
-    agents.pop();
+fn write_new_addresses(mesh: &TestMesh, moved: &[usize]) {
     let mut nodes = fs::read_to_string(mesh.get_path("nodes.csv")).unwrap();
     for &index in moved {
         let address = mesh.plan.mesh.get_manifest().devices[index].address.as_deref().unwrap();
@@ -42,11 +37,34 @@ async fn read_version_after_move(moved: &[usize]) -> u32 {
             .replace(&format!("{index},{address}"), &format!("{index},{}", address.replace(".2:", ".3:")));
     }
     fs::write(mesh.get_path("nodes.csv"), nodes).unwrap();
+}
+
+fn write_links(mesh: &TestMesh, pairs: impl Iterator<Item = (usize, usize)>) {
+    let links = String::from_iter(pairs.map(|(first, second)| format!("{first},{second},0,1\n")));
+    fs::write(mesh.get_path("links.csv"), format!("node_a,node_b,loss,delay_ms\n{links}")).unwrap();
+}
+
+/// Gives the `moved` devices of a mesh of two new addresses while device 1 is off.
+async fn move_devices(moved: &[usize]) -> (TestMesh, Vec<TestAgent>) {
+    let mesh = TestMesh::new(2);
+    let mut agents = mesh.install_devices();
+    agents[0].submit_moisture(0.25).await;
+    agents.pop();
+    write_new_addresses(&mesh, moved);
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
     mesh.update_manifest("plan", &agents, 2).await;
-    let returned = mesh.start_device("device1");
+    (mesh, agents)
+}
+
+async fn read_version_after_return(mesh: &TestMesh, directory: &str) -> u32 {
+    let returned = mesh.start_device(directory);
     tokio::time::sleep(std::time::Duration::from_secs(5)).await;
     returned.client.get_status().await.unwrap().manifest_version
+}
+
+async fn read_version_after_move(moved: &[usize]) -> u32 {
+    let (mesh, _agents) = move_devices(moved).await;
+    read_version_after_return(&mesh, "device1").await
 }
 
 #[tokio::test]
@@ -89,20 +107,28 @@ async fn a_replacement_spreads_no_plan_that_the_running_mesh_has_not_checked() {
     mesh.update_manifest("plan", &agents[1..], 2).await;
 }
 
-#[tokio::test]
-async fn a_device_that_was_off_reaches_a_neighbor_with_a_new_key() {
+/// Replaces device 5 and gives the `moved` devices new addresses, while device 6, which has no other neighbor, is off.
+async fn replace_neighbor_of_leaf(moved: &[usize]) -> (TestMesh, Vec<TestAgent>) {
     let mesh = TestMesh::new(7);
-    let pairs = (0..6).flat_map(|second| (0..second).map(move |first| (first, second))).chain([(5, 6)]);
-    let links = String::from_iter(pairs.map(|(first, second)| format!("{first},{second},0,1\n")));
-    fs::write(mesh.get_path("links.csv"), format!("node_a,node_b,loss,delay_ms\n{links}")).unwrap();
+    write_links(
+        &mesh,
+        (0..6).flat_map(|second| (0..second).map(move |first| (first, second))).chain([(5, 6)]),
+    );
     let mut agents = mesh.install_devices();
     for agent in &agents {
         agent.submit_moisture(0.25).await;
     }
     agents.truncate(5);
+    write_new_addresses(&mesh, moved);
     mesh.run_checked("plan . --out plan --replace 5", 0, "Replaced: 5");
     agents.push(mesh.install_device("5", "replacement5"));
     mesh.update_manifest("plan", &agents, 2).await;
+    (mesh, agents)
+}
+
+#[tokio::test]
+async fn a_device_that_was_off_reaches_a_neighbor_with_a_new_key() {
+    let (mesh, _agents) = replace_neighbor_of_leaf(&[]).await;
     let returned = mesh.start_device("device6");
     returned.wait_for_status(|status| status.manifest_version == 2).await;
     returned.submit_moisture(1.0).await;
@@ -110,7 +136,23 @@ async fn a_device_that_was_off_reaches_a_neighbor_with_a_new_key() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the device keeps the former manifest")]
-async fn known_issue_a_device_that_was_off_does_not_reach_a_neighbor_if_both_have_new_addresses() {
+async fn a_device_that_was_off_reaches_a_neighbor_if_both_have_new_addresses() {
     assert_eq!(read_version_after_move(&[0, 1]).await, 2, "the device keeps the former manifest");
+}
+
+#[tokio::test]
+async fn a_restarted_agent_probes_the_former_address_of_a_neighbor() {
+    let (mesh, agents) = move_devices(&[0, 1]).await;
+    drop(agents);
+    let _restarted = mesh.start_device("device0");
+    let returned = mesh.start_device("device1");
+    returned.wait_for_status(|status| status.manifest_version == 2).await;
+    assert_settled(&returned.wait_for_fresh_answer().await, 0.25, 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the device keeps the former manifest")]
+async fn known_issue_a_device_that_was_off_does_not_reach_a_neighbor_with_a_new_key_and_address() {
+    let (mesh, _agents) = replace_neighbor_of_leaf(&[5]).await;
+    assert_eq!(read_version_after_return(&mesh, "device6").await, 2, "the device keeps the former manifest");
 }
