@@ -30,6 +30,9 @@ If the two epochs together lose all members, no disk shows whether the first ran
 Their disks and the manifest are the same in both. With one further member, they are the same if its disk is rolled back.
 `known_issue_an_unsubmitted_epoch_that_lost_every_remaining_member_makes_silent_devices_missing` shows the first history.
 
+No further evidence on those disks separates the two. A decision of the old log after the first epoch's planning shows only that the epoch had not run by then, and it may be submitted at any later time.
+Nor does an uptime without a gap, since the lost devices may have been cut off instead of stopped. The plan directory is the same in both histories too: `update-manifest` may have run from a copy. Only the operator knows, and says so by undoing the plan.
+
 ## Cost
 
 No format changes. A recovery also waits for the formerly lost council members, unless they are declared lost again.

@@ -56,3 +56,19 @@ fn the_roots_are_disjoint_even_if_the_sites_take_every_device() {
     assert!(mesh.get_regions().len() > 2);
     assert!(first.members.iter().all(|member| !second.contains(*member)), "{first:?} and {second:?}");
 }
+
+/// See `journal/bug-slow_writes_interrupt_views.md`.
+#[test]
+#[should_panic(expected = "no outcome arrives")]
+fn known_issue_no_outcome_arrives_while_every_write_exceeds_the_round_timeout() {
+    let edges = (0..4).flat_map(|second| (0..second).map(move |first| (first, second)));
+    let mut scenario = crate::support::create_scenario(4, edges).add_readings(0, |_| vec![1.0]);
+    scenario.deployment.workflow.policy.period *= 60;
+    scenario.deployment.radio.bits_per_second = None;
+    scenario.deployment.links.iter_mut().for_each(|link| (link.delay_ms, link.loss) = (1.0, 0.0));
+    let (mut simulation, _) = start_settled_mesh(&scenario);
+    (0..4).for_each(|device| simulation.set_write_delay(NodeId(device), 5.0));
+    let token = simulation.update_agent(NodeId(2), |agent, now| agent.request_fresh_round(now)).unwrap();
+    let has_outcome = |mesh: &Simulation| mesh.get_agent(NodeId(2)).unwrap().get_fresh_round(token).is_some();
+    assert!(simulation.wait_until(200.0, has_outcome), "no outcome arrives");
+}
