@@ -85,11 +85,22 @@ pub(crate) struct ClockChecks {
     has_waiting_input: bool,
 }
 
+impl ClockChecks {
+    fn is_time_confirmed(&self) -> bool {
+        !self.has_jumped && (self.is_checked || self.has_matched_log)
+    }
+}
+
+/// Returns whether `max_input_age` is set, and a date by the current mesh time may be wrong.
+pub(crate) fn is_date_unchecked(runtime: &Runtime) -> bool {
+    runtime.environment.mesh.get_policy().max_input_age.is_some()
+        && (runtime.is_time_unchecked || !runtime.clock_checks.is_time_confirmed())
+}
+
 /// Returns whether the date of a new input waits for a poll, and requests that. The device may lie so deep in an area of
 /// wrong clocks that no neighbor has disagreed yet.
 pub(crate) fn poll_date_check(runtime: &mut Runtime) -> bool {
-    let ClockChecks { has_jumped, has_matched_log, is_checked, .. } = runtime.clock_checks;
-    let needs_poll = has_jumped || !(is_checked || has_matched_log);
+    let needs_poll = !runtime.clock_checks.is_time_confirmed();
     if needs_poll && !core::mem::replace(&mut runtime.clock_checks.has_waiting_input, true) {
         runtime.environment.request_pass();
     }
@@ -353,6 +364,8 @@ impl Clock {
             let is_correction = offset_us.abs_diff(environment.get_mesh_offset_us()) > CLOCK_TOLERANCE_US;
             if is_correction {
                 self.backoff.1 = 0;
+                // The mesh time follows only in the next pass.
+                runtime.is_time_unchecked = environment.mesh.get_policy().max_input_age.is_some();
             }
             self.reference = (poll.has_doubt || is_correction).then_some(Reference {
                 offset_us,

@@ -136,7 +136,8 @@ impl Batches {
             Some(table.merge_table(other, base))
         })?;
         let records = BTreeMap::from_iter(records.map(|record| (record.node, record)));
-        Some(table.apply_records(mesh, self.round, records.into_values()))
+        let steps = &runtime.get_latest_proposal().extension.clock_steps;
+        Some(table.apply_records(mesh, self.round, steps, records.into_values()))
     }
 
     /// Votes for the batch of the `merged` batches and the chunks with `ids`, once its table is durable. Refuses it

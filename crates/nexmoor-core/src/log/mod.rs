@@ -7,6 +7,7 @@ mod client;
 mod collector;
 mod disk_monitor;
 mod expiry;
+mod input_date;
 mod order_status;
 mod orders;
 mod pool;

@@ -137,7 +137,7 @@ impl From<Device> for DeviceState {
         let new_boot = Boot(Digest::compute("format 2 input", &(input_version, &reading)).to_prefix());
         let id = if is_reading_versioned { seen_id } else { RecordStamp { boot: new_boot, sequence: 1 } };
         let ancestry = Ancestry {
-            replaced_ms: 0,
+            redated_s: 0,
             confirmed_round: Round(round.0.saturating_sub(1)),
             boots: Vec::from([seen_id]),
         };
@@ -145,6 +145,7 @@ impl From<Device> for DeviceState {
             owner,
             input_fields,
             input: reading.map(|reading| Input { id, reading }),
+            earliest_date_s: None,
             ancestry,
             orders: orders.into_iter().collect(),
             submitted_version: 0,

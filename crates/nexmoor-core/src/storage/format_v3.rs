@@ -69,6 +69,7 @@ impl From<Device> for DeviceState {
             owner: device.owner,
             input_fields: device.input_fields,
             input: device.input,
+            earliest_date_s: None,
             ancestry: Ancestry {
                 confirmed_round: device.confirmed_round,
                 boots: device.boots,

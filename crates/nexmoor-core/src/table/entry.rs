@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{Boot, Input, Reading, Record, RecordStamp};
+use crate::wire::{Boot, ClockSteps, Input, Reading, Record, RecordStamp};
 use crate::{Mesh, Round};
 
 /// An input in a table.
@@ -18,7 +18,7 @@ pub struct EntryInput {
     pub round: Round,
     /// [`Reading::values`].
     pub values: Option<Vec<f64>>,
-    /// [`Reading::submitted_s`].
+    /// [`Reading::submitted_s`], moved past the clock steps before `round`.
     pub submitted_s: u64,
 }
 
@@ -87,19 +87,28 @@ impl Entry {
                 || (held.id.boot != self.stamp.boot && record.ancestry.has_input_after(boot_start)))
     }
 
-    /// Returns whether `record` gives the entry's input another date.
-    pub(crate) fn is_redated_by(&self, record: &Record) -> bool {
-        let inputs = self.input.as_ref().zip(find_own_input(record));
-        inputs
-            .is_some_and(|(held, input)| held.id == input.id && held.submitted_s != input.reading.submitted_s)
+    /// Returns whether `record` gives the entry's input another date, with or without `steps`.
+    pub(crate) fn is_redated_by(&self, record: &Record, steps: &ClockSteps) -> bool {
+        self.input.as_ref().zip(find_own_input(record)).is_some_and(|(held, Input { id, reading })| {
+            let shifted_s = reading.submitted_s + self.compute_skipped_s(record, steps);
+            held.id == *id && ![reading.submitted_s, shifted_s].contains(&held.submitted_s)
+        })
     }
 
-    /// Applies `record` in `round`, if it is admissible.
-    pub fn apply_record(&mut self, mesh: &Mesh, round: Round, record: &Record) {
+    /// Returns the seconds of `steps` that the date of the input of `record` lacks.
+    fn compute_skipped_s(&self, record: &Record, steps: &ClockSteps) -> u64 {
+        let dated_s = record.input.as_ref().map(|input| record.ancestry.get_dated_s(input));
+        dated_s.map_or(0, |dated_s| steps.compute_skipped_s(self.record_round, dated_s))
+    }
+
+    /// Applies `record` in `round`, which follows the decided `steps`, if it is admissible.
+    pub fn apply_record(&mut self, mesh: &Mesh, round: Round, steps: &ClockSteps, record: &Record) {
         if !self.admits_record(record) {
             return;
         }
         let is_input_admitted = self.admits_input(record);
+        let (skipped_s, is_redated) =
+            (self.compute_skipped_s(record, steps), self.is_redated_by(record, steps));
         (self.stamp, self.accused, self.is_faulty) =
             (record.stamp, record.accused, record.proves_fault(mesh));
         // Without replicas, a record from before the round may precede an acknowledged input.
@@ -115,10 +124,10 @@ impl Entry {
             && !is_held(self)
             && is_input_admitted
         {
-            let (values, submitted_s) = (reading.values.clone(), reading.submitted_s);
+            let (values, submitted_s) = (reading.values.clone(), reading.submitted_s + skipped_s);
             self.input = Some(EntryInput { id: *id, round, values, submitted_s });
         }
-        if self.is_redated_by(record)
+        if is_redated
             && !self.is_faulty
             && let Some((held, input)) = self.input.as_mut().zip(record.input.as_ref())
         {

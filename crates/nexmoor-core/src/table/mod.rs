@@ -13,7 +13,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
-use crate::wire::{NodeSet, Record};
+use crate::wire::{ClockSteps, NodeSet, Record};
 use crate::{Mesh, NodeId, Round, ZoneId};
 
 pub use self::boot::BootState;
@@ -67,11 +67,12 @@ impl Table {
         &self,
         mesh: &Mesh,
         round: Round,
+        steps: &ClockSteps,
         records: impl IntoIterator<Item = &'a Record>,
     ) -> Self {
         let mut entries = self.entries.clone();
         for record in records {
-            entries[mesh.find_region_position(record.node)].apply_record(mesh, round, record);
+            entries[mesh.find_region_position(record.node)].apply_record(mesh, round, steps, record);
         }
         Self::new(entries)
     }

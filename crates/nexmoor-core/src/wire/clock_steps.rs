@@ -58,9 +58,15 @@ impl ClockSteps {
         self.compute_age_since_round(None, date_s, time_s)
     }
 
-    /// Returns the age of `input` at `time_s`. Its device has already moved a date past the steps of earlier rounds.
+    /// Returns the age of `input` at `time_s`. Its date already includes the steps of earlier rounds.
     pub(crate) fn compute_input_age_s(&self, input: &EntryInput, time_s: u64) -> u64 {
         self.compute_age_since_round(Some(input.round), input.submitted_s, time_s)
+    }
+
+    /// Returns the seconds that the clocks have skipped since they showed `time_s`, which was in `round` or later.
+    pub(crate) fn compute_skipped_s(&self, round: Round, time_s: u64) -> u64 {
+        let steps = self.0.iter().map(|(_, step)| step.subtract_correction(round));
+        steps.fold(time_s, |time_s, step| step.shift_date(time_s)) - time_s
     }
 
     fn compute_age_since_round(&self, first_round: Option<Round>, date_s: u64, time_s: u64) -> u64 {

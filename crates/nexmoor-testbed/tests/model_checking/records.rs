@@ -148,7 +148,7 @@ impl Device {
         }
         let mut entry = (*previous).clone();
         state.round = state.round.get_next();
-        entry.apply_record(&self.mesh, state.round, &record);
+        entry.apply_record(&self.mesh, state.round, &Default::default(), &record);
         (entry != *previous).then_some(())?;
         let is_earlier =
             (entry.stamp.boot, entry.stamp.sequence) <= (previous.stamp.boot, previous.stamp.sequence);

@@ -351,10 +351,8 @@ fn known_issue_inputs_expire_when_saved_clocks_are_corrected_after_an_outage() {
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 5.0, "the expired inputs count");
 }
 
-/// See `journal/bug-clock_step_expires_pending_input.md`.
 #[test]
-#[should_panic(expected = "the pending input has expired")]
-fn known_issue_a_step_keeps_an_input_that_no_round_has_held() {
+fn a_step_keeps_an_input_that_no_round_has_held() {
     let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
     let nodes = list_devices(&simulation);
     simulation.run_until(PERIOD_S + 0.5);
@@ -380,28 +378,22 @@ fn restart_after_misdated_input(offset_s: f64) -> Simulation {
     simulation
 }
 
-/// See `journal/bug-restart_freezes_wrong_input_date.md`.
 #[test]
-#[should_panic(expected = "the recent input has expired")]
-fn known_issue_an_input_dated_in_the_past_counts_after_a_restart() {
+fn an_input_dated_in_the_past_counts_after_a_restart() {
     let mut simulation = restart_after_misdated_input(-7200.0);
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 11.0, "the recent input has expired");
 }
 
-/// See `journal/bug-future_dated_input_never_expires.md`.
 #[test]
-#[should_panic(expected = "the expired input counts")]
-fn known_issue_an_input_dated_in_the_future_expires_after_a_restart() {
+fn an_input_dated_in_the_future_expires_after_a_restart() {
     let mut simulation = restart_after_misdated_input(7200.0);
     simulation.run_for(MAX_AGE_S);
     acknowledge_input(&mut simulation, NodeId(0), 2.0);
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 2.0, "the expired input counts");
 }
 
-/// See `journal/bug-clock_step_lost_at_switch.md`.
 #[test]
-#[should_panic(expected = "the status counts the step")]
-fn known_issue_a_step_adds_nothing_to_the_input_age_in_the_status_outside_the_committees() {
+fn a_step_adds_nothing_to_the_input_age_in_the_status_outside_the_committees() {
     let mut simulation = start_settled_mesh(&limit_input_age(create_ring(40)));
     let (nodes, configuration) = (list_devices(&simulation), simulation.get_mesh().get_first_configuration());
     let node = *nodes.iter().find(|node| !configuration.has_member(**node)).unwrap();
@@ -412,4 +404,40 @@ fn known_issue_a_step_adds_nothing_to_the_input_age_in_the_status_outside_the_co
     assert_eq!(run_fresh_round(&mut simulation, node), 40.0);
     let age_s = simulation.get_status(node).unwrap().input_age.unwrap().as_secs_f64();
     assert!(age_s < MAX_AGE_S, "the status counts the step");
+}
+
+/// The device's records are lost until after the step. It either dates its input again, or is off.
+#[test]
+fn an_input_that_enters_the_table_after_a_step_expires_by_its_true_age() {
+    for is_off in [false, true] {
+        let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+        let (nodes, start_s) = (list_devices(&simulation), simulation.get_time_s());
+        drop_items(
+            &mut simulation,
+            |item| matches!(item, Item::Record { record, .. } if record.content.node == NodeId(6)),
+        );
+        simulation.submit_input(nodes[6], &[50.0]).unwrap();
+        simulation.run_for(MAX_AGE_S / 2.0);
+        inject_fault(&mut simulation, FaultKind::Crash, if is_off { &nodes[6..] } else { &[] }, PERIOD_S);
+        step_clocks(&mut simulation, &nodes, MAX_AGE_S / 3.0);
+        simulation.run_for(2.0 * PERIOD_S);
+        drop_items(&mut simulation, |_| false);
+        for (offset_s, is_counted) in [(-30.0, true), (30.0, false)] {
+            simulation.run_until(start_s + MAX_AGE_S + offset_s);
+            acknowledge_input(&mut simulation, NodeId(0), 2.0);
+            assert_eq!(run_fresh_round(&mut simulation, NodeId(0)) > 50.0, is_counted, "is_off {is_off}");
+        }
+    }
+}
+
+#[test]
+fn the_status_outside_the_committees_discounts_a_short_step_while_the_device_was_off() {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(40)));
+    let (nodes, configuration) = (list_devices(&simulation), simulation.get_mesh().get_first_configuration());
+    let node = *nodes.iter().find(|node| !configuration.has_member(**node)).unwrap();
+    inject_fault(&mut simulation, FaultKind::Crash, &[node], PERIOD_S);
+    step_clocks(&mut simulation, &nodes, 2.0 * PERIOD_S);
+    simulation.run_for(3.0 * PERIOD_S);
+    let age_s = simulation.get_status(node).unwrap().input_age.unwrap().as_secs_f64();
+    assert!((age_s - simulation.get_time_s()).abs() < 10.0, "age_s {age_s}");
 }
