@@ -12,33 +12,30 @@ use crate::{Mesh, Round, ZoneId};
 
 pub(crate) struct TableFetcher {
     region: ZoneId,
-    /// The digests of the two blank tables, which need no fetch.
-    blank_digests: [Digest; 2],
+    entry_count: usize,
     /// The tables that are being fetched, each with the round that names it.
     lacking: Vec<(Digest, Round)>,
 }
 
 impl TableFetcher {
     pub fn new(mesh: &Mesh, region: ZoneId) -> Self {
-        let blank_digests =
-            [false, true].map(|is_unknown| Table::create_blank(mesh, region, is_unknown).get_digest());
-        Self { region, blank_digests, lacking: Vec::new() }
+        Self { region, entry_count: mesh.get_zone_nodes(region).len(), lacking: Vec::new() }
     }
 
     /// Notes which of the `needed` tables are not stored, and stores the blank ones.
     pub fn update_needs(&mut self, runtime: &mut Runtime, needed: impl Iterator<Item = (Digest, Round)>) {
-        self.lacking =
-            needed.filter(|(digest, _)| runtime.find_table(self.region, *digest).is_none()).collect();
-        for (digest, round) in self.lacking.extract_if(.., |(digest, _)| self.blank_digests.contains(digest))
-        {
-            let table =
-                Table::create_blank(&runtime.environment.mesh, self.region, digest == self.blank_digests[1]);
-            runtime.store.modify_state().member.tables.insert_table(
-                Arc::new(table),
-                self.region,
-                round,
-                None,
-            );
+        let previous = core::mem::take(&mut self.lacking);
+        let absent =
+            Vec::from_iter(needed.filter(|(digest, _)| runtime.find_table(self.region, *digest).is_none()));
+        for (digest, round) in absent {
+            if !previous.contains(&(digest, round))
+                && let Some(table) = Table::find_blank(self.entry_count, digest)
+            {
+                let tables = &mut runtime.store.modify_state().member.tables;
+                tables.insert_table(Arc::new(table), self.region, round, None);
+            } else {
+                self.lacking.push((digest, round));
+            }
         }
     }
 

@@ -41,6 +41,7 @@ fn encode_extension(entry: &Entry) -> [u64; EXTENSION_COLUMN_COUNT] {
 }
 
 /// Returns the digest of a table. While the extension columns are zero, it is the one that release 0.3.0 has decided.
+/// That of a [replacement](Table::create_replacement) starts with its boot, so a member can build it from the digest.
 pub(super) fn hash_entries(entries: &[Entry]) -> Digest {
     if entries.iter().any(|entry| encode_extension(entry) != [0; EXTENSION_COLUMN_COUNT]) {
         return Digest::compute("extended table", entries);
@@ -49,7 +50,14 @@ pub(super) fn hash_entries(entries: &[Entry]) -> Digest {
         let flags = [entry.is_faulty, entry.is_input_refused, entry.is_unknown];
         (entry.stamp, entry.record_round, &entry.input, entry.accused, flags)
     });
-    Digest::compute("table", &Vec::from_iter(fields))
+    let mut digest = Digest::compute("table", &Vec::from_iter(fields));
+    let boot = entries.first().map_or(Boot::default(), |entry| entry.stamp.boot);
+    if ![Boot::default(), Entry::LOST_BOOT].contains(&boot)
+        && entries.iter().all(|entry| *entry == Entry::create_replacement(boot))
+    {
+        digest.0[..boot.0.len()].copy_from_slice(&boot.0);
+    }
+    digest
 }
 
 fn encode_row(entry: &Entry, field_count: usize) -> Vec<u64> {

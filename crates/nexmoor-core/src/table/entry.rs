@@ -57,14 +57,18 @@ fn find_own_input(record: &Record) -> Option<&Input> {
 }
 
 impl Entry {
-    /// The boot of an entry that replaces a lost one. A record lists it only once its device has been told of it, so no
-    /// delayed record can bring back an older input.
+    /// The boot of every entry with which an earlier release has replaced a lost one.
     pub const LOST_BOOT: Boot = Boot([u8::MAX; 6]);
 
     /// Returns an entry without a record. `is_unknown` says that it replaces a lost one.
     pub fn create_blank(is_unknown: bool) -> Self {
         let boot = if is_unknown { Self::LOST_BOOT } else { Boot::default() };
         Self { stamp: RecordStamp { boot, sequence: 0 }, is_unknown, ..Self::default() }
+    }
+
+    /// Returns an entry that replaces a lost one, and admits only a record that lists `boot`.
+    pub(super) fn create_replacement(boot: Boot) -> Self {
+        Self { stamp: RecordStamp { boot, sequence: 0 }, ..Self::create_blank(true) }
     }
 
     /// Returns whether `record` was provably signed after the entry's.

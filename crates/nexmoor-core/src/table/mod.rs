@@ -13,7 +13,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
-use crate::wire::{ClockSteps, NodeSet, Record};
+use crate::wire::{Boot, ClockSteps, NodeSet, Record};
 use crate::{Mesh, NodeId, Round, ZoneId};
 
 pub use self::boot::BootState;
@@ -44,6 +44,20 @@ impl Table {
     /// Returns a table without records. `is_unknown` says that its devices may have had acknowledged inputs.
     pub fn create_blank(mesh: &Mesh, region: ZoneId, is_unknown: bool) -> Self {
         Self::new(alloc::vec![Entry::create_blank(is_unknown); mesh.get_zone_nodes(region).len()])
+    }
+
+    /// Returns the table that replaces the one with the digest `lost`, whose prefix is the boot of each entry. A record that
+    /// lists that boot was signed after every record in the lost table, so no replayed one brings back an older input.
+    pub fn create_replacement(entry_count: usize, lost: Digest) -> Self {
+        Self::new(alloc::vec![Entry::create_replacement(Boot(lost.to_prefix())); entry_count])
+    }
+
+    /// Returns the table with `digest` if it has no record, and so needs no holder.
+    pub fn find_blank(entry_count: usize, digest: Digest) -> Option<Self> {
+        let create_table = |is_unknown| Self::new(alloc::vec![Entry::create_blank(is_unknown); entry_count]);
+        [create_table(false), create_table(true), Self::create_replacement(entry_count, digest)]
+            .into_iter()
+            .find(|table| table.digest == digest)
     }
 
     /// Returns the hash by which decisions name the table.

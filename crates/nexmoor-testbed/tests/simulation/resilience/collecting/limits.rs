@@ -1,9 +1,9 @@
 //! What the log cannot carry, order or do in time.
 
-use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
-use nexmoor_core::table::{BootState, Entry};
+use nexmoor_core::table::{BootState, Entry, Table};
 use nexmoor_core::wire::{Ancestry, Boot};
+use nexmoor_core::{NodeId, Round};
 use nexmoor_plan::{Deployment, KeySource, build_plan, parse_workflow};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind};
@@ -11,6 +11,7 @@ use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
 use super::super::{SHARE, generate_with, list_ring_links};
 use crate::schedules::{SETTLE_S, inject_fault, is_acknowledgment};
+use crate::support::{build_mesh, create_ring};
 
 #[test]
 fn the_planner_refuses_statistics_that_exceed_one_summary() {
@@ -26,18 +27,28 @@ fn the_planner_refuses_statistics_that_exceed_one_summary() {
     assert!(plan_stages(40).unwrap().to_string().contains("the limit is 250000"));
 }
 
-/// Every replaced table has the same reserved boot id.
+/// The record also lists the boot that a corrupt member can hint at any time.
 #[test]
-#[should_panic(expected = "a replaced table admits a record from before its replacement")]
-fn known_issue_a_replaced_table_admits_a_record_for_an_earlier_replacement() {
-    let mut ancestry = Ancestry::default();
+fn a_replaced_table_admits_no_record_for_an_earlier_replacement() {
+    let (mesh, mut ancestry) = (build_mesh(&create_ring(7)), Ancestry::default());
     let mut boot = BootState::new(Boot([1; 6]), &mut ancestry);
-    let earlier = Entry::create_blank(true);
-    boot.advance_stamp();
-    let record = boot.build_record(None, &ancestry, [earlier.stamp.boot]);
-    assert!(earlier.admits_record(&record));
-    let later = Entry::create_blank(true);
-    assert!(!later.admits_record(&record), "a replaced table admits a record from before its replacement");
+    let mut table = Table::create_blank(&mesh, mesh.get_node_region(NodeId(0)), false);
+    let mut records = Vec::new();
+    for round in 1..=3 {
+        let entry = table.get_entry(&mesh, NodeId(0));
+        boot.advance_stamp();
+        let record = boot.build_record(None, &ancestry, [entry.stamp.boot, Entry::LOST_BOOT]);
+        assert!(entry.admits_record(&record));
+        let lost = table.apply_records(&mesh, Round(round), &Default::default(), [&record]);
+        records.push(record);
+        table = Table::create_replacement(7, lost.get_digest());
+        assert!(
+            !records.iter().any(|record| table.get_entry(&mesh, NodeId(0)).admits_record(record)),
+            "a replaced table admits a record from before its replacement"
+        );
+        assert_eq!(Table::find_blank(7, lost.get_digest()), None);
+        assert_eq!(Table::find_blank(7, table.get_digest()).unwrap().get_entries(), table.get_entries());
+    }
 }
 
 fn start_calm_mesh(node_count: usize, overrides: &[(&str, &str)], has_waiting_clients: bool) -> Simulation {
