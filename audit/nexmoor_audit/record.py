@@ -76,6 +76,24 @@ class Record:
             if outage.device == exchange.device and outage.kind in kinds
         )
 
+    def is_unconfirmed_input(self, exchange: Exchange) -> bool:
+        """Returns whether an input got `disk_unconfirmed` after a disk loss, and before any status had caught up."""
+        if (exchange.kind, exchange.reply.get("code")) != ("input", "disk_unconfirmed"):
+            return False
+        loss_times_s = [
+            outage.start_s
+            for outage in self.outages
+            if (outage.kind, outage.device) == ("lost_disk", exchange.device)
+            and outage.start_s < exchange.end_s
+        ]
+        return bool(loss_times_s) and not any(
+            max(loss_times_s) < poll.start_s
+            and poll.end_s < exchange.start_s
+            and not poll.reply["is_catching_up"]
+            for poll in self.list_exchanges("status")
+            if (poll.device, poll.status) == (exchange.device, 200)
+        )
+
     def list_exchanges(self, *kinds: str) -> list[Exchange]:
         return [exchange for exchange in self.exchanges if exchange.kind in kinds]
 

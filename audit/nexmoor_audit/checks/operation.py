@@ -19,7 +19,7 @@ def check_recovery(analysis: Analysis) -> Iterator[str]:
 def check_availability(analysis: Analysis) -> Iterator[str]:
     """A running agent answers every request and keeps every stream open, even across a fleet change."""
     for exchange in analysis.record.exchanges:
-        is_failed = exchange.status in (None, 500, 503)
+        is_failed = exchange.status in (None, 500, 503) and not analysis.record.is_unconfirmed_input(exchange)
         if is_failed and not analysis.record.overlaps_outage(exchange, "stopped", "paused"):
             yield f"{exchange.kind} at device {exchange.device}, {exchange.start_s:.2f} s: status {exchange.status}"
 

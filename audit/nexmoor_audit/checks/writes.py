@@ -142,7 +142,7 @@ def check_receipts(analysis: Analysis) -> Iterator[str]:
         ):
             expected.add(409)
         expected = expected if write.request.get("is_valid", True) else {422}
-        if analysis.record.overlaps_outage(write, "stopped"):
+        if analysis.record.overlaps_outage(write, "stopped") or analysis.record.is_unconfirmed_input(write):
             expected.add(503)
         if write.status is not None and write.status not in expected:
             yield f"{write.kind} at device {write.device}, {write.end_s:.2f} s: status {write.status}, not {expected}"

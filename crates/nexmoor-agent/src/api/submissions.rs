@@ -166,9 +166,10 @@ async fn wait_for_receipt(
         Ok::<_, ApiError>((
             driver.submissions.watch_ticket(ticket),
             driver.agent.get_acknowledgment_timeout(),
+            matches!(ticket, Ticket::Input(_)) && driver.agent.is_history_lost(),
         ))
     };
-    let (mut receipts, default_timeout) = handle.call_driver(start_submission).await??;
+    let (mut receipts, default_timeout, needs_decision) = handle.call_driver(start_submission).await??;
     let deadline = deadline.unwrap_or(start + default_timeout.min(MAX_DEFAULT_TIMEOUT));
     let Ok(is_stored) = tokio::time::timeout(WRITE_TIMEOUT, receipts.is_stored).await else {
         let message =
@@ -186,6 +187,11 @@ async fn wait_for_receipt(
             () = handle.wait_for_shutdown() => Receipt::Stored,
         },
     };
+    if needs_decision && receipt == Receipt::Stored {
+        let message = "the data directory was empty or damaged, and no round has confirmed this device since; the input \
+                       counts unless the agent restarts before that round, so submit it again";
+        return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "disk_unconfirmed", message));
+    }
     handle.reply_counts[receipt as usize].fetch_add(1, Ordering::Relaxed);
     let (status, receipt, message) = match receipt {
         Receipt::Acknowledged => {

@@ -328,11 +328,13 @@ fn entries_advance_across_three_disk_faults() {
     assert_invariants(Device::new([4, 2, 2], 3));
 }
 
-/// See `journal/bug-K-A1.md`.
+/// This is why such a disk gives no 202.
 #[test]
-#[should_panic(expected = "no stored input is refused or discarded")]
-fn known_issue_an_input_on_an_empty_disk_is_refused_after_a_restart_without_a_hint() {
-    assert_invariants(Device { covers_empty_disks: true, ..Device::new([3, 2, 3], 1) });
+fn an_input_on_an_empty_disk_can_be_refused_after_a_restart_without_a_hint() {
+    assert_counterexample(
+        Device { covers_empty_disks: true, ..Device::new([3, 2, 3], 1) },
+        STORED_INPUTS_COUNT,
+    );
 }
 
 #[test]

@@ -60,3 +60,27 @@ async fn a_stored_input_on_an_old_disk_yields_to_the_acknowledged_one() {
     agents[0].submit_moisture(0.5).await;
     assert!(!has_problem(&agents[0].client.get_status().await.unwrap(), "input_superseded"));
 }
+
+#[tokio::test]
+async fn an_empty_or_damaged_disk_gives_a_202_only_once_a_restart_keeps_the_input() {
+    for is_damaged in [false, true] {
+        let mesh = TestMesh::new(4);
+        mesh.start_agents()[0].submit_moisture(0.25).await;
+        for entry in std::fs::read_dir(mesh.get_path("0/data")).unwrap() {
+            let path = entry.unwrap().path();
+            if path.is_file() {
+                if is_damaged { std::fs::write(path, [7; 64]) } else { std::fs::remove_file(path) }.unwrap();
+            }
+        }
+        for _ in 0..2 {
+            let reply = mesh.start_agent(0).post_json("/v1/input?timeout_s=0", r#"{"moisture": 0.5}"#);
+            reply.assert_error(503, "disk_unconfirmed");
+        }
+        let mut agents = mesh.start_agents();
+        agents[0].wait_for_status(|status| !status.is_catching_up).await;
+        agents.truncate(1);
+        agents[0].store_moisture(0.75);
+        drop(agents);
+        assert_settled(&mesh.start_agents()[0].wait_for_fresh_answer().await, 0.75, 1);
+    }
+}

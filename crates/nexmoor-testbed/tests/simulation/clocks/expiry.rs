@@ -441,3 +441,16 @@ fn the_status_outside_the_committees_discounts_a_short_step_while_the_device_was
     let age_s = simulation.get_status(node).unwrap().input_age.unwrap().as_secs_f64();
     assert!((age_s - simulation.get_time_s()).abs() < 10.0, "age_s {age_s}");
 }
+
+/// Each disk, message and clock reading also occurs after an outage with saved clocks, which needs the opposite result.
+#[test]
+fn a_step_after_a_short_restart_of_all_devices_keeps_their_inputs() {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+    let nodes = list_devices(&simulation);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 0.1);
+    simulation.run_for(PERIOD_S);
+    step_clocks(&mut simulation, &nodes, MAX_AGE_S);
+    simulation.run_for(PERIOD_S);
+    acknowledge_input(&mut simulation, NodeId(0), 5.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 11.0);
+}

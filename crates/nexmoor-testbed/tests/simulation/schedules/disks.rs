@@ -73,18 +73,23 @@ fn assert_final_total(simulation: &mut Simulation, device: NodeId, expected: f64
 
 /// See `journal/bug-K-A1.md`.
 #[test]
-#[should_panic(expected = "left: Some(7.0)\n right: Some(9.0)")]
-fn known_issue_an_input_that_is_stored_on_an_empty_disk_in_isolation_survives_a_restart() {
-    for disk in [FaultKind::WipeDisk, FaultKind::DamagedDisk] {
-        let (mut simulation, members) = start_settled_mesh(&create_scenario());
-        for value in [3.0, 5.0] {
-            isolate_nodes(&mut simulation, &members[6..], 5.0);
-            inject_fault(&mut simulation, disk.clone(), &members[6..], 1.0);
-            simulation.run_for(2.0);
-            store_and_restart(&mut simulation, members[6], value);
-            assert_final_total(&mut simulation, members[6], 6.0 + value);
-        }
-    }
+#[should_panic(expected = "left: Some(9.0)\n right: Some(11.0)")]
+fn known_issue_an_input_that_is_stored_on_an_old_disk_in_isolation_survives_a_restart() {
+    let device = start_settled_mesh(&create_scenario()).1[6];
+    let scenario = create_scenario().add_fault(FaultKind::Crash, [device.0], 21.0, 21.5).add_fault(
+        FaultKind::StaleDisk { snapshot_at_s: 20.5 },
+        [device.0],
+        40.0,
+        41.0,
+    );
+    let (mut simulation, _) = start_settled_mesh(&scenario);
+    simulation.run_until(22.0);
+    acknowledge_input(&mut simulation, device, 3.0);
+    simulation.run_until(39.0);
+    isolate_nodes(&mut simulation, &[device], 6.0);
+    simulation.run_until(42.0);
+    store_and_restart(&mut simulation, device, 5.0);
+    assert_final_total(&mut simulation, device, 11.0);
 }
 
 /// The copy has the input 3, which no round had counted, and whose clock was ahead of that of the acknowledged 5.
