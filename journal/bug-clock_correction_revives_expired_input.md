@@ -14,6 +14,13 @@ On the seven agents, the input no longer counts after the correction.
 ## Still open
 
 A mesh that boots with saved clocks after an outage has measured no backward step, so the outage adds to no age even after the correction (`known_issue_inputs_expire_when_saved_clocks_are_corrected_after_an_outage`).
-Every disk and clock then equals those of a short restart and a forward step, after which acknowledged inputs must count. Without decided steps those are dropped, which is worse than an input that counts for at most one more `max_input_age`.
+No rule is right in both of these histories, with L above `max_input_age`:
+
+| history | the earlier inputs |
+| --- | --- |
+| All devices are off for L, and boot with their saved clocks, which are then corrected by L. | must not count |
+| All devices restart at once, and their clocks then step forward by L (`a_step_after_a_short_restart_of_all_devices_keeps_their_inputs`). | must count |
+
+No monotonic clock runs across the restart, so every disk, message and clock reading is the same in both. Expiring the inputs drops acknowledged ones in the second, which is worse than an input that counts for at most one more `max_input_age`.
 
 By reading, the same holds if the proposer has restarted since the backward step, and for all but the latest of several backward steps.

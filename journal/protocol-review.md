@@ -30,7 +30,7 @@ Each fix has a test in `tests/simulation/schedules/` or in the models.
 
 | finding | why it stays |
 | --- | --- |
-| A replaced table admits a replayed record that a corrupt member had hinted the reserved boot id to, or that an earlier replacement asked for. | It also needs the loss of all three sites, and a suspension. The id would have to depend on the decision. |
+| A replaced table admits a replayed record that a corrupt member had hinted the reserved boot id to, or that an earlier replacement asked for. | [Fixed since](bug-K-A4.md). |
 | A corrupt proposer makes the latest answers partial once in a round timeout or two, can keep changing a summarizer's query, and can split the root's votes on an iteration. | Root members would have to ask the regions themselves, and sites keep a draft for each proposer. |
 | A corrupt site member's polls make devices sign without a budget. | |
 | A device that is both the first proposer and the collecting leader, and garbles what it forwards, makes a cycle up to 30 s late in a simulation. | A rival proposer passes over it as a collector, but only after its turn. |

@@ -22,6 +22,7 @@ history 1 or a 200 in history 2. Our first guess was that an empty D escapes thi
 | Store the site's hint. A boot that knows another's id is the later one. | Chosen. It needs no assumption, and leaves only the boots that never hear from their site. |
 | Keep every unconfirmed boot on the disk, and list only 64 in a record. | Chosen. Past 64, the device sees in the outcome that its input is the newer one, which costs one more round. |
 | Refuse submissions until the boot is confirmed. | An old copy does not know that it is one, so every restart without a mesh would refuse them. |
+| Give no 202 on an empty or damaged disk until a boot is confirmed. | Chosen. The input is still stored, and counts unless the agent restarts first. |
 | An empty disk always wins. | A later rollback to a copy of that disk loses a 200, with two disk faults. |
 | An empty disk wins only over the inputs of disks that it has replaced. | History 2 loses a 200, with right clocks. A mount that fails now and then produces it. |
 | The same, and only if X was not submitted before Y. | Built, and removed. With a right clock no history lost anything. With a wrong one, history 2 [lost a 200](bug-K-A1.md). |

@@ -55,7 +55,7 @@ async fn check_nine_wiped_disks(is_survivor_off: bool) {
         fs::remove_dir_all(mesh.get_path(&format!("device{index}/data"))).unwrap();
         *agent = mesh.start_device(&format!("device{index}"));
     }
-    agents[1].store_moisture(1.0);
+    agents[1].store_unconfirmed_moisture(1.0);
     if is_survivor_off {
         assert_log_stalls(&agents[1..]).await;
         agents[0] = mesh.start_device("device0");
@@ -95,7 +95,7 @@ async fn devices_that_are_all_reinstalled_from_the_plan_of_an_operated_mesh_do_n
     assert!(mesh.get_path("plan/devices/2/first-start").exists());
     drop(agents);
     let agents = [0, 1, 2, 3].map(|name| mesh.start_device(&format!("earlier_plan/devices/{name}")));
-    agents[0].store_moisture(0.25);
+    agents[0].store_unconfirmed_moisture(0.25);
     assert_log_stalls(&agents).await;
     assert_never_settled(&agents).await;
 }

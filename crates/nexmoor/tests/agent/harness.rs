@@ -202,6 +202,12 @@ impl TestAgent {
         assert_eq!(self.post_json("/v1/input?timeout_s=0", &body).status, 202);
     }
 
+    /// Submits an input on an empty or damaged disk that no round has confirmed.
+    pub fn store_unconfirmed_moisture(&self, moisture: f64) {
+        let body = json!({ "moisture": moisture }).to_string();
+        self.post_json("/v1/input?timeout_s=0", &body).assert_error(503, "disk_unconfirmed");
+    }
+
     pub async fn wait_for_fresh_answer(&self) -> AnswerReport {
         let options = WaitOptions { fresh: true, timeout_s: TIMEOUT.as_secs_f64(), min_round: 0 };
         self.client.wait_for_answer("mean", options).await.unwrap()

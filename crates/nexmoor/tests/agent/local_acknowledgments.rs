@@ -44,7 +44,7 @@ async fn a_wiped_device_acknowledges_nothing_under_its_installed_plan_without_re
     fs::remove_dir_all(mesh.get_path("device0/data")).unwrap();
     for _ in 0..2 {
         let status = post_input(&mesh.start_device("device0"));
-        assert_eq!(status, 202, "the installed manifest acknowledged the input");
+        assert_eq!(status, 503, "the installed manifest acknowledged the input");
     }
 }
 

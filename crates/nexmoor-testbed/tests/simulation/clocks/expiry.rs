@@ -364,9 +364,10 @@ fn a_step_keeps_an_input_that_no_round_has_held() {
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 11.0, "the pending input has expired");
 }
 
-/// Makes device 6 boot isolated with a clock error of `offset_s`, store the input 5, and restart. Then runs a period.
-fn restart_after_misdated_input(offset_s: f64) -> Simulation {
+/// After `delay_s`, makes device 6 boot isolated with a clock error of `offset_s`, store the input 5, and restart. Then runs a period.
+fn restart_after_misdated_input(delay_s: f64, offset_s: f64) -> Simulation {
     let (mut simulation, nodes) = (start_settled_mesh(&limit_input_age(create_ring(7))), [NodeId(6)]);
+    simulation.run_for(delay_s);
     isolate_nodes(&mut simulation, &nodes, 4.0);
     inject_fault(&mut simulation, FaultKind::Crash, &nodes, 0.1);
     step_clocks(&mut simulation, &nodes, offset_s);
@@ -380,13 +381,13 @@ fn restart_after_misdated_input(offset_s: f64) -> Simulation {
 
 #[test]
 fn an_input_dated_in_the_past_counts_after_a_restart() {
-    let mut simulation = restart_after_misdated_input(-7200.0);
+    let mut simulation = restart_after_misdated_input(0.0, -7200.0);
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 11.0, "the recent input has expired");
 }
 
 #[test]
 fn an_input_dated_in_the_future_expires_after_a_restart() {
-    let mut simulation = restart_after_misdated_input(7200.0);
+    let mut simulation = restart_after_misdated_input(0.0, 7200.0);
     simulation.run_for(MAX_AGE_S);
     acknowledge_input(&mut simulation, NodeId(0), 2.0);
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 2.0, "the expired input counts");
@@ -453,4 +454,14 @@ fn a_step_after_a_short_restart_of_all_devices_keeps_their_inputs() {
     simulation.run_for(PERIOD_S);
     acknowledge_input(&mut simulation, NodeId(0), 5.0);
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 11.0);
+}
+
+/// See `journal/bug-restart_freezes_wrong_input_date.md`.
+#[test]
+#[should_panic(expected = "the input has expired early")]
+fn known_issue_an_input_with_a_possible_wrong_date_counts_for_its_true_age() {
+    let mut simulation = restart_after_misdated_input(MAX_AGE_S / 2.0, -MAX_AGE_S / 3.0);
+    simulation.run_for(MAX_AGE_S - 2.0 * PERIOD_S);
+    acknowledge_input(&mut simulation, NodeId(0), 2.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 7.0, "the input has expired early");
 }
