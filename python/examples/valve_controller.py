@@ -308,8 +308,14 @@ def run_controller(
             checkpoint_path = checkpoint_path.with_name(name)
         mesh.checkpoint = checkpoint = Checkpoint(checkpoint_path, schedule.get_cycle(mesh.get_time_s()))
         mesh.inherited_checkpoint = copy.copy(checkpoint)
-        if outage_state.may_have_delivered:
-            delivered_cycles.append(schedule.get_cycle(mesh.get_time_s()))
+        # The mesh time may be wrong during an outage, so the latest outage delivery is dated by the boot clock.
+        outage_boot_s = time.clock_gettime(time.CLOCK_BOOTTIME) if outage_state.may_have_delivered else None
+
+        def has_delivery(cycle: int) -> bool:
+            return cycle in delivered_cycles or (
+                outage_boot_s is not None and schedule.get_cycle(mesh.offset_s + outage_boot_s) == cycle
+            )
+
         # Shortly before a cycle's end, a previous run may have delivered its outage water, so that cycle is skipped.
         now_s = mesh.get_time_s()
         cycle: int | None = schedule.get_cycle(now_s)
@@ -319,9 +325,9 @@ def run_controller(
             previous_cycle, (schedule, cycle) = cycle, wait_for_cycle(agent, mesh, schedule, cycle)
             start_s, end_s = schedule.get_cycle_start(cycle), schedule.get_cycle_start(cycle + 1)
             if outage.volume_m3 > 0 or outage_state.may_have_delivered:
-                is_delivered = outage_state.may_have_delivered and cycle in delivered_cycles
+                is_delivered = outage_state.may_have_delivered and has_delivery(cycle)
                 outage_state.write_state(round(end_s - start_s, 3), is_delivered)
-            cycles = [other for other in (cycle, cycle + 1) if other not in delivered_cycles]
+            cycles = [other for other in (cycle, cycle + 1) if not has_delivery(other)]
             # A previous run's statement on this cycle has an earlier round, so it stays until the wait has ended.
             is_inherited = previous_cycle is None and cycle in checkpoint.cycles
             if not is_inherited:
@@ -344,10 +350,13 @@ def run_controller(
                 volume_m3 = outage.volume_m3
             if cycle in checkpoint.cycles and (volume_m3 or cycle + 1 not in checkpoint.cycles):
                 checkpoint.write_statement([other for other in cycles if other > cycle], mesh.used_round)
-            is_blocked = cycle in delivered_cycles or cycle in checkpoint.cycles
+            is_blocked = has_delivery(cycle) or cycle in checkpoint.cycles
             if volume_m3 and not is_blocked and schedule.get_cycle(mesh.get_time_s()) == cycle:
                 device.deliver_water(volume_m3)
-                delivered_cycles.append(cycle)
+                if mesh.bound_cycle == cycle:
+                    delivered_cycles.append(cycle)
+                else:
+                    outage_boot_s = time.clock_gettime(time.CLOCK_BOOTTIME)
             elif not is_closed:
                 device.close_valve()
             # After a failure of the sensor, the binding round still decides whether this cycle is an outage.

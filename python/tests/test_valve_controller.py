@@ -454,3 +454,9 @@ def test_a_failure_of_the_agent_ends_a_delivery(site):
     site.close_valve = lambda: close_times_s.append(site.true_s)
     site.run_until(100_190, (100_130, {"is_agent_down": True}))
     assert any(100_130 <= time_s < 100_145 for time_s in close_times_s)
+
+
+def test_outage_water_under_a_wrong_time_blocks_only_its_true_cycle(site):
+    site.mesh_error_s = 250
+    site.run_until(100_690, (100_360, {"mesh_error_s": 0}), outage_m3=2.0)
+    assert site.deliveries[-4:] == [(1003, 2.0), (1004, 1.0), (1005, 1.0), (1006, 1.0)]

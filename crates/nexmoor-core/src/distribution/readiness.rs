@@ -90,9 +90,11 @@ impl Readiness {
         let unavailable: NodeSet = self.unavailable.iter().filter_map(convert_node).collect();
         let (down, up): (Vec<_>, Vec<_>) = (self.council.members.iter().copied().filter_map(convert_node))
             .partition(|member| unavailable.contains(*member));
+        // A council that keeps all its members has the quorum that decides the current rounds.
+        let has_retired_members = down.len() + up.len() < self.council.members.len();
         if unavailable.is_empty() || manifest.get_generation() > running.get_generation() {
             Ok(())
-        } else if !down.is_empty() && up.len() < self.council.quorum.into() {
+        } else if has_retired_members && !down.is_empty() && up.len() < self.council.quorum.into() {
             Err(ReadinessError::Council(format_names(next, down.into_iter())))
         } else if !next.can_start_without(&unavailable) {
             Err(ReadinessError::Committees(format_names(next, unavailable.iter())))

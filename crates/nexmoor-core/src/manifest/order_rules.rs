@@ -45,8 +45,18 @@ impl OrderRules {
     pub fn from_predecessor(previous: &Manifest, manifest: &Manifest, starts_epoch: bool) -> Self {
         let mut rules = previous.lineage.order_rules.clone();
         let raised_floor = rules.compute_raised_floor(&[]);
-        if starts_epoch {
+        // Release 0.3.0 has left no record of the versions that its plans made the mesh forget.
+        let first_version = previous.lineage.key_history.first_version;
+        let follows_earlier_release = first_version == 0 && previous.version > 1;
+        if starts_epoch || follows_earlier_release {
             rules.version_floor = raised_floor;
+        }
+        if follows_earlier_release || first_version > 1 {
+            for ParameterField { name, .. } in &manifest.workflow.parameters {
+                if previous.workflow.parameters.iter().all(|field| field.name != *name) {
+                    rules.revoke_parameter(name, raised_floor);
+                }
+            }
         }
         manifest
             .list_restricted_parameters(previous)

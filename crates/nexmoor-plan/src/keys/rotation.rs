@@ -95,6 +95,10 @@ fn issue_daily_key(
         let last_version = &mut manifest.lineage.last_unreplicated_version;
         *last_version = find_last_unreplicated_version(running).min(running.version).max(*last_version);
         manifest.lineage.formerly_lost.extend(list_forgotten_devices(&manifest, running));
+        // The epoch's version stops the lost devices as soon as they see this manifest's header.
+        let running_epoch = running.lineage.epoch.filter(|epoch| epoch.first_version < manifest.version);
+        manifest.lineage.epoch =
+            running_epoch.into_iter().chain(manifest.lineage.epoch).max_by_key(|epoch| epoch.first_version);
         // The versions of another copy of the plan directory may stand for other manifests.
         if find_last_unreplicated_version(running) > 0 && !previous.descends_from(running) {
             manifest.lineage.replicated_versions.clear();

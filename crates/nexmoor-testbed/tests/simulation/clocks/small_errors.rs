@@ -6,7 +6,10 @@ use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
 use nexmoor_testbed::simulator::Simulation;
 
-use super::{PERIOD_S, create_grid, get_first_proposer, get_time_error_s, list_nearest_devices, step_clocks};
+use super::{
+    PERIOD_S, create_grid, get_first_proposer, get_time_error_s, list_nearest_devices, start_settled_mesh,
+    step_clocks,
+};
 
 #[test]
 fn clocks_that_are_seconds_ahead_around_the_leaders_do_not_shorten_the_window() {
@@ -36,4 +39,15 @@ fn clocks_that_are_seconds_ahead_around_the_leaders_do_not_shorten_the_window() 
     let answer = &simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[0];
     let total = (answer.value.as_ref().unwrap()[0] * 25.0).round();
     assert_eq!(total, (area.len() + 3 * others.len()) as f64);
+}
+
+#[test]
+fn a_backward_step_after_the_binding_round_makes_no_round_overdue() {
+    for offset_s in [-3.0, -20.0] {
+        let mut simulation = start_settled_mesh(&create_grid(3));
+        let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
+        simulation.run_until(PERIOD_S + 30.0);
+        step_clocks(&mut simulation, &nodes, offset_s);
+        assert!(!simulation.wait_until(PERIOD_S, |simulation| !simulation.is_mesh_settled()), "{offset_s} s");
+    }
 }

@@ -294,3 +294,61 @@ fn an_unsubmitted_epoch_does_not_discard_the_checkpoint_of_its_lost_devices() {
 fn known_issue_an_unsubmitted_epoch_that_lost_every_remaining_member_makes_silent_devices_missing() {
     wait_for_value(&mut start_corrected_epoch(0..8), 3, 5.5, 120.0);
 }
+
+#[test]
+fn a_plan_that_retires_nobody_can_avoid_a_suspended_council() {
+    let edges = (0..24).flat_map(|index| [1, 2, 5].map(|step| (index, (index + step) % 24)));
+    let scenario = crate::support::create_scenario(24, edges).add_readings(0, |_| vec![1.0]);
+    let scenario = scenario.add_fault(FaultKind::Suspend, 0..18, 30.0, 1e6);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
+    simulation.run_until(200.0);
+    let entry = NodeId(23);
+    let readiness = simulation.update_agent(entry, |agent, now| agent.get_readiness(now)).unwrap().unwrap();
+    deployment.avoided = readiness.unavailable.iter().map(|node| node.0.to_string()).collect();
+    assert_eq!(readiness.check_mesh(&simulation.plan_update(&deployment, &[]).unwrap().mesh), Ok(()));
+    assert_eq!(simulation.submit_manifest(entry, 2), Some(Ok(())));
+    assert!(simulation.wait_until(120.0, |simulation| {
+        simulation.get_manifest_version(entry) == 2 && simulation.is_mesh_settled()
+    }));
+}
+
+#[test]
+fn a_rotation_from_a_backup_keeps_the_running_epoch() {
+    let simulation = Simulation::new(&create_small_scenario(5), 1).unwrap();
+    let plan = simulation.get_plan();
+    let mut running = plan.mesh.get_manifest().clone();
+    let epoch = Some(nexmoor_core::manifest::Epoch { first_version: 2, start_time: Default::default() });
+    (running.version, running.lineage.epoch) = (2, epoch);
+    let recovery_key = plan.issued_keys.iter().find(|(role, _)| *role == nexmoor_plan::KeyRole::Recovery);
+    let rotation = nexmoor_plan::rotate_operator_key(
+        plan.mesh.get_manifest(),
+        recovery_key.map_or(&plan.operator_key, |(_, key)| key),
+        None,
+        &nexmoor_plan::RunningState { manifest: Some(running), ..Default::default() },
+    );
+    assert_eq!(rotation.unwrap().signed_manifest.to_manifest().unwrap().lineage.epoch, epoch);
+}
+
+#[test]
+fn plans_outrank_the_orders_that_an_earlier_release_may_have_forgotten() {
+    use nexmoor_core::manifest::{OrderRules, ParameterField};
+
+    let simulation = Simulation::new(&create_small_scenario(5), 1).unwrap();
+    let mut earlier = simulation.get_mesh().get_manifest().clone();
+    let get_floor =
+        |previous, manifest| OrderRules::from_predecessor(previous, manifest, false).version_floor;
+    // A manifest of release 0.3.0 has no key history, whatever its version.
+    earlier.version = 2;
+    let mut upgraded = earlier.clone();
+    (upgraded.version, upgraded.lineage.key_history.first_version) = (3, 2);
+    let mut capped = upgraded.clone();
+    capped.workflow.parameters.push(ParameterField {
+        name: "cap".into(),
+        minimum: 0.0,
+        maximum: 9.0,
+        default: None,
+    });
+    assert!(get_floor(&earlier, &upgraded) > 0);
+    assert_eq!(get_floor(&upgraded, &upgraded), 0);
+    assert!(get_floor(&upgraded, &capped) > 0);
+}
