@@ -32,6 +32,7 @@ DEMAND_SETTINGS = {"priority": 1.0, "min_m3": 0.0, "max_m3": 4.0}
 RETRY_INTERVAL_S = 5.0
 RECONNECT_INTERVAL_S = 1.0
 MAX_WRITE_DURATION_S = 0.5
+MAX_TIME_JITTER_S = 1.0
 INVALID_INPUT_STATUS = 422
 MAX_CYCLE_COUNT = 10_000
 DEVICE_PLACEHOLDER = "{device}"
@@ -231,8 +232,9 @@ def request_allocation(
         mesh.read_status(agent)
         if device and not submit_reading(agent, device):
             return 0.0
-        # The wait also ends if the mesh's time steps back by more than a cycle.
-        start_s, end_s = schedule.get_cycle_start(cycle - 1), schedule.get_cycle_start(cycle + 1) - margin_s
+        # The wait also ends if the mesh's time steps back into an earlier cycle.
+        start_s = schedule.get_cycle_start(cycle) - MAX_TIME_JITTER_S
+        end_s = schedule.get_cycle_start(cycle + 1) - margin_s
         is_waiting = True
         while is_waiting:
             # The last request follows the end of the wait, which a pause may have skipped.

@@ -460,3 +460,9 @@ def test_outage_water_under_a_wrong_time_blocks_only_its_true_cycle(site):
     site.mesh_error_s = 250
     site.run_until(100_690, (100_360, {"mesh_error_s": 0}), outage_m3=2.0)
     assert site.deliveries[-4:] == [(1003, 2.0), (1004, 1.0), (1005, 1.0), (1006, 1.0)]
+
+
+def test_a_boot_with_a_time_in_the_next_cycle_skips_no_round(site):
+    site.true_s, site.mesh_error_s = 100_101.0, 100
+    site.run_until(100_290, (100_102, {"mesh_error_s": 0}))
+    assert site.deliveries == [(1001, 1.0), (1002, 1.0)]
