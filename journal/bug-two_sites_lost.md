@@ -16,9 +16,32 @@ If no site can sign, the one with the most live members is repaired, and fetches
 
 ## Cost
 
-One partial round before the binding one. A loss between two roll calls is noticed only at the next. Letting one site's quorum store the table was not tried, since it would weaken T3.
+One partial round before the binding one. Letting one site's quorum store the table was not tried, since it would weaken T3.
 
-## Open: the repair takes about two minutes
+## The repair waited for the next cycle
 
-The script waits 120 s, and failed in 2 of 5 runs on 9a64926, 1 of 4 on 5ca621d and 0 of 5 on c43ac2c. We first took that for a new, lasting stall. But runs that passed settled just before that limit, on the earliest build too.
-In 80 simulated runs of that mesh, the next round always came, after up to 138 s. The wait is not traced. `known_issue_the_loss_of_a_farm_with_two_sites_delays_the_next_round` shows it.
+The script waits 120 s, and failed in 2 of 5 runs on 9a64926. We first took that for a new, lasting stall, but the runs that passed had settled just before the limit. A trace of one simulated run of 96 s, at a period of 40 s, showed these waits:
+
+| wait | cause | fix |
+| --- | --- | --- |
+| 35 s, and up to a period | Only a summary tells the root of a demand, and no second site could certify one. | Site members report that their sites cannot store a batch. The root probes them, and starts a roll call if that would replace a member. |
+| 10 s, twice | The probes began only after three quarters of a round timeout. | They begin with that report. |
+| 18 s | Members, candidates and witnesses were probed one timeout after another, with a backoff. | An unreachable device goes to the witnesses at once, and the first three probes do not back off. |
+| a round | The roll call gave up just before the probes ended, so its round replaced nobody. | The probes now end earlier. |
+| 14 s | The second proposer opened a view on the first's endorsement at once, which split the council. | An endorsement counts as progress, and its author gets a phase timeout for its first view. A later proposer carries a disabled region that much later. |
+
+A report only starts probes. An eviction still takes three unanswered probes of four root members, so a corrupt member or leader chooses no successor.
+
+`resilience::collecting::lost_sites` has both periods. Seconds until every connected device had settled, in 20 simulated runs each:
+
+| period | before | after |
+| --- | --- | --- |
+| 300 s | over 200 in every run | median 27.7, at most 30.7 |
+| 40 s | median 73.6, at most 97.8 | median 29.3, at most 36.8, before the last changes |
+
+So some runs still miss 30 s. Finding the farm's five failed links takes 6 s, the probes 9 s, and the two rounds 8 s.
+
+**Cost.** A member is evicted after about 8 s of silence instead of 12. The latest answers are partial between the two rounds.
+
+**Failed attempt.** The first version reported from both sides of a partition, to both roots. When it healed, 400 replies to probes congested a mesh of 30 with collisions, and 40 of 60 seeds missed that cycle, against 34 without the reports and the earlier probes.
+Now only a side with a quorum reports, and a witness stops probing a device that becomes reachable: 17 of 60 miss it.

@@ -15,7 +15,8 @@ use crate::log::batches::{Batches, build_item};
 use crate::log::find_expired_cycle;
 use crate::log::pool::RecordPool;
 use crate::log::rank::{find_roll_call_cycle, is_current_roll_call};
-use crate::manifest::Sites;
+use crate::manifest::{Committee, Sites};
+use crate::pipeline::has_quorum;
 use crate::runtime::Runtime;
 use crate::table::{Entry, Table, TableStore};
 use crate::time::Duration;
@@ -67,6 +68,8 @@ pub(super) struct Drafts {
     count: usize,
     /// The member that has the latest offer.
     summarizer: Option<NodeId>,
+    /// The earliest time of the next report that the sites cannot store the latest batch.
+    next_report: Instant,
 }
 
 /// Returns whether two tables have the same boots and inputs, and without replicas the same present devices. Each poll
@@ -417,6 +420,47 @@ impl Drafts {
         self.latest.is_some() && !self.is_certified()
     }
 
+    /// Tells the first proposer, once in a phase timeout, while too few sites work to store a batch. No
+    /// summary then reaches the root, and only a round can replace the members.
+    fn report_failed_sites(&mut self, runtime: &mut Runtime, sites: &Sites) {
+        // The member that summarizes a batch learns of its site's failure before the leader.
+        let is_first = |site: &Committee| runtime.find_rank(&site.members) == Some(0);
+        if self.latest.is_none()
+            && (self.rivals.is_empty() || !sites.find_site(runtime.environment.node).is_some_and(is_first))
+        {
+            return;
+        }
+        let (Runtime { environment, transport, .. }, configuration) =
+            (&*runtime, runtime.get_configuration());
+        // Until this round's first offer, the slot is that of the previous round.
+        let is_refused =
+            self.summarizer.is_some() && transport.has_tried_all(environment, Topic::Offer(self.region));
+        let is_suspect = |member| {
+            !transport.is_reachable(environment, member)
+                || (is_refused && sites.find_index(member) != sites.find_index(environment.node))
+        };
+        if configuration.roots.len() < 2
+            || !runtime.can_reach_council()
+            || sites.can_store_table(&environment.mesh, &is_suspect)
+        {
+            return;
+        }
+        // A side that cannot settle leaves the repair to its scheduled round.
+        let unreachable =
+            environment.mesh.get_nodes().filter(|node| !transport.is_reachable(environment, *node));
+        if !has_quorum(&environment.mesh, unreachable.count()) {
+            return;
+        }
+        let nodes = sites.list_members().into_iter().filter(|member| is_suspect(*member)).collect();
+        if runtime.environment.poll_deadline(self.next_report) {
+            self.next_report = runtime.environment.now + runtime.environment.timing.get_phase_timeout();
+            runtime.environment.poll_deadline(self.next_report);
+            let request =
+                runtime.sign_request(Digest::default(), RequestBody::Suspects { round: self.round, nodes });
+            runtime.send_item(Audience::Any, &runtime.partition_proposers().concat(), &request);
+        }
+    }
+
     /// Has the closed batch certified, sends it to every site, and asks one to summarize it.
     pub fn advance_draft(
         &mut self,
@@ -424,6 +468,7 @@ impl Drafts {
         sites: &Sites,
         threshold: Threshold,
     ) -> Option<()> {
+        self.report_failed_sites(runtime, sites);
         let (Draft { batch, merged, chunks, unheard, certified, .. }, node) =
             (self.latest.as_mut()?, runtime.environment.node);
         let (Batch { round, region, header, .. }, timing) = (*batch, runtime.environment.timing);

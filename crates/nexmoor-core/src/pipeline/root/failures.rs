@@ -7,13 +7,13 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::prober::{MAX_ADDED_COUNT, PROBE_TIMEOUT_COUNT, Prober};
+use super::prober::{MAX_ADDED_COUNT, Prober};
 use super::proposal::repair_configuration;
 use crate::crypto::Digest;
 use crate::manifest::{Committee, Configuration, PathSearch, Repair};
 use crate::runtime::Runtime;
 use crate::transport::{Audience, ProbeTarget, Publication, Topic};
-use crate::wire::{FailureEvidence, FailureReport, Item, NodeSet, RequestBody, Signed, Threshold};
+use crate::wire::{Demand, FailureEvidence, FailureReport, Item, NodeSet, RequestBody, Signed, Threshold};
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
 /// The devices around the candidates of which the absent ones are probed with them.
@@ -63,6 +63,8 @@ fn sign_report(runtime: &Runtime, unresponsive: NodeSet) -> Arc<Signed<FailureRe
 #[derive(Default)]
 struct WitnessTask {
     suspects: NodeSet,
+    /// Those of `suspects` that were unreachable in the previous pass.
+    unreachable: NodeSet,
     prober: Prober,
     expiry: Instant,
     is_reply_due: bool,
@@ -73,9 +75,9 @@ struct WitnessTask {
 struct Findings {
     /// The next round.
     round: Round,
-    /// The regions whose roll call is overdue, so that their devices will be absent.
+    /// The regions whose roll call is overdue or whose sites cannot store a batch, so that their devices will be absent.
     stalled_regions: Vec<ZoneId>,
-    /// The devices that have missed a probe, and those of them that the root confirms to be unresponsive.
+    /// The devices that have missed a probe or are unreachable, and those of them that the root confirms to be unresponsive.
     silent: NodeSet,
     unresponsive: NodeSet,
     responsive: NodeSet,
@@ -85,6 +87,8 @@ struct Findings {
 pub(crate) struct FailureDetector {
     /// By the member that has asked.
     tasks: BTreeMap<NodeId, WitnessTask>,
+    /// The regions of which a site member has reported that they cannot store a batch, with its round and the report's expiry.
+    reported_regions: BTreeMap<ZoneId, (Round, Instant)>,
     prober: Prober,
     /// The devices that a repair would make members once they answer, and the round that decided the configuration to be repaired.
     candidates: (Round, BTreeSet<NodeId>),
@@ -98,13 +102,28 @@ pub(crate) struct FailureDetector {
 }
 
 impl FailureDetector {
-    /// Starts to probe `suspects` for `author`.
+    /// Starts to probe `suspects` for `author`, and notes the regions of `author` that cannot store a batch without them.
     pub fn handle_suspects(&mut self, runtime: &Runtime, author: NodeId, suspects: &NodeSet) {
         let Runtime { environment, .. } = runtime;
         let is_shared = |root: &Committee| root.contains(author) && root.contains(environment.node);
-        if runtime.get_configuration().roots.iter().any(is_shared) && suspects.is_within(&environment.mesh) {
+        let (mesh, configuration) = (&environment.mesh, runtime.get_configuration());
+        if !suspects.is_within(mesh) {
+            return;
+        }
+        let is_unreachable = |node| !runtime.transport.is_reachable(environment, node);
+        for (region, sites) in mesh.get_regions().iter().zip(&configuration.regions) {
+            if sites.contains(author) && !sites.can_store_table(mesh, &|node| suspects.contains(node)) {
+                let expiry = environment.now + environment.timing.get_round_timeout();
+                let is_new =
+                    self.reported_regions.insert(*region, (runtime.get_next_round(), expiry)).is_none();
+                self.prober
+                    .discard_answers(|node| is_unreachable(node) || (is_new && suspects.contains(node)));
+            }
+        }
+        if author != environment.node && configuration.roots.iter().any(is_shared) {
             let task = self.tasks.entry(author).or_default();
             (task.suspects, task.is_reply_due) = (suspects.clone(), true);
+            task.prober.discard_answers(is_unreachable);
             task.expiry = environment.now + environment.timing.get_round_timeout() * 4;
         }
     }
@@ -122,11 +141,16 @@ impl FailureDetector {
     /// heard, so the number that answer is limited.
     pub fn advance_tasks(&mut self, runtime: &mut Runtime) {
         self.tasks.retain(|_, task| !runtime.environment.poll_deadline(task.expiry));
-        for (author, WitnessTask { suspects, prober, is_reply_due, .. }) in &mut self.tasks {
+        for (author, WitnessTask { suspects, unreachable, prober, is_reply_due, .. }) in &mut self.tasks {
+            // When an outage ends, the replies to every witness would congest the recovery. The author asks again if it has to.
+            let is_reachable = |node: &NodeId| runtime.transport.is_reachable(&runtime.environment, *node);
+            *suspects =
+                suspects.iter().filter(|node| !(unreachable.contains(*node) && is_reachable(node))).collect();
+            *unreachable = suspects.iter().filter(|node| !is_reachable(node)).collect();
             if prober.poll_probes(runtime, ProbeTarget::Suspects(*author), suspects, MAX_ADDED_COUNT)
                 && core::mem::take(is_reply_due)
             {
-                let report = sign_report(runtime, prober.list_silent(PROBE_TIMEOUT_COUNT));
+                let report = sign_report(runtime, prober.list_silent());
                 runtime.send_reply(*author, &Item::FailureReport(report));
             }
         }
@@ -145,9 +169,14 @@ impl FailureDetector {
         stalled_regions.iter().copied().filter(is_disabled).collect()
     }
 
-    /// Returns whether a round is needed to replace failed members.
-    pub fn needs_round(&self) -> bool {
-        self.is_resolved && self.is_replaceable
+    /// Returns the demand for a round that replaces failed members. Those of a stalled region count as present until a
+    /// roll call has missed them.
+    pub fn get_demand(&self) -> Demand {
+        match self.is_resolved && self.is_replaceable {
+            false => Demand::None,
+            true if self.findings.stalled_regions.is_empty() => Demand::Recovery,
+            true => Demand::RollCall,
+        }
     }
 
     /// Returns the evidence for a proposal of the next round.
@@ -161,12 +190,12 @@ impl FailureDetector {
     /// Asks the other members of `root` to probe the devices that have missed a probe of this one.
     fn request_reports(&mut self, runtime: &mut Runtime, root: &Committee) {
         let (round, node, suspects) =
-            (runtime.get_next_round(), runtime.environment.node, self.prober.list_silent(1));
+            (runtime.get_next_round(), runtime.environment.node, self.prober.list_suspects(runtime));
         self.reports.retain(|_, signed| signed.content.round == round);
         if suspects.is_empty() {
             return;
         }
-        let unresponsive = self.prober.list_silent(PROBE_TIMEOUT_COUNT);
+        let unresponsive = self.prober.list_silent();
         if self.reports.get(&node).is_none_or(|signed| signed.content.unresponsive != unresponsive) {
             self.reports.insert(node, sign_report(runtime, unresponsive));
         }
@@ -207,7 +236,10 @@ impl FailureDetector {
         };
         // The candidates are probed while the root still confirms the failures.
         let Repair { configuration: next, unconfirmed } = compute_repair(silent, responsive);
-        self.is_replaceable = stalled_regions.is_empty()
+        let is_blocked = |region: &ZoneId| {
+            !configuration.get_sites(mesh, *region).can_store_table(mesh, &|node| unresponsive.contains(node))
+        };
+        self.is_replaceable = stalled_regions.iter().all(is_blocked)
             && silent == unresponsive
             && next != *configuration
             && next != compute_repair(&NodeSet::default(), &present).configuration;
@@ -224,7 +256,7 @@ impl FailureDetector {
         }
     }
 
-    /// Probes the members that the latest roll call has missed, the site members of the `stalled_regions`, the absent
+    /// Probes the members that the latest roll call has missed, the site members of the `stalled_regions` and of the reported ones, the absent
     /// devices that would replace them, and the planned members that would return. The first reachable member of each root does so, since either root may be unable to sign.
     pub fn advance_detection(&mut self, runtime: &mut Runtime, stalled_regions: &[ZoneId]) {
         let (mesh, configuration, previous) = (
@@ -250,23 +282,34 @@ impl FailureDetector {
             })
         };
         let members = configuration.list_committees().flat_map(|committee| &committee.members).copied();
+        self.reported_regions.retain(|_, (round, expiry)| {
+            *round == runtime.get_next_round() && !runtime.environment.poll_deadline(*expiry)
+        });
+        let regions =
+            BTreeSet::from_iter(stalled_regions.iter().chain(self.reported_regions.keys()).copied());
         let stalled =
-            stalled_regions.iter().flat_map(|region| configuration.get_sites(&mesh, *region).list_members());
+            regions.iter().flat_map(|region| configuration.get_sites(&mesh, *region).list_members());
         let suspects =
             members.filter(is_silent).chain(stalled).chain(self.candidates.1.iter().copied()).collect();
         let has_results = self.prober.poll_probes(runtime, ProbeTarget::AbsentMembers, &suspects, usize::MAX);
         self.request_reports(runtime, root);
 
-        let (round, silent) = (runtime.get_next_round(), self.prober.list_silent(1));
+        let (round, silent) = (runtime.get_next_round(), self.prober.list_suspects(runtime));
         let certified =
             find_unresponsive(&mesh, root, round, &Vec::from_iter(self.reports.values().cloned()));
-        let unresponsive = NodeSet::from_iter(
-            self.prober.list_silent(PROBE_TIMEOUT_COUNT).iter().filter(|node| certified.contains(*node)),
-        );
+        let unresponsive =
+            NodeSet::from_iter(self.prober.list_silent().iter().filter(|node| certified.contains(*node)));
         let responsive = suspects.iter().filter(|node| self.prober.get_responsive().contains(node)).collect();
         self.is_resolved = has_results && unresponsive == silent;
-        let findings =
-            Findings { round, stalled_regions: stalled_regions.to_vec(), silent, unresponsive, responsive };
+        // A report counts only as far as this device's own probes confirm it.
+        let is_stalled = |region: &ZoneId| {
+            stalled_regions.contains(region)
+                || !configuration
+                    .get_sites(&mesh, *region)
+                    .can_store_table(&mesh, &|node| silent.contains(node))
+        };
+        let stalled_regions = regions.into_iter().filter(is_stalled).collect();
+        let findings = Findings { round, stalled_regions, silent, unresponsive, responsive };
         if findings != self.findings {
             self.findings = findings;
             self.update_forecast(runtime);

@@ -8,7 +8,7 @@ use crate::wire::NodeSet;
 use crate::{Instant, NodeId, Round};
 
 /// A device counts as unresponsive after this many unanswered probes in a row. Each takes another route.
-pub(super) const PROBE_TIMEOUT_COUNT: u32 = 3;
+const PROBE_TIMEOUT_COUNT: u32 = 3;
 /// The most devices that one probe adds to the pending ones.
 pub(super) const MAX_ADDED_COUNT: usize = 64;
 
@@ -24,9 +24,26 @@ pub(super) struct Prober {
 }
 
 impl Prober {
-    /// Returns the devices that have left at least `timeout_count` probes unanswered.
-    pub fn list_silent(&self, timeout_count: u32) -> NodeSet {
-        self.pending.iter().filter(|(_, count)| **count >= timeout_count).map(|(node, _)| *node).collect()
+    /// Returns the devices that have left [`PROBE_TIMEOUT_COUNT`] probes unanswered.
+    pub fn list_silent(&self) -> NodeSet {
+        self.pending
+            .iter()
+            .filter(|(_, count)| **count >= PROBE_TIMEOUT_COUNT)
+            .map(|(node, _)| *node)
+            .collect()
+    }
+
+    /// Returns the devices that have left a probe unanswered, or will since no path leads to them.
+    pub fn list_suspects(&self, runtime: &Runtime) -> NodeSet {
+        let is_suspect = |(node, count): &(&NodeId, &u32)| {
+            **count > 0 || !runtime.transport.is_reachable(&runtime.environment, **node)
+        };
+        self.pending.iter().filter(is_suspect).map(|(node, _)| *node).collect()
+    }
+
+    /// Has the devices for which `is_suspect` holds probed again, since an answer from before an outage says nothing about it.
+    pub fn discard_answers(&mut self, is_suspect: impl Fn(NodeId) -> bool) {
+        self.responsive.retain(|node| !is_suspect(*node));
     }
 
     pub fn get_responsive(&self) -> &BTreeSet<NodeId> {
@@ -53,8 +70,10 @@ impl Prober {
         }
         self.pending.retain(|node, _| suspects.contains(*node));
         self.follow_probe(runtime, target);
-        // A new probe restarts the timeout, so it waits until the current one has had its first.
-        if self.responsive.len() < max_responsive_count && self.pending.values().all(|count| *count > 0) {
+        // A new probe restarts the timeout, so it waits while a device may still answer the current one's first.
+        if self.responsive.len() < max_responsive_count
+            && self.list_suspects(runtime).get_count() == self.pending.len()
+        {
             let is_new = |node: &NodeId| !self.responsive.contains(node) && !self.pending.contains_key(node);
             let added = BTreeMap::from_iter(
                 suspects.iter().filter(is_new).take(MAX_ADDED_COUNT).map(|node| (node, 0)),
@@ -85,5 +104,14 @@ impl Prober {
             self.responsive.extend((!is_pending).then_some(*node));
             is_pending
         });
+        for node in slot.get_pending_recipients().to_vec() {
+            if !self.pending.contains_key(&node) {
+                slot.remove_recipient(node);
+            }
+        }
+        // Only the probes of devices that already count as unresponsive back off.
+        if self.pending.values().any(|count| *count < PROBE_TIMEOUT_COUNT) {
+            slot.reset_backoff();
+        }
     }
 }

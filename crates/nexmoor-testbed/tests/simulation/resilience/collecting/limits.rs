@@ -97,32 +97,3 @@ fn known_issue_a_late_input_keeps_a_restarted_host_from_its_binding_allocation()
     simulation.run_for(1.0);
     assert!(simulation.wait_until(SETTLE_S, has_allocation), "the boot waited for the iteration");
 }
-
-/// The farm holds or cuts off 8 of the 15 site members.
-#[test]
-#[should_panic(expected = "no round followed the loss of the farm")]
-fn known_issue_the_loss_of_a_farm_with_two_sites_delays_the_next_round() {
-    let options = GenerateOptions {
-        cycle_count: 1,
-        corrupt_fraction: Some(0.0),
-        ..GenerateOptions::new(Kind::Calm, 60, 5)
-    };
-    let mut scenario = generate_with(options, &[]);
-    let policy = &mut scenario.deployment.workflow.policy;
-    [policy.period, policy.input_window] = [40, 5].map(std::time::Duration::from_secs);
-    let mut simulation = Simulation::new(&scenario, 1).unwrap();
-    assert!(simulation.wait_until(100.0, Simulation::is_mesh_settled));
-    inject_fault(
-        &mut simulation,
-        FaultKind::Crash,
-        &[37, 44, 45, 50, 51, 52, 57, 58, 59].map(NodeId),
-        5000.0,
-    );
-    simulation.submit_input(NodeId(0), &[0.3, 1.0, 0.0, 2.0]).unwrap();
-    let get_round = |mesh: &Simulation| mesh.get_status(NodeId(0)).unwrap().round;
-    let round = get_round(&simulation);
-    assert!(
-        simulation.wait_until(SETTLE_S, |mesh| get_round(mesh) > round),
-        "no round followed the loss of the farm"
-    );
-}

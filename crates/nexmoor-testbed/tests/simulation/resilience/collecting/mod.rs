@@ -5,6 +5,7 @@ mod disk_faults;
 mod failover;
 mod limits;
 mod lost_demands;
+mod lost_sites;
 mod records;
 mod reruns;
 mod returns;
