@@ -18,7 +18,16 @@ A member queues one request for each proposer, and answers one before it starts 
 ## Open
 
 - The root endorses a false claim that regions are unreadable, at a limited rate. `known_issue_a_corrupt_proposer_makes_the_answers_of_a_connected_mesh_partial` is expected to fail. Root members would have to ask those regions themselves, which was not attempted.
-- The split of an iteration's votes was not run.
+- A member signs one conclusion of an iteration. A proposer that reaches a blocking minority first, with a second valid aggregate, keeps the binding heads partial.
+  `known_issue_a_corrupt_root_member_splits_the_votes_on_an_iteration` shows that. It certifies the second aggregate with the site's keys, and delays the leader's request.
+
+Three fixes of the split were weighed, and none was built:
+
+| change | why not |
+| --- | --- |
+| Members sign only for the leading proposer. | The first proposer, or one that has decided the round, could still split them. |
+| A member signs again once its conclusion cannot get a quorum. | With 3 of 8 corrupt, that proof takes 6 other signatures, which a split of 4 and 3 lacks. |
+| The council decides the aggregates. | It would hold, but adds a round to each iteration, with a decision that running builds cannot read. |
 
 A first proposer that sent no request to conclude or release cost at most 13 s.
 

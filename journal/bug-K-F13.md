@@ -11,7 +11,7 @@ Found by a model, by reading the project's records. The state below is by readin
 | [A quorum needs a former flooder](bug-K-D4.md). | Fixed once the flood has stopped. |
 | [A proposer keeps changing a site's query](bug-K-D8.md). | Fixed in the simulator. Its false claim of unreadable regions is open. |
 | [A site needs a corrupt member's signature](bug-site_needs_corrupt_member.md). | Fixed. |
-| [The first proposer also collects](bug-K-E14.md). | Open, with no attempt. |
+| [The first proposer also collects](bug-K-E14.md). | Fixed. |
 | [The council needs a repaired device that sent invalid messages](bug-flooder_needed_by_council.md). | Open. |
 
 The [fault search](fault-search.md#the-last-runs-before-040) has further seeds in which corrupt firmware costs minutes.

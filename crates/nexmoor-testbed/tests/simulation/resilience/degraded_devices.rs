@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
+use nexmoor_core::manifest::Medium;
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::simulator::Simulation;
 
@@ -19,9 +20,10 @@ const FAULT_END_S: f64 = 4.0 * PERIOD_S;
 const MARGIN_S: f64 = 8.0;
 
 /// Returns a mesh at `FAULT_START_S` and its first proposer.
-fn start_mesh(seed: u64) -> (Simulation, NodeId) {
+fn start_mesh(seed: u64, medium: Medium) -> (Simulation, NodeId) {
     let links = (0..NODE_COUNT).flat_map(|node| [1, 3].map(|step| (node, (node + step) % NODE_COUNT)));
     let mut scenario = create_scenario(NODE_COUNT, links);
+    scenario.deployment.radio.medium = medium;
     let policy = &mut scenario.deployment.workflow.policy;
     (policy.period, policy.input_window) =
         (Duration::from_secs_f64(PERIOD_S), Duration::from_secs_f64(WINDOW_S));
@@ -37,8 +39,8 @@ fn start_mesh(seed: u64) -> (Simulation, NodeId) {
 
 /// Returns the longest time of three cycles from the window's end until all devices but the leader have binding answers
 /// and count each other's new inputs.
-fn measure_latency(seed: u64, inject: impl Fn(&mut Simulation, NodeId)) -> f64 {
-    let (mut simulation, leader) = start_mesh(seed);
+fn measure_latency(seed: u64, medium: Medium, inject: impl Fn(&mut Simulation, NodeId)) -> f64 {
+    let (mut simulation, leader) = start_mesh(seed, medium);
     inject(&mut simulation, leader);
     let others = Vec::from_iter(simulation.get_mesh().get_nodes().filter(|node| *node != leader));
     let measure_cycle = |cycle: f64| {
@@ -58,14 +60,18 @@ fn measure_latency(seed: u64, inject: impl Fn(&mut Simulation, NodeId)) -> f64 {
 
 /// Asserts that the fault which `inject` starts for each of `cases` costs little more than the leader's death.
 #[track_caller]
-fn assert_latencies<T: Copy + std::fmt::Debug>(cases: &[T], inject: impl Fn(&mut Simulation, NodeId, T)) {
+fn assert_latencies<T: Copy + std::fmt::Debug>(
+    medium: Medium,
+    cases: &[T],
+    inject: impl Fn(&mut Simulation, NodeId, T),
+) {
     let mut late_cases = Vec::new();
     for seed in get_seeds(1..2) {
-        let death_s = measure_latency(seed, |mesh, leader| {
+        let death_s = measure_latency(seed, medium, |mesh, leader| {
             inject_fault(mesh, FaultKind::Crash, &[leader], Fault::NEVER_S)
         });
         for case in cases {
-            let latency_s = measure_latency(seed, |mesh, leader| inject(mesh, leader, *case));
+            let latency_s = measure_latency(seed, medium, |mesh, leader| inject(mesh, leader, *case));
             if latency_s > SETTLE_S.min(death_s + MARGIN_S) {
                 late_cases
                     .push(format!("seed {seed}, {case:?}: {latency_s:.1} s, and {death_s:.1} s if dead"));
@@ -90,6 +96,7 @@ fn repeat_fault(
 #[test]
 fn a_leader_in_a_crash_loop_costs_little_more_than_a_dead_one() {
     assert_latencies(
+        Medium::Ideal,
         &[[2.0, 1.5], [2.0, 5.0], [0.5, 2.0], [5.0, 3.0], [2.0, 12.0]],
         |mesh, leader, times_s| repeat_fault(mesh, FaultKind::Crash, leader, times_s),
     );
@@ -98,20 +105,24 @@ fn a_leader_in_a_crash_loop_costs_little_more_than_a_dead_one() {
 #[test]
 #[should_panic(expected = "later than after the leader's death")]
 fn known_issue_a_leader_that_keeps_pausing_costs_little_more_than_a_dead_one() {
-    assert_latencies(&[[4.0, 1.0], [8.0, 2.0]], |mesh, leader, times_s| {
+    assert_latencies(Medium::Ideal, &[[4.0, 1.0], [8.0, 2.0]], |mesh, leader, times_s| {
         repeat_fault(mesh, FaultKind::Pause, leader, times_s)
     });
 }
 
 #[test]
-#[should_panic(expected = "later than after the leader's death")]
-fn known_issue_a_leader_with_slow_links_costs_little_more_than_a_dead_one() {
-    assert_latencies(&[0.2, 0.4, 0.6, 1.0, 1.5, 2.2, 3.0], Simulation::set_link_delay);
+fn a_leader_with_slow_links_costs_little_more_than_a_dead_one() {
+    assert_latencies(Medium::Ideal, &[0.2, 0.4, 0.6, 1.0, 1.5, 2.2, 3.0], Simulation::set_link_delay);
+}
+
+#[test]
+fn a_leader_with_slow_links_is_also_found_where_frames_collide() {
+    assert_latencies(Medium::Hopping, &[0.3, 0.6, 1.0], Simulation::set_link_delay);
 }
 
 #[test]
 fn a_device_with_slow_links_still_settles_on_its_own_input() {
-    let (mut simulation, leader) = start_mesh(1);
+    let (mut simulation, leader) = start_mesh(1, Medium::Ideal);
     simulation.set_link_delay(leader, 1.0);
     simulation.run_until(2.0 * PERIOD_S + 4.0);
     simulation.submit_input(leader, &[2.0]).unwrap();

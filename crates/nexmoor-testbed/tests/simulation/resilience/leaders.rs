@@ -6,8 +6,9 @@ use std::time::Duration;
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Configuration;
 use nexmoor_core::manifest::WeakNodePolicy;
-use nexmoor_core::wire::{Envelope, Item, Message};
+use nexmoor_core::wire::{Envelope, Item, Message, RequestBody};
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
+use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{
@@ -71,12 +72,8 @@ fn a_failed_computing_leader_costs_a_view() {
 
 /// Returns the cycles of 12 s within which an honest device gets its share. The first proposer has `mode` in cycles 2 to 21.
 fn list_served_cycles(mode: FirmwareMode) -> BTreeSet<usize> {
-    let (mut scenario, period_s) = (create_ring(9), 12.0);
-    let policy = &mut scenario.deployment.workflow.policy;
-    (policy.period, policy.input_window) = (Duration::from_secs_f64(period_s), Duration::from_secs(2));
-    policy.weak_nodes = WeakNodePolicy::SettleIfVerified;
-    let mut simulation = Simulation::new(&scenario, 1).unwrap();
-    simulation.run_until(2.0 * period_s);
+    let period_s = 12.0;
+    let mut simulation = start_cycles(create_ring(9), period_s);
     let leader = simulation.get_mesh().get_first_configuration().list_proposers()[0];
     inject_fault(&mut simulation, FaultKind::CorruptFirmware(mode), &[leader], 20.0 * period_s);
     simulation.run_until(30.0 * period_s);
@@ -87,11 +84,104 @@ fn list_served_cycles(mode: FirmwareMode) -> BTreeSet<usize> {
     }))
 }
 
-/// See `journal/bug-stealth_firmware_stops_rounds.md`.
 #[test]
-#[should_panic(expected = "most cycles have no allocation")]
-fn known_issue_a_corrupt_first_proposer_stops_no_mesh_whose_period_is_shorter_than_its_turn() {
+fn a_corrupt_first_proposer_stops_no_mesh_whose_period_is_shorter_than_its_turn() {
     let cycles = list_served_cycles(FirmwareMode::Stealth { relative_bias: 0.1 });
     assert_eq!(cycles.range(24..30).count(), 6, "a cycle is lost after the repair: {cycles:?}");
     assert!(cycles.range(2..22).count() >= 10, "most cycles have no allocation: {cycles:?}");
+}
+
+const SHORT_WINDOW_S: f64 = 2.0;
+
+/// Runs two cycles of `period_s`.
+fn start_cycles(mut scenario: Scenario, period_s: f64) -> Simulation {
+    let policy = &mut scenario.deployment.workflow.policy;
+    (policy.period, policy.input_window) =
+        (Duration::from_secs_f64(period_s), Duration::from_secs_f64(SHORT_WINDOW_S));
+    policy.weak_nodes = WeakNodePolicy::SettleIfVerified;
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(2.0 * period_s);
+    simulation
+}
+
+/// Runs `cycle_count` cycles. Returns for each the time from its window's end until all devices but `corrupt_node` have
+/// binding answers, or infinity.
+fn measure_latencies(simulation: &mut Simulation, corrupt_node: NodeId, cycle_count: usize) -> Vec<f64> {
+    let mesh = simulation.get_mesh().clone();
+    let period_s = mesh.get_policy().period.as_secs_f64();
+    let measure_cycle = |_| {
+        let start_s = simulation.get_time_s();
+        simulation.run_for(SHORT_WINDOW_S);
+        let is_bound = simulation.wait_until(period_s - SHORT_WINDOW_S - 0.2, |state| {
+            mesh.get_nodes().all(|node| node == corrupt_node || has_binding_answers(state, node))
+        });
+        let latency_s = simulation.get_time_s() - start_s - SHORT_WINDOW_S;
+        simulation.run_until(start_s + period_s);
+        if is_bound { latency_s } else { f64::INFINITY }
+    };
+    (0..cycle_count).map(measure_cycle).collect()
+}
+
+#[track_caller]
+fn assert_lost_cycles(latencies_s: &[f64], max_count: usize) {
+    let lost_count = latencies_s.iter().filter(|latency_s| latency_s.is_infinite()).count();
+    assert!(lost_count <= max_count, "{lost_count} cycles are lost: {latencies_s:.1?}");
+}
+
+#[test]
+fn a_leader_of_any_role_that_withholds_its_work_is_demoted_under_a_short_period() {
+    for role_index in 0..3 {
+        let mut simulation = start_cycles(create_regions(), 12.0);
+        let configuration = simulation.get_mesh().get_first_configuration().clone();
+        let sites = &configuration.regions[0];
+        let roles = [configuration.list_proposers(), sites.list_members(), sites.list_computing_members()];
+        let leader = roles[role_index][0];
+        withhold_work(&mut simulation, leader);
+        assert_lost_cycles(&measure_latencies(&mut simulation, leader, 11)[5..], 0);
+    }
+}
+
+#[test]
+fn a_leader_that_fails_again_is_demoted_for_twice_as_long() {
+    let mut simulation = start_cycles(create_ring(9), 12.0);
+    let leader = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    withhold_work(&mut simulation, leader);
+    assert_lost_cycles(&measure_latencies(&mut simulation, leader, 70), 2);
+}
+
+#[test]
+fn a_leader_that_leaves_devices_missing_is_demoted_under_a_short_period() {
+    let mut simulation = start_cycles(create_ring(9), 12.0);
+    let leader = simulation.get_mesh().get_first_configuration().regions[0].list_members()[0];
+    edit_messages(&mut simulation, [leader], |message| {
+        let Message::Routed(Envelope { item: Item::Request(signed), trail, .. }) = message else {
+            return true;
+        };
+        !trail.is_empty() || !matches!(signed.content.body, RequestBody::Poll { .. })
+    });
+    assert_lost_cycles(&measure_latencies(&mut simulation, leader, 9), 2);
+}
+
+#[test]
+fn a_demoted_leader_returns_once_its_successor_fails() {
+    let mut simulation = start_cycles(create_regions(), 16.0);
+    let proposers = simulation.get_mesh().get_first_configuration().list_proposers();
+    withhold_work(&mut simulation, proposers[0]);
+    assert_lost_cycles(&measure_latencies(&mut simulation, proposers[0], 3)[2..], 0);
+    edit_messages(&mut simulation, [proposers[0]], |_| true);
+    withhold_work(&mut simulation, proposers[1]);
+    assert_lost_cycles(&measure_latencies(&mut simulation, proposers[1], 6), 2);
+}
+
+#[test]
+fn a_first_proposer_that_collects_and_garbles_its_items_costs_no_round_timeout() {
+    let mut simulation = start_cycles(create_ring(9), PERIOD_S);
+    let mesh = simulation.get_mesh().clone();
+    let leader = mesh.get_first_configuration().list_proposers()[0];
+    assert_eq!(leader, mesh.get_first_configuration().regions[0].list_members()[0]);
+    let firmware = FaultKind::CorruptFirmware(FirmwareMode::Stealth { relative_bias: 0.1 });
+    inject_fault(&mut simulation, firmware, &[leader], Fault::NEVER_S);
+    let latencies_s = measure_latencies(&mut simulation, leader, 4);
+    let timeout_s = mesh.get_round_timeout().as_secs_f64();
+    assert!(latencies_s.iter().all(|latency_s| *latency_s < timeout_s), "{latencies_s:.1?}");
 }

@@ -22,6 +22,7 @@ mod routes;
 mod search;
 mod sites;
 mod slow_radios;
+mod split_votes;
 
 use std::time::Duration;
 

@@ -54,10 +54,15 @@ impl OutboundFilter for Injector {
 }
 
 impl Injector {
+    /// It sends nothing until [`Self::restore_filter`], and needs a parameter that has been set.
+    pub fn new(node: NodeId) -> Self {
+        Self { node, queue: Arc::default(), stamp: Arc::default() }
+    }
+
     /// Sets a parameter, repeats the input 1, and waits for their round. A filter runs only for an outgoing message, so the injector then
     /// resubmits that parameter whenever it has items to send.
     pub fn install_filter(simulation: &mut Simulation, node: NodeId) -> Self {
-        let injector = Self { node, queue: Arc::default(), stamp: Arc::default() };
+        let injector = Self::new(node);
         injector.restore_filter(simulation);
         simulation.submit_parameter(node, "limit", 2.0).unwrap();
         simulation.submit_input(node, &[1.0]).unwrap();

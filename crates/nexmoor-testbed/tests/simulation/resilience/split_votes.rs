@@ -1,0 +1,86 @@
+//! An iteration has many valid conclusions, and each root member signs only the first that it is asked for.
+
+use std::sync::{Arc, Mutex};
+
+use nexmoor_core::crypto::Digest;
+use nexmoor_core::wire::{Aggregate, Item, Request, RequestBody, Statement};
+use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
+use nexmoor_testbed::simulator::Simulation;
+
+use super::{generate_with, has_binding_answers};
+use crate::schedules::injector::{Injector, certify_statement};
+use crate::schedules::{SETTLE_S, drop_items};
+
+/// Runs until the iteration has an aggregate, and returns it. The leader's requests to conclude it are lost.
+fn wait_for_aggregate(simulation: &mut Simulation) -> Aggregate {
+    let state = Arc::new(Mutex::new((None, None)));
+    let shared = state.clone();
+    drop_items(simulation, move |item| {
+        let (iteration_phase, aggregate) = &mut *shared.lock().unwrap();
+        match item {
+            Item::Commit(signed) => *iteration_phase = Some(signed.content.phase),
+            Item::Aggregate(certificate) if Some(certificate.content.phase) == *iteration_phase => {
+                *aggregate = Some(certificate.content.clone())
+            }
+            Item::Request(signed) => {
+                return matches!(signed.content.body, RequestBody::Conclude { phase, .. } if Some(phase) == *iteration_phase);
+            }
+            _ => {}
+        }
+        false
+    });
+    assert!(simulation.wait_until(SETTLE_S, |_| state.lock().unwrap().1.is_some()));
+    state.lock().unwrap().1.clone().unwrap()
+}
+
+/// The last proposer asks a blocking minority of the root to conclude on the aggregate after `edit`, before the leader's
+/// request arrives. Returns whether the honest devices settle the binding round within the cycle.
+fn settles_despite_rival(edit: fn(&mut Aggregate)) -> bool {
+    let options = GenerateOptions {
+        topology: Some(Topology::Dense),
+        cycle_count: 1,
+        cycle_duration_s: 120.0,
+        input_window_s: 1.0,
+        corrupt_fraction: Some(0.0),
+        ..GenerateOptions::new(Kind::Calm, 9, 1)
+    };
+    let mut simulation =
+        Simulation::new(&generate_with(options, &[("groundwater.method", "jacobi")]), 1).unwrap();
+    let mesh = simulation.get_mesh().clone();
+    let configuration = mesh.get_first_configuration();
+    let proposers = configuration.list_proposers();
+    let corrupt_node = proposers[proposers.len() - 1];
+    let mut aggregate = wait_for_aggregate(&mut simulation);
+    edit(&mut aggregate);
+
+    let injector = Injector::new(corrupt_node);
+    injector.restore_filter(&mut simulation);
+    let body = RequestBody::Conclude {
+        phase: aggregate.phase,
+        aggregates: vec![aggregate.get_digest(&mesh).to_prefix()],
+    };
+    let request = Request { author: corrupt_node, statement: Digest::default(), body };
+    let items = [
+        Item::Aggregate(certify_statement(&simulation, aggregate, &configuration.regions[0].list_members())),
+        Item::Request(injector.sign_value(&simulation, request)),
+    ];
+    let neighbors = mesh.get_neighbors(corrupt_node).iter().map(|neighbor| neighbor.node);
+    let minority =
+        neighbors.filter(|node| *node != proposers[0]).take(configuration.roots[0].get_spare_count() + 1);
+    injector.send_items(&mut simulation, minority.flat_map(|node| items.clone().map(|item| (node, item))));
+    simulation.run_for(0.5);
+    drop_items(&mut simulation, |_| false);
+    simulation.run_until(119.0);
+    mesh.get_nodes().all(|node| node == corrupt_node || has_binding_answers(&simulation, node))
+}
+
+/// Other details stand for a second commit of the corrupt device's own unit. See `journal/bug-K-D8.md`.
+#[test]
+#[should_panic(expected = "the binding heads stay partial")]
+fn known_issue_a_corrupt_root_member_splits_the_votes_on_an_iteration() {
+    assert!(settles_despite_rival(|_| {}), "a rival with the leader's aggregate blocks the conclusion");
+    assert!(
+        settles_despite_rival(|aggregate| aggregate.details = Some(Digest::default())),
+        "the binding heads stay partial"
+    );
+}
