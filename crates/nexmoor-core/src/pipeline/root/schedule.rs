@@ -241,8 +241,10 @@ impl Schedule {
             plan.cycle.is_some_and(|planned| planned != position.cycle)
                 && now >= plan.start + timing.get_round_timeout()
         });
-        // Clocks may be set back, so the scheduled round is also dropped if its window no longer ends at its start.
-        self.plan.take_if(|plan| plan.cycle.is_some_and(|planned| planned > position.cycle));
+        // After a step of the mesh time, the planned cycle may lie in the future, or too far in the past to be bound.
+        let earliest_time = environment.get_mesh_time().saturating_sub(timing.get_round_timeout() * 2);
+        let bindable_cycles = environment.mesh.get_policy().locate_cycle(earliest_time).0..=position.cycle;
+        self.plan.take_if(|plan| plan.cycle.is_some_and(|planned| !bindable_cycles.contains(&planned)));
 
         let is_scheduled =
             cycle.is_some() && cycle != self.attempted_cycle && environment.poll_scheduled_lead();

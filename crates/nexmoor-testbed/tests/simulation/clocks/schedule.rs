@@ -9,7 +9,10 @@ use nexmoor_core::wire::{Abridged, AbridgedContent, Item, RequestBody, UsedCycle
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::Simulation;
 
-use super::{PERIOD_S, PERMANENT_S, create_grid, list_unbound_devices};
+use super::{
+    PERIOD_S, PERMANENT_S, create_grid, get_first_proposer, list_unbound_devices, start_settled_mesh,
+    step_clocks,
+};
 use crate::schedules::{drop_items, inject_fault};
 
 const WINDOW_S: f64 = 30.0;
@@ -75,5 +78,25 @@ fn earlier_gaps_do_not_use_up_the_cycles_before_a_step() {
             }
             assert!(cycles.iter().all(|cycle| used.contains(*cycle)));
         }
+    }
+}
+
+#[test]
+fn a_proposer_that_restarts_with_a_past_clock_does_not_delay_the_binding_round() {
+    let edges = (0..40).flat_map(|index| [1, 2].map(|step| (index, (index + step) % 40)));
+    let scenario = crate::support::create_scenario(40, edges).add_readings(0, |_| vec![1.0]);
+    let measure_delay_s = |offset_s: f64, restart_s: f64| {
+        let mut simulation = start_settled_mesh(&scenario);
+        let proposer = get_first_proposer(&simulation);
+        simulation.run_until(restart_s - 0.5);
+        inject_fault(&mut simulation, FaultKind::Crash, &[proposer], 0.5);
+        step_clocks(&mut simulation, &[proposer], offset_s);
+        simulation.run_until(PERIOD_S + 7.0);
+        assert!(simulation.wait_until(50.0, |simulation| list_unbound_devices(simulation).is_empty()));
+        simulation.get_time_s() - PERIOD_S - 5.0
+    };
+    for restart_s in [58.0, 62.0, 64.0, 65.5] {
+        let [expected_s, actual_s] = [0.0, -3600.0].map(|offset_s| measure_delay_s(offset_s, restart_s));
+        assert!(actual_s < expected_s + 5.0, "restart at {restart_s} s: {actual_s} s against {expected_s} s");
     }
 }
