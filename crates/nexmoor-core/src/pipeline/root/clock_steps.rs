@@ -5,6 +5,9 @@ use crate::wire::{ClockStep, ClockSteps, Endorsement, Proposal, Statement};
 use crate::{Instant, Round};
 use alloc::sync::Arc;
 
+/// The length of a backward step across a restart. The outage adds to it, so the next forward step may be all its correction.
+const UNKNOWN_LENGTH_S: u64 = u64::MAX;
+
 /// Returns the latest Unix second that `proposal` states.
 fn find_log_time_s(proposal: &Proposal) -> Option<u64> {
     let step_end_s = proposal.extension.clock_steps.get_latest().map(|step| step.end_s);
@@ -48,9 +51,26 @@ impl StepDetector {
             if environment.get_mesh_time().as_secs().abs_diff(time_s)
                 <= environment.timing.get_round_timeout().as_secs() * 2
             {
+                let is_first = self.offset_us.is_none();
+                let reset = held_s.and_then(|held_s| self.find_clock_reset(runtime, held_s));
                 self.record_offset(runtime);
+                if is_first {
+                    self.backward_step =
+                        self.find_clock_reset(runtime, time_s).or(reset).or(self.backward_step);
+                }
+            } else if self.offset_us.is_none() {
+                let proposal = runtime.get_latest_proposal();
+                self.log_state = (proposal.round, proposal.extension.clock_steps.clone());
             }
         }
+    }
+
+    /// Returns an unmeasured backward step if the mesh time is behind `held_s`, the time of `log_state`, as after a boot with
+    /// saved clocks.
+    fn find_clock_reset(&self, runtime: &Runtime, held_s: u64) -> Option<(Round, u64)> {
+        let ((round, steps), time_s) = (&self.log_state, runtime.environment.get_mesh_time().as_secs());
+        let behind_s = held_s.saturating_sub(time_s).saturating_sub(steps.compute_undone_s(time_s));
+        (behind_s > get_min_length_s(runtime)).then_some((*round, UNKNOWN_LENGTH_S))
     }
 
     /// Sets `offset_us`, and updates `backward_step` by its change.
@@ -66,6 +86,8 @@ impl StepDetector {
             // The log drops a forward step that is undone, so that part changes no age.
             let undone_s = steps.compute_undone_s(environment.get_mesh_time().as_secs());
             Some((round, change_s.saturating_sub(undone_s))).filter(is_step).or(self.backward_step)
+        } else if let Some((_, UNKNOWN_LENGTH_S)) = self.backward_step {
+            self.backward_step.filter(|_| change_s <= get_min_length_s(runtime))
         } else {
             self.backward_step
                 .map(|(round, length_s)| (round, length_s.saturating_sub(change_s)))

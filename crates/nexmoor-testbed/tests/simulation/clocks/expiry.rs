@@ -465,3 +465,30 @@ fn known_issue_an_input_with_a_possible_wrong_date_counts_for_its_true_age() {
     acknowledge_input(&mut simulation, NodeId(0), 2.0);
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 7.0, "the input has expired early");
 }
+
+/// The clocks were saved `lag_s` before the outage. A further step follows their correction.
+#[test]
+fn inputs_have_their_true_age_once_saved_clocks_behind_the_log_are_corrected() {
+    for (outage_s, lag_s, expected) in
+        [(MAX_AGE_S, PERIOD_S, 25.0), (MAX_AGE_S, 12.0, 25.0), (1.0, PERIOD_S, 30.0)]
+    {
+        let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+        let (nodes, error_s) = (list_devices(&simulation), outage_s + lag_s);
+        run_fresh_round(&mut simulation, NodeId(0));
+        inject_fault(&mut simulation, FaultKind::Crash, &nodes, outage_s);
+        step_clocks(&mut simulation, &nodes, -error_s);
+        simulation.run_for(outage_s + 2.0 * PERIOD_S);
+        acknowledge_input(&mut simulation, nodes[6], 20.0);
+        inject_fault(&mut simulation, FaultKind::Crash, &nodes[6..], PERMANENT_S);
+        for offset_s in [error_s, 7200.0] {
+            step_clocks(&mut simulation, &nodes, offset_s);
+            simulation.run_for(2.0 * PERIOD_S);
+            acknowledge_input(&mut simulation, NodeId(0), 5.0);
+            assert_eq!(
+                run_fresh_round(&mut simulation, NodeId(0)),
+                expected,
+                "outage_s {outage_s}, offset_s {offset_s}"
+            );
+        }
+    }
+}
