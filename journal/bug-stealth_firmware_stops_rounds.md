@@ -45,7 +45,8 @@ Each fails without the fix. On running agents the tester's script now counts 9 b
 ## Cost
 
 - A leader that withholds its work and garbles nothing still costs cycles before each demotion. At a period of 12 s that is one or two for a proposer, and up to five for a site's leader.
-- Where the rounds take over half of a short period on `hopping`, those cycles can start the [lasting saturation](bug-slow_radio_stays_saturated.md) of the radio.
+  `known_issue_a_leader_that_withholds_its_work_costs_short_cycles_until_its_demotion` is expected to fail.
+- Where the rounds take over half of a short period on `hopping`, those cycles can start the [lasting saturation](bug-slow_radio_stays_saturated.md) of the radio. With 96 devices at 30 s, one run served all devices in only 2 of 20 cycles, against none before.
 - One that stays within `deadline` is not demoted: its rounds take 11 to 23 s instead of 3 to 6 s.
 - A cycle that is missed for another reason, such as an overloaded radio, demotes an honest leader, and routes then avoid it. While every cycle is missed, leaders change after 1, 2, 4 and at most 32 cycles.
 - A restart or a manifest switch forgets a device's demotions.

@@ -141,6 +141,16 @@ fn a_leader_of_any_role_that_withholds_its_work_is_demoted_under_a_short_period(
     }
 }
 
+/// See `journal/bug-stealth_firmware_stops_rounds.md`.
+#[test]
+#[should_panic(expected = "cycles are lost")]
+fn known_issue_a_leader_that_withholds_its_work_costs_short_cycles_until_its_demotion() {
+    let mut simulation = start_cycles(create_ring(9), 12.0);
+    let leader = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    withhold_work(&mut simulation, leader);
+    assert_lost_cycles(&measure_latencies(&mut simulation, leader, 3), 0);
+}
+
 #[test]
 fn a_leader_that_fails_again_is_demoted_for_twice_as_long() {
     let mut simulation = start_cycles(create_ring(9), 12.0);

@@ -10,6 +10,7 @@ mod early_polls;
 pub mod injector;
 mod malformed;
 mod stalls;
+mod views;
 
 use std::sync::Arc;
 
