@@ -158,7 +158,7 @@ impl Deployment {
         document.lines.data_files = data_files.take();
         let derived_file = SystemReader { directory, reader, devices: &topology.device_index, previous }
             .read_systems(&mut document, &mut file_periods.borrow_mut())?;
-        topology.read_caps(directory, reader, &mut document.workflow)?;
+        topology.read_caps(directory, reader, &mut document.workflow, previous)?;
         for (field_index, column) in &document.maximum_columns {
             topology.read_limit_column(column, &document.workflow.inputs[usize::from(*field_index)])?;
         }

@@ -1,7 +1,7 @@
 //! caps.csv, and the parameters and groups that it defines.
 
 use nexmoor_core::manifest::Setting;
-use nexmoor_plan::{Deployment, PlanError};
+use nexmoor_plan::{Deployment, KeySource, PlanError, build_plan};
 
 use crate::{assert_error, read_files, write_files};
 
@@ -121,4 +121,31 @@ fn a_file_is_read_in_any_letter_case_and_a_similar_name_is_refused() {
     .unwrap();
     assert_eq!(deployment.workflow.policy.period.as_secs(), 60);
     assert!(deployment.workflow.stages[2].settings.contains_key("wells"));
+}
+
+#[test]
+fn a_respelled_group_needs_a_parameter_name() {
+    let read_successor = |farm: &str, parameter: &str, previous| {
+        let directory = write_files(&[
+            ("nodes.csv", &format!("node_id,farm\na,{farm}\nb,{farm}\nc,Ford\n")),
+            ("links.csv", "node_a,node_b\na,b\nb,c\n"),
+            ("workflow.toml", STAGE),
+            ("caps.csv", &format!("group_by,group,cap_m3,parameter\nfarm,{farm},9,{parameter}\n")),
+        ]);
+        Deployment::read_successor(directory.path(), &[], &Default::default(), previous)
+            .map(|result| result.0)
+    };
+    let mut deployment = read_successor("Old Mil", "", None).unwrap();
+    // The empty registry cannot build the stage.
+    let stages = std::mem::take(&mut deployment.workflow.stages);
+    let plan = build_plan(&deployment, &Default::default(), KeySource::Random).unwrap();
+    let mut previous = plan.mesh.get_manifest().clone();
+    previous.workflow.stages = stages;
+    let error = read_successor("Old Mill", "", Some(&previous)).unwrap_err();
+    assert_error(error, &["caps.csv, line 2", "cap_farm_old_mill replaces cap_farm_old_mil "]);
+    for (farm, parameter) in
+        [("OLD MIL", ""), ("Old Mill", "cap_farm_old_mil"), ("Old Mill", "cap_farm_old_mill")]
+    {
+        read_successor(farm, parameter, Some(&previous)).unwrap();
+    }
 }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
-use nexmoor_core::manifest::{ParameterField, Setting, StageSpec, Workflow};
+use nexmoor_core::manifest::{Manifest, ParameterField, Setting, StageSpec, Workflow};
 
 use super::Topology;
 use super::groups::{Group, check_every_cell, list_groups};
@@ -40,6 +40,38 @@ fn check_default_name(row: &Row, column: &str, groups: &[Group], index: usize) -
     })
 }
 
+/// Returns the parameter name and the device names of each cap that a caps file added to `manifest`.
+fn list_caps(manifest: &Manifest) -> Vec<(&str, Vec<&str>)> {
+    let settings = manifest.workflow.stages.iter().filter_map(|stage| match stage.settings.get("caps")? {
+        Setting::List(caps) => Some(caps),
+        _ => None,
+    });
+    let caps = settings.flatten().filter_map(|cap| {
+        let Setting::List(items) = cap else { return None };
+        let [Setting::Text(name), Setting::Vector(indexes)] = &items[..] else { return None };
+        let devices = indexes.iter().filter_map(|index| manifest.devices.get(*index as usize));
+        Some((name.as_str(), devices.map(|device| device.name.as_str()).collect()))
+    });
+    caps.collect()
+}
+
+/// Refuses a cap with the new default `name` that shares one of `devices` with a removed cap, whose set value would be lost.
+fn check_replaced_caps(
+    row: &Row,
+    name: &str,
+    devices: &HashSet<&str>,
+    removed_caps: &[(&str, Vec<&str>)],
+) -> Result<(), PlanError> {
+    let replaced =
+        removed_caps.iter().find(|(_, members)| members.iter().any(|member| devices.contains(member)));
+    replaced.map_or(Ok(()), |(previous_name, _)| {
+        Err(row.build_error(format!(
+            "the default name {name} replaces {previous_name} of the previous plan; in a column parameter, write \
+             {previous_name} to keep a value that was set, or {name} to drop it"
+        )))
+    })
+}
+
 impl Topology<'_> {
     /// Replaces each `allocation` stage's `caps`, if it is a file name, by that file's groups. A stage without the
     /// setting reads caps.csv if `directory` has one, so that no limit is overlooked.
@@ -48,6 +80,7 @@ impl Topology<'_> {
         directory: &Path,
         reader: &TableReader,
         workflow: &mut Workflow,
+        previous: Option<&Manifest>,
     ) -> Result<(), PlanError> {
         // An allocation with a custom cost has another processor name, and refuses caps that it cannot keep.
         let is_allocation =
@@ -84,7 +117,7 @@ impl Topology<'_> {
             let names: HashSet<String> =
                 caps.flat_map(|(column, group)| [column.into(), group.into()]).collect();
             table.remove_summary_rows(|cell| names.contains(cell));
-            let caps = self.read_cap_table(&table, &mut workflow.parameters)?;
+            let caps = self.read_cap_table(&table, &mut workflow.parameters, previous)?;
             if caps.is_empty() {
                 table.add_note("the file has no cap, so only the quota applies".into());
             }
@@ -98,6 +131,7 @@ impl Topology<'_> {
         &mut self,
         table: &Table,
         parameters: &mut Vec<ParameterField>,
+        previous: Option<&Manifest>,
     ) -> Result<Vec<Setting>, PlanError> {
         let mut columns = Vec::new();
         for row in table.get_rows() {
@@ -120,7 +154,7 @@ impl Topology<'_> {
             check_every_cell(&self.nodes_table, column, |name| keys.contains(&build_group_key(name)))?;
             partitions.insert(column, (list_groups(&self.nodes_table, column)?, BTreeMap::new()));
         }
-        let mut caps = Vec::new();
+        let (mut caps, mut derived_caps) = (Vec::new(), Vec::new());
         for (row, column) in table.get_rows().zip(&columns) {
             let Some((groups, is_capped)) = partitions.get_mut(column) else { continue };
             let name = normalize_label(row.get_name("group")?);
@@ -133,6 +167,8 @@ impl Topology<'_> {
             let Some(parameter) = parameter else { continue };
             if row.get_optional_text("parameter").is_none() {
                 check_default_name(&row, column, groups, index)?;
+                let devices = groups[index].devices.iter().map(|device| self.devices[*device].name.as_str());
+                derived_caps.push((row, parameter.name.clone(), HashSet::from_iter(devices)));
             }
             let devices = groups[index].devices.iter().map(|device| *device as f64).collect();
             caps.push(Setting::List(vec![Setting::Text(parameter.name.clone()), Setting::Vector(devices)]));
@@ -143,6 +179,14 @@ impl Topology<'_> {
         }
         for (column, (groups, is_capped)) in &partitions {
             check_unlisted_groups(column, groups, is_capped)?;
+        }
+        let mut removed_caps = previous.map(list_caps).unwrap_or_default();
+        let previous_names: HashSet<_> = removed_caps.iter().map(|(name, _)| *name).collect();
+        removed_caps.retain(|(name, _)| parameters.iter().all(|parameter| parameter.name != *name));
+        for (row, name, devices) in derived_caps {
+            if !previous_names.contains(name.as_str()) {
+                check_replaced_caps(&row, &name, &devices, &removed_caps)?;
+            }
         }
         Ok(caps)
     }
