@@ -71,6 +71,15 @@ def test_simulate_refuses_an_input_that_lacks_a_number(values):
         nexmoor.simulate(deployment, {0: {"x": 4, "y": 0}, 1: {"x": 4, "y": 0}, 2: values}, duration_s=60)
 
 
+@pytest.mark.parametrize("field", ["at", "at_s"])
+def test_simulate_does_not_read_an_input_as_its_submission_time(field):
+    workflow = f"input = [{{ name = '{field}', minimum = 0, maximum = 999 }}]\n"
+    workflow += f"stage = [{{ name = 'm', processor = 'mean', field = '{field}' }}]"
+    deployment = nexmoor.Deployment.from_workflow(networkx.path_graph(3), workflow)
+    result = nexmoor.simulate(deployment, {node: {field: 100 * node} for node in range(3)}, duration_s=60)
+    assert result.answers["m"][0].value == 100
+
+
 def test_a_written_directory_has_the_settings(irrigation, tmp_path):
     def plan_directory(settings):
         deployment = nexmoor.Deployment.from_irrigation(

@@ -193,6 +193,7 @@ impl Scenario {
         let is_blank = |row: &Row| fields.iter().any(|field| row.get_optional_text(field).is_none());
         let blank_lines = table.get_rows().filter(is_blank).map(|row| row.get_line());
         table.add_line_note("a value is empty, so the reading is not submitted", blank_lines);
+        let is_time_an_input = table.is_heading_shared("at_s");
         let cycle_limit = if self.parameters.is_empty() { MAX_CYCLE_COUNT } else { self.cycle_count };
         for row in table.get_rows().filter(|row| !is_blank(row)) {
             let text = row.get_name("cycle")?;
@@ -201,7 +202,7 @@ impl Scenario {
             })?;
             let values =
                 fields.iter().map(|field| row.get_unchecked_number(field)).collect::<Result<_, _>>()?;
-            let at_s = row.get_optional_number("at_s")?;
+            let at_s = if is_time_an_input { None } else { row.get_optional_number("at_s")? };
             if let Some(at_s) = at_s.filter(|at_s| !(0.0..=Fault::NEVER_S).contains(at_s)) {
                 return Err(
                     row.build_error(format!("at_s is {at_s}; it must be from 0 to {}", Fault::NEVER_S))

@@ -282,6 +282,13 @@ impl<'a> Table<'a> {
         self.find_binding(column).is_some()
     }
 
+    /// Returns whether another column that was asked for has the same heading as `column`.
+    pub fn is_heading_shared(&self, column: &str) -> bool {
+        self.find_binding(column).is_some_and(|binding| {
+            self.bindings.iter().filter(|other| other.index == binding.index).count() > 1
+        })
+    }
+
     /// Returns the rows in file order.
     pub fn get_rows(&self) -> impl ExactSizeIterator<Item = Row<'_>> {
         self.records.iter().map(|record| Row::new(self, record))
