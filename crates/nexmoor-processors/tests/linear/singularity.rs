@@ -106,3 +106,10 @@ fn assume_exact_matrix_admits_only_a_nonsingular_matrix() {
     assert_settles(assume_exact(build_problem(1e-6)), "direct");
     assert_refused(assume_exact(build_problem(0.0)), "matrix", "no fixed head or storage");
 }
+
+#[test]
+fn a_row_with_a_zero_diagonal_is_accepted_beside_a_much_larger_row() {
+    let mut matrix = Matrix((0..9).map(|row| [(row, 1.0)].into()).collect());
+    (matrix.0[0], matrix.0[1]) = ([(1, 1e-8)].into(), [(0, 1e8)].into());
+    Driver::new(Problem::new(matrix, "direct")).unwrap();
+}

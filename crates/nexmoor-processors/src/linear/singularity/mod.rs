@@ -88,13 +88,18 @@ impl<'a> RoundedMatrix<'a> {
         parts
     }
 
-    /// Returns whether the entries within `part` add up to 0 in each of its rows, but for rounding.
+    /// Returns whether the entries within `part` add up to 0 in each of its rows, and the other entries of those rows
+    /// are 0, but for rounding.
     fn has_zero_row_sums(&self, part: &[usize]) -> bool {
         let mut is_dominant = true;
         for row in part {
-            let entries = self.rows[*row].iter().filter(|entry| part.binary_search(&entry.column).is_ok());
+            let is_inside = |entry: &&Entry| part.binary_search(&entry.column).is_ok();
+            let entries = self.rows[*row].iter().filter(is_inside);
             let sum: f64 = entries.clone().map(|entry| entry.value).sum();
-            if sum.abs() > self.row_errors[*row] {
+            // The diagonal of a diffusion problem includes each coupling to another part, so `sum` bounds that coupling.
+            let outside = self.rows[*row].iter().filter(|entry| !is_inside(entry));
+            let coupling = get_max_magnitude(outside.map(|entry| entry.value));
+            if sum.abs().max(coupling - sum.abs()) > self.row_errors[*row] {
                 return false;
             }
             let noise: f64 = entries.map(|entry| Precision::DOUBLE.bound_error(entry.value)).sum();
