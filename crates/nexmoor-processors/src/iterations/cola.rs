@@ -64,6 +64,11 @@ impl Cola {
         self.shrink_value(-compute_dot(column, misfit)) / self.ridge
     }
 
+    /// Returns whether `misfit` is exactly that of x = 0.
+    fn is_misfit_of_zero(&self, misfit: &[f64]) -> bool {
+        misfit == scale_vector(-1.0, &self.target)
+    }
+
     fn estimate_misfit(&self, state: &State) -> Vec<f64> {
         let mut misfit = scale_vector(state.contributor_count, state.products.get_estimate());
         add_scaled(&mut misfit, -1.0, &self.target);
@@ -132,7 +137,14 @@ impl Processor for Cola {
         let (column_norm, misfit_norm) = (compute_norm(&column), compute_norm(misfit));
         let product_magnitude = column_norm * column_norm * misfit_norm / self.ridge;
         sums.push(product_magnitude + fraction * (misfit_norm + compute_norm(&self.target)));
-        Ok(Residual { sums, maximums: vec![column_norm] })
+        let mut maximums = vec![column_norm];
+        // A second maximum reports an element that may be 0 only by rounding.
+        let margin = self.lasso - compute_dot(&column, misfit).abs();
+        let rounding_error = 2.0 * self.get_dimension() as f64 * f64::EPSILON * column_norm * misfit_norm;
+        if self.is_misfit_of_zero(misfit) && (0.0..rounding_error).contains(&margin) {
+            maximums.push(rounding_error);
+        }
+        Ok(Residual { sums, maximums })
     }
 
     fn get_error_bound(&self, context: &Context<'_>, total: &Residual) -> f64 {
@@ -142,6 +154,11 @@ impl Processor for Cola {
         };
         let rounding_factor = get_rounding_factor(context.mesh) + self.get_dimension() as f64 * f64::EPSILON;
         (compute_norm(gradient) + 2.0 * rounding_factor * magnitude) * column_norm / self.ridge
+    }
+
+    /// x = 0 is the optimum if no |a . target| exceeds `lasso`.
+    fn is_zero_exact(&self, misfit: &[f64], total: &Residual) -> bool {
+        self.is_misfit_of_zero(misfit) && total.maximums.len() == 1
     }
 
     fn get_answer(&self, member: &Member<'_>, misfit: &[f64]) -> Result<Vec<f64>, StageError> {

@@ -163,9 +163,14 @@ impl Processor for Tracking {
 
     fn start(&self, _context: &Context<'_>, device: &Device<'_>) -> Result<State, StageError> {
         let cost = self.problem.read_cost(device.member)?;
-        let point = device.previous_value.map_or_else(|| vec![0.0; self.get_dimension()], <[f64]>::to_vec);
+        let zero = vec![0.0; self.get_dimension()];
+        // Only a message triggers a step, so a device without neighbors starts at the minimum of its own cost.
+        let (point, step_length) = match device.neighbors {
+            [] => (cost.minimize_proximal(0.0, &zero), 0.0),
+            _ => (device.previous_value.map_or(zero, <[f64]>::to_vec), f64::INFINITY),
+        };
         let gradients = Mixer::new(device, &cost.compute_gradient(&point), 1.0);
-        Ok(State { cost, point, gradients, step_count: 0.0, step_length: f64::INFINITY })
+        Ok(State { cost, point, gradients, step_count: 0.0, step_length })
     }
 
     fn update(&self, state: &mut State, inbox: &Inbox<'_>) -> Result<Progress, StageError> {

@@ -113,3 +113,43 @@ fn the_planner_names_a_bad_setting() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn gradient_tracking_settles_on_a_single_device() {
+    let expected = [solve_regression(&[get_input(0, 1)], 0.05, |prediction, target| prediction - target)];
+    for method in ["sonata", "tracked_gradient"] {
+        let stage =
+            format!("name = 'result'\nprocessor = 'gradient_tracking'\nmethod = '{method}'\n{REGRESSION}");
+        let workflow = parse_workflow(&format!("{HEADER}[[stage]]\n{stage}")).unwrap();
+        let scenario =
+            Scenario::new(Deployment::from_edges(1, [], workflow)).add_readings(0, |_| get_input(0, 1));
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        assert!(
+            simulation.wait_until(30.0, Simulation::is_mesh_settled),
+            "{:?}",
+            get_answer(&simulation, 0, 0)
+        );
+        assert!(compute_error(simulation.get_settled_value(NodeId(0), 0).unwrap(), &expected, 0) <= 1e-6);
+    }
+}
+
+fn assert_settles_on_zero(settings: &str) {
+    let workflow = parse_workflow(&format!("{HEADER}[[stage]]\nname = 'result'\n{settings}")).unwrap();
+    let scenario = Scenario::new(Deployment::from_edges(4, [(0, 1), (1, 2), (2, 3), (3, 0)], workflow))
+        .add_readings(0, |index| vec![[1.0, -1.0, 0.5, -0.5][index as usize], 0.0, 0.0]);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    assert!(simulation.wait_until(120.0, Simulation::is_mesh_settled), "an exact 0 does not settle");
+    assert_eq!(simulation.get_settled_value(NodeId(0), 0).unwrap(), [0.0]);
+}
+
+#[test]
+fn cola_settles_if_the_lasso_makes_every_element_zero() {
+    assert_settles_on_zero("processor = 'cola'\ncolumn = ['a']\ntarget = [1]\nridge = 2\nlasso = 2");
+}
+
+/// See `journal/bug-iteration_zero_never_settles.md`.
+#[test]
+#[should_panic(expected = "an exact 0 does not settle")]
+fn known_issue_a_gossip_mean_that_cancels_to_zero_stays_partial() {
+    assert_settles_on_zero("processor = 'mean'\nmethod = 'push_sum'\nfield = 'a'");
+}

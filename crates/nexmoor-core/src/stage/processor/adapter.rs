@@ -240,6 +240,8 @@ impl<P: Processor> Adapter<P> {
             Some(answer) => get_magnitudes(answer)?,
             None => verdict.magnitudes.as_slice().try_into().map_err(|_| "no device was checked")?,
         };
+        let is_exact = largest == 0.0 && self.processor.is_zero_exact(&attempt.candidate, &verdict.residual);
+        let absolute_error = if is_exact { 0.0 } else { absolute_error };
         let (policy, smallest) =
             (context.mesh.get_policy(), Bounded { value: negated_smallest, absolute_error });
         let floored_error =

@@ -222,6 +222,12 @@ pub trait Processor: Send + Sync + Sized + 'static {
     /// Returns a bound on the absolute error of every element of every device's answer.
     fn get_error_bound(&self, context: &Context<'_>, total: &Residual) -> f64;
 
+    /// Returns whether the answers have no error, given that all of them are 0 for the common `candidate`, whose check
+    /// had `total`. No bound above 0 can settle such answers.
+    fn is_zero_exact(&self, _candidate: &[f64], _total: &Residual) -> bool {
+        false
+    }
+
     /// Returns a device's answer from its checked value.
     fn get_answer(&self, _member: &Member<'_>, value: &[f64]) -> Result<Vec<f64>, StageError> {
         Ok(value.to_vec())
