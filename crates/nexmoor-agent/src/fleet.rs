@@ -15,7 +15,7 @@ use nexmoor_core::crypto::{PublicKey, SoftwareVerifier};
 use nexmoor_core::distribution::{Readiness, ReadinessError, UpdateError};
 use nexmoor_core::manifest::{DescentError, SignedManifest};
 use nexmoor_core::stage::{Algorithm, Registry};
-use nexmoor_core::{AgentConfig, Mesh};
+use nexmoor_core::{Agent, AgentConfig, Mesh};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tracing::{error, info};
@@ -99,6 +99,7 @@ struct SubmissionCheck {
 
 impl SubmissionCheck {
     fn check_mesh(self, mesh: &Mesh, newest: &Mesh) -> Result<(), StoreError> {
+        mesh.get_manifest().check_history(newest.get_manifest())?;
         let restored = mesh.get_manifest().list_restored_devices(newest.get_manifest());
         let omitted = mesh.get_manifest().list_omitted_devices(newest.get_manifest());
         let format_names = |mesh: &Mesh, nodes: &Vec<_>| {
@@ -237,7 +238,8 @@ impl Fleet {
                     (newest, path) = (stored, self.directory.get_manifest_path());
                 }
                 Ok(stored) if stored.get_header().version < newest.get_header().version => {
-                    let descent = newest.to_manifest()?.check_descent(&stored.to_manifest()?);
+                    let (manifest, earlier) = (newest.to_manifest()?, stored.to_manifest()?);
+                    let descent = manifest.check_descent(&earlier).and(manifest.check_history(&earlier));
                     descent.map_err(|error| FileError::new(&path, error))?;
                 }
                 Ok(stored) if stored.get_header().root != newest.get_header().root => {
@@ -282,22 +284,27 @@ impl Fleet {
         })
     }
 
-    /// Builds and writes `signed` on another thread, after `delay`, if it continues the stored manifest, or else `running`.
+    /// Builds and writes `signed` on another thread, after `delay`, if it continues the stored manifest, or else that of `agent`.
     fn start_write(
         &mut self,
-        running: &Arc<Mesh>,
+        agent: &Agent,
         signed: Arc<SignedManifest>,
         reply: Option<Reply>,
         check: Option<SubmissionCheck>,
         delay: Duration,
     ) {
         let (registry, directory, input) = (self.registry.clone(), self.directory.clone(), signed.clone());
+        let (running, is_decided) = (agent.get_mesh(), agent.is_manifest_decided());
         let newest = self.stored.as_ref().map_or(running, |stored| &stored.mesh).clone();
         let key = self.identity.keys.to_signing_key().verifying_key().to_bytes();
         let (running, bound_address) = (running.clone(), self.bound_address);
         let store_manifest = move || {
             let manifest = RunnableManifest::build(input, &registry)?;
             manifest.mesh.get_manifest().check_descent(newest.get_manifest())?;
+            // A manifest without a decision may itself be the stray one, which the mesh's next plan must replace.
+            if is_decided {
+                manifest.mesh.get_manifest().check_history(running.get_manifest())?;
+            }
             check.map(|check| check.check_mesh(&manifest.mesh, &newest)).transpose()?;
             bound_address.map(|bound| check_address(&manifest.mesh, &running, &key, bound)).transpose()?;
             write_manifest(&directory, &manifest.signed)?;
@@ -341,7 +348,13 @@ impl Driver {
                     restores_devices: options.restore_devices,
                     starts_epoch: options.start_epoch,
                 };
-                self.fleet.start_write(running, Arc::new(signed), Some(reply), Some(check), Duration::ZERO);
+                self.fleet.start_write(
+                    &self.agent,
+                    Arc::new(signed),
+                    Some(reply),
+                    Some(check),
+                    Duration::ZERO,
+                );
             }
             Ok(true) => drop(reply.send(Err(StoreError::Busy))),
             _ => {
@@ -356,7 +369,7 @@ impl Driver {
         if self.fleet.writes.is_empty()
             && let Some(signed) = self.agent.poll_manifest()
         {
-            self.fleet.start_write(self.agent.get_mesh(), signed, None, None, Duration::ZERO);
+            self.fleet.start_write(&self.agent, signed, None, None, Duration::ZERO);
         }
     }
 
@@ -383,7 +396,7 @@ impl Driver {
                 if matches!(cause, StoreError::Write(_) | StoreError::Invalid(ServerError::Bind { .. }))
                     && self.agent.check_manifest(signed.get_header()).is_ok()
                 {
-                    self.fleet.start_write(self.agent.get_mesh(), signed, None, None, RETRY_INTERVAL);
+                    self.fleet.start_write(&self.agent, signed, None, None, RETRY_INTERVAL);
                 }
             }
         }

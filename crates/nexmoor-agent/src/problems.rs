@@ -193,7 +193,8 @@ fn find_neighbor_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
                 format!(
                     "Neighbor {name} runs another manifest with version {version}, which differs in: {parts}."
                 ),
-                "Run `nexmoor plan` again in the plan directory to keep, and then `nexmoor update-manifest`.",
+                "Run `nexmoor plan` again in the plan directory to keep, and then `nexmoor update-manifest`. If rounds \
+                 have settled under one of the two manifests, keep its directory.",
             );
         }
         if let Some(frame_bytes) = neighbor.reduced_frame_bytes {

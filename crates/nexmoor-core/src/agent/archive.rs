@@ -84,6 +84,11 @@ impl Agent {
         self.protocol.archive.list_former_manifests()
     }
 
+    /// Returns whether this device knows a decision under the running manifest.
+    pub fn is_manifest_decided(&self) -> bool {
+        !self.protocol.runtime.is_awaiting_succession()
+    }
+
     /// Returns the signed form of the running manifest.
     pub fn get_signed_manifest(&self) -> &Arc<SignedManifest> {
         self.distribution.get_running_manifest()

@@ -45,6 +45,12 @@ pub enum DescentError {
          directory, and repeat the change from it"
     )]
     ForgottenParameter(u32),
+    #[error(
+        "the manifest was planned from a copy whose history differs from version {0} in its {1}, so it could bind a \
+         cycle twice or settle on outdated values; save `GET /v1/archive/manifest` of an agent that runs version {0} as \
+         manifest.bin in the plan directory, and repeat the change from it"
+    )]
+    ReusedVersion(u32, &'static str),
 }
 
 impl KeyHistory {
@@ -105,6 +111,48 @@ impl Manifest {
         } else {
             Ok(())
         }
+    }
+
+    /// Checks that what this manifest states about the version of `earlier` is true of `earlier`. A succession reads each
+    /// earlier log by its version alone, for which an older copy of the plan directory may have planned another manifest.
+    ///
+    /// Every descendant passes. So does a manifest of a later operator key, whose rotation has read the running one.
+    pub fn check_history(&self, earlier: &Self) -> Result<(), DescentError> {
+        let (own, other, version) = (&self.lineage, &earlier.lineage, earlier.version);
+        if self.get_generation() > earlier.get_generation()
+            || self.version <= version
+            || !(1..=version).contains(&own.key_history.first_version)
+        {
+            return Ok(());
+        }
+        let is_stale = |own_version: u32, other_version: u32| {
+            (1..=version).contains(&own_version) && own_version != other_version
+        };
+        let difference = if is_stale(self.get_epoch_version(), earlier.get_epoch_version()) {
+            "epoch"
+        } else if is_stale(own.order_rules.get_drop_version(), other.order_rules.get_drop_version()) {
+            "use of --drop-parameters"
+        } else if !self.workflow.policy.follows_schedule(&earlier.workflow.policy, version) {
+            "schedule"
+        } else if self.misstates_replicas(earlier) {
+            "input_replicas"
+        } else {
+            return Ok(());
+        };
+        Err(DescentError::ReusedVersion(version, difference))
+    }
+
+    /// Returns whether this manifest assumes replicas for a version that had none according to `earlier`, or ends the
+    /// replicas before `earlier`, which has some.
+    pub fn misstates_replicas(&self, earlier: &Self) -> bool {
+        let (own, other) = (&self.lineage, &earlier.lineage);
+        if earlier.workflow.policy.input_replicas == 0 {
+            return own.is_replicated(earlier.version);
+        }
+        let version = other.last_unreplicated_version;
+        (own.is_replicated(version) && !other.is_replicated(version))
+            || (self.workflow.policy.input_replicas == 0
+                && own.replicated_versions.last().is_some_and(|versions| *versions.end() < earlier.version))
     }
 
     /// Returns the devices of `earlier` that this manifest lacks, and may never have known, by their ids in `earlier`.

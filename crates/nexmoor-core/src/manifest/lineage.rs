@@ -97,6 +97,12 @@ impl Lineage {
         !self.lost.contains(node) && !self.avoided.contains(node)
     }
 
+    /// Returns whether the earlier manifest of `version` is known to have had `input_replicas` above 0.
+    pub(crate) fn is_replicated(&self, version: u32) -> bool {
+        version > self.last_unreplicated_version
+            || self.replicated_versions.iter().any(|versions| versions.contains(&version))
+    }
+
     /// Returns whether an epoch may have ended the log of `version` without `node`, which is no longer lost. Its disk then
     /// cannot show how far that log has been continued.
     pub(crate) fn was_lost_after(&self, node: NodeId, version: u32) -> bool {

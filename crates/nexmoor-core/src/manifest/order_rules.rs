@@ -115,6 +115,11 @@ impl OrderRules {
         versions.fold(self.version_floor, u64::max).saturating_add(FLOOR_STEP)
     }
 
+    /// Returns the manifest version of the latest rotation that has dropped the values, or 0.
+    pub(super) fn get_drop_version(&self) -> u32 {
+        self.first_retained_manifest.unwrap_or(0)
+    }
+
     /// Returns whether a rotation after `manifest_version` has dropped the values of that manifest.
     pub fn drops_values_of(&self, manifest_version: u32) -> bool {
         self.first_retained_manifest > Some(manifest_version)

@@ -110,6 +110,14 @@ impl Policy {
             && last.start_time.saturating_sub(running.get_cycle_start(last.first_cycle)) < last.period
     }
 
+    /// Returns whether the latest change of schedule is that of `earlier`, or follows its `manifest_version`.
+    pub(super) fn follows_schedule(&self, earlier: &Self, manifest_version: u32) -> bool {
+        let [own, other] = [self, earlier].map(|policy| {
+            policy.segments.last().map(|last| ScheduleSegment { input_window: Duration::ZERO, ..*last })
+        });
+        own == other || own.is_some_and(|last| last.manifest_version > manifest_version)
+    }
+
     /// Returns the schedule of the earlier `manifest_version`, or `None` if the mesh has had only one.
     pub(crate) fn to_earlier_schedule(&self, manifest_version: u32) -> Option<Self> {
         let segments = self.segments.iter().filter(|segment| segment.manifest_version <= manifest_version);

@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 
 use crate::crypto::Digest;
 use crate::ids::collect_unique_ids;
-use crate::manifest::{Committee, Configuration, Lineage, get_log_version};
+use crate::manifest::{Committee, Configuration, get_log_version};
 use crate::wire::{
     Agreement, Checkpoint, CheckpointId, ClockSteps, Copies, DerivationPlan, FormerCommittee, NodeSet,
     Report, Signed, Source,
@@ -286,11 +286,8 @@ impl<'a> ReportSet<'a> {
 
     /// Returns whether the devices may have acknowledged inputs that the tables of `checkpoint` lack.
     fn has_unlogged_inputs(&self, checkpoint: Option<&Checkpoint>) -> bool {
-        let Lineage { last_unreplicated_version, replicated_versions, .. } =
-            &self.mesh.get_manifest().lineage;
         let version = checkpoint.map_or(1, |checkpoint| get_log_version(checkpoint.round)) as u32;
-        let is_replicated = version > *last_unreplicated_version
-            || replicated_versions.iter().any(|versions| versions.contains(&version));
+        let is_replicated = self.mesh.get_manifest().lineage.is_replicated(version);
         (self.mesh.get_policy().input_replicas > 0 && !is_replicated)
             || (checkpoint.is_none() && self.reports.iter().any(|report| report.has_unlogged_state))
     }

@@ -99,9 +99,21 @@ fn issue_daily_key(
         let running_epoch = running.lineage.epoch.filter(|epoch| epoch.first_version < manifest.version);
         manifest.lineage.epoch =
             running_epoch.into_iter().chain(manifest.lineage.epoch).max_by_key(|epoch| epoch.first_version);
-        // The versions of another copy of the plan directory may stand for other manifests.
-        if find_last_unreplicated_version(running) > 0 && !previous.descends_from(running) {
+        // The versions of another copy of the plan directory may stand for other manifests. Under the same operator key,
+        // an agent refuses the result instead.
+        let is_later_key = manifest.get_generation() > running.get_generation();
+        if find_last_unreplicated_version(running) > 0
+            && (!previous.descends_from(running) || (is_later_key && manifest.misstates_replicas(running)))
+        {
             manifest.lineage.replicated_versions.clear();
+        }
+        // An epoch stops only the devices that run an earlier version.
+        if let Some(epoch) = &mut manifest.lineage.epoch
+            && is_later_key
+            && epoch.first_version <= running.version
+            && running_epoch.is_none_or(|known| known.first_version < epoch.first_version)
+        {
+            epoch.first_version = manifest.version - 1;
         }
     }
     match retained_signatures {

@@ -334,3 +334,78 @@ async fn a_rotation_from_a_backup_with_a_higher_version_reverts_no_default() {
     rotate_key(&mesh, &agents, "daily", "plan", 5).await;
     assert_eq!(agents[0].wait_for_fresh_answer().await.parameters["cap"], Some(2.0));
 }
+
+/// Runs version 2 with `running_options`. A backup's version 3 with `backup_options` must be refused by every route, and
+/// the same plan must take effect once it follows the running manifest.
+async fn check_reused_version(running_options: &str, backup_options: [&str; 2], expected_text: &str) {
+    let (mesh, mut agents) = start_mesh(2).await;
+    mesh.run_checked(format!("plan . --out plan {running_options}").trim(), 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    agents[0].wait_for_fresh_answer().await;
+    let plan_backup =
+        |options: &str| mesh.run_checked(format!("plan . --out backup {options}").trim(), 0, "Wrote backup");
+    backup_options.into_iter().for_each(plan_backup);
+    run_at_agent(&mesh, &agents[0], "update-manifest backup --start-epoch --renumber", 1, expected_text);
+
+    agents[1].kill_process();
+    mesh.copy_directory("device1", "copied1");
+    fs::copy(mesh.get_path("backup/manifest.bin"), mesh.get_path("copied1/manifest.bin")).unwrap();
+    mesh.run_checked("agent copied1", 1, expected_text);
+    fs::remove_dir_all(mesh.get_path("copied1/data")).unwrap();
+    agents[1] = mesh.start_device("copied1");
+    let status = agents[0].wait_for_status(|status| has_problem(status, "update_failed")).await;
+    assert_eq!(status.manifest_version, 2);
+
+    let running = agents[0].client.get_signed_manifest().await.unwrap();
+    DeviceDirectory::new(mesh.get_path("backup")).write_manifest(&running).unwrap();
+    agents[1].kill_process();
+    agents[1] = mesh.start_device("device1");
+    (0..2).for_each(|_| plan_backup(backup_options[0]));
+    mesh.update_manifest("backup", &agents, 4).await;
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
+}
+
+#[tokio::test]
+async fn a_plan_from_a_backup_that_lacks_a_change_of_period_is_refused() {
+    check_reused_version("--set period=48h", ["", ""], "differs from version 2 in its schedule").await;
+}
+
+#[tokio::test]
+async fn an_epoch_whose_version_the_mesh_has_run_is_refused() {
+    check_reused_version("", ["--new-epoch", ""], "differs from version 2 in its epoch").await;
+}
+
+#[tokio::test]
+async fn a_plan_from_a_backup_that_assumes_replicas_for_the_running_version_is_refused() {
+    let mesh = TestMesh::new(1);
+    mesh.run_checked("plan . --out plan --set input_replicas=0", 0, "Wrote plan");
+    mesh.copy_directory("plan", "backup");
+    let agents = [mesh.install_device("0", "device0")];
+    mesh.run_checked("plan . --out plan --set input_replicas=0", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    (0..2).for_each(|_| mesh.run_checked("plan . --out backup --set input_replicas=9", 0, "Wrote backup"));
+    run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "version 2 in its input_replicas");
+}
+
+#[tokio::test]
+async fn a_drop_of_the_parameters_whose_version_the_mesh_has_run_is_refused() {
+    let (mesh, agents) = start_mesh(1).await;
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    run_at_agent(&mesh, &agents[0], "rotate-key daily backup --drop-parameters", 0, "version 2");
+    mesh.run_checked("plan . --out backup", 0, "Wrote backup");
+    run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "version 2 in its use of --drop-parameters");
+}
+
+#[tokio::test]
+async fn a_rotation_from_a_backup_starts_its_unsubmitted_epoch_after_the_running_version() {
+    let (mesh, agents) = start_mesh(1).await;
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    agents[0].wait_for_fresh_answer().await;
+    mesh.run_checked("plan . --out backup --new-epoch", 0, "New epoch");
+    run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 0, "version 100001");
+    run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "inherits the new epoch of version 100000,");
+    run_at_agent(&mesh, &agents[0], "update-manifest backup --start-epoch --wait", 0, "version 100001");
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
+}
