@@ -32,3 +32,22 @@ Seeds, periods and the machine's load differ from the tester's, and there was no
 
 **Open.** In both, inputs that were stored before the recovery began missed its first round, and the last round followed the previous one by 13 to 14 s. That fits the [airtime budget's wait](bug-waiting_client_gets_202.md).
 Why the first round lacked them was not traced. One mesh also [lost its binding answers](bug-binding_rerun_stalls.md) for the rest of a cycle.
+
+## A simulation of that load
+
+We ran the tester's episodes in the simulator, on 12 to 60 devices with 20% loss and up to four recoveries for each seed, and traced the messages of late ones.
+Of 200 seeds, 7 had a late recovery at first, of up to 45 s. Any change reshuffles the seeds, so these counts only show a trend.
+
+| cause | state |
+| --- | --- |
+| An emptied leader fetched a deleted table. | [Fixed](bug-emptied_leader_fetches_deleted_table.md). |
+| The flood of a configuration missed 24 of 60 devices. | [Fixed](bug-missed_configuration.md). |
+| Two proposers opened views at once, which splits the council for 15 s or more. | [Fixed](bug-two_sites_lost.md) where one adopts the other's endorsement. Open where a restarted proposer briefly takes itself for the first. |
+| A device became overdue while its round waited for the airtime budget, and the stand-in's notices restarted that wait: 45 s. | Open. A change that counts only the notices of the batch's own leader was dropped, for lack of a test. |
+
+## The first start of a ring
+
+Rings of 80 to 104 agents took 81 to 98 s in three of a tester's runs. We traced one such run of 96 agents, which began 65 s before the end of a cycle.
+The leader confirmed the inputs of four devices only 28 to 34 s after the start, and their summary arrived after 43 s. By then a round of the predicted length no longer fit before the scheduled one, although the first had taken 7 s from its batch to its release.
+
+**Open.** `fits_before_scheduled_round` would have to use the measured time. Why those four records were late was not traced.

@@ -37,9 +37,11 @@ A report only starts probes. An eviction still takes three unanswered probes of 
 | period | before | after |
 | --- | --- | --- |
 | 300 s | over 200 in every run | median 27.7, at most 30.7 |
-| 40 s | median 73.6, at most 97.8 | median 29.3, at most 36.8, before the last changes |
+| 40 s | median 73.6, at most 97.8 | median 28.5, at most 36.0 |
 
-So some runs still miss 30 s. Finding the farm's five failed links takes 6 s, the probes 9 s, and the two rounds 8 s.
+The 60 agents of the script, whose timeouts are longer, settled in 41 s twice, and in 39 s with the default period.
+
+**Open.** That still misses 30 s. In the simulation, finding the farm's five failed links takes 6 s, the probes 9 s, and the two rounds 8 s.
 
 **Cost.** A member is evicted after about 8 s of silence instead of 12. The latest answers are partial between the two rounds.
 

@@ -52,8 +52,10 @@ impl TableFetcher {
         Verdict::Done
     }
 
-    /// Asks the own site, then the others, and then the former members, which may not have been superseded yet.
+    /// Asks the own site, then the others, and then the former members, which may not have been superseded yet. It also asks for
+    /// any later decision, since every member has then deleted the table.
     pub fn advance_fetches(&self, runtime: &mut Runtime) {
+        let decision = runtime.describe_lacking_decision();
         let Runtime { environment, transport, store, .. } = runtime;
         let (mesh, node) = (&environment.mesh, environment.node);
         for (digest, _) in &self.lacking {
@@ -66,7 +68,7 @@ impl TableFetcher {
                         holders.extend((member != node && !holders.contains(&member)).then_some(member));
                     }
                 }
-                let request = Item::Fetch(Vec::from([Dependency::Table(*digest)]));
+                let request = Item::Fetch(Vec::from([decision, Dependency::Table(*digest)]));
                 let response_time = environment.timing.get_local_timeout();
                 Publication { response_time, ..Publication::new(Audience::Any, holders, request) }
             });

@@ -1,17 +1,21 @@
 //! Leaders that return with a part of their state, and batches that outlive their cycle. None costs a round timeout.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
-use nexmoor_core::wire::{Item, RequestBody};
+use nexmoor_core::wire::{Item, Message, RequestBody};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::super::{PERIOD_S, WINDOW_S, has_binding_answers, start_settled_mesh};
 use super::{create_dense_ring, list_site_members};
-use crate::schedules::{acknowledge_input, drop_items, edit_items, get_total, inject_fault, isolate_nodes};
+use crate::schedules::{
+    SETTLE_S, acknowledge_input, drop_items, edit_items, edit_messages, get_total, inject_fault,
+    isolate_nodes, run_fresh_round,
+};
 
 const NODE_COUNT: u32 = 40;
 
@@ -114,4 +118,45 @@ fn an_input_from_just_before_a_window_settles_before_the_scheduled_round() {
     simulation.run_until(PERIOD_S - 1.0);
     simulation.submit_input(NodeId(7), &[2.0]).unwrap();
     assert_within(&mut simulation, 20.0, |mesh| get_total(mesh, NodeId(0)) == Some(21.0));
+}
+
+/// Its neighbors hold only the decision that changed the configuration, whose table every member has deleted.
+#[test]
+fn an_emptied_leader_catches_up_past_a_reconfiguration() {
+    let (mut simulation, client) = start_mesh();
+    let members = list_site_members(&simulation, 0);
+    inject_fault(&mut simulation, FaultKind::Crash, &members[..1], PERIOD_S);
+    run_fresh_round(&mut simulation, client);
+    simulation.run_for(40.0);
+    let configuration = simulation.get_status(client).unwrap().configuration;
+    assert!(!configuration.has_member(members[0]));
+    for value in [3.0, 4.0] {
+        acknowledge_input(&mut simulation, client, value);
+    }
+    simulation.run_for(30.0);
+    let victims = [configuration.list_proposers()[0], configuration.regions[0].0[0].members[0]];
+    let victims = Vec::from_iter(BTreeSet::from(victims));
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &victims, 5.0);
+    simulation.run_for(5.1);
+    let limit_s = get_round_timeout_s(&simulation) * 1.5;
+    assert_within(&mut simulation, limit_s, |mesh| victims.iter().all(|node| mesh.is_settled(*node)));
+}
+
+#[test]
+fn devices_that_a_flood_has_missed_fetch_the_configuration_of_an_outcome() {
+    let (mut simulation, client) = start_mesh();
+    let (nodes, victims) = (simulation.get_mesh().get_nodes(), &list_site_members(&simulation, 0)[2..]);
+    let others = Vec::from_iter(nodes.filter(|node| !victims.contains(node)));
+    edit_messages(&mut simulation, others.clone(), |message| !matches!(message, Message::Configuration(_)));
+    inject_fault(&mut simulation, FaultKind::Crash, victims, PERIOD_S);
+    run_fresh_round(&mut simulation, client);
+    simulation.run_for(40.0);
+    let leader = list_site_members(&simulation, 0)[0];
+    assert!(!simulation.get_status(leader).unwrap().configuration.has_member(victims[0]));
+    simulation.run_until(PERIOD_S + 1.0);
+    simulation.submit_input(client, &[3.0]).unwrap();
+    let expected = Some(f64::from(NODE_COUNT + 2));
+    assert_within(&mut simulation, SETTLE_S, |mesh| {
+        others.iter().all(|node| get_total(mesh, *node) == expected)
+    });
 }
