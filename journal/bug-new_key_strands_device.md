@@ -21,4 +21,4 @@ The simulator cannot show the case, since a replacement there does not take over
 ## Cost
 
 A new frame of 49 bytes, at most once a second for each neighbor. Whoever can send from a silent neighbor's address gets acknowledgments, can occupy the unverified link, and can deliver a manifest that the operator key has signed, without a device key.
-If the succession itself needs the stranded device, `update-manifest` must still be run there.
+A succession that itself needs the stranded device took [a further fix](bug-plan_stuck_behind_replacement.md).

@@ -4,7 +4,7 @@ A model found it while it traced one failure of `a_waiting_command_does_not_over
 
 ## Symptom
 
-The test passed 240 of 240 runs under CPU load. With each agent's `fdatasync` delayed by up to 1 s, 32 of 80 runs failed: a submission got a 202 after 60 s.
+The test passed 240 of 240 runs under CPU load. With each agent's `fdatasync` delayed by up to 1 s, 32 of 80 runs failed. In 31 a submission was not acknowledged within 60 s, and in one the connection to the paused agent closed, which was not traced.
 On four agents without a radio limit, 6 of 8 placements of that delay left an input unacknowledged after 40 s. With 0.3 s, it took at most 9.2 s.
 In the simulator, with a round timeout of 3 s and 4 s for each write, 4 and 9 devices had no fresh round in 300 s. One such disk sufficed if every quorum of four devices needed it.
 

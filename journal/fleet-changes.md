@@ -110,7 +110,7 @@ On a ring of 20 with 20% loss, new handshakes took 7 to 13 s, and one seed of si
 - An invitation bears no operator's signature. A corrupt device can [invite](bug-K-B6.md) a wiped council member, which then counts like one on a rolled-back disk in the succession's round.
 - If every council disk is lost, only the planned site members report. A table that only their replacements hold is not found, which matters if its devices' disks are lost too.
 - A parameter that a revoked key signs between `rotate-key` and the manifest's arrival is acknowledged and then dropped. No device can tell it from a thief's.
-- A device that restarts into the new manifest cannot fetch the old manifest's binding answer for the rest of that cycle.
+- A device that has missed the old manifest's binding round [cannot fetch it](bug-restart_after_switch_loses_binding.md) after the switch.
 
 ## Cost
 

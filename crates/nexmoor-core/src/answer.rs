@@ -59,8 +59,8 @@ pub enum Reason {
     OutOfRange,
 }
 
-/// One stage's answer at one device.
-#[derive(Clone, Debug, PartialEq)]
+/// One stage's answer at one device. Its encoding is part of the archive's format.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Answer {
     /// The stage's index in the workflow.
     pub stage_index: usize,

@@ -15,7 +15,7 @@ use crate::manifest::{ManifestHeader, SignedManifest};
 use crate::protocol::Protocol;
 use crate::runtime::Runtime;
 use crate::time::Duration;
-use crate::{Answer, Instant, Manifest, NodeId};
+use crate::{Answer, Instant, Manifest, Mesh, NodeId};
 
 impl Agent {
     /// Returns a manifest that has arrived from the neighbors, once.
@@ -119,6 +119,45 @@ impl Agent {
         self.get_binding_answers().get(stages.iter().position(|stage| stage.name == name)?)
     }
 
+    /// Keeps `binding` if its manifest and the running one have the same cycle at `mesh_time`.
+    fn set_previous_binding(&mut self, binding: (Arc<Mesh>, Vec<Answer>), mesh_time: Duration) {
+        self.previous_binding = Some(binding)
+            .filter(|(mesh, _)| mesh.get_policy().has_same_cycle(self.get_mesh().get_policy(), mesh_time));
+    }
+
+    /// Restores the binding answers of a former manifest once an outcome has confirmed this boot, and drops them after
+    /// their cycle.
+    pub(super) fn update_previous_binding(&mut self) {
+        let Protocol { runtime: Runtime { environment, .. }, participant, archive, .. } = &mut self.protocol;
+        if let Some(view) = participant.outcomes.get_latest()
+            && let Some(binding) =
+                archive.take_former_binding(environment, view.evaluator.header.get_latest_binding_cycle())
+        {
+            let mesh_time = environment.get_mesh_time();
+            // The answers that this boot has held are at least as complete.
+            if self.find_previous_binding().is_none() {
+                self.set_previous_binding(binding, mesh_time);
+            }
+        }
+        if self.find_previous_binding().is_none() {
+            self.previous_binding = None;
+        }
+    }
+
+    /// A replacement cannot check its plan against the running mesh, so it spreads only one that the mesh has adopted.
+    pub(super) fn update_key_notices(&mut self) {
+        let runtime = &self.protocol.runtime;
+        let (manifest, neighbors) =
+            (runtime.environment.mesh.get_manifest(), runtime.transport.forwarder.neighbors.as_slice());
+        let incumbents = neighbors
+            .iter()
+            .map(|neighbor| neighbor.has_complete_disk && !manifest.lineage.added.contains(neighbor.node));
+        let is_adopted = !runtime.is_awaiting_succession()
+            || (runtime.get_member_state().complete_from.is_none()
+                && self.distribution.poll_adoption(incumbents));
+        self.slots.links.set_key_notices(manifest.version, manifest.version > 1 && is_adopted);
+    }
+
     /// Returns whether the accepted manifest should take effect.
     pub fn is_activation_due(&self, now: Instant) -> bool {
         self.distribution.is_activation_due(now, &self.slots.links)
@@ -177,13 +216,8 @@ impl Agent {
         successor.protocol.pubsub.publisher.inherit_values(&mut self.protocol.pubsub.publisher);
         successor.protocol.archive = core::mem::take(&mut self.protocol.archive);
         successor.protocol.archive.set_running_manifest(now, successor.distribution.get_running_manifest());
-        successor.previous_binding = Some((
-            self.get_binding_mesh().clone(),
-            self.get_binding_answers().to_vec(),
-        ))
-        .filter(|(mesh, _)| {
-            mesh.get_policy().has_same_cycle(successor.get_mesh().get_policy(), self.get_mesh_time(now))
-        });
+        let binding = (self.get_binding_mesh().clone(), self.get_binding_answers().to_vec());
+        successor.set_previous_binding(binding, self.get_mesh_time(now));
         successor.run_protocol(now, |agent| agent.inherit_links(now, self));
         *self = successor;
         Ok(())

@@ -8,6 +8,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::Offer;
+use super::binding::StoredBinding;
 use crate::crypto::{Digest, decode_value, encode_value};
 use crate::environment::Environment;
 use crate::manifest::SignedManifest;
@@ -38,6 +39,7 @@ pub struct StoredArchive {
 pub(super) enum LogEntry {
     Part(EncodedPart),
     Offer(Offer),
+    Binding(StoredBinding),
 }
 
 /// The checksum covers the device's key, so the log of another device restores nothing.

@@ -2,6 +2,7 @@
 //!
 //! Invariant: no round depends on this layer, and it sends nothing until an observer asks.
 
+mod binding;
 mod download;
 mod log;
 mod offers;

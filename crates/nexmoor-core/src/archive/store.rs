@@ -7,6 +7,7 @@ use alloc::collections::{BTreeMap, VecDeque};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::binding::BindingLog;
 use super::log::{LogEntry, decode_entries, encode_entry};
 use super::offers::OfferLog;
 use super::summaries::Summaries;
@@ -19,7 +20,7 @@ use crate::manifest::SignedManifest;
 use crate::pipeline::{Computations, EncodedPart, RoundCapture};
 use crate::runtime::Runtime;
 use crate::wire::{Chunk, Item, PartKey};
-use crate::{Instant, NodeId};
+use crate::{Answer, Instant, Mesh, NodeId};
 
 /// The chunks that may be sent at once after a pause.
 const MAX_BURST_CHUNK_COUNT: u32 = 32;
@@ -39,6 +40,7 @@ pub(crate) struct Archive {
     provisional_parts: BTreeMap<PartKey, EncodedPart>,
     capture: RoundCapture,
     pub offers: OfferLog,
+    pub binding: BindingLog,
     pub summaries: Summaries,
     /// The running manifest, and whether the driver has taken it.
     running_manifest: Option<(Arc<SignedManifest>, bool)>,
@@ -117,6 +119,7 @@ impl Archive {
             match entry {
                 LogEntry::Part(part) => self.insert_part(environment.now, part, true),
                 LogEntry::Offer(offer) => offers.push(offer),
+                LogEntry::Binding(binding) => self.binding.restored = Some(binding),
             }
         }
         self.offers.restore_offers(environment.now, offers);
@@ -126,9 +129,27 @@ impl Archive {
             .for_each(|manifest| self.insert_former_manifest(environment.now, manifest));
     }
 
+    /// Returns, once, the binding answers of the current cycle that an earlier boot held under a former manifest, and the
+    /// mesh of their ids. `latest_cycle` is the latest one that the running log has bound.
+    pub fn take_former_binding(
+        &mut self,
+        environment: &Environment,
+        latest_cycle: Option<u64>,
+    ) -> Option<(Arc<Mesh>, Vec<Answer>)> {
+        let stored = self.binding.restored.take_if(|stored| {
+            stored.manifest_version < environment.mesh.get_manifest().version
+                && stored.cycle == environment.get_cycle_position().cycle
+                && latest_cycle < Some(stored.cycle)
+        })?;
+        let mesh = Mesh::new(self.find_manifest(stored.manifest_version.into())?.to_manifest().ok()?).ok()?;
+        let answers = stored.into_answers(&mesh)?;
+        Some((Arc::new(mesh), answers))
+    }
+
     /// Returns what has changed since the previous call.
     pub fn poll_write(&mut self, environment: &Environment) -> Option<ArchiveWrite> {
         let mut entries = Vec::from_iter(self.offers.take_unsaved_offers().into_iter().map(LogEntry::Offer));
+        entries.extend(self.binding.unsaved.take().map(LogEntry::Binding));
         entries.extend(core::mem::take(&mut self.provisional_parts).into_values().map(LogEntry::Part));
         if core::mem::take(&mut self.has_unsaved_parts) {
             for part in self.parts.iter_mut().filter(|part| !part.is_saved) {

@@ -26,6 +26,8 @@ pub enum TransferMessage {
     Chunk { slot: u8, version: u32, index: u32, bytes: Vec<u8> },
     /// The reply to an offer of another manifest with the `version` that the sender runs.
     Conflict { version: u32, summary: ManifestSummary },
+    /// From one new device to another: a device of an earlier manifest has switched to `version`.
+    Adoption { version: u32 },
 }
 
 impl TransferMessage {
@@ -46,6 +48,7 @@ impl TransferMessage {
             Self::Request { slot, .. } => ((2, *slot), Priority::Normal),
             Self::Chunk { slot, .. } => ((3, *slot), Priority::Background),
             Self::Conflict { .. } => ((4, 0), Priority::Normal),
+            Self::Adoption { .. } => ((5, 0), Priority::Normal),
         };
         (Digest::compute::<(u8, u8)>("transfer slot", &key).to_short(), priority)
     }

@@ -79,6 +79,8 @@ struct Peer {
     has_conflict: bool,
     /// The summary of that manifest.
     summary: Option<ManifestSummary>,
+    /// Whether it has been sent [`TransferMessage::Adoption`] in this session, or has sent that.
+    knows_adoption: bool,
 }
 
 enum Phase {
@@ -124,6 +126,8 @@ pub(crate) struct Distribution {
     running: Arc<SignedManifest>,
     /// The summary of `running`, from the first conflict on.
     summary: Option<ManifestSummary>,
+    /// Whether a device of an earlier manifest is known to have switched to `running`.
+    is_adopted: bool,
     update: Option<Update>,
     peers: Vec<Peer>,
     next_report: Instant,
@@ -139,6 +143,7 @@ impl Distribution {
             timing: Timing::new(&config.mesh),
             running: config.signed_manifest.clone(),
             summary: None,
+            is_adopted: false,
             update: None,
             peers: vec![Peer::default(); config.mesh.get_neighbors(config.node).len()],
             next_report: Instant(0),
@@ -197,6 +202,7 @@ impl Distribution {
             progress: (0, 0),
             has_conflict: false,
             summary: None,
+            knows_adoption: false,
             has_reconnected: true,
             ..self.peers[peer]
         };
@@ -212,6 +218,24 @@ impl Distribution {
     /// Returns whether `peer` has reported the running manifest or a later one.
     pub fn has_peer_switched(&self, peer: usize) -> bool {
         self.peers[peer].running_version >= self.running.get_header().version
+    }
+
+    /// Returns whether a device of an earlier manifest has switched to the running one, and tells the new neighbors so.
+    /// `incumbents` says of each neighbor whether it is such a device.
+    pub fn poll_adoption(&mut self, incumbents: impl Iterator<Item = bool>) -> bool {
+        let switched =
+            Vec::from_iter(incumbents.enumerate().filter(|(peer, _)| self.has_peer_switched(*peer)));
+        self.is_adopted |= switched.iter().any(|(_, is_incumbent)| *is_incumbent);
+        for (peer, is_incumbent) in switched {
+            if self.is_adopted
+                && !is_incumbent
+                && !core::mem::replace(&mut self.peers[peer].knows_adoption, true)
+            {
+                self.outbox
+                    .push((peer, TransferMessage::Adoption { version: self.running.get_header().version }));
+            }
+        }
+        self.is_adopted
     }
 
     /// Returns whether the newest manifest starts without the running council.
@@ -279,6 +303,9 @@ impl Distribution {
             }
             TransferMessage::Conflict { version, summary } if version == running.version => {
                 self.peers[peer].summary = Some(summary);
+            }
+            TransferMessage::Adoption { version } if version == running.version => {
+                (self.is_adopted, self.peers[peer].knows_adoption) = (true, true);
             }
             TransferMessage::Progress { running_version, version, chunk_count } => {
                 let peer = &mut self.peers[peer];

@@ -150,6 +150,34 @@ async fn a_restarted_agent_probes_the_former_address_of_a_neighbor() {
     assert_settled(&returned.wait_for_fresh_answer().await, 0.25, 1);
 }
 
+/// Replaces the `replaced` devices of a chain of 7, whose council needs both ends.
+async fn replace_cut_vertices(replaced: &[usize]) {
+    let mesh = TestMesh::new(7);
+    write_links(&mesh, (0..6).map(|index| (index, index + 1)));
+    let mut agents = mesh.install_devices();
+    for agent in &agents {
+        agent.submit_moisture(0.25).await;
+    }
+    let options = String::from_iter(replaced.iter().map(|name| format!(" --replace {name}")));
+    mesh.run_checked(&format!("plan . --out plan{options}"), 0, "Replaced");
+    for &name in replaced {
+        agents[name].kill_process();
+        agents[name] = mesh.install_device(&name.to_string(), &format!("replacement{name}"));
+    }
+    mesh.update_manifest("plan", &agents, 2).await;
+    assert_settled(&agents[6].wait_for_fresh_answer().await, 0.25, 7 - replaced.len() as u32);
+}
+
+#[tokio::test]
+async fn a_plan_passes_a_replaced_cut_vertex() {
+    replace_cut_vertices(&[3]).await;
+}
+
+#[tokio::test]
+async fn a_plan_passes_two_adjacent_replaced_cut_vertices() {
+    replace_cut_vertices(&[2, 3]).await;
+}
+
 #[tokio::test]
 #[should_panic(expected = "the device keeps the former manifest")]
 async fn known_issue_a_device_that_was_off_does_not_reach_a_neighbor_with_a_new_key_and_address() {

@@ -200,3 +200,27 @@ async fn an_idle_agent_sleeps() {
     let pass_count = agents[0].read_metric("nexmoor_loop_passes_total") - first_count;
     assert!(pass_count < 100, "the event loop made {pass_count} passes");
 }
+
+#[tokio::test]
+async fn a_restart_after_a_switch_keeps_the_binding_answer() {
+    let mesh = TestMesh::new(3);
+    // The cycle began a minute ago, so it outlasts the test.
+    let offset_s = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 60) % 3600;
+    let command = format!("plan . --out plan --set schedule_offset={offset_s}s");
+    mesh.run_checked(&command, 0, "Wrote plan");
+    let mut agents = [0, 1, 2].map(|name| mesh.install_device(&name.to_string(), &format!("device{name}")));
+    agents[0].submit_moisture(0.25).await;
+    let wait_for_binding = |agent: &crate::harness::TestAgent| {
+        let response = agent.post_json("/v1/binding/mean/wait?timeout_s=50", "");
+        assert_eq!(response.status, 200, "{response:?}");
+        response.parse_body()
+    };
+    let expected = wait_for_binding(&agents[1]);
+    mesh.run_checked(&command, 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    for _ in 0..2 {
+        agents[1].kill_process();
+        agents[1] = mesh.start_device("device1");
+        assert_eq!(wait_for_binding(&agents[1]), expected);
+    }
+}

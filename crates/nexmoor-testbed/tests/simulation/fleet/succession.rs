@@ -340,8 +340,7 @@ fn the_binding_answer_outlasts_a_change_of_the_stages_the_parameters_and_the_per
 }
 
 #[test]
-#[should_panic(expected = "the binding answer is lost")]
-fn known_issue_a_restart_after_a_switch_loses_the_binding_answer_of_that_cycle() {
+fn a_restart_after_a_switch_keeps_the_binding_answer_of_that_cycle() {
     let scenario = create_small_scenario(5);
     let mut simulation = start_simulation(&scenario, 1);
     simulation.run_until(70.0);
@@ -353,4 +352,37 @@ fn known_issue_a_restart_after_a_switch_loses_the_binding_answer_of_that_cycle()
     add_fault(&mut simulation, FaultKind::Crash, 1, 0.5);
     simulation.run_until(119.0);
     assert!(has_answer(&simulation), "the binding answer is lost");
+}
+
+/// Device 1 is off from `crash_s` until after a switch, within cycle 1. Its binding answer must equal that of device 0.
+fn assert_binding_after_outage(crash_s: f64) {
+    let scenario = create_small_scenario(5);
+    let mut simulation = start_simulation(&scenario, 1);
+    let find_answer =
+        |mesh: &Simulation, device| mesh.get_agent(NodeId(device))?.find_binding_answer("mean").cloned();
+    simulation.run_until(crash_s);
+    add_fault(&mut simulation, FaultKind::Crash, 1, 100.0 - crash_s);
+    simulation.run_until(71.0);
+    submit_update(&mut simulation, &scenario.deployment, 0);
+    assert!(simulation.wait_until(48.0, |mesh| find_answer(mesh, 1).is_some()), "the binding answer is lost");
+    assert!(!simulation.get_status(NodeId(1)).unwrap().is_catching_up);
+    assert_eq!(
+        (simulation.get_manifest_version(NodeId(1)), find_answer(&simulation, 1)),
+        (2, find_answer(&simulation, 0))
+    );
+    simulation.run_until(120.5);
+    add_fault(&mut simulation, FaultKind::Crash, 1, 0.1);
+    assert!(simulation.wait_until(30.0, |mesh| find_answer(mesh, 1).is_some()));
+    assert_eq!(find_answer(&simulation, 1).unwrap().round.0 / ROUNDS_PER_MANIFEST, 1);
+}
+
+#[test]
+fn a_device_that_is_off_during_a_switch_keeps_its_binding_answer_for_that_cycle_only() {
+    assert_binding_after_outage(70.0);
+}
+
+#[test]
+#[should_panic(expected = "the binding answer is lost")]
+fn known_issue_a_device_that_misses_a_binding_round_and_a_switch_cannot_fetch_that_round() {
+    assert_binding_after_outage(55.0);
 }
