@@ -38,9 +38,9 @@ type Reply<T> = Result<Json<T>, ApiError>;
 pub(super) fn report_answer(driver: &Driver, answer: &Answer) -> AnswerReport {
     let mesh = driver.get_mesh();
     let last_settled =
-        driver.agent.get_last_settled_answer(answer.stage_index).filter(|_| answer.reason.is_some());
+        driver.agent.find_last_settled_answer(answer.stage_index).filter(|_| answer.reason.is_some());
     AnswerReport {
-        last_settled: last_settled.map(|settled| Box::new(AnswerReport::from_answer(mesh, settled))),
+        last_settled: last_settled.map(|(mesh, settled)| Box::new(AnswerReport::from_answer(mesh, settled))),
         ..AnswerReport::from_answer(mesh, answer)
     }
 }

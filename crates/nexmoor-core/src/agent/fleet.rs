@@ -11,7 +11,7 @@ use super::{Agent, AgentConfig, StartError};
 use crate::crypto::PublicKey;
 use crate::distribution::{Readiness, UpdateError, UpdateStatus};
 use crate::link::LinkEvent;
-use crate::manifest::{ManifestHeader, SignedManifest};
+use crate::manifest::{ManifestHeader, SignedManifest, StageSpec};
 use crate::protocol::Protocol;
 use crate::runtime::Runtime;
 use crate::time::Duration;
@@ -197,8 +197,9 @@ impl Agent {
         }
     }
 
-    /// Restarts under the manifest of `config`. The stored state, the outstanding tickets and the published values
-    /// carry over, and `config.stored_state` is ignored. The outbound filter is removed.
+    /// Restarts under the manifest of `config`. The stored state, the outstanding tickets, the published values, the
+    /// subscriptions and the last settled answers carry over, and `config.stored_state` is ignored.
+    /// The outbound filter is removed.
     pub fn activate_manifest(
         &mut self,
         config: AgentConfig,
@@ -214,6 +215,19 @@ impl Agent {
             participant.inherit_state(runtime, &self.protocol.participant, &store.get_state().device);
         });
         successor.protocol.pubsub.publisher.inherit_values(&mut self.protocol.pubsub.publisher);
+        successor.protocol.pubsub.subscriber.inherit_subscriptions(
+            &successor.protocol.runtime.environment,
+            &mut self.protocol.pubsub.subscriber,
+            environment.mesh.get_manifest(),
+        );
+        let find_settled = |stage: &StageSpec| {
+            let stages = &self.get_mesh().get_manifest().workflow.stages;
+            let stage_index = stages.iter().position(|previous| previous.name == stage.name)?;
+            self.find_last_settled_answer(stage_index).map(|(mesh, answer)| (mesh.clone(), answer.clone()))
+        };
+        let stages = successor.get_mesh().get_manifest().workflow.stages.iter().enumerate();
+        successor.previous_settled =
+            stages.filter_map(|(index, stage)| Some((index, find_settled(stage)?))).collect();
         successor.protocol.archive = core::mem::take(&mut self.protocol.archive);
         successor.protocol.archive.set_running_manifest(now, successor.distribution.get_running_manifest());
         let binding = (self.get_binding_mesh().clone(), self.get_binding_answers().to_vec());

@@ -19,7 +19,7 @@ use crate::runtime::{Runtime, Verdict};
 use crate::time::Duration;
 use crate::transport::{Audience, Publication, Topic};
 use crate::wire::{PubsubBody, PubsubMessage, Stamp};
-use crate::{Event, Instant, NodeId, Version};
+use crate::{Event, Instant, Manifest, NodeId, Version};
 
 /// Also how long a subscriber that is no neighbor can take to notice a restart of the publisher.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
@@ -149,6 +149,38 @@ impl Subscriber {
         Self { boot, subscriptions: BTreeMap::new(), topic_count: 0, next_cancellation: Instant(0) }
     }
 
+    /// Takes over the subscriptions of the manifest `previous` by publisher name, and requests their leases again.
+    /// A value is dropped if the key that signed it has been replaced.
+    pub fn inherit_subscriptions(
+        &mut self,
+        environment: &Environment,
+        predecessor: &mut Self,
+        previous: &Manifest,
+    ) {
+        let devices = &environment.mesh.get_manifest().devices;
+        for ((previous_node, tag), Subscription { expiry, newest, .. }) in
+            core::mem::take(&mut predecessor.subscriptions)
+        {
+            let publisher = &previous.devices[previous_node.to_index()];
+            let Some(index) = devices.iter().position(|device| device.name == publisher.name) else {
+                continue;
+            };
+            let subscription = self.get_or_insert_subscription(environment, (NodeId(index as u32), tag));
+            subscription.expiry = expiry;
+            subscription.newest = newest.filter(|_| devices[index].signing_key == publisher.signing_key);
+        }
+    }
+
+    /// A subscription to one of this device's own tags needs no lease.
+    fn get_or_insert_subscription(&mut self, environment: &Environment, key: Key) -> &mut Subscription {
+        let is_local = key.0 == environment.node;
+        let subscription = self.subscriptions.entry(key).or_default();
+        if is_local {
+            (subscription.state, subscription.next_request) = (SubscriptionState::Active, Instant::NEVER);
+        }
+        subscription
+    }
+
     /// Creates or extends a subscription.
     pub fn extend_subscription(
         &mut self,
@@ -167,11 +199,8 @@ impl Subscriber {
             }
             environment.request_pass();
         }
-        let subscription = self.subscriptions.entry(key.clone()).or_default();
-        subscription.expiry = environment.now + SUBSCRIPTION_TIMEOUT;
-        if key.0 == environment.node {
-            (subscription.state, subscription.next_request) = (SubscriptionState::Active, Instant::NEVER);
-        }
+        self.get_or_insert_subscription(environment, key.clone()).expiry =
+            environment.now + SUBSCRIPTION_TIMEOUT;
         Ok(())
     }
 

@@ -253,3 +253,56 @@ async fn a_plan_whose_transfer_outlasts_its_schedule_delay_is_refused() {
         mesh.run_checked(&update, expected_code, expected_text);
     }
 }
+
+#[tokio::test]
+async fn a_switch_keeps_subscribed_values_unless_their_key_is_replaced() {
+    let mesh = TestMesh::new(7);
+    let agents = mesh.install_devices();
+    agents[1].submit_moisture(0.5).await;
+    let read_note = async |publisher: usize, timeout_s| {
+        let options = ReadOptions { after: None, timeout_s };
+        let result = agents[1].client.read_value(&publisher.to_string(), "note", &options).await;
+        result.ok().map(|report| report.value.get().to_string())
+    };
+    let publishers = [1, 2, 3];
+    for publisher in publishers {
+        mesh.run_checked(&format!("publish note {publisher} --agent {}", agents[publisher].address), 0, "");
+        assert_eq!(read_note(publisher, 30.0).await, Some(publisher.to_string()));
+        agents[publisher].client.delete_tag("note").await.unwrap();
+    }
+    // Retiring device 0 renumbers the publishers.
+    edit_lines(&mesh, "nodes.csv", |line| !line.starts_with('0'), "");
+    edit_lines(&mesh, "links.csv", |line| !line.starts_with(['0', '6']), "6,1,0,1\n");
+    mesh.run_checked("plan . --out plan --replace 3", 0, "Retired: 0");
+    mesh.run_checked(&format!("update-manifest plan --agent {}", agents[1].address), 0, "is stored");
+    let renew_until_switch = async {
+        while agents[1].client.get_status().await.unwrap().manifest_version == 1 {
+            for publisher in publishers {
+                read_note(publisher, 0.0).await;
+            }
+        }
+    };
+    tokio::time::timeout(crate::harness::TIMEOUT, renew_until_switch).await.unwrap();
+    for (publisher, expected) in publishers.into_iter().zip([Some("1"), Some("2"), None]) {
+        assert_eq!(read_note(publisher, 0.0).await.as_deref(), expected);
+    }
+    let version = agents[1].client.read_value("2", "note", &ReadOptions::default()).await.unwrap().version;
+    mesh.run_checked(&format!("publish note 9 --agent {}", agents[2].address), 0, "");
+    let options = ReadOptions { after: Some(version.to_string()), timeout_s: 30.0 };
+    assert_eq!(agents[1].client.read_value("2", "note", &options).await.unwrap().value.get(), "9");
+}
+
+#[tokio::test]
+async fn the_last_settled_answer_outlasts_switches() {
+    let mesh = TestMesh::new(1);
+    let agents = mesh.install_devices();
+    agents[0].submit_moisture(0.5).await;
+    let stage = agents[0].wait_for_fresh_answer().await.stage;
+    // The stored input lacks the added field, so the stage stays partial.
+    edit_lines(&mesh, "workflow.toml", |_| true, "[[input]]\nname = \"depth\"\nminimum = 0\nmaximum = 1\n");
+    for version in [2, 3] {
+        mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+        mesh.update_manifest("plan", &agents, version).await;
+        assert_settled(&agents[0].client.get_answer(&stage).await.unwrap().last_settled.unwrap(), 0.5, 1);
+    }
+}
