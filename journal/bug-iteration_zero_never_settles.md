@@ -11,7 +11,7 @@ A ledger takes an iteration's conclusion from its certificate, so recorded cycle
 
 **Test.** `cola_settles_if_the_lasso_makes_every_element_zero`. The tester's script passes.
 
-**Cost.** One more number in the check of a device that is within rounding of `lasso`.
+**Cost.** One more number in the check of a device that is within rounding of `lasso`. Where half of the agents lack this fix, an all-zero stage stays `in_progress` in place of `not_converged`; another stage settled in that run.
 
 ## Still open
 
