@@ -177,6 +177,8 @@ impl SiteMember {
         let sites = configuration.get_sites(&runtime.environment.mesh, self.region);
         let is_proposed = computations.find_endorsement(runtime).is_some();
         let is_computing = computations.poll_running_phases(runtime);
+        let is_iterating = computations.poll_binding_iteration(runtime);
+        self.collector.defer_inputs(runtime, is_iterating);
         self.collector.advance_batch(runtime, &self.batches, sites, (is_proposed, is_computing));
         if let Some(site) = sites.find_site(runtime.environment.node) {
             self.tables.advance_fetches(runtime);

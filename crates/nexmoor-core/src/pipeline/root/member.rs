@@ -50,19 +50,15 @@ pub(crate) fn compute_conclusion(
 pub(crate) struct RootMember {
     /// An earlier boot may have concluded iterations up to this round.
     boot_iteration_round: Round,
-    /// The conclusion that this boot has signed for each iteration phase of the latest such round.
-    signed_conclusions: BTreeMap<Digest, Digest>,
 }
 
 impl RootMember {
     pub fn new(runtime: &Runtime) -> Self {
-        let boot_iteration_round = runtime.get_member_state().iteration_round;
-        Self { boot_iteration_round, signed_conclusions: BTreeMap::new() }
+        Self { boot_iteration_round: runtime.get_member_state().iteration_round }
     }
 
-    /// Records that this member signs `statement` for an iteration phase, unless this boot has signed another.
+    /// Records that this member signs `statement` for an iteration phase, unless it may have signed another.
     fn reserve_conclusion(
-        &mut self,
         runtime: &mut Runtime,
         computation: &Computation,
         phase: Digest,
@@ -78,11 +74,16 @@ impl RootMember {
         if !can_vote || round < stored_round {
             return false;
         }
-        if round > stored_round {
-            runtime.store.modify_state().member.iteration_round = round;
-            self.signed_conclusions.clear();
+        let signed = &runtime.get_member_state().iterations.signed_conclusions;
+        if round == stored_round && (signed.is_empty() || signed.contains_key(&phase)) {
+            return signed.get(&phase) == Some(&statement);
         }
-        *self.signed_conclusions.entry(phase).or_insert(statement) == statement
+        let member = &mut runtime.store.modify_state().member;
+        if core::mem::replace(&mut member.iteration_round, round) != round {
+            member.iterations.signed_conclusions.clear();
+        }
+        member.iterations.signed_conclusions.insert(phase, statement);
+        true
     }
 
     pub fn handle_conclude(
@@ -107,12 +108,12 @@ impl RootMember {
         let statement = conclusion.get_digest(&runtime.environment.mesh);
         if computation.find_phase(id).is_some_and(|(_, phase)| phase.query.iteration.is_none()) {
             runtime.send_vote(header.author, statement);
-        } else if computation.basis.header.round <= self.boot_iteration_round {
-            runtime.send_confirmation(header.author, header.statement, ConfirmationStatus::Unable);
         } else if computation.configuration.list_proposers().contains(&header.author)
-            && self.reserve_conclusion(runtime, computation, id, statement)
+            && Self::reserve_conclusion(runtime, computation, id, statement)
         {
             runtime.send_durable_vote(header.author, statement);
+        } else if computation.basis.header.round <= self.boot_iteration_round {
+            runtime.send_confirmation(header.author, header.statement, ConfirmationStatus::Unable);
         }
         Verdict::Done
     }

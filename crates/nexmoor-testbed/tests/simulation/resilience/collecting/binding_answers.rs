@@ -1,7 +1,7 @@
 //! A device that restarts gets the cycle's binding answer, whatever its collecting site has missed or lost.
 
 use nexmoor_core::wire::{Item, Message};
-use nexmoor_core::{NodeId, Reason};
+use nexmoor_core::{Answer, NodeId, Reason};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind};
 use nexmoor_testbed::simulator::Simulation;
@@ -81,15 +81,30 @@ fn restarted_signers_fetch_the_values_of_an_iteration() {
     }
 }
 
+fn get_binding_answer(simulation: &Simulation, node: NodeId, stage_index: usize) -> Option<Answer> {
+    simulation.get_agent(node)?.get_binding_answers().get(stage_index).cloned()
+}
+
 #[test]
-fn the_stages_before_an_iteration_outlive_the_restart_of_its_whole_site() {
+fn an_iteration_outlives_the_restart_of_its_whole_site() {
     let mut simulation = start_jacobi_mesh();
     let members = list_site_members(&simulation, 0);
-    let get_answer = |mesh: &Simulation, stage_index: usize| {
-        mesh.get_agent(members[0]).unwrap().get_binding_answers().get(stage_index).cloned()
-    };
-    let expected = get_answer(&simulation, SHARE);
+    let get_answers =
+        |mesh: &Simulation| [SHARE, GROUNDWATER].map(|index| get_binding_answer(mesh, members[0], index));
+    let expected = get_answers(&simulation);
     restart_nodes(&mut simulation, &members);
+    assert!(simulation.wait_until(SETTLE_S, |mesh| get_answers(mesh) == expected));
+    assert!(simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled));
+}
+
+#[test]
+fn the_stages_before_an_iteration_outlive_the_disks_of_its_whole_site() {
+    let mut simulation = start_jacobi_mesh();
+    let members = list_site_members(&simulation, 0);
+    let get_answer = |mesh: &Simulation, stage_index| get_binding_answer(mesh, members[0], stage_index);
+    let expected = get_answer(&simulation, SHARE);
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &members, 0.5);
+    simulation.run_for(1.0);
     assert!(simulation.wait_until(SETTLE_S, |mesh| get_answer(mesh, SHARE) == expected));
     assert_eq!(get_answer(&simulation, GROUNDWATER).unwrap().reason, Some(Reason::NoRound));
     assert!(simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled));
@@ -139,10 +154,8 @@ fn a_proposer_that_lacks_the_binding_decision_runs_its_stages_after_a_power_fail
     assert!(is_bound, "{:?}", simulation.get_agent(proposers[1]).unwrap().get_binding_answers());
 }
 
-/// Conclusions are only in memory, and an iteration runs only once for a round.
 #[test]
-#[should_panic(expected = "the binding heads have not returned")]
-fn known_issue_the_binding_heads_of_an_iteration_return_after_a_power_failure() {
+fn the_binding_heads_of_an_iteration_return_after_a_power_failure() {
     let scenario =
         generate_with(GenerateOptions::new(Kind::Calm, 8, 1), &[("groundwater.method", "block_jacobi")]);
     let mut simulation = start_settled_mesh(&scenario);
@@ -150,4 +163,34 @@ fn known_issue_the_binding_heads_of_an_iteration_return_after_a_power_failure() 
     simulation.run_for(SETTLE_S);
     assert_eq!(simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[SHARE].reason, None);
     assert!(has_binding_answers(&simulation, NodeId(0)), "the binding heads have not returned");
+}
+
+#[test]
+fn a_replaced_binding_round_has_the_same_heads_after_a_power_failure() {
+    let mut simulation = start_jacobi_mesh();
+    let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
+    let list_answers = |mesh: &Simulation| {
+        Vec::from_iter(nodes.iter().map(|node| mesh.get_agent(*node).unwrap().get_binding_answers().to_vec()))
+    };
+    let expected = list_answers(&simulation);
+    simulation.submit_input(NodeId(0), &[0.25, 1.0, 0.0, 2.0]).unwrap();
+    simulation.run_for(2.0 * SETTLE_S);
+    restart_nodes(&mut simulation, &nodes);
+    assert_binding_answers(&mut simulation, &nodes);
+    assert_eq!(list_answers(&simulation), expected);
+}
+
+#[test]
+fn the_binding_iteration_resumes_after_a_power_failure() {
+    let options = GenerateOptions { cycle_count: 1, ..GenerateOptions::new(Kind::Calm, 36, 1) };
+    let scenario = generate_with(options, &[("groundwater.method", "jacobi")]);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
+    let is_iterating = |mesh: &Simulation, node: NodeId| {
+        let answer = get_binding_answer(mesh, node, GROUNDWATER);
+        answer.is_some_and(|answer| answer.reason == Some(Reason::InProgress))
+    };
+    assert!(simulation.wait_until(100.0, |mesh| nodes.iter().all(|node| is_iterating(mesh, *node))));
+    restart_nodes(&mut simulation, &nodes);
+    assert_binding_answers(&mut simulation, &nodes);
 }

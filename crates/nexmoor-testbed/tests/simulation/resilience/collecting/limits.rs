@@ -84,8 +84,7 @@ fn known_issue_a_client_that_waits_again_and_again_is_held_back() {
 }
 
 #[test]
-#[should_panic(expected = "the boot waited for the iteration")]
-fn known_issue_a_late_input_keeps_a_restarted_host_from_its_binding_allocation() {
+fn a_late_input_keeps_no_restarted_host_from_its_binding_allocation() {
     let (mut simulation, host) = (start_calm_mesh(20, &[("groundwater.method", "jacobi")], false), NodeId(8));
     let has_allocation = |mesh: &Simulation| {
         let answer = mesh.get_agent(host).and_then(|agent| agent.get_binding_answers().get(SHARE));

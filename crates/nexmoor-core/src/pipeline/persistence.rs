@@ -1,0 +1,98 @@
+//! Keeps the binding round's progress across restarts, from its first iteration on. Any other round can be replaced.
+
+use alloc::vec::Vec;
+
+use super::Computations;
+use super::computation::Computation;
+use super::region::list_iteration_keys;
+use crate::crypto::encode_value;
+use crate::runtime::Runtime;
+use crate::storage::StoredComputation;
+
+/// A larger computation is not stored, since the tables need the rest of a state's 1 MiB.
+const MAX_STORED_BYTES: usize = 100_000;
+
+impl Computation {
+    fn has_iteration(&self) -> bool {
+        let concluded = self.history.iter().flatten().map(|(phase, _)| phase);
+        let running = self.evaluator.list_phases().map(|(_, phase)| phase);
+        concluded.chain(running).any(|phase| phase.query.iteration.is_some())
+    }
+
+    fn store_progress(&mut self, runtime: &mut Runtime) {
+        let region_details = Vec::from_iter(self.regions.iter().flat_map(|(region, state)| {
+            list_iteration_keys(self, *region)
+                .filter_map(|(_, key)| Some((key.0, *region, state.find_details(key)?)))
+        }));
+        let count = Some(self.count_conclusions() as usize + self.details.len() + region_details.len());
+        if self.stored_count == count && runtime.get_member_state().iterations.binding.is_some() {
+            return;
+        }
+        let stored = StoredComputation {
+            conclusions: self
+                .history
+                .iter()
+                .flatten()
+                .map(|(_, conclusion)| conclusion.to_certificate())
+                .collect(),
+            upper_details: self.details.values().cloned().collect(),
+            region_details: region_details
+                .into_iter()
+                .map(|(phase, region, details)| (phase, region, details.clone()))
+                .collect(),
+        };
+        let is_storable = encode_value(&stored).len() <= MAX_STORED_BYTES;
+        runtime.store.modify_state().member.iterations.binding =
+            Some(if is_storable { stored } else { StoredComputation::default() });
+        self.stored_count = count;
+    }
+}
+
+impl Computations {
+    /// Applies the stored values to the computation at `index`. They are verified like received ones, so those of another
+    /// basis have no effect.
+    fn restore_progress(&mut self, runtime: &Runtime, index: usize) {
+        let Some(stored) = &runtime.get_member_state().iterations.binding else { return };
+        for conclusion in &stored.conclusions {
+            self.handle_conclusion(&runtime.environment, conclusion, &[]);
+            if self.0[index].has_concluded(conclusion.content.phase) {
+                self.0[index].insert_details(&conclusion.content, &stored.upper_details);
+            }
+        }
+        for (phase, region, details) in &stored.region_details {
+            self.handle_details(*phase, *region, details);
+        }
+    }
+
+    /// Restores and stores the progress of the binding round. A vote for an outcome waits for the write, so the signers of a
+    /// released result hold it durably.
+    pub fn persist_binding_round(&mut self, runtime: &mut Runtime) {
+        let is_binding = |computation: &Computation| {
+            computation.decision.is_some() && computation.basis.header.binding_cycle.is_some()
+        };
+        let indexes = (0..self.0.len()).filter(|index| is_binding(&self.0[*index]));
+        let Some(index) = indexes.max_by_key(|index| self.0[*index].proposal.round) else { return };
+        if self.0[index].stored_count.is_none() {
+            self.restore_progress(runtime, index);
+            self.0[index].stored_count = Some(0);
+        }
+        let computation = &mut self.0[index];
+        if computation.has_iteration() {
+            computation.store_progress(runtime);
+        } else if computation.evaluator.is_complete()
+            && runtime.get_member_state().iterations.binding.is_some()
+        {
+            runtime.store.modify_state().member.iterations.binding = None;
+        }
+    }
+
+    /// Returns whether the latest basis binds the current cycle and makes progress, and has an iteration. Before its first one,
+    /// the previous binding round predicts that.
+    pub fn poll_binding_iteration(&mut self, runtime: &mut Runtime) -> bool {
+        let Some(computation) = self.find_latest(runtime) else { return false };
+        runtime.get_member_state().iterations.binding.is_some()
+            && computation.basis.header.binding_cycle == Some(runtime.environment.get_cycle_position().cycle)
+            && !computation.evaluator.is_complete()
+            && !runtime.environment.poll_deadline(computation.get_stall_time(&runtime.environment))
+    }
+}
