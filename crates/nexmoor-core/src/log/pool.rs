@@ -59,6 +59,11 @@ impl RecordPool {
         self.records.values_mut().for_each(|pooled| pooled.is_for_recipient = true);
     }
 
+    /// Voids the request to lead of each device for which `predicate` holds.
+    pub fn release_records(&mut self, predicate: impl Fn(NodeId) -> bool) {
+        self.records.iter_mut().for_each(|(node, pooled)| pooled.is_for_recipient &= !predicate(*node));
+    }
+
     /// Removes and returns the records for which `predicate` holds. The others of their chunks count as unsent.
     pub fn take_records(
         &mut self,

@@ -9,6 +9,7 @@ mod lost_sites;
 mod records;
 mod reruns;
 mod returns;
+mod roll_calls;
 mod second_readings;
 mod summary_size;
 mod table_limit;

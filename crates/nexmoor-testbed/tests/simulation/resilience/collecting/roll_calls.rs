@@ -1,0 +1,76 @@
+//! The scheduled roll call of a region has one leader, and the root waits for it.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use nexmoor_core::wire::{Item, RequestBody};
+use nexmoor_testbed::scenario::Scenario;
+use nexmoor_testbed::simulator::Simulation;
+
+use super::super::{
+    PERIOD_S, SHARE, create_regions, find_ordinary_device, has_binding_answers, start_settled_mesh,
+};
+use super::{create_dense_ring, list_site_members};
+use crate::schedules::{SETTLE_S, drop_items, edit_items};
+
+const WINDOW_END_S: f64 = PERIOD_S + 20.0;
+
+fn start_mesh(mut scenario: Scenario) -> Simulation {
+    scenario.deployment.workflow.policy.input_window = Duration::from_secs_f64(WINDOW_END_S - PERIOD_S);
+    start_settled_mesh(&scenario)
+}
+
+fn get_request_body(item: &Item) -> Option<&RequestBody> {
+    if let Item::Request(request) = item { Some(&request.content.body) } else { None }
+}
+
+/// As under a spent airtime budget, a client waits in vain for a further round of its cycle.
+#[test]
+fn an_input_that_has_waited_for_the_next_cycle_recruits_no_second_leader() {
+    let mut simulation = start_mesh(create_dense_ring(12));
+    let members = list_site_members(&simulation, 0);
+    let devices = Vec::from_iter(simulation.get_mesh().get_nodes().filter(|node| !members.contains(node)));
+    let is_extra_batch = |item: &Item| matches!(get_request_body(item), Some(RequestBody::SignBatch { header, .. }) if !header.is_roll_call);
+    drop_items(&mut simulation, is_extra_batch);
+    for (device, lead_s) in devices.iter().zip([200.0, 80.0, 60.0, 40.0]) {
+        simulation.run_until(PERIOD_S - lead_s);
+        simulation.submit_input(*device, &[2.0]).unwrap();
+    }
+    simulation.run_until(PERIOD_S + 1.0);
+    // The authors of the polls, and `needs_reply` and `is_for_recipient` of the records with the new reading.
+    let observed = Arc::new(Mutex::new((BTreeSet::new(), BTreeSet::new())));
+    let shared = observed.clone();
+    edit_items(&mut simulation, move |item| {
+        let (pollers, flags) = &mut *shared.lock().unwrap();
+        match &*item {
+            Item::Request(request) if matches!(request.content.body, RequestBody::Poll { .. }) => {
+                pollers.insert(request.content.author);
+            }
+            Item::Record { record, needs_reply, is_for_recipient } => {
+                let values = record.content.input.as_ref().and_then(|input| input.reading.values.as_deref());
+                flags.extend((values == Some(&[3.0])).then_some((*needs_reply, *is_for_recipient)));
+            }
+            _ => {}
+        }
+        !is_extra_batch(item)
+    });
+    simulation.run_until(WINDOW_END_S - 0.2);
+    simulation.submit_input(devices[0], &[3.0]).unwrap();
+    assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, devices[0])));
+    assert_eq!(*observed.lock().unwrap(), ([members[0]].into(), [(true, false)].into()));
+}
+
+#[test]
+fn a_region_whose_leader_waits_for_one_record_is_not_carried() {
+    let mut simulation = start_mesh(create_regions());
+    let device = find_ordinary_device(simulation.get_mesh(), 1);
+    simulation.run_until(WINDOW_END_S - 0.2);
+    drop_items(
+        &mut simulation,
+        move |item| matches!(item, Item::Record { record, .. } if record.content.node == device),
+    );
+    simulation.submit_input(device, &[2.0]).unwrap();
+    assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, device)));
+    assert_eq!(simulation.get_agent(device).unwrap().get_binding_answers()[SHARE].absent, [device]);
+}
