@@ -153,6 +153,31 @@ fn known_issue_an_item_flood_costs_per_device_jacobi_bounded_traffic() {
     assert_recovery(&scenario, &history, (&report, ""), MAX_SENT_KB);
 }
 
+fn check_interest_flood(method: &str, seed: u64) -> Report {
+    let (scenario, _) =
+        create_scenario_with(method, &InterestFlood { message_count: 20 }, Placement::Central, seed);
+    check_run(&scenario, &run_scenario(&scenario, seed))
+}
+
+/// See `journal/bug-interest_flood_seeds.md`. Any change of the protocol shifts the seeds that fail.
+#[test]
+#[should_panic(expected = "0 violations, missed cycles [2]")]
+fn known_issue_the_queued_flood_of_a_repaired_device_keeps_it_out_of_the_next_cycle() {
+    for seed in 8..40 {
+        let report = check_interest_flood("direct", seed);
+        assert!(report.is_passed(), "seed {seed}: {report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an honest device has sent")]
+fn known_issue_the_start_of_four_interest_floods_exceeds_the_traffic_limit_of_jacobi() {
+    for seed in 3..16 {
+        let sent_kb = check_interest_flood("jacobi", seed).cycles[0].sent_max_kb.unwrap();
+        assert!(sent_kb < MAX_SENT_KB, "seed {seed}: an honest device has sent {sent_kb} kB");
+    }
+}
+
 macro_rules! test_modes {
     ($($name:ident: $mode:expr, $placement:ident, $is_excluded:expr;)*) => {
         use FirmwareMode::*;
