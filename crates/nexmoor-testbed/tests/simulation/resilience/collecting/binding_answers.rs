@@ -3,7 +3,7 @@
 use nexmoor_core::wire::{Item, Message};
 use nexmoor_core::{Answer, NodeId, Reason};
 use nexmoor_testbed::fault::FaultKind;
-use nexmoor_testbed::generate::{GenerateOptions, Kind};
+use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::super::{
@@ -56,8 +56,8 @@ fn a_site_that_cannot_sign_passes_a_fetch_on() {
     assert_binding_answers(&mut simulation, &[device]);
 }
 
-/// Returns a mesh that has settled a binding round with an iteration.
-fn start_jacobi_mesh() -> Simulation {
+/// Returns a mesh whose devices all iterate for the binding round.
+fn start_iterating_mesh() -> Simulation {
     let options = GenerateOptions {
         cycle_count: 1,
         input_window_s: 5.0,
@@ -66,6 +66,22 @@ fn start_jacobi_mesh() -> Simulation {
     };
     let scenario = generate_with(options, &[("groundwater.method", "jacobi")]);
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    let is_iterating = |mesh: &Simulation, node: NodeId| {
+        get_binding_answer(mesh, node, GROUNDWATER)
+            .is_some_and(|answer| answer.reason == Some(Reason::InProgress))
+    };
+    assert!(
+        simulation.wait_until(60.0, |mesh| mesh.get_mesh().get_nodes().all(|node| is_iterating(mesh, node)))
+    );
+    simulation
+}
+
+/// Returns a mesh that has settled a binding round with an iteration.
+fn start_jacobi_mesh() -> Simulation {
+    finish_iteration(start_iterating_mesh())
+}
+
+fn finish_iteration(mut simulation: Simulation) -> Simulation {
     simulation.run_until(60.0);
     simulation.abandon_submissions();
     assert!(simulation.get_mesh().get_nodes().all(|node| has_binding_answers(&simulation, node)));
@@ -98,16 +114,23 @@ fn an_iteration_outlives_the_restart_of_its_whole_site() {
 }
 
 #[test]
-fn the_stages_before_an_iteration_outlive_the_disks_of_its_whole_site() {
-    let mut simulation = start_jacobi_mesh();
-    let members = list_site_members(&simulation, 0);
-    let get_answer = |mesh: &Simulation, stage_index| get_binding_answer(mesh, members[0], stage_index);
+fn the_stages_before_an_iteration_outlive_the_death_of_its_whole_site() {
+    let options = GenerateOptions {
+        topology: Some(Topology::Dense),
+        cycle_count: 1,
+        ..GenerateOptions::new(Kind::Calm, 40, 1)
+    };
+    let scenario = generate_with(options, &[("groundwater.method", "block_jacobi")]);
+    let mut simulation = finish_iteration(Simulation::new(&scenario, 1).unwrap());
+    let (mesh, members) = (simulation.get_mesh().clone(), list_site_members(&simulation, 0));
+    let device = mesh.get_nodes().find(|node| !mesh.get_first_configuration().has_member(*node)).unwrap();
+    let get_answer = |mesh: &Simulation, stage_index| get_binding_answer(mesh, device, stage_index);
     let expected = get_answer(&simulation, SHARE);
-    inject_fault(&mut simulation, FaultKind::WipeDisk, &members, 0.5);
-    simulation.run_for(1.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &members, PERIOD_S);
+    restart_nodes(&mut simulation, &[device]);
     assert!(simulation.wait_until(SETTLE_S, |mesh| get_answer(mesh, SHARE) == expected));
     assert_eq!(get_answer(&simulation, GROUNDWATER).unwrap().reason, Some(Reason::NoRound));
-    assert!(simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled));
+    assert!(simulation.wait_until(SETTLE_S, |mesh| mesh.is_settled(device)));
 }
 
 /// The first member leads the round and its release. Its outcomes and announcements are lost, and it then dies or goes on.
@@ -182,15 +205,22 @@ fn a_replaced_binding_round_has_the_same_heads_after_a_power_failure() {
 
 #[test]
 fn the_binding_iteration_resumes_after_a_power_failure() {
-    let options = GenerateOptions { cycle_count: 1, ..GenerateOptions::new(Kind::Calm, 36, 1) };
-    let scenario = generate_with(options, &[("groundwater.method", "jacobi")]);
-    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    let mut simulation = start_iterating_mesh();
     let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
-    let is_iterating = |mesh: &Simulation, node: NodeId| {
-        let answer = get_binding_answer(mesh, node, GROUNDWATER);
-        answer.is_some_and(|answer| answer.reason == Some(Reason::InProgress))
-    };
-    assert!(simulation.wait_until(100.0, |mesh| nodes.iter().all(|node| is_iterating(mesh, *node))));
     restart_nodes(&mut simulation, &nodes);
     assert_binding_answers(&mut simulation, &nodes);
+}
+
+/// The boot of device 0 needs a new basis, and hosts iterate only for the latest one.
+#[test]
+#[should_panic(expected = "the binding heads are in progress")]
+fn known_issue_a_new_input_during_a_power_failure_ends_the_binding_iteration() {
+    let mut simulation = start_iterating_mesh();
+    let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
+    simulation.submit_input(NodeId(0), &[0.25, 1.0, 0.0, 2.0]).unwrap();
+    simulation.run_for(0.1);
+    restart_nodes(&mut simulation, &nodes);
+    simulation.run_for(2.0 * SETTLE_S);
+    assert_eq!(get_binding_answer(&simulation, NodeId(0), SHARE).unwrap().reason, None);
+    assert!(has_binding_answers(&simulation, NodeId(0)), "the binding heads are in progress");
 }

@@ -9,7 +9,7 @@ use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind};
 use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
-use super::super::{SHARE, generate_with, list_ring_links};
+use super::super::{PERIOD_S, SHARE, generate_with, has_binding_answers, list_ring_links};
 use crate::schedules::{SETTLE_S, inject_fault, is_acknowledgment};
 use crate::support::{build_mesh, create_ring};
 
@@ -83,8 +83,8 @@ fn known_issue_a_client_that_waits_again_and_again_is_held_back() {
     }
 }
 
-#[test]
-fn a_late_input_keeps_no_restarted_host_from_its_binding_allocation() {
+/// Restarts device 8 during the binding iteration, and submits at `submitter` after `delay_s`.
+fn assert_restarted_host_gets_allocation(submitter: NodeId, delay_s: f64) -> Simulation {
     let (mut simulation, host) = (start_calm_mesh(20, &[("groundwater.method", "jacobi")], false), NodeId(8));
     let has_allocation = |mesh: &Simulation| {
         let answer = mesh.get_agent(host).and_then(|agent| agent.get_binding_answers().get(SHARE));
@@ -92,7 +92,22 @@ fn a_late_input_keeps_no_restarted_host_from_its_binding_allocation() {
     };
     assert!(simulation.wait_until(100.0, has_allocation));
     inject_fault(&mut simulation, FaultKind::Crash, &[host], 0.5);
-    simulation.submit_input(NodeId(0), &[0.25, 1.0, 0.0, 2.0]).unwrap();
+    simulation.run_for(delay_s);
+    simulation.submit_input(submitter, &[0.25, 1.0, 0.0, 2.0]).unwrap();
     simulation.run_for(1.0);
     assert!(simulation.wait_until(SETTLE_S, has_allocation), "the boot waited for the iteration");
+    simulation
+}
+
+#[test]
+fn a_late_input_keeps_no_restarted_host_from_its_binding_allocation() {
+    let mut simulation = assert_restarted_host_gets_allocation(NodeId(0), 0.0);
+    simulation.run_until(PERIOD_S - 1.0);
+    assert!(simulation.is_mesh_settled() && has_binding_answers(&simulation, NodeId(0)));
+}
+
+#[test]
+#[should_panic(expected = "the boot waited for the iteration")]
+fn known_issue_its_own_late_input_keeps_a_restarted_host_from_its_binding_allocation() {
+    assert_restarted_host_gets_allocation(NodeId(8), 0.6);
 }
