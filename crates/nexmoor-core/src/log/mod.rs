@@ -18,7 +18,7 @@ mod tables;
 
 pub(crate) use self::batches::Batches;
 pub(crate) use self::client::{Client, EntryView};
-pub(crate) use self::collector::Collector;
+pub(crate) use self::collector::{Collector, get_grace_limit};
 pub(crate) use self::disk_monitor::DiskMonitor;
 pub(crate) use self::expiry::find_expired_cycle;
 pub(crate) use self::order_status::OrderView;

@@ -18,6 +18,11 @@ const POLL_TIMEOUT_COUNT: u32 = 2;
 /// A mesh with more absent devices than this, and than 2%, is degraded.
 const MIN_DEGRADED_COUNT: usize = 10;
 
+/// Returns the share of the workflow's deadline that a roll call may spend on late records.
+pub(crate) fn get_grace_limit(mesh: &Mesh) -> Duration {
+    mesh.get_policy().deadline / 7
+}
+
 /// Returns how long after its end a roll call waits at most, if its poll has had a `lead` that gave every device its
 /// chance. `absent_count` is that of the previous round.
 fn compute_grace_time(
@@ -28,7 +33,7 @@ fn compute_grace_time(
     has_provisional: bool,
 ) -> Option<Duration> {
     let deadline = mesh.get_policy().deadline;
-    let grace = (deadline / 7).clamp(transit_time, transit_time * if has_provisional { 3 } else { 2 });
+    let grace = get_grace_limit(mesh).clamp(transit_time, transit_time * if has_provisional { 3 } else { 2 });
     let is_timely = lead >= transit_time * 3 / 2;
     // Where many devices are absent, the routes are long and leave no time for stragglers.
     match absent_count > MIN_DEGRADED_COUNT.max(mesh.get_node_count() / 50) {

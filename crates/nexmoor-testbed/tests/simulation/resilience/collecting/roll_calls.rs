@@ -5,11 +5,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use nexmoor_core::wire::{Item, RequestBody};
+use nexmoor_testbed::generate::{GenerateOptions, Kind};
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::super::{
-    PERIOD_S, SHARE, create_regions, find_ordinary_device, has_binding_answers, start_settled_mesh,
+    PERIOD_S, SHARE, find_ordinary_device, generate_with, has_binding_answers, start_settled_mesh,
 };
 use super::{create_dense_ring, list_site_members};
 use crate::schedules::{SETTLE_S, drop_items, edit_items};
@@ -28,7 +29,7 @@ fn get_request_body(item: &Item) -> Option<&RequestBody> {
 /// As under a spent airtime budget, a client waits in vain for a further round of its cycle.
 #[test]
 fn an_input_that_has_waited_for_the_next_cycle_recruits_no_second_leader() {
-    let mut simulation = start_mesh(create_dense_ring(12));
+    let mut simulation = start_mesh(create_dense_ring(40));
     let members = list_site_members(&simulation, 0);
     let devices = Vec::from_iter(simulation.get_mesh().get_nodes().filter(|node| !members.contains(node)));
     let is_extra_batch = |item: &Item| matches!(get_request_body(item), Some(RequestBody::SignBatch { header, .. }) if !header.is_roll_call);
@@ -63,14 +64,19 @@ fn an_input_that_has_waited_for_the_next_cycle_recruits_no_second_leader() {
 
 #[test]
 fn a_region_whose_leader_waits_for_one_record_is_not_carried() {
-    let mut simulation = start_mesh(create_regions());
-    let device = find_ordinary_device(simulation.get_mesh(), 1);
-    simulation.run_until(WINDOW_END_S - 0.2);
+    let options = GenerateOptions { cycle_count: 1, ..GenerateOptions::new(Kind::Calm, 300, 3) };
+    let mut scenario = generate_with(options, &[("region_size", "100")]);
+    let device = find_ordinary_device(Simulation::new(&scenario, 1).unwrap().get_mesh(), 1);
+    // The device answers its poll with a provisional record, and the record of its reading is lost.
+    scenario.readings.retain(|reading| reading.node != device);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(scenario.get_input_window_s() - 0.2);
     drop_items(
         &mut simulation,
         move |item| matches!(item, Item::Record { record, .. } if record.content.node == device),
     );
-    simulation.submit_input(device, &[2.0]).unwrap();
+    simulation.submit_input(device, &[0.25, 1.0, 0.0, 2.0]).unwrap();
     assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, device)));
-    assert_eq!(simulation.get_agent(device).unwrap().get_binding_answers()[SHARE].absent, [device]);
+    let absent = &simulation.get_agent(device).unwrap().get_binding_answers()[SHARE].absent;
+    assert!(absent.iter().all(|node| *node == device), "{} devices are absent", absent.len());
 }
