@@ -7,11 +7,9 @@ use std::time::Duration;
 use nexmoor_core::wire::{Item, RequestBody};
 use nexmoor_testbed::generate::{GenerateOptions, Kind};
 use nexmoor_testbed::scenario::Scenario;
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
-use super::super::{
-    PERIOD_S, SHARE, find_ordinary_device, generate_with, has_binding_answers, start_settled_mesh,
-};
+use super::super::{PERIOD_S, SHARE, find_ordinary_device, generate_with, has_binding_answers};
 use super::{create_dense_ring, list_site_members};
 use crate::schedules::{SETTLE_S, drop_items, edit_items};
 
@@ -19,7 +17,11 @@ const WINDOW_END_S: f64 = PERIOD_S + 20.0;
 
 fn start_mesh(mut scenario: Scenario) -> Simulation {
     scenario.deployment.workflow.policy.input_window = Duration::from_secs_f64(WINDOW_END_S - PERIOD_S);
-    start_settled_mesh(&scenario)
+    let options = SimulationOptions { has_waiting_clients: true, ..SimulationOptions::new(1) };
+    let mut simulation = Simulation::with_options(&scenario, options).unwrap();
+    simulation.run_until(2.0 * SETTLE_S);
+    assert!(simulation.is_mesh_settled());
+    simulation
 }
 
 fn get_request_body(item: &Item) -> Option<&RequestBody> {
