@@ -1,22 +1,17 @@
-# A restart and a late input during the binding iteration delay the restarted device (open)
+# A restart and a late input during the binding iteration delayed the restarted device
 
-Found by a model tester on a build between 0.3.0 and 0.4.0. With `method = "jacobi"`, the restarted device got its binding allocation after 52 s, and after 2 s without the late input.
+Found by a model tester. With `method = "jacobi"`, the restarted device got its binding allocation after 52 s, and after 2 s without the late input of another device.
 
-## Cause
+**Cause.** The iteration waits for the restarted host, whose boot needs a round. With the input, that round has a new basis, which waits for the iteration.
 
-By the tester's reading, the iteration waits for the restarted host, whose boot needs a round. With the input, that round has a new basis, which waits for the iteration.
+**Fix.** While the binding round iterates, a collecting leader keeps new inputs out of its batches (`log/collector/deferral.rs`), so the boot's round keeps the basis.
 
-## Attempts
+**Test.** `a_late_input_keeps_no_restarted_host_from_its_binding_allocation` fails without the fix. On 16 running agents, the allocation took 67 s before the fix and 5 s with it.
 
-Letting a recovery's round end the binding iteration was tried on 20 simulated devices. The restarted device got its allocation after 19 s instead of 75 s. But another device, which had had its binding heads after 65 s,
-did not get them in 200 s, since hosts run only the latest round's units. That is worse, so it was dropped.
+**Failed attempt.** Letting a recovery's round end the binding iteration gave the restarted device its allocation after 19 s instead of 75 s, but no device its binding heads.
 
-A round could confirm boots and defer new inputs. That was not tried.
+**Cost.** A late input's batch is certified after the iteration, instead of during it. Of 2,500 seeds of the fault search, 6 were late with this fix and the three related ones, and 5 without; the sixth took 34 s.
 
-## Test
+## Still open
 
-`crates/nexmoor-testbed/tests/simulation/resilience/collecting/limits.rs`: `known_issue_a_late_input_keeps_a_restarted_host_from_its_binding_allocation`.
-
-## Cost
-
-None.
+The boot still waits if its own round needs a new basis: the restarted device has a new input itself or was absent, or a parameter has changed. See `known_issue_its_own_late_input_keeps_a_restarted_host_from_its_binding_allocation`.
