@@ -61,6 +61,21 @@ fn the_lost_record_of_a_later_reading_is_repeated() {
 }
 
 #[test]
+fn no_backoff_delays_a_later_reading_past_the_window() {
+    for lead_s in [4.0, 6.0, 8.0, 12.0] {
+        let (mut simulation, members) = start_mesh();
+        let device = members[6];
+        submit_reading(&mut simulation, PERIOD_S + 1.0, device, 2.0);
+        simulation.run_for(1.0);
+        drop_records(&mut simulation, device);
+        submit_reading(&mut simulation, WINDOW_END_S - lead_s, device, 3.0);
+        simulation.run_until(WINDOW_END_S - 1.1);
+        drop_items(&mut simulation, |_| false);
+        assert_eq!(wait_for_bound_reading(&mut simulation, device), 3.0, "lead_s: {lead_s}");
+    }
+}
+
+#[test]
 fn a_reading_after_the_poll_of_another_member_reaches_the_holder_of_the_first() {
     let (mut simulation, members) = start_mesh();
     let (device, poller) = (members[6], members[1]);
