@@ -127,6 +127,9 @@ fn the_stages_before_an_iteration_outlive_the_death_of_its_whole_site() {
     let get_answer = |mesh: &Simulation, stage_index| get_binding_answer(mesh, device, stage_index);
     let expected = get_answer(&simulation, SHARE);
     inject_fault(&mut simulation, FaultKind::Crash, &members, PERIOD_S);
+    // This round replaces the dead members.
+    simulation.update_agent(device, |agent, now| agent.request_fresh_round(now));
+    simulation.run_for(4.0 * SETTLE_S);
     restart_nodes(&mut simulation, &[device]);
     assert!(simulation.wait_until(SETTLE_S, |mesh| get_answer(mesh, SHARE) == expected));
     assert_eq!(get_answer(&simulation, GROUNDWATER).unwrap().reason, Some(Reason::NoRound));
