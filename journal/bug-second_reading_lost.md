@@ -17,14 +17,15 @@ On 14 running agents, a relay died while it held the second reading. The first r
 
 **Cost.** A receipt for each further reading of a window: 2% more bytes in those simulations, and none with one reading in a window.
 
+**A fourth cause.** On 27 running agents, a relay restarted with a reading that was taken 5 s before the window's end. Its first timeout took 6.8 s, so the first reading counted in 5 of 6 runs.
+An unconfirmed further reading is now sent once more just before the window ends, and the second counted in all of 6 runs (`no_backoff_delays_a_later_reading_past_the_window`).
+
 ## Still open
 
-25 of the 2,500 runs still count an earlier reading. In 15, a fault lasted past the window's end. In 10, frames collided, and the fault or the reading fell into the last 4 s.
+Before that last fix, 25 of the 2,500 runs counted an earlier reading. In 15, a fault lasted past the window's end. In 10, frames collided, and the fault or the reading fell into the last 4 s.
 Of those that we traced, the record arrived after the roll call had closed, and the deadline left no time for another batch. In one, a former stand-in gave a restarted leader the first reading, so it did not poll the device, which was cut off.
 
 A leader cannot tell a device whose second record is delayed from one that took a single reading. Only a record of every device after the window would, which doubles the records and puts them all on the round's critical path. We did not build that.
 It would list the device as `absent`, and still count its earlier reading (`known_issue_a_second_reading_that_misses_the_roll_call_counts_or_its_device_is_absent`).
 
-## A probable cost at 4,000 devices
-
-`streaming` fell from 96% on time to 77% over the commits that include this fix, and then to 68%; see [the comparison](corrections-of-0.4.md#what-the-fixes-cost). The fix was not measured alone. We kept it, since a late answer is better than one on an old reading.
+The copies for former recipients [slowed `streaming`](bug-streaming_regression.md).
