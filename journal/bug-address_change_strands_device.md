@@ -24,7 +24,7 @@ A [neighbor with a new key](bug-new_key_strands_device.md) is fixed apart. A dev
 `known_issue_a_device_that_was_off_does_not_reach_a_neighbor_with_a_new_key_and_address` shows it.
 Trying the source of any failed handshake as the address of each silent neighbor would cover part of that, but a retired device that still runs would then cause false key mismatches. The former addresses in the manifest would change its format. Neither was tried.
 
-The archive holds three former manifests, so an older address is not probed.
+The archive holds three former manifests, or those of the last 90 minutes, so an older address is not probed.
 
 ## Cost
 

@@ -1,13 +1,14 @@
 //! The archive's files in the data directory, which one thread reads and writes, so that no round waits for them.
 //!
 //! `archive.log` is appended to. It replaces `archive.old` once it alone holds all that the agent keeps, which bounds
-//! both. `archive.manifest.N` holds one of the latest [`MAX_MANIFEST_COUNT`] manifests.
+//! both. `archive.manifest.N` holds a manifest that the agent keeps, or one of the latest [`MAX_MANIFEST_COUNT`].
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::task::{Context, Poll};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -21,6 +22,7 @@ use nexmoor_core::manifest::{MAX_MANIFEST_BYTES, SignedManifest};
 use tokio::sync::mpsc;
 use tracing::{info, warn};
 
+const MANIFEST_PREFIX: &str = "archive.manifest.";
 const LOG_NAME: &str = "archive.log";
 const OLD_LOG_NAME: &str = "archive.old";
 /// A log holds provisional parts beside the final ones.
@@ -34,10 +36,12 @@ struct ArchiveFiles {
     recovery_key: PublicKey,
     /// The start of the agent, or the latest replacement of the old log.
     rotation_time: Instant,
+    /// The agent keeps no manifest below this version.
+    min_version: Arc<AtomicU32>,
 }
 
 fn format_manifest_name(index: usize) -> String {
-    format!("archive.manifest.{index}")
+    format!("{MANIFEST_PREFIX}{index}")
 }
 
 impl ArchiveFiles {
@@ -56,11 +60,23 @@ impl ArchiveFiles {
         SignedManifest::decode(bytes, &self.recovery_key).ok()
     }
 
+    fn list_manifest_indexes(&self) -> io::Result<Vec<usize>> {
+        let parse_index =
+            |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix(MANIFEST_PREFIX)?.parse().ok();
+        self.directory.read_dir()?.filter_map(|entry| entry.map(parse_index).transpose()).collect()
+    }
+
     fn read_archive(&self) -> StoredArchive {
         let read_manifest = |index| self.read_manifest(index);
         StoredArchive {
             log: [OLD_LOG_NAME, LOG_NAME].map(|name| self.read_file(name, 2 * MAX_LOG_BYTES)).concat(),
-            manifests: (0..MAX_MANIFEST_COUNT).flat_map(read_manifest).map(Arc::new).collect(),
+            manifests: self
+                .list_manifest_indexes()
+                .into_iter()
+                .flatten()
+                .flat_map(read_manifest)
+                .map(Arc::new)
+                .collect(),
         }
     }
 
@@ -96,15 +112,21 @@ impl ArchiveFiles {
                 self.write_file(LOG_NAME, OpenOptions::new().append(true), bytes)
             }
             ArchiveWrite::Manifest(manifest) => {
-                let mut names = (0..MAX_MANIFEST_COUNT).map(format_manifest_name);
+                let mut indexes = self.list_manifest_indexes()?;
+                let mut names = indexes.iter().copied().map(format_manifest_name);
                 if names.any(|name| self.read_file(&name, MAX_MANIFEST_BYTES) == manifest.get_bytes()) {
                     return Ok(());
                 }
-                // A missing or invalid file is replaced first, and then the one with the lowest version.
+                // An invalid file is removed first, and then the one with the lowest version.
                 let read_version =
                     |index: &usize| self.read_manifest(*index).map(|held| held.get_header().version);
-                let name =
-                    format_manifest_name((0..MAX_MANIFEST_COUNT).min_by_key(read_version).unwrap_or(0));
+                indexes.sort_by_cached_key(read_version);
+                let min_version = Some(self.min_version.load(Ordering::Relaxed));
+                while indexes.len() >= MAX_MANIFEST_COUNT && read_version(&indexes[0]) < min_version {
+                    fs::remove_file(self.directory.join(format_manifest_name(indexes.remove(0))))?;
+                }
+                let free_index = (0..indexes.len()).find(|index| !indexes.contains(index));
+                let name = format_manifest_name(free_index.unwrap_or(indexes.len()));
                 self.write_file(&name, OpenOptions::new().write(true).truncate(true), manifest.get_bytes())
             }
         }
@@ -159,6 +181,7 @@ pub(crate) struct ArchiveWriter {
     /// The stored archive, and then `None` for each finished write.
     results: mpsc::UnboundedReceiver<Option<StoredArchive>>,
     is_busy: bool,
+    min_version: Arc<AtomicU32>,
     thread: thread::Thread,
 }
 
@@ -167,10 +190,16 @@ impl ArchiveWriter {
     pub fn spawn(directory: PathBuf, recovery_key: PublicKey) -> io::Result<Self> {
         let ((writes, write_receiver), (result_sender, results)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let files = ArchiveFiles { directory, recovery_key, rotation_time: Instant::now() };
+        let files = ArchiveFiles {
+            directory,
+            recovery_key,
+            rotation_time: Instant::now(),
+            min_version: Arc::default(),
+        };
+        let min_version = files.min_version.clone();
         let run_thread = move || files.run_thread(write_receiver, &result_sender);
         let thread = thread::Builder::new().name("archive".into()).spawn(run_thread)?.thread().clone();
-        Ok(Self { writes, results, is_busy: true, thread })
+        Ok(Self { writes, results, is_busy: true, min_version, thread })
     }
 
     /// Returns the stored archive once that has been read, and notes the end of a write.
@@ -188,6 +217,8 @@ impl ArchiveWriter {
             && let Some(write) = agent.poll_archive_write()
         {
             self.is_busy = true;
+            let oldest = agent.list_former_manifests().next().unwrap_or(agent.get_signed_manifest());
+            self.min_version.store(oldest.get_header().version, Ordering::Relaxed);
             let _ = self.writes.send(write);
         }
     }
@@ -213,6 +244,7 @@ mod tests {
             directory: directory.path().into(),
             recovery_key: [0; 32],
             rotation_time: Instant::now(),
+            min_version: Arc::default(),
         };
         for index in 0..10 {
             files.perform_write(&ArchiveWrite::Log(vec![index; MAX_LOG_BYTES / 2])).unwrap();

@@ -22,7 +22,7 @@ pub enum ArchiveWrite {
     /// Bytes to append to the log. Only its latest [`MAX_ARCHIVE_BYTES`](super::MAX_ARCHIVE_BYTES) and
     /// [`RETENTION_TIME`](super::RETENTION_TIME) are needed.
     Log(Vec<u8>),
-    /// The running manifest. Only the latest [`MAX_MANIFEST_COUNT`](super::MAX_MANIFEST_COUNT) are needed.
+    /// The running manifest. It is needed until it leaves [`Agent::list_former_manifests`](crate::Agent::list_former_manifests).
     Manifest(Arc<SignedManifest>),
 }
 

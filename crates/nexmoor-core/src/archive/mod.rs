@@ -27,7 +27,9 @@ use crate::time::Duration;
 pub const RETENTION_TIME: Duration = Duration::from_secs(90 * 60);
 /// The most bytes of parts and offers that one agent keeps.
 pub const MAX_ARCHIVE_BYTES: usize = 2 << 20;
-/// The most manifests that one agent keeps for an observer, including the running one.
+/// The most bytes of former manifests that one agent keeps for an observer, each for [`RETENTION_TIME`].
+const MAX_FORMER_MANIFEST_BYTES: usize = 16 << 20;
+/// The most manifests that it keeps if they exceed those 16 MiB, including the running one.
 pub const MAX_MANIFEST_COUNT: usize = 4;
 /// The most parts that one agent fetches at a time.
 pub const MAX_DOWNLOAD_COUNT: usize = 64;

@@ -12,8 +12,8 @@ use super::log::{LogEntry, decode_entries, encode_entry};
 use super::offers::OfferLog;
 use super::summaries::Summaries;
 use super::{
-    ArchiveWrite, CHUNK_BYTES, MAX_ARCHIVE_BYTES, MAX_MANIFEST_COUNT, RETENTION_TIME, StoredArchive,
-    get_chunk_interval,
+    ArchiveWrite, CHUNK_BYTES, MAX_ARCHIVE_BYTES, MAX_FORMER_MANIFEST_BYTES, MAX_MANIFEST_COUNT,
+    RETENTION_TIME, StoredArchive, get_chunk_interval,
 };
 use crate::environment::Environment;
 use crate::manifest::SignedManifest;
@@ -98,7 +98,12 @@ impl Archive {
         if self.find_manifest(manifest.get_header().version.into()).is_none() {
             self.former_manifests.push((manifest, now + RETENTION_TIME));
             self.former_manifests.sort_by_key(|(manifest, _)| manifest.get_header().version);
-            self.former_manifests.drain(..self.former_manifests.len().saturating_sub(MAX_MANIFEST_COUNT - 1));
+            while self.former_manifests.len() >= MAX_MANIFEST_COUNT
+                && self.list_former_manifests().map(|manifest| manifest.get_bytes().len()).sum::<usize>()
+                    > MAX_FORMER_MANIFEST_BYTES
+            {
+                self.former_manifests.remove(0);
+            }
         }
     }
 

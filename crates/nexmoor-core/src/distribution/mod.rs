@@ -44,7 +44,10 @@ const BUDGET_PERIOD: Duration = Duration::from_secs(3600);
 pub enum UpdateError {
     #[error("the manifest has version {version}; this device already has version {known_version}")]
     OlderVersion { version: u32, known_version: u32 },
-    #[error("this device has another manifest with version {0}; plan again to get a higher version")]
+    #[error(
+        "this device has another manifest with version {0}; save `GET /v1/archive/manifest` of a running agent as \
+         manifest.bin in the plan directory, and repeat the change from it until its version is higher"
+    )]
     ConflictingVersion(u32),
     #[error(transparent)]
     Descent(#[from] DescentError),

@@ -112,3 +112,24 @@ async fn a_former_manifest_outlasts_a_restart_after_skipped_versions() {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
 }
+
+#[tokio::test]
+async fn a_former_manifest_outlasts_five_fleet_changes_and_a_restart() {
+    let mesh = TestMesh::new(1);
+    let mut agent = mesh.install_devices().remove(0);
+    agent.submit_moisture(0.25).await;
+    let expected = agent.client.get_signed_manifest().await.unwrap();
+    for version in 2..=6 {
+        mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+        mesh.update_manifest("plan", std::slice::from_ref(&agent), version).await;
+    }
+    assert!(agent.terminate_process().success());
+
+    let (agent, start) = (mesh.start_device("device0"), Instant::now());
+    let key = PartKey { cycle: 1, region: Some(PartKey::MANIFEST_REGION) };
+    while !matches!(agent.client.poll_archive_part("0", key).await.unwrap(), PartStatus::Complete(bytes) if bytes == expected)
+    {
+        assert!(start.elapsed() < TIMEOUT, "the archive lacks manifest version 1");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
