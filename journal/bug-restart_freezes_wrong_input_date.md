@@ -5,11 +5,11 @@
 **Cause.** Only the boot that took an input dated it again. The disk did not say that the date was unchecked.
 
 **Fix.** With an unchecked date, the disk stores the last checked one. The next boot checks the time before it sends the input, whose true date is between that one and the boot.
-A date outside that range is corrected by the error of the device's clock, or else becomes the time of the boot.
+A date outside that range is corrected by the error of the device's clock, or else becomes [the nearest possible one](bug-restart_revives_expired_input.md), and for an unset clock the time of the boot.
 
 **Tests.** `an_input_dated_in_the_past_counts_after_a_restart`, which failed before, and `only_an_impossible_date_changes`. On the eight agents, the reading now counts, with its true age.
 
-**Cost.** One more write for such an input, and a clock poll before that boot's record. If the clock was also set or reset between the boots, the input counts for one `max_input_age` from the boot.
+**Cost.** One more write for such an input, and a clock poll before that boot's record. If an unset clock was also set or reset between the boots, the input counts for one `max_input_age` from the boot.
 An earlier build cannot read the state while it has an unchecked date.
 
 ## A possible date stays, even if it is wrong

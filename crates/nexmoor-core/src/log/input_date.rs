@@ -7,12 +7,13 @@ const MIN_DATE_S: u64 = 1_704_067_200;
 
 /// Returns the date of an input that an earlier boot has dated `date_s` by an unchecked clock. This boot started at the mesh
 /// time `boot_s`, when that clock showed `wall_s`. The true date is between `earliest_s` and `boot_s`, so the result is the
-/// first of these in that range: `date_s`, the date if the clock has kept its error, and `boot_s`. If the range is empty, the
-/// mesh time is behind and proves nothing.
+/// first of these in that range: `date_s`, the date if the clock has kept its error, and the nearest possible date, or
+/// `boot_s` for an unset clock. If the range is empty, the mesh time is behind and proves nothing.
 pub(super) fn estimate_date_s(date_s: u64, earliest_s: u64, boot_s: u64, wall_s: u64) -> u64 {
     let range = earliest_s.max(MIN_DATE_S)..=boot_s;
     let shifted_s = date_s.saturating_add(boot_s).saturating_sub(wall_s);
-    [date_s, shifted_s, boot_s].into_iter().find(|date_s| range.contains(date_s)).unwrap_or(date_s)
+    let nearest_s = if date_s < MIN_DATE_S { boot_s } else { date_s.max(earliest_s).min(boot_s) };
+    [date_s, shifted_s, nearest_s].into_iter().find(|date_s| range.contains(date_s)).unwrap_or(date_s)
 }
 
 /// Gives the stored input the date `date_s`, which is by the current mesh time.
@@ -39,6 +40,7 @@ mod tests {
             ("an unset clock and no earlier input", 100, 0, 150, BOOT_S - 50),
             ("a clock that was reset again", 100, BOOT_S - 1000, 20, BOOT_S),
             ("a clock that was set between the boots", 100, BOOT_S - 1000, BOOT_S, BOOT_S),
+            ("a slow clock that was set", BOOT_S - 1015, BOOT_S - 1000, BOOT_S, BOOT_S - 1000),
             ("a mesh time that is behind", BOOT_S + 900, BOOT_S + 800, BOOT_S, BOOT_S + 900),
         ] {
             assert_eq!(estimate_date_s(date_s, earliest_s, BOOT_S, wall_s), expected_s, "{case}");
