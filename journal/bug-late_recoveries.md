@@ -42,6 +42,7 @@ Of 200 seeds, 7 had a late recovery at first, of up to 45 s. Any change reshuffl
 | --- | --- |
 | An emptied leader fetched a deleted table. | [Fixed](bug-emptied_leader_fetches_deleted_table.md). |
 | The flood of a configuration missed 24 of 60 devices. | [Fixed](bug-missed_configuration.md). |
+| The first proposer's root could not sign. | [Fixed](bug-failover_postponed.md). |
 | Two proposers opened views at once, which splits the council for 15 s or more. | [Fixed](bug-two_sites_lost.md) where one adopts the other's endorsement. Open where a restarted proposer briefly takes itself for the first. |
 | A device became overdue while its round waited for the airtime budget, and the stand-in's notices restarted that wait: 45 s. | Open. A change that counts only the notices of the batch's own leader was dropped, for lack of a test. |
 

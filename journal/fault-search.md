@@ -99,10 +99,10 @@ The goal was 20,000 seeds on the last commit, for which the time did not suffice
 | 1302546 | The leader never released a decided round. | [Fixed](bug-decision_never_released.md). |
 | 1201064, 1400523 | Without replicas, the rounds wait for an `absence_timeout`, which outlasts the search's last cycle. The next cycle is bound. | The contract allows it. The search is unchanged. |
 | 1200392 | 53 devices form regions of about two each, whose stand-ins saturate the radio after 41 s of burst loss. | Open. It took just over 30 s on ef58ce0. |
-| 1200591 | The first proposer has stuck firmware, and gets no proposal endorsed. The summaries reach the second only after 150 s, probably since a `Postponed` reply extends their failover by 120 s. | Open. The emptied device settles after 250 s. |
+| 1200591 | The first proposer has stuck firmware, and gets no proposal endorsed. The summaries reach the second only after 150 s, since a `Postponed` reply extends their failover by 120 s. | [Partly fixed](bug-failover_postponed.md). |
 | 1300479 | A crash makes a flooder a cut vertex. After its repair, no request passes it until the cycle ends. | Open. It looks like the flooder that stops without a restart. |
 | 1300972 | On `wisun_fsk_50` with a period of 45 s, a corrupt leader keeps its region's other device absent in most cycles. | Open. |
 | 1301792 | Not traced. | It passes on the last commit. |
 | 1303345 | Five devices with `witness_count = 4`, a repaired flooder and a damaged disk: no proposal is decided for 45 s. | Open. It takes 39 s. |
 | 1405783 | After a flood, two proposers interrupt each other's views for 27 s. | Open. It takes 47 s. |
-| 1405894 | On a chain with five lost disks, a corrupt member confirms a device's records, whichever member they were sent to. | Open. That device takes 212 s. |
+| 1405894 | On a chain with five lost disks, a corrupt member confirms a device's records, whichever member they were sent to. | [Partly fixed](bug-failover_postponed.md#the-stand-in-of-a-small-site). |

@@ -127,9 +127,9 @@ impl Schedule {
         }
     }
 
-    /// Returns whether a round for few devices has to wait for the budget.
+    /// Returns whether a round for few devices has to wait for the budget. A planned one has been admitted.
     pub fn is_budget_spent(&self, now: Instant) -> bool {
-        self.budget_ends[0] > now + BUDGET_HORIZONS[0]
+        self.plan.is_none() && self.budget_ends[0] > now + BUDGET_HORIZONS[0]
     }
 
     /// Returns the most urgent reason for a round, apart from failed members.

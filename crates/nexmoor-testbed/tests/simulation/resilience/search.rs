@@ -1,7 +1,8 @@
 //! A quick set of the fault search, and proof that the search can fail.
 
-use nexmoor_core::NodeId;
+use nexmoor_core::{NodeId, Reason};
 use nexmoor_testbed::fault::{Fault, FaultKind};
+use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::search::{Case, FailureKind, MeshSize, check_seed};
 use nexmoor_testbed::simulator::Simulation;
 
@@ -40,4 +41,31 @@ fn a_member_that_its_site_needs_gets_no_honest_device_suspended() {
         assert!(answers.iter().any(|answer| answer.binding_cycle > Some(0)));
         assert!(answers.iter().all(|answer| !answer.suspended.contains(&NodeId(12))), "seed {seed}");
     }
+}
+
+/// Returns the seconds from the end of the faults of `seed` until an outcome confirms the boot of `node`.
+fn measure_catch_up_time(seed: u64, node: NodeId) -> f64 {
+    let case = Case::generate(seed, MeshSize::Small).unwrap();
+    let (simulation, _) = case.run_simulation().unwrap();
+    let times_s = simulation.get_history().iter().filter_map(|event| match event {
+        HistoryEvent::Answer(answer) if answer.node == node && answer.reason != Some(Reason::CatchingUp) => {
+            Some(answer.time_s - case.quiet_s).filter(|time_s| *time_s > 0.0)
+        }
+        _ => None,
+    });
+    times_s.fold(f64::INFINITY, f64::min)
+}
+
+/// The first proposer has spent its airtime budget, and its stuck firmware gets no proposal endorsed.
+#[test]
+fn a_proposer_does_not_postpone_the_failover_of_a_round_that_it_has_begun() {
+    let time_s = measure_catch_up_time(1_200_591, NodeId(2));
+    assert!(time_s < 60.0, "device 2 caught up after {time_s} s");
+}
+
+/// The leader of device 1 is corrupt, and only the second member may stand in.
+#[test]
+fn an_overdue_record_goes_to_a_member_that_may_stand_in() {
+    let time_s = measure_catch_up_time(1_405_894, NodeId(1));
+    assert!(time_s < 60.0, "device 1 caught up after {time_s} s");
 }

@@ -160,3 +160,15 @@ fn devices_that_a_flood_has_missed_fetch_the_configuration_of_an_outcome() {
         others.iter().all(|node| get_total(mesh, *node) == expected)
     });
 }
+
+#[test]
+fn a_proposer_whose_root_cannot_sign_passes_the_round_on() {
+    let (mut simulation, client) = start_mesh();
+    let root = simulation.get_mesh().get_first_configuration().roots[0].members.clone();
+    inject_fault(&mut simulation, FaultKind::Crash, &root[3..], PERIOD_S);
+    simulation.submit_input(client, &[3.0]).unwrap();
+    let limit_s = get_round_timeout_s(&simulation) * 2.5;
+    assert_within(&mut simulation, limit_s, |mesh| {
+        get_total(mesh, client) == Some(f64::from(NODE_COUNT + 2))
+    });
+}
