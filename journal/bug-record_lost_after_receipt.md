@@ -34,3 +34,9 @@ The first device that a receipt lists sent the leader a `Probe` once in each pha
 
 The case of the expected failure passed. The change was left out, because two other tests failed: `start_floods_cost_only_the_rounds_that_the_default_policy_grants` reached 409 kB, and
 `per_device_jacobi::tolerates_a_short_replay` left one device unsettled for a cycle. There was no time to trace them, and it was not run on real agents.
+
+## A third attempt
+
+A leader that held records asked one member of each other site to probe it until the batch arrived. A member that found it unreachable asked the devices to repeat their records.
+On 150 simulated devices the reading took 16 s instead of 32 s. On 40 agents, an earlier form took 20 s instead of 40 s, in one run each.
+It was left out, because `a_switch_does_not_restart_the_absence_timeout` and a test of missed outcomes on a chain failed, for reasons that were not traced. Watching the rounds for `fresh=true` too took the flood test to 457 kB.
