@@ -1,28 +1,37 @@
 //! The known misses of the 30 s promise. Each test is expected to fail on that promise alone, and by a wide margin.
 
+use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
-use nexmoor_testbed::check::{CheckOptions, check_history};
+use nexmoor_plan::NewEpoch;
+use nexmoor_testbed::check::{CheckOptions, CycleReport, check_history};
+use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology, generate_scenario};
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::scenario::Scenario;
+use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
 /// Returns one cycle with loss and stalls, but no other fault.
 fn create_options(node_count: usize) -> GenerateOptions {
     GenerateOptions { cycle_count: 1, ..GenerateOptions::new(Kind::Calm, node_count, 1) }
 }
 
-fn assert_deadline(options: GenerateOptions) {
-    let scenario = generate_scenario(&options).unwrap();
-    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+/// Runs `scenario`, asserts its safety, and returns the report of its first cycle.
+fn measure_cycle(scenario: &Scenario, seed: u64) -> CycleReport {
+    let mut simulation = Simulation::new(scenario, seed).unwrap();
     simulation.run_to_end();
     simulation.abandon_submissions();
-    let report =
-        check_history(&scenario, simulation.get_history(), &CheckOptions::for_safety_only()).unwrap();
+    let mut report =
+        check_history(scenario, simulation.get_history(), &CheckOptions::for_safety_only()).unwrap();
     assert_eq!(report.violations, []);
-    let cycle = &report.cycles[0];
-    assert!(
-        cycle.unsettled_required_count == 0 && cycle.settle_max_s <= Some(30.0),
-        "the deadline is missed: {cycle:?}"
-    );
+    report.cycles.remove(0)
+}
+
+fn is_on_time(cycle: &CycleReport) -> bool {
+    cycle.unsettled_required_count == 0 && cycle.settle_max_s <= Some(30.0)
+}
+
+fn assert_deadline(options: GenerateOptions) {
+    let cycle = measure_cycle(&generate_scenario(&options).unwrap(), options.seed);
+    assert!(is_on_time(&cycle), "the deadline is missed: {cycle:?}");
 }
 
 #[test]
@@ -67,4 +76,113 @@ fn known_issue_jacobi_on_a_stiff_aquifer_misses_the_deadline() {
 #[should_panic(expected = "the deadline is missed")]
 fn known_issue_40000_devices_miss_the_deadline() {
     assert_deadline(GenerateOptions { kind: Kind::Valley, ..create_options(40_000) });
+}
+
+#[test]
+#[ignore = "needs minutes of CPU time"]
+#[should_panic(expected = "the deadline is missed")]
+fn known_issue_a_recovery_of_4000_devices_misses_the_deadline() {
+    for seed in [7402, 7401, 7403] {
+        assert_deadline(GenerateOptions { kind: Kind::Storm, seed, ..create_options(4000) });
+    }
+}
+
+/// The root's members reach each other only around the ring. A plan without that link meets the deadline.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn known_issue_a_dead_link_within_the_root_misses_the_deadline() {
+    const NODE_COUNT: u32 = 60;
+    let options = GenerateOptions {
+        topology: Some(Topology::Chain),
+        delay_ms: Some(60.0),
+        overrides: vec![("groundwater.method".into(), "direct".into())],
+        ..create_options(NODE_COUNT as usize)
+    };
+    let mut scenario = generate_scenario(&options).unwrap();
+    assert!(is_on_time(&measure_cycle(&scenario, 1)));
+    let links = &mut scenario.deployment.links;
+    links.extend_from_within(..1);
+    links.last_mut().unwrap().nodes = [NodeId(0), NodeId(NODE_COUNT - 1)];
+    let mesh = Simulation::new(&scenario, 1).unwrap().get_mesh().clone();
+    let proposer = mesh.get_first_configuration().list_proposers()[0];
+    let sides = vec![vec![proposer], vec![NodeId((proposer.0 + 1) % NODE_COUNT)]];
+    let dead_link = FaultKind::Partition { sides, one_way: false };
+    let cycle = measure_cycle(&scenario.add_fault(dead_link, [], 0.0, Fault::NEVER_S), 1);
+    assert!(is_on_time(&cycle), "the deadline is missed: {cycle:?}");
+}
+
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn known_issue_a_new_epoch_of_1000_devices_misses_the_deadline() {
+    let mut scenario = generate_scenario(&create_options(1000)).unwrap();
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(50.0);
+    assert!(simulation.is_mesh_settled());
+    let mesh = simulation.get_mesh().clone();
+    let council = mesh.get_first_configuration().council.members.iter().map(|member| member.0);
+    simulation.inject_fault(&Fault::new(FaultKind::WipeDisk, council, 58.0, 59.0)).unwrap();
+    simulation.run_until(60.0);
+    scenario.deployment.new_epoch =
+        Some(NewEpoch { unix_time: SimulationOptions::new(1).earliest_epoch, lost: Vec::new() });
+    simulation.plan_update(&scenario.deployment, &[]).unwrap();
+    simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    assert!(simulation.wait_until(200.0, |simulation| {
+        mesh.get_nodes().all(|node| simulation.get_manifest_version(node) == 2)
+    }));
+    assert!(simulation.wait_until(30.0, Simulation::is_mesh_settled), "the deadline is missed");
+}
+
+/// After the failover, no round fits before the scheduled one.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn known_issue_a_proposer_that_dies_shortly_before_an_input_window_misses_the_deadline() {
+    let overrides = vec![("groundwater.method".into(), "direct".into())];
+    let scenario = generate_scenario(&GenerateOptions { overrides, ..create_options(60) }).unwrap();
+    let recovery_times_s = [286.0, 288.0, 290.0, 292.0, 294.0].map(|crash_s| {
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        let mesh = simulation.get_mesh().clone();
+        let proposer = mesh.get_first_configuration().list_proposers()[0];
+        simulation
+            .inject_fault(&Fault::new(FaultKind::Crash, [proposer.0], crash_s, Fault::NEVER_S))
+            .unwrap();
+        for index in 0..100 {
+            simulation.run_until(crash_s - 25.0 + f64::from(index) / 4.0);
+            simulation
+                .submit_input(NodeId(index * 7 % 60), &[0.001 * f64::from(index), 1.0, 0.0, 2.0])
+                .unwrap();
+        }
+        simulation.run_until(crash_s);
+        assert!(simulation.wait_until(100.0, |simulation| {
+            mesh.get_nodes().all(|node| node == proposer || simulation.is_settled(node))
+        }));
+        simulation.get_time_s() - crash_s
+    });
+    assert!(
+        recovery_times_s.iter().all(|time_s| *time_s <= 30.0),
+        "the deadline is missed: {recovery_times_s:.1?} s"
+    );
+}
+
+/// A round of 4,000 devices leaves about 5 s of the deadline, and the failover takes longer even at 300.
+#[test]
+#[should_panic(expected = "the failover adds")]
+fn known_issue_the_death_of_the_proposer_in_a_round_adds_over_5_s() {
+    for seed in 1..=2 {
+        let overrides = vec![("groundwater.method".into(), "direct".into())];
+        let scenario = generate_scenario(&GenerateOptions {
+            kind: Kind::Valley,
+            seed,
+            overrides,
+            ..create_options(300)
+        })
+        .unwrap();
+        let proposer =
+            Simulation::new(&scenario, seed).unwrap().get_mesh().get_first_configuration().list_proposers()
+                [0];
+        let crash_s = scenario.get_input_window_s() + 3.0;
+        let faulty = scenario.clone().add_fault(FaultKind::Crash, [proposer.0], crash_s, Fault::NEVER_S);
+        let [plain_s, faulty_s] =
+            [scenario, faulty].map(|scenario| measure_cycle(&scenario, seed).settle_max_s.unwrap());
+        assert!(faulty_s <= plain_s + 5.0, "the failover adds {:.1} s to {plain_s:.1} s", faulty_s - plain_s);
+    }
 }

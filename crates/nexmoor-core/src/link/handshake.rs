@@ -300,3 +300,27 @@ impl Handshake {
         Some((candidate.session, plaintext))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the initiation of commit b809432 is accepted")]
+    fn known_issue_a_build_with_other_wire_formats_passes_the_handshake() {
+        let (earlier_secret, mut identity) = ([1; 32], Identity::new([2; 32], [0; 32], Instant::default()));
+        let resolver = Box::new(SeededResolver(blake3::Hasher::new().finalize_xof()));
+        let mut state = Builder::with_resolver(NOISE_PROTOCOL.parse().unwrap(), resolver)
+            .prologue(b"nexmoor link version 4")
+            .and_then(|builder| builder.local_private_key(&earlier_secret))
+            .and_then(|builder| builder.remote_public_key(&identity.public_key))
+            .and_then(Builder::build_initiator)
+            .unwrap();
+        let initiation = write_frame(&mut state, INITIATION_TAG).unwrap();
+        let handshake = Handshake::new(&identity, derive_link_public_key(&earlier_secret));
+        assert!(
+            !handshake.verify_initiation(&initiation, &mut identity),
+            "the initiation of commit b809432 is accepted"
+        );
+    }
+}

@@ -1,6 +1,7 @@
 //! Records simulated meshes, and compares the ledger with what their devices reported.
 
 mod clocks;
+mod delays;
 mod device_receipts;
 mod files;
 mod fleet;

@@ -4,7 +4,7 @@ use nexmoor_plan::files::read_matrix;
 use nexmoor_plan::{Deployment, MAX_DEVICE_COUNT};
 
 use crate::files::{LINKS, read_with};
-use crate::{assert_error, read_files, write_compressed, write_files};
+use crate::{Random, assert_error, plan_edges, read_files, write_compressed, write_files};
 
 #[test]
 fn content_past_a_limit_is_refused_with_the_limit() {
@@ -49,4 +49,14 @@ fn the_files_of_a_workflow_share_one_limit() {
         ("workflow.toml", &format!("[[stage]]\nname = \"a\"\nprocessor = \"mean\"\nfield = [{references}]")),
     ]);
     assert_error(result.map(drop).unwrap_err(), &["workflow.toml, line 4", "together exceed the limit"]);
+}
+
+#[test]
+#[ignore = "needs minutes of CPU time"]
+#[should_panic(expected = "planning with random links took")]
+fn known_issue_planning_is_slow_with_random_links() {
+    let (edges, start) = (Random(1).build_graph(50_000, 200_000), std::time::Instant::now());
+    plan_edges(50_000, &edges);
+    let duration_s = start.elapsed().as_secs();
+    assert!(duration_s < 60, "planning with random links took {duration_s} s");
 }

@@ -178,6 +178,22 @@ fn known_issue_the_start_of_four_interest_floods_exceeds_the_traffic_limit_of_ja
     }
 }
 
+/// See `journal/bug-K-D5.md`.
+#[test]
+#[should_panic(expected = "the first cycle is late or missed")]
+fn known_issue_a_device_that_turns_corrupt_during_per_device_jacobi_delays_the_cycle() {
+    for seed in [3, 10, 7, 2] {
+        let (scenario, _) =
+            create_scenario_with("jacobi", &Sleeper { sweep_count: 2 }, Placement::Central, seed);
+        let report = check_run(&scenario, &run_scenario(&scenario, seed));
+        assert!(report.violations.is_empty(), "{report}");
+        assert!(
+            report.is_passed() && report.cycles[0].settle_max_s <= Some(crate::schedules::SETTLE_S),
+            "seed {seed}: the first cycle is late or missed\n{report}"
+        );
+    }
+}
+
 macro_rules! test_modes {
     ($($name:ident: $mode:expr, $placement:ident, $is_excluded:expr;)*) => {
         use FirmwareMode::*;

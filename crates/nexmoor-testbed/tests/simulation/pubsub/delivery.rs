@@ -178,3 +178,25 @@ fn a_full_publisher_refuses_the_largest_subscribers_and_serves_a_new_one() {
     run.publish_value(0, "new");
     run.wait_for_newest_values(30.0);
 }
+
+/// The restarts are spread over the renewal interval, so one of them follows a renewal closely.
+#[test]
+#[should_panic(expected = "the first value after a restart took")]
+fn known_issue_a_distant_subscriber_misses_a_restarted_publisher_until_its_renewal() {
+    let delays_s = [0.0, 5.0, 10.0].map(|offset_s| {
+        let mut run = PubsubRun::new(&create_mesh(12, 0.0), 1);
+        run.run_for(10.0);
+        run.add_subscription((6, 0, "tag"));
+        run.publish_value(0, "tag");
+        run.wait_for_newest_values(2.0);
+        run.run_for(3.0 + offset_s);
+        run.inject_fault(FaultKind::Crash, [0], 0.1);
+        run.run_for(0.2);
+        super::versions::publish_until_new_version(&mut run);
+        run.wait_for_newest_values(30.0)
+    });
+    assert!(
+        delays_s.iter().all(|delay_s| *delay_s < 2.0),
+        "the first value after a restart took {delays_s:?} s"
+    );
+}

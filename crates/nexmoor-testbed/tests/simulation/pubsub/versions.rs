@@ -108,7 +108,7 @@ fn an_empty_disk_an_earlier_clock_and_a_partition_yield_no_version_until_the_par
 
 /// Publishes at device 0 until the first value that gets a version.
 #[track_caller]
-fn publish_until_new_version(run: &mut PubsubRun) {
+pub(super) fn publish_until_new_version(run: &mut PubsubRun) {
     let (previous, start_s) = (run.latest_versions.get(&(0, "tag")).copied(), run.simulation.get_time_s());
     while run.latest_versions.get(&(0, "tag")).copied() == previous {
         assert!(run.simulation.get_time_s() < start_s + 30.0, "no version within 30 s after {start_s} s");

@@ -1,11 +1,14 @@
 //! Traffic does not feed on itself.
 
+use std::collections::BTreeSet;
+
 use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::generate::{GenerateOptions, Kind};
 use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
 use super::{
-    MEAN, PERIOD_S, WINDOW_S, assert_total, create_regions, find_ordinary_device, get_answer,
-    get_max_sent_bytes, has_binding_answers, start_settled_mesh,
+    GROUNDWATER, MEAN, PERIOD_S, WINDOW_S, assert_total, create_regions, find_ordinary_device, generate_with,
+    get_answer, get_max_sent_bytes, has_binding_answers, list_settled_answers, start_settled_mesh,
 };
 use crate::schedules::{SETTLE_S, inject_fault};
 
@@ -77,4 +80,25 @@ fn a_restart_loop_costs_bounded_traffic_and_reruns_no_stage() {
         );
         assert_total(&mut simulation, 0..96, 96.0);
     }
+}
+
+#[test]
+#[should_panic(expected = "of 20 cycles have settled")]
+fn known_issue_a_period_below_the_time_of_a_round_skips_cycles() {
+    let options = GenerateOptions {
+        cycle_count: 1,
+        cycle_duration_s: 1.5,
+        input_window_s: 1.0,
+        ..GenerateOptions::new(Kind::Calm, 12, 1)
+    };
+    let mut simulation =
+        Simulation::new(&generate_with(options, &[("groundwater.method", "direct")]), 1).unwrap();
+    simulation.run_until(60.0);
+    let cycles = BTreeSet::from_iter(
+        list_settled_answers(simulation.get_history())
+            .filter(|answer| answer.stage_index == GROUNDWATER)
+            .filter_map(|answer| answer.binding_cycle),
+    );
+    let cycle_count = cycles.range(5..25).count();
+    assert!(cycle_count == 20, "{cycle_count} of 20 cycles have settled");
 }

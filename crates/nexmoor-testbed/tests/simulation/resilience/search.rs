@@ -69,3 +69,15 @@ fn an_overdue_record_goes_to_a_member_that_may_stand_in() {
     let time_s = measure_catch_up_time(1_405_894, NodeId(1));
     assert!(time_s < 60.0, "device 1 caught up after {time_s} s");
 }
+
+/// `journal/fault-search.md` describes each seed.
+#[test]
+#[should_panic(expected = "settles late")]
+fn known_issue_some_seeds_with_corrupt_firmware_settle_late() {
+    for seed in [1_300_479, 1_303_345, 1_405_783, 1_405_894] {
+        if let Err(failure) = check_seed(seed, MeshSize::Small) {
+            assert!(failure.kind.is_liveness(), "seed {seed}: {failure}");
+            panic!("seed {seed} settles late: {failure}");
+        }
+    }
+}

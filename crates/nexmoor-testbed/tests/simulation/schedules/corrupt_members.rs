@@ -148,3 +148,20 @@ fn a_repaired_relay_withdraws_a_link_report_of_any_version() {
         acknowledge_input(&mut simulation, leaf, 2.0);
     }
 }
+
+#[test]
+#[should_panic(expected = "polls made the device sign")]
+fn known_issue_each_repeated_poll_costs_a_signed_record() {
+    const POLL_COUNT: u32 = 40;
+    let (mut simulation, members) = start_settled_mesh(&create_scenario());
+    let device = members[5];
+    let [observer, injector] =
+        [device, members[6]].map(|node| Injector::install_filter(&mut simulation, node));
+    let (round, first_sequence) = (get_next_round(&simulation, device), observer.get_stamp().sequence);
+    for _ in 0..POLL_COUNT {
+        injector.send_request(&mut simulation, &[device], RequestBody::Poll { round });
+        simulation.run_for(0.1);
+    }
+    let record_count = observer.get_stamp().sequence - first_sequence;
+    assert!(record_count < POLL_COUNT / 4, "{POLL_COUNT} polls made the device sign {record_count} records");
+}

@@ -1,0 +1,63 @@
+//! The known cases in which a recorder is late.
+
+use std::collections::BTreeSet;
+
+use nexmoor_core::manifest::{Medium, PathSearch};
+use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
+use nexmoor_testbed::history::HistoryEvent;
+use nexmoor_testbed::simulator::Simulation;
+
+use crate::TemporaryLedger;
+use crate::simulated_agent::SimulatedAgent;
+
+fn start_simulation(method: &str, options: GenerateOptions) -> Simulation {
+    let options =
+        GenerateOptions { overrides: vec![("groundwater.method".into(), method.into())], ..options };
+    Simulation::new(&generate_scenario(&options).unwrap(), options.seed).unwrap()
+}
+
+/// Records through the device that is farthest from the root until `end_s`. Returns the binding rounds whose allocation
+/// had settled a minute earlier, and that the ledger lacks.
+fn list_overdue_rounds(simulation: &mut Simulation, end_s: f64) -> BTreeSet<u64> {
+    let (mesh, file) = (simulation.get_mesh().clone(), TemporaryLedger::new());
+    let (node, _) =
+        PathSearch::from_source(&mesh, mesh.get_first_configuration().list_proposers()[0]).last().unwrap();
+    SimulatedAgent::new(simulation, node).record_until(&mut file.create_recorder(), end_s);
+    let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
+    let rounds = simulation.get_history().iter().filter_map(|event| {
+        let HistoryEvent::Answer(answer) = event else { return None };
+        let is_due = answer.is_settled() && answer.stage_index == 1 && answer.time_s < end_s - 60.0;
+        answer.binding_cycle.filter(|_| is_due).map(|_| answer.round.0)
+    });
+    rounds.filter(|round| rows.iter().all(|row| row.round != *round)).collect()
+}
+
+#[test]
+#[should_panic(expected = "are not recorded after a minute")]
+fn known_issue_recording_takes_over_a_minute_where_frames_collide() {
+    let options = GenerateOptions {
+        cycle_count: 1,
+        medium: Medium::Hopping,
+        ..GenerateOptions::new(Kind::Calm, 600, 1)
+    };
+    let rounds = list_overdue_rounds(&mut start_simulation("direct", options), 140.0);
+    assert!(rounds.is_empty(), "the rounds {rounds:?} are not recorded after a minute");
+}
+
+/// The recorder starts 10 cycles late.
+#[test]
+#[should_panic(expected = "are not recorded after a minute")]
+fn known_issue_a_recorder_falls_behind_if_rounds_take_most_of_the_period() {
+    for seed in 1..=3 {
+        let options = GenerateOptions {
+            cycle_count: 30,
+            cycle_duration_s: 6.0,
+            input_window_s: 2.0,
+            ..GenerateOptions::new(Kind::Calm, 12, seed)
+        };
+        let mut simulation = start_simulation("jacobi", options);
+        simulation.run_until(60.0);
+        let rounds = list_overdue_rounds(&mut simulation, 180.0);
+        assert!(rounds.is_empty(), "seed {seed}: the rounds {rounds:?} are not recorded after a minute");
+    }
+}
