@@ -4,4 +4,6 @@ Stated in the [manual](../docs/pubsub.md): a device that starts while cut off de
 
 **Wait or airtime?** Not airtime. By reading, the first is a wait for a round that confirms the start, and the last a wait for the renewal. They were not traced.
 
-No fix was attempted for this entry, and it has no test of its own.
+**Measured** by a model on 1fa3ab6, three hops from the publisher on a simulated ring. Three restarts, 5 s apart in the renewal interval, delayed the first new version by 9.1, 4.1 and 0.4 s. The first two end at the same time, which confirms that wait.
+
+**Test.** `known_issue_a_distant_subscriber_misses_a_restarted_publisher_until_its_renewal`. No fix was attempted.

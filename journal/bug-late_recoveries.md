@@ -52,3 +52,11 @@ Rings of 80 to 104 agents took 81 to 98 s in three of a tester's runs. We traced
 The leader confirmed the inputs of four devices only 28 to 34 s after the start, and their summary arrived after 43 s. By then a round of the predicted length no longer fit before the scheduled one, although the first had taken 7 s from its batch to its release.
 
 **Open.** `fits_before_scheduled_round` would have to use the measured time. Why those four records were late was not traced.
+
+## A proposer that dies shortly before an input window
+
+A model ran the tester's load on two meshes of 60 agents of 4f0df1f, on saturated cores. No safety rule was broken, and 3 of 34 recoveries were late: 31.4, 36.1 and 38.6 s. Three times, restarted devices also lacked their binding heads after 35 s, which was not traced.
+
+In the slowest, the first proposer died 12 s before the cycle's end. `known_issue_a_proposer_that_dies_shortly_before_an_input_window_misses_the_deadline` does that in the simulator: a crash 6 to 12 s before the end takes 32 to 38 s, and one 14 s before it 18 s.
+
+**Wait or airtime?** A wait. In a trace, the next leader took over after 6 s, and its round had ended after 15 s. Two devices sent records only 9 s later, in the input window, and those waited for the scheduled round. No fix was attempted.

@@ -42,6 +42,7 @@ A report only starts probes. An eviction still takes three unanswered probes of 
 The 60 agents of the script, whose timeouts are longer, settled in 41 s twice, and in 39 s with the default period.
 
 **Open.** That still misses 30 s. In the simulation, finding the farm's five failed links takes 6 s, the probes 9 s, and the two rounds 8 s.
+`known_issue_the_loss_of_two_sites_misses_the_deadline_at_some_times_of_the_cycle` tries 20 times of the cycle, of which 5 took 30.1 to 34.7 s.
 
 **Cost.** A member is evicted after about 8 s of silence instead of 12. The latest answers are partial between the two rounds.
 

@@ -106,3 +106,5 @@ The goal was 20,000 seeds on the last commit, for which the time did not suffice
 | 1303345 | Five devices with `witness_count = 4`, a repaired flooder and a damaged disk: no proposal is decided for 45 s. | Open. It takes 39 s. |
 | 1405783 | After a flood, two proposers interrupt each other's views for 27 s. | Open. It takes 47 s. |
 | 1405894 | On a chain with five lost disks, a corrupt member confirms a device's records, whichever member they were sent to. | [Partly fixed](bug-failover_postponed.md#the-stand-in-of-a-small-site). |
+
+On 4f0df1f, seeds 1200591 and 1300972 passed, and 1200392, 1300479, 1303345, 1405783 and 1405894 still failed. `known_issue_some_seeds_with_corrupt_firmware_settle_late` is expected to fail until the last four all pass.

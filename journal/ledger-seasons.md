@@ -26,3 +26,17 @@ Three simulated seasons that differed 200 s after their last cycle agreed after 
 A round that was decided and never got its allocation also stays `not_recorded`, since no certificate proves that. No water was offered in any such cycle.
 
 **`no_round`.** It was not reproduced, in these runs or in 230 simulated seasons of 20 or 50 cycles.
+
+## Open: the backlog without faults
+
+On 1fa3ab6, a model started the most remote recorder 10 cycles late, in simulated meshes with `jacobi`, 20% loss and no other fault.
+
+| devices, period | result |
+| --- | --- |
+| 20, 20 s | It caught up in 37 s. |
+| 12, 8 s | It caught up in 23 s. |
+| 20, 8 s | It had 29 of 60 cycles at the end, and 20 to 37 of 40 on three other seeds. |
+| 20, 8 s, on the `unlimited` radio | It caught up in 23 s. |
+| 12, 6 s | It had 26 and 16 of 40 cycles at the end. |
+
+So the backlog grows where the rounds leave little of the period's airtime. Some of the missing cycles had no result. `known_issue_a_recorder_falls_behind_if_rounds_take_most_of_the_period` counts only those with a settled allocation, and lacked 11 a minute after it.

@@ -1,4 +1,4 @@
-//! The known misses of the 30 s promise. Each test is expected to fail on that promise alone, and by a wide margin.
+//! The known misses of the 30 s promise. Each test is expected to fail on its time alone, and by a wide margin.
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
@@ -132,7 +132,7 @@ fn known_issue_a_new_epoch_of_1000_devices_misses_the_deadline() {
     assert!(simulation.wait_until(30.0, Simulation::is_mesh_settled), "the deadline is missed");
 }
 
-/// After the failover, no round fits before the scheduled one.
+/// A record that misses the round after the failover waits for the scheduled round.
 #[test]
 #[should_panic(expected = "the deadline is missed")]
 fn known_issue_a_proposer_that_dies_shortly_before_an_input_window_misses_the_deadline() {

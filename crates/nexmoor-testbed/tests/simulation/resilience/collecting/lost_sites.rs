@@ -53,7 +53,6 @@ fn known_issue_the_loss_of_two_sites_misses_the_deadline_at_some_times_of_the_cy
     for delay_s in (0..40).step_by(2) {
         let mut simulation = start_farm_outage([40, 5], delay_s.into());
         simulation.run_for(1.0);
-        if std::env::var("A").is_ok() { let t = simulation.get_time_s(); let _ = simulation.wait_until(100.0, |mesh| mesh.is_settled(NodeId(0))); println!("@ {delay_s} {:.1}", simulation.get_time_s() - t + 1.0); }
         let is_settled = simulation.wait_until(SETTLE_S - 1.0, |mesh| mesh.is_settled(NodeId(0)));
         assert!(is_settled, "the deadline is missed with delay_s = {delay_s}");
     }
