@@ -1,7 +1,7 @@
 """A valve controller beside one agent. It acts only on each cycle's binding round, and fails closed.
 
 Each cycle it submits a reading and waits. The valve closes if no binding allocation settles by the end of the
-cycle, or as soon as the sensor or the agent fails. Replace FileDevice with your hardware's driver.
+cycle, or as soon as the sensor or the agent fails before the delivery. Replace FileDevice with your hardware's driver.
 
 It delivers a cycle at most once, and only within that cycle, under any restart, pause or clock. A cycle has one binding
 round, and each run delivers the rounds that reach the agent after its start, in ascending order. It delivers an earlier
@@ -205,7 +205,7 @@ def submit_reading(agent: nexmoor.Agent, device: Device) -> bool:
     except (nexmoor.RefusedError, OSError, ValueError) as error:
         if isinstance(error, nexmoor.RefusedError) and error.status != INVALID_INPUT_STATUS:
             # The previous reading still counts, so the binding round may allocate water.
-            logger.warning("the reading was not stored: %s", error)
+            logger.warning("the reading was not confirmed: %s", error)
             return True
         logger.warning("no valid reading: %s", error)
         with contextlib.suppress(nexmoor.RefusedError):

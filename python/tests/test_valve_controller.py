@@ -466,3 +466,13 @@ def test_a_boot_with_a_time_in_the_next_cycle_skips_no_round(site):
     site.true_s, site.mesh_error_s = 100_101.0, 100
     site.run_until(100_290, (100_102, {"mesh_error_s": 0}))
     assert site.deliveries == [(1001, 1.0), (1002, 1.0)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-valve_stale_checkpoint_delivers_twice.md"
+)
+def test_a_run_with_another_directory_causes_no_second_delivery(site, tmp_path):
+    for name, end_s in ("service", 100_110), ("manual", 100_130), ("service", 100_190):
+        site.checkpoint_path = tmp_path / name
+        site.run_until(end_s)
+    assert site.deliveries == [(1001, 1.0)]

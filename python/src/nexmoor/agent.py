@@ -40,7 +40,8 @@ class Agent:
         """Replaces the device's input. An invalid one raises RefusedError.
 
         Returns "stored" if no acknowledgment arrives within `timeout_s`, whose default suffices in an ordinary
-        cycle. With 0, it waits only for the local write.
+        cycle. With 0, it waits only for the local write. An agent that has lost its disk raises RefusedError with the
+        code `disk_unconfirmed` in place of "stored"; submit again then.
         """
         # JSON has no NaN. The agent refuses null with a message that names the field and its limits.
         body = {
