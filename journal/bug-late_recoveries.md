@@ -57,6 +57,8 @@ The leader confirmed the inputs of four devices only 28 to 34 s after the start,
 
 A model ran the tester's load on two meshes of 60 agents of 4f0df1f, on saturated cores. No safety rule was broken, and 3 of 34 recoveries were late: 31.4, 36.1 and 38.6 s. Three times, restarted devices also lacked their binding heads after 35 s, which was not traced.
 
-In the slowest, the first proposer died 12 s before the cycle's end. `known_issue_a_proposer_that_dies_shortly_before_an_input_window_misses_the_deadline` does that in the simulator: a crash 6 to 12 s before the end takes 32 to 38 s, and one 14 s before it 18 s.
+On 71e82da, 3 of 23 took 37.4, 48.1 and 49.7 s. In each, leaders that had returned on an empty or old disk stayed `catching_up`. These were not traced, and have no test of their own.
+
+In the one of 38.6 s, the first proposer died 12 s before the cycle's end. `known_issue_a_proposer_that_dies_shortly_before_an_input_window_misses_the_deadline` does that in the simulator: a crash 6 to 12 s before the end takes 32 to 38 s, and one 14 s before it 18 s.
 
 **Wait or airtime?** A wait. In a trace, the next leader took over after 6 s, and its round had ended after 15 s. Two devices sent records only 9 s later, in the input window, and those waited for the scheduled round. No fix was attempted.
