@@ -11,8 +11,8 @@ An agent checks every submitted manifest, and a copied one against the one in it
 
 **Rejected.** Carrying the cycle numbers over would stop the binding rounds for weeks, if a shorter period had run for days. A list of all ancestors' digests would change every manifest's encoding.
 
-**Tests.** `a_plan_from_a_backup_that_lacks_a_change_of_period_is_refused` and `a_drop_of_the_parameters_whose_version_the_mesh_has_run_is_refused`. The tester's script passes, with `plan` and with `rotate-key`.
+**Tests.** `a_plan_from_a_backup_that_lacks_a_change_of_period_is_refused` and `a_drop_of_the_parameters_whose_version_the_mesh_has_run_is_refused`. A second model saw both fail without the fix. The tester's script passes, with `plan` and with `rotate-key`.
 
-**Limit.** A backup's plan with a later change of schedule of its own looks like one with `--running-version`. Only the `late_schedule` check of a submission refuses it.
+**Limit.** A backup's plan with a later change of schedule of its own looks like one with `--running-version`. Only the `late_schedule` check of a submission refuses it, and `--renumber` skips that check. `known_issue_renumber_admits_a_plan_from_a_backup_with_its_own_change_of_period` shows that the agent accepts such a plan; it does not run a second binding round.
 
 **Cost.** One more refusal.

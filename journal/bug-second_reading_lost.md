@@ -18,7 +18,7 @@ On 14 running agents, a relay died while it held the second reading. The first r
 **Cost.** A receipt for each further reading of a window: 2% more bytes in those simulations, and none with one reading in a window.
 
 **A fourth cause.** On 27 running agents, a relay restarted with a reading that was taken 5 s before the window's end. Its first timeout took 6.8 s, so the first reading counted in 5 of 6 runs.
-An unconfirmed further reading is now sent once more just before the window ends, and the second counted in all of 6 runs (`no_backoff_delays_a_later_reading_past_the_window`).
+An unconfirmed further reading is now sent once more just before the window ends, and the second counted in all of 6 runs (`no_backoff_delays_a_later_reading_past_the_window`). A second model saw that test fail without the fix.
 
 ## Still open
 

@@ -6,8 +6,8 @@
 
 | cause | fix | test |
 | --- | --- | --- |
-| The airtime budget holds back a cycle's later rounds. Each waiting device took that for a leader that drops its records, and asked other members to lead. That lasted into the next window, where two members polled each region. The [fix for second readings](bug-second_reading_lost.md) then added a copy of each record for every former recipient. | After a cycle that admitted its record, a device's timeout starts anew at the window's end. A stand-in then yields the records of present devices, and gets no copies. | `an_input_that_has_waited_for_the_next_cycle_recruits_no_second_leader` |
-| On `valley` with 1,000 devices, a leader waited 4.3 s for one lost record, as it may. The root carried the region 0.2 s before its summary left, so 215 devices were absent. No commit caused this; a shift in timing exposed it. | The scheduled round waits for the leader's grace time, within its cutoff. | `a_region_whose_leader_waits_for_one_record_is_not_carried` |
+| The airtime budget holds back a cycle's later rounds. Each waiting device took that for a leader that drops its records, and asked other members to lead. That lasted into the next window, where two members polled each region. The [fix for second readings](bug-second_reading_lost.md) then added a copy of each record for every former recipient. | After a cycle that admitted its record, a device's timeout starts anew at the window's end. A stand-in then yields the records of present devices, and gets no copies. | `an_input_that_has_waited_for_the_next_cycle_recruits_no_second_leader`, which a second model saw fail without ecc507c and a6a34f9 |
+| On `valley` with 1,000 devices, a leader waited 4.3 s for one lost record, as it may. The root carried the region 0.2 s before its summary left, so 215 devices were absent. No commit caused this; a shift in timing exposed it. | The scheduled round waits for the leader's grace time, within its cutoff. | `a_region_whose_leader_waits_for_one_record_is_not_carried`. A second model found that its first mesh passed without the fix. On two added meshes, 43 and 61 devices are absent without it. |
 
 **Result.** Seeds 7401 to 7403 went from 92, 43 and 67% on time to 98, 88 and 100%. That build restarted the timeout at the cycle's start, not at the window's end. The worst cycle of that `valley` run went from 21.8 to 15.4 s.
 

@@ -325,9 +325,9 @@ async fn a_rotation_from_a_backup_with_a_higher_version_reverts_no_default() {
     (0..2).for_each(|_| plan_default(9, "backup"));
     plan_default(1, "plan");
     mesh.update_manifest("plan", &agents, 3).await;
-    agents[0].wait_for_fresh_answer().await;
     let output = mesh.run_command(&format!("rotate-key operator backup --agent {}", agents[0].address));
     assert!(!output.status.success(), "the rotation reverts the default");
+    agents[0].wait_for_fresh_answer().await;
     run_at_agent(&mesh, &agents[0], "rotate-key daily backup", 1, "would remove cap=1");
     // An unsubmitted change that was planned from the running manifest is intended.
     plan_default(2, "plan");
@@ -408,4 +408,34 @@ async fn a_rotation_from_a_backup_starts_its_unsubmitted_epoch_after_the_running
     run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "inherits the new epoch of version 100000,");
     run_at_agent(&mesh, &agents[0], "update-manifest backup --start-epoch --wait", 0, "version 100001");
     assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
+}
+
+/// See `journal/bug-backup_plan_binds_cycle_twice.md`.
+#[tokio::test]
+#[should_panic(expected = "the agent accepts a plan that lacks the running schedule")]
+async fn known_issue_renumber_admits_a_plan_from_a_backup_with_its_own_change_of_period() {
+    let (mesh, agents) = start_mesh(1).await;
+    mesh.run_checked("plan . --out plan --set period=48h", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    agents[0].wait_for_fresh_answer().await;
+    mesh.run_checked("plan . --out backup", 0, "Wrote backup");
+    mesh.run_checked("plan . --out backup --set period=2h", 0, "Wrote backup");
+    let output =
+        mesh.run_command(&format!("update-manifest backup --renumber --agent {}", agents[0].address));
+    assert!(!output.status.success(), "the agent accepts a plan that lacks the running schedule");
+}
+
+/// See `journal/bug-backup_epoch_has_stale_version.md`.
+#[tokio::test]
+#[should_panic(expected = "inherits the new epoch of version 2,")]
+async fn known_issue_a_rotation_without_an_agent_keeps_an_epoch_whose_version_the_mesh_has_run() {
+    let (mesh, mut agents) = start_mesh(1).await;
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.update_manifest("plan", &agents, 2).await;
+    agents[0].wait_for_fresh_answer().await;
+    mesh.run_checked("plan . --out backup --new-epoch", 0, "New epoch");
+    agents[0].kill_process();
+    run_at_agent(&mesh, &agents[0], "rotate-key operator backup --drop-parameters", 0, "version 100001");
+    agents[0] = mesh.start_device("device0");
+    run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "inherits the new epoch of version 100000,");
 }

@@ -352,3 +352,26 @@ fn plans_outrank_the_orders_that_an_earlier_release_may_have_forgotten() {
     assert_eq!(get_floor(&upgraded, &upgraded), 0);
     assert!(get_floor(&upgraded, &capped) > 0);
 }
+
+/// Both copies of the plan directory end the replicas: the running one in version 2, and the backup in version 3.
+#[test]
+fn a_rotation_from_a_backup_assumes_no_replicas_for_a_running_version_without_them() {
+    let simulation = Simulation::new(&create_small_scenario(5), 1).unwrap();
+    let plan = simulation.get_plan();
+    let [running, backup] = [2, 3].map(|version| {
+        let mut manifest = plan.mesh.get_manifest().clone();
+        (manifest.version, manifest.workflow.policy.input_replicas) = (version, 0);
+        manifest.lineage.replicated_versions.push(1..=version - 1);
+        manifest
+    });
+    assert!(backup.descends_from(&running) && backup.misstates_replicas(&running));
+    let recovery_key = plan.issued_keys.iter().find(|(role, _)| *role == nexmoor_plan::KeyRole::Recovery);
+    let rotation = nexmoor_plan::rotate_operator_key(
+        &backup,
+        recovery_key.map_or(&plan.operator_key, |(_, key)| key),
+        None,
+        &nexmoor_plan::RunningState { manifest: Some(running), ..Default::default() },
+    );
+    let lineage = rotation.unwrap().signed_manifest.to_manifest().unwrap().lineage;
+    assert_eq!((lineage.last_unreplicated_version, lineage.replicated_versions), (3, vec![]));
+}

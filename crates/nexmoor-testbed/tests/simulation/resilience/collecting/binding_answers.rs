@@ -113,27 +113,57 @@ fn an_iteration_outlives_the_restart_of_its_whole_site() {
     assert!(simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled));
 }
 
-#[test]
-fn the_stages_before_an_iteration_outlive_the_death_of_its_whole_site() {
+/// Crashes a whole site after a binding iteration, and restarts another device. With `is_site_replaced`, a round replaces
+/// the dead members before that restart.
+fn check_restart_after_site_failure(seed: u64, is_site_replaced: bool) {
     let options = GenerateOptions {
         topology: Some(Topology::Dense),
         cycle_count: 1,
         ..GenerateOptions::new(Kind::Calm, 40, 1)
     };
     let scenario = generate_with(options, &[("groundwater.method", "block_jacobi")]);
-    let mut simulation = finish_iteration(Simulation::new(&scenario, 1).unwrap());
+    let mut simulation = finish_iteration(Simulation::new(&scenario, seed).unwrap());
     let (mesh, members) = (simulation.get_mesh().clone(), list_site_members(&simulation, 0));
     let device = mesh.get_nodes().find(|node| !mesh.get_first_configuration().has_member(*node)).unwrap();
     let get_answer = |mesh: &Simulation, stage_index| get_binding_answer(mesh, device, stage_index);
     let expected = get_answer(&simulation, SHARE);
     inject_fault(&mut simulation, FaultKind::Crash, &members, PERIOD_S);
-    // This round replaces the dead members.
-    simulation.update_agent(device, |agent, now| agent.request_fresh_round(now));
-    simulation.run_for(4.0 * SETTLE_S);
+    if is_site_replaced {
+        simulation.update_agent(device, |agent, now| agent.request_fresh_round(now));
+        simulation.run_for(4.0 * SETTLE_S);
+    }
     restart_nodes(&mut simulation, &[device]);
-    assert!(simulation.wait_until(SETTLE_S, |mesh| get_answer(mesh, SHARE) == expected));
+    let has_allocation = simulation.wait_until(SETTLE_S, |mesh| get_answer(mesh, SHARE) == expected);
+    assert!(has_allocation, "the binding allocation is late with seed {seed}");
     assert_eq!(get_answer(&simulation, GROUNDWATER).unwrap().reason, Some(Reason::NoRound));
-    assert!(simulation.wait_until(SETTLE_S, |mesh| mesh.is_settled(device)));
+    let live_nodes = Vec::from_iter(mesh.get_nodes().filter(|node| !members.contains(node)));
+    assert!(simulation.wait_until(SETTLE_S, |mesh| live_nodes.iter().all(|node| mesh.is_settled(*node))));
+}
+
+#[test]
+fn the_stages_before_an_iteration_outlive_the_death_of_its_whole_site() {
+    check_restart_after_site_failure(1, true);
+}
+
+#[test]
+#[should_panic(expected = "the binding allocation is late")]
+fn known_issue_a_device_that_restarts_as_its_whole_site_dies_gets_its_allocation_late() {
+    (1..=8).for_each(|seed| check_restart_after_site_failure(seed, false));
+}
+
+#[test]
+#[should_panic(expected = "the binding allocation is late")]
+fn known_issue_the_stages_before_an_iteration_outlive_the_disks_of_its_whole_site() {
+    let mut simulation = start_jacobi_mesh();
+    let members = list_site_members(&simulation, 0);
+    let get_answer = |mesh: &Simulation, stage_index| get_binding_answer(mesh, members[0], stage_index);
+    let expected = get_answer(&simulation, SHARE);
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &members, 0.5);
+    simulation.run_for(1.0);
+    let has_allocation = simulation.wait_until(SETTLE_S, |mesh| get_answer(mesh, SHARE) == expected);
+    assert!(has_allocation, "the binding allocation is late");
+    assert_eq!(get_answer(&simulation, GROUNDWATER).unwrap().reason, Some(Reason::NoRound));
+    assert!(simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled), "the mesh settles late");
 }
 
 /// The first member leads the round and its release. Its outcomes and announcements are lost, and it then dies or goes on.

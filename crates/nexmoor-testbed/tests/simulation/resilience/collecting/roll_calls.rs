@@ -64,10 +64,9 @@ fn an_input_that_has_waited_for_the_next_cycle_recruits_no_second_leader() {
     assert_eq!(*observed.lock().unwrap(), ([members[0]].into(), [(true, false)].into()));
 }
 
-#[test]
-fn a_region_whose_leader_waits_for_one_record_is_not_carried() {
-    let options = GenerateOptions { cycle_count: 1, ..GenerateOptions::new(Kind::Calm, 300, 3) };
-    let mut scenario = generate_with(options, &[("region_size", "100")]);
+fn check_lost_record(node_count: usize, region_size: &str, seed: u64) {
+    let options = GenerateOptions { cycle_count: 1, ..GenerateOptions::new(Kind::Calm, node_count, seed) };
+    let mut scenario = generate_with(options, &[("region_size", region_size)]);
     let device = find_ordinary_device(Simulation::new(&scenario, 1).unwrap().get_mesh(), 1);
     // The device answers its poll with a provisional record, and the record of its reading is lost.
     scenario.readings.retain(|reading| reading.node != device);
@@ -80,5 +79,13 @@ fn a_region_whose_leader_waits_for_one_record_is_not_carried() {
     simulation.submit_input(device, &[0.25, 1.0, 0.0, 2.0]).unwrap();
     assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, device)));
     let absent = &simulation.get_agent(device).unwrap().get_binding_answers()[SHARE].absent;
-    assert!(absent.iter().all(|node| *node == device), "{} devices are absent", absent.len());
+    assert!(absent.iter().all(|node| *node == device), "seed {seed}: {} devices are absent", absent.len());
+}
+
+/// The root's wait for the grace time matters only if the other regions are fast, which depends on the mesh.
+#[test]
+fn a_region_whose_leader_waits_for_one_record_is_not_carried() {
+    for (node_count, region_size, seed) in [(150, "50", 1), (300, "100", 2), (300, "100", 3)] {
+        check_lost_record(node_count, region_size, seed);
+    }
 }
