@@ -221,3 +221,41 @@ fn known_issue_an_absent_device_counts_for_a_round_that_it_offers_after_a_restar
     let released = list_released_devices(&file, &simulation, 1).unwrap();
     assert!(released.contains(&node), "a settled binding allocation is not billed");
 }
+
+/// Submits a plan that retires device 8, `delay_s` after the first offers. Returns whether a recorder that starts after the
+/// switch bills every cycle that this device has offered.
+fn is_retired_device_billed(delay_s: f64) -> bool {
+    let scenario = build_short_scenario(9, 2, 12.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    assert!(simulation.wait_until(60.0, |mesh| list_offered_devices(mesh, 0).len() == 9));
+    simulation.run_for(delay_s);
+    let workflow = simulation.get_mesh().get_manifest().workflow.clone();
+    let mut deployment = scenario.deployment;
+    deployment.devices.pop();
+    deployment.links.retain(|link| !link.nodes.contains(&NodeId(8)));
+    // The aquifer's matrix has a row for the retired device.
+    deployment.workflow.stages.truncate(2);
+    simulation.plan_update(&deployment, &[]).unwrap();
+    simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    simulation.run_until(60.0);
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 200.0);
+    (0..4).filter(|index| list_offered_devices(&simulation, *index).contains(&NodeId(8))).all(|index| {
+        let cycle = simulation.get_first_cycle() + index as u64;
+        let (_, devices) = file.open_ledger().read_cycle(&workflow, cycle).unwrap();
+        let offered = list_offered_devices(&simulation, index);
+        assert!(offered.range(..NodeId(8)).all(|node| devices[node.to_index()].can_act()));
+        devices[8].can_act()
+    })
+}
+
+/// See `journal/bug-retired_device_unbilled.md`.
+#[test]
+#[should_panic(expected = "the retired device is unbilled")]
+fn known_issue_a_device_that_is_retired_while_the_recorder_is_down_is_unbilled() {
+    for delay_s in 0..12 {
+        assert!(
+            is_retired_device_billed(delay_s.into()),
+            "the retired device is unbilled with delay_s = {delay_s}"
+        );
+    }
+}

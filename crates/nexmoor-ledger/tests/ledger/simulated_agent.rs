@@ -36,8 +36,8 @@ impl ArchiveSource for SimulatedAgent<'_> {
 
     fn poll_part(&mut self, name: &str, key: PartKey) -> Result<PartStatus, LedgerError> {
         let mesh = self.simulation.get_agent(self.node).unwrap().get_mesh();
-        let holder =
-            mesh.get_nodes().find(|node| mesh.get_manifest().devices[node.to_index()].name == name).unwrap();
+        let holder = mesh.get_nodes().find(|node| mesh.get_manifest().devices[node.to_index()].name == name);
+        let Some(holder) = holder else { return Ok(PartStatus::Unavailable) };
         let mut status = self
             .simulation
             .update_agent(self.node, |agent, now| agent.poll_archive_part(now, holder, key))
