@@ -93,3 +93,11 @@ def test_a_written_directory_has_the_settings(irrigation, tmp_path):
     with pytest.raises(nexmoor.CommandError, match="period is 500ms"):
         plan_directory({"period": "500ms"})
     assert "block_jacobi" not in plan_directory({})
+
+
+def test_simulate_refuses_a_period_in_the_settings(irrigation):
+    deployment = nexmoor.Deployment.from_irrigation(
+        irrigation.graph, irrigation.aquifer, irrigation.recharge, settings={"period": "60s"}
+    )
+    with pytest.raises(nexmoor.CommandError, match="period cannot be overridden"):
+        nexmoor.simulate(deployment, irrigation.inputs, {"quota_m3": 100})

@@ -119,15 +119,21 @@ impl Scenario {
         overrides: &[(String, String)],
         reader: &TableReader,
     ) -> Result<Self, PlanError> {
-        let schedule_keys = ["period", "input_window", "schedule_offset"];
-        if let Some((key, _)) = overrides.iter().find(|(key, _)| schedule_keys.contains(&key.as_str())) {
-            return Err(PlanError::new(format!(
-                "{key} cannot be overridden; set cycle_duration_s and input_window_s in scenario.json"
-            )));
-        }
+        let check_overrides = |is_overridden: &dyn Fn(&str) -> bool| {
+            let key =
+                ["period", "input_window", "schedule_offset"].into_iter().find(|key| is_overridden(key));
+            key.map_or(Ok(()), |key| {
+                Err(PlanError::new(format!(
+                    "{key} cannot be overridden; set cycle_duration_s and input_window_s in scenario.json"
+                )))
+            })
+        };
+        check_overrides(&|key| overrides.iter().any(|(other, _)| other == key))?;
         let settings_path = find_input_file(directory, "scenario.json")?;
         let settings_text = read_text(&settings_path, MAX_SETTINGS_BYTES)?;
         let mut scenario = Self::new(Deployment::read_with_reader(directory, overrides, reader)?);
+        // The workflow's table of overrides is known only now.
+        check_overrides(&|key| scenario.deployment.workflow_lines.is_overridden(key))?;
         scenario
             .apply_settings(&settings_text, overrides)
             .map_err(|message| PlanError::from_file(&settings_path, message))?;

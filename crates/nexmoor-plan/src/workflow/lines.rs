@@ -47,6 +47,11 @@ impl WorkflowLines {
         self.overridden_paths.insert(path);
     }
 
+    /// Returns whether the value at `path` came from an override.
+    pub fn is_overridden(&self, path: &str) -> bool {
+        self.overridden_paths.contains(path)
+    }
+
     /// Returns an error at the data file or the line of `path` or, if that key was not written, of its entry.
     pub(crate) fn build_error(&self, path: &str, message: impl Display) -> PlanError {
         if let Some(file) = self.data_files.get(path) {

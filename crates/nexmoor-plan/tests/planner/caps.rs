@@ -149,3 +149,26 @@ fn a_respelled_group_needs_a_parameter_name() {
         read_successor(farm, parameter, Some(&previous)).unwrap();
     }
 }
+
+#[test]
+fn an_added_cap_replaces_no_cap_of_a_later_stage() {
+    let read_successor = |first_rows: &str, previous| {
+        let stages = ["first", "second"].map(|name| {
+            format!("[[stage]]\nname = '{name}'\nprocessor = 'allocation'\ncaps = '{name}.csv'\n")
+        });
+        let directory = write_files(&[
+            ("nodes.csv", "node_id,farm,canal\na,North,East\nb,North,West\nc,Ford,West\n"),
+            ("links.csv", "node_a,node_b\na,b\nb,c\n"),
+            ("workflow.toml", &stages.concat()),
+            ("first.csv", &format!("group_by,group,cap_m3\nfarm,Ford,9\n{first_rows}")),
+            ("second.csv", "group_by,group,cap_m3\ncanal,East,9\n"),
+        ]);
+        Deployment::read_successor(directory.path(), &[], &Default::default(), previous).unwrap().0
+    };
+    let mut deployment = read_successor("", None);
+    let stages = std::mem::take(&mut deployment.workflow.stages);
+    let plan = build_plan(&deployment, &Default::default(), KeySource::Random).unwrap();
+    let mut previous = plan.mesh.get_manifest().clone();
+    previous.workflow.stages = stages;
+    assert_eq!(read_successor("farm,North,9\n", Some(&previous)).workflow.parameters.len(), 3);
+}

@@ -439,3 +439,16 @@ async fn known_issue_a_rotation_without_an_agent_keeps_an_epoch_whose_version_th
     agents[0] = mesh.start_device("device0");
     run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "inherits the new epoch of version 100000,");
 }
+
+#[tokio::test]
+#[should_panic(expected = "differs from version 2 in its schedule")]
+async fn known_issue_a_device_with_a_stray_manifest_refuses_a_submitted_correction() {
+    let (mesh, mut agents) = start_mesh(2).await;
+    agents.pop();
+    mesh.run_checked("plan . --out backup --set period=48h", 0, "Wrote backup");
+    agents[0].kill_process();
+    fs::copy(mesh.get_path("backup/manifest.bin"), mesh.get_path("device0/manifest.bin")).unwrap();
+    agents[0] = mesh.start_device("device0");
+    (0..2).for_each(|_| mesh.run_checked("plan . --out plan", 0, "Wrote plan"));
+    run_at_agent(&mesh, &agents[0], "update-manifest plan --renumber", 0, "version 3");
+}

@@ -40,9 +40,11 @@ fn check_default_name(row: &Row, column: &str, groups: &[Group], index: usize) -
     })
 }
 
-/// Returns the parameter name and the device names of each cap that a caps file added to `manifest`.
-fn list_caps(manifest: &Manifest) -> Vec<(&str, Vec<&str>)> {
-    let settings = manifest.workflow.stages.iter().filter_map(|stage| match stage.settings.get("caps")? {
+/// Returns the parameter name and the device names of each cap that a caps file added to `manifest`, apart from
+/// those of `omitted_stages`.
+fn list_caps<'a>(manifest: &'a Manifest, omitted_stages: &[String]) -> Vec<(&'a str, Vec<&'a str>)> {
+    let stages = manifest.workflow.stages.iter().filter(|stage| !omitted_stages.contains(&stage.name));
+    let settings = stages.filter_map(|stage| match stage.settings.get("caps")? {
         Setting::List(caps) => Some(caps),
         _ => None,
     });
@@ -90,7 +92,8 @@ impl Topology<'_> {
         if let (0, Ok(Some(path))) = (stage_count, find_optional_file(directory, DEFAULT_FILE_NAME)) {
             reader.add_note(&path, &[], "ignored, as the workflow has no allocation stage");
         }
-        for stage in stages {
+        let stage_names = Vec::from_iter(stages.iter().map(|stage| stage.name.clone()));
+        for (stage_index, stage) in stages.into_iter().enumerate() {
             let path = match stage.settings.get("caps") {
                 Some(Setting::Text(name)) => find_input_file(directory, name)?,
                 Some(_) => continue,
@@ -117,7 +120,10 @@ impl Topology<'_> {
             let names: HashSet<String> =
                 caps.flat_map(|(column, group)| [column.into(), group.into()]).collect();
             table.remove_summary_rows(|cell| names.contains(cell));
-            let caps = self.read_cap_table(&table, &mut workflow.parameters, previous)?;
+            // The files of the later stages have yet to add their parameters.
+            let previous_caps = previous.map(|manifest| list_caps(manifest, &stage_names[stage_index + 1..]));
+            let caps =
+                self.read_cap_table(&table, &mut workflow.parameters, previous_caps.unwrap_or_default())?;
             if caps.is_empty() {
                 table.add_note("the file has no cap, so only the quota applies".into());
             }
@@ -131,7 +137,7 @@ impl Topology<'_> {
         &mut self,
         table: &Table,
         parameters: &mut Vec<ParameterField>,
-        previous: Option<&Manifest>,
+        previous_caps: Vec<(&str, Vec<&str>)>,
     ) -> Result<Vec<Setting>, PlanError> {
         let mut columns = Vec::new();
         for row in table.get_rows() {
@@ -180,7 +186,7 @@ impl Topology<'_> {
         for (column, (groups, is_capped)) in &partitions {
             check_unlisted_groups(column, groups, is_capped)?;
         }
-        let mut removed_caps = previous.map(list_caps).unwrap_or_default();
+        let mut removed_caps = previous_caps;
         let previous_names: HashSet<_> = removed_caps.iter().map(|(name, _)| *name).collect();
         removed_caps.retain(|(name, _)| parameters.iter().all(|parameter| parameter.name != *name));
         for (row, name, devices) in derived_caps {
