@@ -76,6 +76,11 @@ impl ClockSteps {
         time_s.saturating_sub(steps.fold(date_s, |date_s, step| step.shift_date(date_s)))
     }
 
+    /// Returns the steps that the clocks have not undone by `time_s`.
+    pub(crate) fn select_taken(&self, time_s: u64) -> Self {
+        Self(self.0.iter().copied().filter(|(_, step)| step.is_taken(time_s)).collect())
+    }
+
     /// Returns the seconds of the steps that the clocks have undone by `time_s`.
     pub(crate) fn compute_undone_s(&self, time_s: u64) -> u64 {
         self.0.iter().filter(|(_, step)| !step.is_taken(time_s)).map(|(_, step)| step.length_s).sum()

@@ -492,3 +492,72 @@ fn inputs_have_their_true_age_once_saved_clocks_behind_the_log_are_corrected() {
         }
     }
 }
+
+#[test]
+fn an_undone_step_is_not_discounted_from_an_input_that_enters_the_table() {
+    let mut scenario = limit_input_age(create_ring(7));
+    scenario.deployment.workflow.policy.input_window = Duration::from_secs(17);
+    let mut simulation = start_settled_mesh(&scenario);
+    let nodes = list_devices(&simulation);
+    simulation.run_until(PERIOD_S - 10.0);
+    isolate_nodes(&mut simulation, &nodes[6..], 2.0);
+    simulation.run_for(0.5);
+    simulation.submit_input(nodes[6], &[50.0]).unwrap();
+    simulation.run_for(0.5);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes[6..], PERIOD_S + 20.0);
+    step_clocks(&mut simulation, &nodes, 7200.0);
+    simulation.run_until(2.0 * PERIOD_S + 0.5);
+    step_clocks(&mut simulation, &nodes, -7200.0);
+    for (time_s, expected) in [(MAX_AGE_S + 30.0, 52.0), (MAX_AGE_S + 90.0, 2.0)] {
+        simulation.run_until(time_s);
+        acknowledge_input(&mut simulation, NodeId(0), 2.0);
+        assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), expected, "time_s {time_s}");
+    }
+}
+
+/// The step is shorter than the wait for its round, so the table also moves the date of an input from after it.
+#[test]
+fn a_device_that_misses_a_round_after_a_short_step_settles() {
+    let mut scenario = limit_input_age(create_ring(40));
+    scenario.deployment.workflow.policy.input_window = Duration::from_secs(15);
+    let mut simulation = start_settled_mesh(&scenario);
+    let (nodes, configuration) = (list_devices(&simulation), simulation.get_mesh().get_first_configuration());
+    let node = *nodes.iter().rfind(|node| !configuration.has_member(**node)).unwrap();
+    simulation.run_until(PERIOD_S + 0.5);
+    step_clocks(&mut simulation, &nodes, 4.5);
+    simulation.run_for(1.0);
+    for node in &nodes {
+        simulation.submit_input(*node, &[2.0]).unwrap();
+    }
+    simulation.run_until(PERIOD_S + 20.0);
+    isolate_nodes(&mut simulation, &[node], 12.0);
+    acknowledge_input(&mut simulation, NodeId(0), 5.0);
+    simulation.run_until(2.0 * PERIOD_S - 7.0);
+    assert!(simulation.is_mesh_settled());
+    assert_eq!(get_total(&simulation, node), Some(83.0));
+}
+
+/// The saved clocks of two isolated neighbors show the cycle that their log binds next.
+#[test]
+fn saved_clocks_do_not_backdate_the_input_of_an_earlier_boot() {
+    for has_poll_loss in [false, true] {
+        let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+        let (nodes, lag_s) = ([NodeId(5), NodeId(6)], MAX_AGE_S + PERIOD_S);
+        isolate_nodes(&mut simulation, &nodes, lag_s + PERIOD_S);
+        simulation.run_until(lag_s + PERIOD_S);
+        inject_fault(&mut simulation, FaultKind::Crash, &nodes, 0.1);
+        simulation.run_for(10.0);
+        simulation.submit_input(nodes[1], &[50.0]).unwrap();
+        simulation.run_for(1.0);
+        inject_fault(&mut simulation, FaultKind::Crash, &nodes, 0.1);
+        step_clocks(&mut simulation, &nodes, -lag_s);
+        simulation.run_for(1.0);
+        if has_poll_loss {
+            drop_clock_polls(&mut simulation);
+        }
+        simulation.run_for(2.0 * PERIOD_S);
+        drop_items(&mut simulation, |_| false);
+        acknowledge_input(&mut simulation, NodeId(0), 2.0);
+        assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 52.0, "has_poll_loss {has_poll_loss}");
+    }
+}
