@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::wire::{Item, Message, RequestBody};
+use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::Simulation;
 
-use super::super::{PERIOD_S, SHARE, create_scenario, has_binding_answers, start_settled_mesh};
+use super::super::{PERIOD_S, SHARE, assert_total, create_scenario, has_binding_answers, start_settled_mesh};
 use super::list_site_members;
 use crate::schedules::injector::Injector;
-use crate::schedules::{SETTLE_S, drop_items, edit_messages};
+use crate::schedules::{SETTLE_S, drop_items, edit_messages, inject_fault};
 
 const WINDOW_END_S: f64 = PERIOD_S + 20.0;
 
@@ -93,6 +94,39 @@ fn a_reading_after_the_poll_of_another_member_reaches_the_holder_of_the_first() 
     );
     simulation.submit_input(device, &[3.0]).unwrap();
     assert_eq!(wait_for_bound_reading(&mut simulation, device), 3.0);
+}
+
+/// Starts a new mesh at `start_s`, or else in the previous cycle.
+/// The first readings come just before the window's end at 5 s, and one of them is lost.
+#[track_caller]
+fn assert_absent_without_first_reading(start_s: Option<f64>) {
+    let mut simulation = Simulation::new(&crate::support::create_ring(7), 1).unwrap();
+    let members = list_site_members(&simulation, 0);
+    let device = members[6];
+    if let Some(outage_s) = start_s.map(|start_s| start_s - simulation.get_time_s()) {
+        inject_fault(&mut simulation, FaultKind::Crash, &members, outage_s);
+    }
+    simulation.run_until(4.95);
+    drop_records(&mut simulation, device);
+    members.iter().for_each(|node| simulation.submit_input(*node, &[1.0]).unwrap());
+    assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, members[0])));
+    let answer = &simulation.get_agent(members[0]).unwrap().get_binding_answers()[0];
+    assert_eq!(answer.contributor_count, 6);
+    assert_eq!(answer.absent, [device], "the device is present without its reading");
+    drop_items(&mut simulation, |_| false);
+    assert_total(&mut simulation, 0..7, 7.0);
+}
+
+#[test]
+fn a_device_that_has_just_started_is_absent_if_its_first_reading_is_lost() {
+    assert_absent_without_first_reading(Some(4.0));
+}
+
+/// See `journal/bug-first_reading_lost.md`.
+#[test]
+#[should_panic(expected = "the device is present without its reading")]
+fn known_issue_an_idle_device_is_present_although_its_first_reading_is_lost() {
+    assert_absent_without_first_reading(None);
 }
 
 /// See `journal/bug-second_reading_lost.md`.
