@@ -117,7 +117,12 @@ impl Subscription {
             let item = sign_message(&runtime.environment, boot, *publisher, tag, body);
             // The publisher paces its replies, so this one waits behind those to other requests.
             let response_time = runtime.environment.timing.get_timeout(0);
-            Publication { response_time, ..Publication::new(Audience::Each, [*publisher].into(), item) }
+            Publication {
+                response_time,
+                // No link report may announce the publisher's return, and this rate is below that of an active lease.
+                max_backoff: RENEWAL_INTERVAL,
+                ..Publication::new(Audience::Each, [*publisher].into(), item)
+            }
         });
         if slot.get_timeout_count() > 0 && self.state == SubscriptionState::Active {
             self.state = SubscriptionState::Connecting;

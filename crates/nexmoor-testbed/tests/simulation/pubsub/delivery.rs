@@ -87,6 +87,23 @@ fn the_lease_of_a_dead_subscriber_ends() {
     }
 }
 
+#[test]
+fn no_backoff_delays_a_subscription_after_a_long_outage_of_its_publisher() {
+    for outage_s in [180.0, 195.0, 210.0] {
+        let mut run = PubsubRun::new(&create_mesh(40, 0.1), 0);
+        (8..33).step_by(4).for_each(|subscriber| run.add_subscription((subscriber, 0, "tag")));
+        run.publish_value(0, "tag");
+        run.wait_for_newest_values(30.0);
+        run.inject_fault(FaultKind::Crash, [0], outage_s);
+        run.run_for(outage_s - 28.0);
+        // A restarted relay no longer knows which devices hold the reports of the publisher's failed links.
+        run.inject_fault(FaultKind::Crash, (1..7).chain(34..40), 2.0);
+        run.run_for(28.5);
+        run.publish_value(0, "tag").unwrap();
+        run.wait_for_newest_values(30.0);
+    }
+}
+
 /// Alters the value of a publication without signing it again.
 fn forge_value(_: NodeId, mut message: Message) -> Vec<Message> {
     if let Message::Routed(Envelope { item: Item::Pubsub(signed), .. }) = &mut message
