@@ -108,6 +108,19 @@ fn an_iteration_settles_after_the_writes_of_three_root_members_hang() {
 }
 
 #[test]
+fn a_proposer_on_an_empty_and_full_disk_catches_up_when_it_repeats_its_poll() {
+    let mut simulation = start_settled_mesh(&create_dense_ring(15));
+    let mesh = simulation.get_mesh().clone();
+    let proposer = mesh.get_first_configuration().list_proposers()[0];
+    simulation.run_until(PERIOD_S + mesh.get_policy().input_window.as_secs_f64());
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &[proposer], 0.1);
+    inject_fault(&mut simulation, FaultKind::FailingWrites, &[proposer], PERIOD_S);
+    let observer = find_other_node(&simulation, &[proposer]);
+    // This takes 8 s if only the repeated request for a batch is answered.
+    assert!(simulation.wait_until(6.5, |mesh| has_binding_answers(mesh, observer)));
+}
+
+#[test]
 fn the_status_of_a_proposer_names_the_members_that_cannot_write() {
     let mut simulation = start_settled_mesh(&create_dense_ring(12));
     let members = list_site_members(&simulation, 0);
