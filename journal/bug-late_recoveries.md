@@ -62,3 +62,12 @@ On 71e82da, 3 of 23 took 37.4, 48.1 and 49.7 s. In each, leaders that had return
 In the one of 38.6 s, the first proposer died 12 s before the cycle's end. `known_issue_a_proposer_that_dies_shortly_before_an_input_window_misses_the_deadline` does that in the simulator: a crash 6 to 12 s before the end takes 32 to 38 s, and one 14 s before it 18 s.
 
 **Wait or airtime?** A wait. In a trace, the next leader took over after 6 s, and its round had ended after 15 s. Two devices sent records only 9 s later, in the input window, and those waited for the scheduled round. No fix was attempted.
+
+## Dead members and restarts on 60 agents
+
+A model tester saw two more. Only the clients' history was read, so why their inputs missed a round is unknown.
+
+| faults | recovery | history |
+| --- | --- | --- |
+| Five council members dead, two collectors restarted | 41 s | Three devices still waited after two rounds, which did not list the dead members as `absent`. The third, which did, counted their inputs. |
+| Both root leaders dead, six members restarted 20 s before a cycle's end | 46 s | Seven devices missed the one round before the input window, and waited for the scheduled one, as above. |

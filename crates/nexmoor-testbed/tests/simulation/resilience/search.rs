@@ -28,6 +28,15 @@ fn a_mesh_that_cannot_settle_fails_and_its_schedule_is_minimized() {
     assert_eq!(case.minimize_schedule(FailureKind::Recovery).scenario.faults, [silence]);
 }
 
+/// See `journal/bug-iterations_on_slow_radio.md`.
+#[test]
+#[should_panic(expected = "the mesh does not recover")]
+fn known_issue_three_wiped_disks_during_jacobi_on_a_slow_radio_delay_the_heads() {
+    let failure_kind = check_seed(3_000_562, MeshSize::Small).err().map(|failure| failure.kind);
+    assert_ne!(failure_kind, Some(FailureKind::Recovery), "the mesh does not recover");
+    assert_eq!(failure_kind, None);
+}
+
 /// On this chain, every pair of the collecting site with a common neighbor includes the corrupt device 15.
 #[test]
 fn a_member_that_its_site_needs_gets_no_honest_device_suspended() {
