@@ -6,8 +6,8 @@ A model tester suspected it from the code, having seen one added link replace 14
 
 **Fix.** It also asks the holders that the ledger names for its latest cycle under an earlier manifest.
 
-**Limit.** It does not know the holders of a manifest that began and ended while no recorder ran. Those cycles are found only if that manifest shares a holder with the one before or after it.
+That left [the manifests without a recorded cycle](bug-recorder_misses_intermediate_holders.md).
 
-**Test.** `a_restarted_recorder_asks_the_holders_of_the_previous_manifest`, which failed before. It has a real recorder and file, and simulated agents.
+**Test.** `a_restarted_recorder_asks_the_holders_of_the_previous_manifest`, which failed before. It has a real recorder and file, and simulated agents. A model tester confirmed the fix on running agents.
 
 **Cost.** One query and one verification at each start and switch. For a cycle that nobody holds, up to 15 more devices are asked.

@@ -8,6 +8,6 @@ A model tester suspected it from the code. In the test below, a ledger was resto
 
 **Rejected.** Forgetting the corrections when the file loses a cycle would miss a backup that lacks only a correction.
 
-**Test.** `a_running_recorder_corrects_a_restored_ledger_again`, which failed before. It has a real recorder and file, and simulated agents.
+**Test.** `a_running_recorder_corrects_a_restored_ledger_again`, which failed before. It has a real recorder and file, and simulated agents. A model tester confirmed the fix on running agents.
 
 **Cost.** One query for each cycle of the last 90 minutes, every 30 s.

@@ -29,6 +29,8 @@ use crate::{ArchiveSource, CycleRow, LedgerError, LedgerManifest, format1};
 
 /// The time between two calls of [`Recorder::advance_recording`].
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The versions before the agent's whose manifests are requested from it.
+const FORMER_VERSION_COUNT: usize = 32;
 
 /// What a recorder has to report.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -106,7 +108,8 @@ pub struct Recorder {
     latest_round: Option<CertifiedRound>,
     /// The holders of the agent's region in the latest round that was verified under an earlier manifest.
     former_holders: Vec<String>,
-    /// The same for the file's latest cycle under an earlier manifest, or `None` until that has been read.
+    /// The same for the file's latest cycle under an earlier manifest, followed by the planned holders of the agent's
+    /// former manifests. It is `None` until those have been read.
     stored_holders: Option<Vec<String>>,
     /// The oldest cycle that the sites may hold.
     first_cycle: u64,
@@ -137,6 +140,34 @@ fn find_agent_region(mesh: &Mesh, report: &ArchiveReport) -> ZoneId {
 
 pub(crate) fn list_names(mesh: &Mesh, nodes: impl IntoIterator<Item = NodeId>) -> impl Iterator<Item = &str> {
     nodes.into_iter().map(|node| mesh.get_manifest().devices[node.to_index()].name.as_str())
+}
+
+/// Returns the agent's copy of the manifest with `version`, if it has a valid one.
+fn read_former_manifest(
+    source: &mut impl ArchiveSource,
+    report: &ArchiveReport,
+    version: u32,
+) -> Result<Option<LedgerManifest>, LedgerError> {
+    let key = PartKey { cycle: version.into(), region: Some(PartKey::MANIFEST_REGION) };
+    Ok(match source.poll_part(&report.device.0, key)? {
+        PartStatus::Complete(bytes) => LedgerManifest::decode(bytes, &report.recovery_key).ok(),
+        _ => None,
+    })
+}
+
+/// Returns the planned holders of the agent's region in the recent manifests that it still holds.
+fn read_planned_holders(
+    source: &mut impl ArchiveSource,
+    report: &ArchiveReport,
+) -> Result<Vec<String>, LedgerError> {
+    let mut names = Vec::new();
+    for version in (1..report.manifest_version).rev().take(FORMER_VERSION_COUNT) {
+        if let Some(LedgerManifest { mesh, .. }) = read_former_manifest(source, report, version)? {
+            let sites = mesh.get_first_configuration().get_sites(&mesh, find_agent_region(&mesh, report));
+            names.extend(list_names(&mesh, sites.list_members()).map(String::from));
+        }
+    }
+    Ok(names)
 }
 
 /// Returns the names of the holders of the agent's region in `round`.
@@ -210,7 +241,7 @@ impl Recorder {
         self.writer.synchronize_file(self.manifest.as_deref(), self.first_cycle, &mut self.events)
     }
 
-    /// Returns the value for `stored_holders`. A switch while no recorder ran may have replaced all holders.
+    /// Returns the file's part of `stored_holders`. A switch while no recorder ran may have replaced all holders.
     fn read_stored_holders(&self, registry: &Registry, report: &ArchiveReport) -> Option<Vec<String>> {
         self.writer.get_stored_cycles()?;
         let mut ledger = self.writer.open_ledger(false).ok()?;
@@ -305,10 +336,7 @@ impl Recorder {
         report: &ArchiveReport,
         version: u32,
     ) -> Result<(), LedgerError> {
-        let key = PartKey { cycle: version.into(), region: Some(PartKey::MANIFEST_REGION) };
-        if let PartStatus::Complete(bytes) = source.poll_part(&report.device.0, key)?
-            && let Ok(manifest) = LedgerManifest::decode(bytes, &report.recovery_key)
-        {
+        if let Some(manifest) = read_former_manifest(source, report, version)? {
             self.writer.cache_manifest(Arc::new(manifest));
         }
         Ok(())
@@ -557,8 +585,10 @@ impl Recorder {
         let agent = self.follow_agent(source);
         self.synchronize_file()?;
         let (report, agent_mesh) = agent?;
-        if self.stored_holders.is_none() {
-            self.stored_holders = self.read_stored_holders(registry, &report);
+        if self.stored_holders.is_none()
+            && let Some(holders) = self.read_stored_holders(registry, &report)
+        {
+            self.stored_holders = Some([holders, read_planned_holders(source, &report)?].concat());
         }
         self.poll_cycles((source, registry), &report, &agent_mesh)?;
         Ok(self.events.pop_front())

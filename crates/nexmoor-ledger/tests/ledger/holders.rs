@@ -62,4 +62,9 @@ fn a_restarted_recorder_asks_the_holders_of_the_previous_manifest() {
     let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();
     assert_eq!(rows.last().unwrap().manifest_version, 2);
     assert_eq!(Vec::from_iter(rows[..3].iter().map(|row| row.cycle - rows[0].cycle)), [0, 1, 2]);
+
+    let empty_file = TemporaryLedger::new();
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut empty_file.create_recorder(), 1100.0);
+    let first_row = empty_file.open_ledger().find_next_cycle(0.0).unwrap().unwrap();
+    assert_eq!(first_row.manifest_version, 1, "a new ledger lacks the cycles before the switch");
 }
