@@ -22,3 +22,5 @@ After [the fix for returning members](bug-full_disks_return_to_council.md), seed
 The failures in the last row were never traced, so it is unknown which change ended them, or whether the random streams only shifted.
 
 On bbc035d with the four commits up to 6068601, the new seeds 101 to 106 each passed all 2,000 cycles. The time did not suffice for 20.
+
+On 273bcce, the 20 new seeds 201 to 220 each passed all 2,000 cycles.

@@ -245,6 +245,8 @@ impl Simulation {
     /// Gives `device`, whose agent must be killed, an empty disk with a copy of its first-start token.
     pub fn reinstall_device(&mut self, device: NodeId) {
         self.scheduler.update_device(device, self.now, |device| {
+            // A write in progress must not reach the new disk.
+            device.disk.complete_write(false);
             (device.disk.stored_state, device.disk.is_unused) = (None, true);
         });
     }
