@@ -11,3 +11,5 @@
 **Test.** `an_epoch_starts_at_an_ordinary_device_after_the_loss_of_every_members_disk`.
 
 **Cost.** One further collection of reports.
+
+**A corrected script.** The original script expects a 202 from agents without tokens during its set-up. They cannot be told from emptied disks, and [now reply 503](bug-K-A1.md). A copy that expects that reply passes.

@@ -19,22 +19,26 @@ A tester who read the change and compared it with the released binary found them
 **Later passes repeated that pattern.** Three model testers of the last fixes found 12 bugs, 6 of them regressions. One more change [inverted a released test](bug-valve_slow_disk.md) on a wrong instruction, and was undone.
 On 9a64926, 108 of the 109 scripts passed, four as corrected copies, and [one fails now and then](bug-two_sites_lost.md).
 
+**The rate has not fallen.** Three more model testers found 23 bugs in 821a470. Two were in the rounds, and both were late answers. The rest were mostly in plans from backups, the valve example and Python.
+Three others tried the fixes that followed, and found 14, of which 9 were regressions. Five of those came from one day's work on `max_input_age`, where each rule that guesses a date from a wrong clock is wrong for another history.
+On a8af9cf, 108 of the 109 scripts passed, and the last as [a corrected copy](bug-epoch_at_plain_device.md). All 109 controls passed on 821a470.
+
 ## What the fixes cost
 
 Simulated, on seeds 7401 to 7403, with no safety violation. Shares are on time, and seconds are the worst cycle's.
 
-| case | 0.3.0 | c43ac2c | 7e4a071 |
-| --- | --- | --- | --- |
-| `field`, 4,000 | 100, 100, 91% | all 100% | all 100% |
-| `dusk`, 4,000 | 97, 100, 72% | 96, 96, 88% | 96, 99, 76% |
-| `streaming`, 4,000 | all 100% | 93, 96, 100% | 92, 43, 67% |
-| `field` on `hopping`, 4,000, within 90 s | all 83% | 86, 67, 83% | 83, 70, 83% |
-| `storm`, 4,000 | 37, 40, 46 s | 46, 38, 70 s | 37, 44, 30 s |
-| `blackout`, 4,000 | 29, 29, 25 s | 24, 27, 25 s | 24, 24, 23 s |
-| `valley`, 4,000 | 19, 23, 18 s | 20, 20, 18 s | 19, 21, 18 s |
-| `valley`, 1,000 | 11, 13, 13 s | 11, 15, 14 s | 10, 15, 22 s |
-| `jacobi`, 4,000 | 49, 44, 40 s | 48, 45, 43 s | 51, 45, 43 s |
-| `hopping`, 4,000 | 133, 128, 82 s | 62, 86, 60 s | 65, 99, 81 s |
-| slow radio, 4,000 | 70, 96, 109 s | 62, 65, 56 s | 62, 69, 56 s |
+| case | 0.3.0 | c43ac2c | 7e4a071 | ed73462 |
+| --- | --- | --- | --- | --- |
+| `field`, 4,000 | 100, 100, 91% | all 100% | all 100% | 100, 100, 99% |
+| `dusk`, 4,000 | 97, 100, 72% | 96, 96, 88% | 96, 99, 76% | 96, 99, 77% |
+| `streaming`, 4,000 | all 100% | 93, 96, 100% | 92, 43, 67% | 96, 97, 100% |
+| `field` on `hopping`, 4,000, within 90 s | all 83% | 86, 67, 83% | 83, 70, 83% | 98, 80, 67% |
+| `storm`, 4,000 | 37, 40, 46 s | 46, 38, 70 s | 37, 44, 30 s | 89, 40, 32 s |
+| `blackout`, 4,000 | 29, 29, 25 s | 24, 27, 25 s | 24, 24, 23 s | 23, 23, 22 s |
+| `valley`, 4,000 | 19, 23, 18 s | 20, 20, 18 s | 19, 21, 18 s | 17, 22, 18 s |
+| `valley`, 1,000 | 11, 13, 13 s | 11, 15, 14 s | 10, 15, 22 s | 11, 15, 15 s |
+| `jacobi`, 4,000 | 49, 44, 40 s | 48, 45, 43 s | 51, 45, 43 s | 42, 43, 63 s |
+| `hopping`, 4,000 | 133, 128, 82 s | 62, 86, 60 s | 65, 99, 81 s | 78, 82, 69 s |
+| slow radio, 4,000 | 70, 96, 109 s | 62, 65, 56 s | 62, 69, 56 s | 63, 76, 62 s |
 
 **Not done.** [The fault search](fault-search.md) did not run 20,000 seeds of the final build. The tables of docs/performance.md were not measured again.
