@@ -82,7 +82,9 @@ impl Archive {
                 self.provisional_parts.insert(part.key, part);
             }
         }
-        self.former_manifests.retain(|(_, expiry)| now < *expiry);
+        // The latest ones have the addresses of neighbors that have been off since.
+        let older_count = self.former_manifests.len().saturating_sub(MAX_MANIFEST_COUNT - 1);
+        self.former_manifests.extract_if(..older_count, |(_, expiry)| now >= *expiry).for_each(drop);
     }
 
     /// Keeps the previous running manifest for [`RETENTION_TIME`], since its cycles may not be recorded yet.

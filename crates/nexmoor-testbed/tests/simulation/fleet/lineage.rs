@@ -375,3 +375,13 @@ fn a_rotation_from_a_backup_assumes_no_replicas_for_a_running_version_without_th
     let lineage = rotation.unwrap().signed_manifest.to_manifest().unwrap().lineage;
     assert_eq!((lineage.last_unreplicated_version, lineage.replicated_versions), (3, vec![]));
 }
+
+/// The driver takes the former addresses of the neighbors from those manifests.
+#[test]
+fn the_latest_former_manifest_outlasts_its_rounds() {
+    let scenario = create_small_scenario(5);
+    let mut simulation = start_simulation(&scenario, 1);
+    submit_update(&mut simulation, &scenario.deployment, 0);
+    simulation.run_for(nexmoor_core::archive::RETENTION_TIME.as_secs_f64() + 600.0);
+    assert_eq!(simulation.get_agent(NodeId(0)).unwrap().list_former_manifests().count(), 1);
+}
