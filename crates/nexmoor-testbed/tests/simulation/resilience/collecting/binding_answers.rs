@@ -113,16 +113,21 @@ fn an_iteration_outlives_the_restart_of_its_whole_site() {
     assert!(simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled));
 }
 
-/// Crashes a whole site after a binding iteration, and restarts another device. With `is_site_replaced`, a round replaces
-/// the dead members before that restart.
-fn check_restart_after_site_failure(seed: u64, is_site_replaced: bool) {
+/// Returns a mesh that has settled a binding round with the solver `method`, and stays connected without its collecting site.
+fn start_dense_mesh(method: &str, seed: u64) -> Simulation {
     let options = GenerateOptions {
         topology: Some(Topology::Dense),
         cycle_count: 1,
         ..GenerateOptions::new(Kind::Calm, 40, 1)
     };
-    let scenario = generate_with(options, &[("groundwater.method", "block_jacobi")]);
-    let mut simulation = finish_iteration(Simulation::new(&scenario, seed).unwrap());
+    let scenario = generate_with(options, &[("groundwater.method", method)]);
+    finish_iteration(Simulation::new(&scenario, seed).unwrap())
+}
+
+/// Crashes a whole site after a binding iteration, and restarts another device. With `is_site_replaced`, a round replaces
+/// the dead members before that restart.
+fn check_restart_after_site_failure(seed: u64, is_site_replaced: bool) {
+    let mut simulation = start_dense_mesh("block_jacobi", seed);
     let (mesh, members) = (simulation.get_mesh().clone(), list_site_members(&simulation, 0));
     let device = mesh.get_nodes().find(|node| !mesh.get_first_configuration().has_member(*node)).unwrap();
     let get_answer = |mesh: &Simulation, stage_index| get_binding_answer(mesh, device, stage_index);
@@ -256,4 +261,40 @@ fn known_issue_a_new_input_during_a_power_failure_ends_the_binding_iteration() {
     simulation.run_for(2.0 * SETTLE_S);
     assert_eq!(get_binding_answer(&simulation, NodeId(0), SHARE).unwrap().reason, None);
     assert!(has_binding_answers(&simulation, NodeId(0)), "the binding heads are in progress");
+}
+
+/// `direct` is the control, since any site can compute its values again.
+#[test]
+#[should_panic(expected = "the binding allocation is late with block_jacobi")]
+fn known_issue_the_allocation_returns_in_time_after_a_power_failure_without_the_collecting_site() {
+    for method in ["direct", "block_jacobi"] {
+        let mut simulation = start_dense_mesh(method, 2);
+        let members = list_site_members(&simulation, 0);
+        let others = Vec::from_iter(simulation.get_mesh().get_nodes().filter(|node| !members.contains(node)));
+        let list_allocations = |mesh: &Simulation| {
+            Vec::from_iter(others.iter().map(|node| get_binding_answer(mesh, *node, SHARE)))
+        };
+        let expected = list_allocations(&simulation);
+        inject_fault(&mut simulation, FaultKind::Crash, &members, PERIOD_S);
+        restart_nodes(&mut simulation, &others);
+        let has_allocations = simulation.wait_until(SETTLE_S, |mesh| list_allocations(mesh) == expected);
+        assert!(has_allocations, "the binding allocation is late with {method}");
+    }
+}
+
+/// The other devices hold a complete binding outcome without the iterated stages, so they fetch no other.
+#[test]
+#[should_panic(expected = "the binding heads were not fetched again")]
+fn known_issue_the_binding_heads_return_with_a_collecting_site_that_boots_late() {
+    let mut simulation = start_dense_mesh("block_jacobi", 1);
+    let members = list_site_members(&simulation, 0);
+    let others = Vec::from_iter(simulation.get_mesh().get_nodes().filter(|node| !members.contains(node)));
+    simulation.submit_input(NodeId(0), &[0.25, 1.0, 0.0, 2.0]).unwrap();
+    simulation.run_for(2.0 * SETTLE_S);
+    inject_fault(&mut simulation, FaultKind::Crash, &members, 70.0);
+    restart_nodes(&mut simulation, &others);
+    simulation.run_for(70.0);
+    assert_binding_answers(&mut simulation, &members);
+    let has_heads = |mesh: &Simulation| others.iter().all(|node| has_binding_answers(mesh, *node));
+    assert!(simulation.wait_until(SETTLE_S, has_heads), "the binding heads were not fetched again");
 }
