@@ -91,8 +91,9 @@ The search first accepted any binding answer of the last cycle, even a partial o
 | c43ac2c | 3,000 from 1,300,000 | 0 | 8 |
 | ef58ce0, with that check | 3,000 from 1,303,000 | 1, [fixed](bug-site_needs_corrupt_member.md) | 5, and 27 [without binding heads](bug-binding_iteration_lost.md), which the check has exempted since |
 | bbc035d, with the four commits up to 6068601 | 6,000 from 1,400,000 | 0 | 9: 1400523, 1405783, 1405894, and six that took 30.2 to 34.6 s |
+| 9f61619 | 20,000 from 4,000,000 | 1, [open](bug-burst_loss_suspends_reachable_device.md) | 42, of which 15 did not settle within the wait or lack a binding answer |
 
-The goal was 20,000 seeds on the last commit, for which the time did not suffice. These seeds did not settle within the search's wait:
+Those 15 are not traced: 4000346, 4000495, 4004089, 4004783, 4004802, 4006880, 4008936, 4009861, 4010812, 4011804, 4013661, 4014139, 4016758, 4018365 and 4019826. These earlier seeds did not settle within the search's wait:
 
 | seed | trace | state |
 | --- | --- | --- |
