@@ -6,19 +6,23 @@
 use super::Collector;
 use super::demand::has_new_input;
 use crate::runtime::Runtime;
-use crate::wire::Record;
+use crate::wire::{Demand, Record};
 
 impl Collector {
-    /// Moves the records with a new input out of the pool while the binding round `is_iterating`, and back afterwards.
+    /// Moves the records with a new input or a demand for a roll call out of the pool while the binding round
+    /// `is_iterating`, and back afterwards.
     pub fn defer_inputs(&mut self, runtime: &Runtime, is_iterating: bool) {
         let (mesh, latest) = (&runtime.environment.mesh, runtime.get_latest_proposal());
         let Some(base) = runtime.find_decided_table(self.region) else { return };
-        let has_input = |record: &Record| has_new_input(runtime, base.get_entry(mesh, record.node), record);
+        let changes_basis = |record: &Record| {
+            record.demand == Demand::RollCall
+                || has_new_input(runtime, base.get_entry(mesh, record.node), record)
+        };
         // The record of a restarted or absent device is never deferred. If it needs a new basis, that takes all inputs.
         let needs_basis = |record: &Record| {
             let entry = base.get_entry(mesh, record.node);
             entry.record_round < latest.roll_call_round
-                || (entry.stamp.boot != record.stamp.boot && has_input(record))
+                || (entry.stamp.boot != record.stamp.boot && changes_basis(record))
         };
         let is_deferring = is_iterating
             && self.attempt.roll_call.is_none()
@@ -30,7 +34,7 @@ impl Collector {
             true => (&mut self.pool, &mut self.deferred),
             false => (&mut self.deferred, &mut self.pool),
         };
-        let moved = source.take_records(|pooled| !is_deferring || has_input(&pooled.signed.content));
+        let moved = source.take_records(|pooled| !is_deferring || changes_basis(&pooled.signed.content));
         for signed in &moved {
             target.insert_record(signed, false);
         }

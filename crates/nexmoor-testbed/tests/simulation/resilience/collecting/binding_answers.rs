@@ -298,3 +298,50 @@ fn known_issue_the_binding_heads_return_with_a_collecting_site_that_boots_late()
     let has_heads = |mesh: &Simulation| others.iter().all(|node| has_binding_answers(mesh, *node));
     assert!(simulation.wait_until(SETTLE_S, has_heads), "the binding heads were not fetched again");
 }
+
+/// Crashes three followers of the first root, which can then endorse a proposal but conclude no iteration. Returns the live devices.
+fn crash_root_followers(simulation: &mut Simulation) -> Vec<NodeId> {
+    let mesh = simulation.get_mesh().clone();
+    let followers = &mesh.get_first_configuration().roots[0].members[5..];
+    inject_fault(simulation, FaultKind::Crash, followers, 2.0 * PERIOD_S);
+    mesh.get_nodes().filter(|node| !followers.contains(node)).collect()
+}
+
+#[test]
+fn the_other_root_concludes_an_iteration_if_the_endorsing_one_lacks_its_quorum() {
+    let options = GenerateOptions {
+        topology: Some(Topology::Dense),
+        cycle_count: 2,
+        input_window_s: WINDOW_S,
+        corrupt_fraction: Some(0.0),
+        ..GenerateOptions::new(Kind::Calm, 30, 1)
+    };
+    let mut simulation =
+        start_settled_mesh(&generate_with(options, &[("groundwater.method", "block_jacobi")]));
+    simulation.run_until(PERIOD_S - 30.0);
+    let live_nodes = crash_root_followers(&mut simulation);
+    simulation.run_until(PERIOD_S + WINDOW_S);
+    assert_binding_answers(&mut simulation, &live_nodes);
+}
+
+/// The decided basis names that root, and no other committee may conclude its iteration.
+#[test]
+#[should_panic(expected = "the binding heads are in progress")]
+fn known_issue_a_root_that_loses_its_quorum_ends_the_binding_iteration() {
+    let mut simulation = start_iterating_mesh();
+    let proposer = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    crash_root_followers(&mut simulation);
+    simulation.run_for(2.0 * SETTLE_S);
+    assert_eq!(get_binding_answer(&simulation, proposer, SHARE).unwrap().reason, None);
+    assert!(has_binding_answers(&simulation, proposer), "the binding heads are in progress");
+}
+
+/// A new basis waits until the binding iteration has stalled.
+#[test]
+#[should_panic(expected = "the latest heads are partial")]
+fn known_issue_a_root_that_loses_its_quorum_delays_the_latest_heads() {
+    let mut simulation = start_iterating_mesh();
+    let client = crash_root_followers(&mut simulation)[0];
+    simulation.submit_input(client, &[0.25, 1.0, 0.0, 2.0]).unwrap();
+    assert!(simulation.wait_until(100.0, |mesh| mesh.is_settled(client)), "the latest heads are partial");
+}

@@ -85,6 +85,13 @@ fn known_issue_a_client_that_waits_again_and_again_is_held_back() {
 
 /// Restarts device 8 during the binding iteration, and submits at `submitter` after `delay_s`.
 fn assert_restarted_host_gets_allocation(submitter: NodeId, delay_s: f64) -> Simulation {
+    assert_allocation_after_request(delay_s, |simulation| {
+        simulation.submit_input(submitter, &[0.25, 1.0, 0.0, 2.0]).unwrap();
+    })
+}
+
+/// Restarts device 8 during the binding iteration, and calls `send_request` after `delay_s`.
+fn assert_allocation_after_request(delay_s: f64, send_request: impl FnOnce(&mut Simulation)) -> Simulation {
     let (mut simulation, host) = (start_calm_mesh(20, &[("groundwater.method", "jacobi")], false), NodeId(8));
     let has_allocation = |mesh: &Simulation| {
         let answer = mesh.get_agent(host).and_then(|agent| agent.get_binding_answers().get(SHARE));
@@ -93,7 +100,7 @@ fn assert_restarted_host_gets_allocation(submitter: NodeId, delay_s: f64) -> Sim
     assert!(simulation.wait_until(100.0, has_allocation));
     inject_fault(&mut simulation, FaultKind::Crash, &[host], 0.5);
     simulation.run_for(delay_s);
-    simulation.submit_input(submitter, &[0.25, 1.0, 0.0, 2.0]).unwrap();
+    send_request(&mut simulation);
     simulation.run_for(1.0);
     assert!(simulation.wait_until(SETTLE_S, has_allocation), "the boot waited for the iteration");
     simulation
@@ -110,4 +117,19 @@ fn a_late_input_keeps_no_restarted_host_from_its_binding_allocation() {
 #[should_panic(expected = "the boot waited for the iteration")]
 fn known_issue_its_own_late_input_keeps_a_restarted_host_from_its_binding_allocation() {
     assert_restarted_host_gets_allocation(NodeId(8), 0.6);
+}
+
+#[test]
+fn a_fresh_call_keeps_no_restarted_host_from_its_binding_allocation() {
+    let client = NodeId(0);
+    let mut simulation = assert_allocation_after_request(0.0, |simulation| {
+        simulation.update_agent(client, |agent, now| agent.request_fresh_round(now));
+    });
+    simulation.run_until(PERIOD_S - 1.0);
+    assert!(simulation.is_mesh_settled() && has_binding_answers(&simulation, client));
+    let agent = simulation.get_agent(client).unwrap();
+    assert!(
+        agent.get_answers()[SHARE].round > agent.get_binding_answers()[SHARE].round,
+        "no fresh round has followed"
+    );
 }
