@@ -95,6 +95,19 @@ def test_a_written_directory_has_the_settings(irrigation, tmp_path):
     assert "block_jacobi" not in plan_directory({})
 
 
+def test_settings_are_merged_into_the_overrides_of_a_written_workflow(irrigation, tmp_path):
+    graph, input_directory = irrigation.graph, tmp_path / "input"
+    addresses = {node: f"127.0.0.1:{7500 + index}" for index, node in enumerate(graph)}
+    settings = {"period": "500ms", "groundwater.method": "block_jacobi"}
+    nexmoor.Deployment.from_irrigation(
+        graph, irrigation.aquifer, irrigation.recharge, settings=settings
+    ).write_directory(input_directory, addresses)
+    workflow = (input_directory / "workflow.toml").read_text()
+    deployment = nexmoor.Deployment.from_workflow(graph, workflow, settings={"period": "1h"})
+    deployment.write_directory(input_directory, addresses)
+    assert "block_jacobi" in str(run_command("plan", input_directory, f"--out={tmp_path / 'plan'}"))
+
+
 def test_simulate_refuses_a_period_in_the_settings(irrigation):
     deployment = nexmoor.Deployment.from_irrigation(
         irrigation.graph, irrigation.aquifer, irrigation.recharge, settings={"period": "60s"}

@@ -4,6 +4,7 @@ import csv
 import io
 import json
 import re
+import tomllib
 from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -68,6 +69,14 @@ def format_overrides(settings: Mapping[str, str | float]) -> bytes:
     )
     text = "".join(" = ".join(json.dumps(part, ensure_ascii=False) for part in line) + "\n" for line in lines)
     return OVERRIDES_HEADER + text.encode()
+
+
+def add_overrides(workflow: bytes, settings: Mapping[str, str | float]) -> bytes:
+    """Returns `workflow` with `settings`, which take precedence over the overrides in its last table."""
+    start, header, table = workflow.rpartition(OVERRIDES_HEADER)
+    if not has_only_overrides(header + table):
+        return workflow + format_overrides(settings)
+    return start + format_overrides(tomllib.loads(table.decode()) | dict(settings))
 
 
 def has_only_overrides(workflow: bytes) -> bool:
@@ -207,7 +216,7 @@ class Deployment:
                     "or write it after this call"
                 )
         if needs_overrides:
-            files["workflow.toml"] = files.get("workflow.toml", b"") + format_overrides(self.settings)
+            files["workflow.toml"] = add_overrides(files.get("workflow.toml", b""), self.settings)
         nodes = [
             {**attributes, "node_id": node} | ({"address": addresses[node]} if addresses else {})
             for node, attributes in self.graph.nodes(data=True)
