@@ -86,7 +86,7 @@ pub struct ExportReport {
 
 /// Returns the selected ones of all `devices` of `cycle` that are `absent` although its certificates do not say so.
 fn find_unconfirmed_devices(
-    ledger: &Ledger,
+    ledger: &mut Ledger,
     manifest: &LedgerManifest,
     options: &ExportOptions,
     (cycle, devices): (u64, &[DeviceRow]),
@@ -104,6 +104,7 @@ fn find_unconfirmed_devices(
             && let Some(bytes) = ledger.read_incomplete_receipts(cycle)?
         {
             silent_nodes = read_offers(&manifest.mesh, &round, &bytes).unwrap_or_default().silent_nodes;
+            ledger.remove_retired_nodes(manifest, cycle, &mut silent_nodes)?;
         }
     }
     Ok((!absent.is_empty()).then(|| UnconfirmedCycle {

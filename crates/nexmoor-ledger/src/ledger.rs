@@ -1,17 +1,17 @@
 //! The SQLite file. A cycle is written in one transaction, so it is there whole or not at all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nexmoor_core::archive::{RoundReplay, read_manifest_version};
+use nexmoor_core::archive::{RETENTION_TIME, RoundReplay, read_manifest_version};
 use nexmoor_core::crypto::PublicKey;
 use nexmoor_core::manifest::Workflow;
 use nexmoor_core::stage::Registry;
 use nexmoor_core::wire::PartKey;
-use nexmoor_core::{Reason, ZoneId};
+use nexmoor_core::{NodeId, Reason, ZoneId};
 use rusqlite::types::Value;
 use rusqlite::{Connection, OptionalExtension, Params, Row, TransactionBehavior, params_from_iter};
 
@@ -319,6 +319,28 @@ impl Ledger {
     ) -> Result<(Arc<LedgerManifest>, Vec<u8>), LedgerError> {
         let certificates = self.read_certificate_bytes(cycle)?;
         Ok((self.select_manifest(read_manifest_version(&certificates)?, cycle)?, certificates))
+    }
+
+    /// Removes the devices from `silent_nodes` that may have been retired while they kept their receipts of `cycle`.
+    /// No recorder can ask a retired device, so the lack of its receipt indicates no failure.
+    pub(crate) fn remove_retired_nodes(
+        &mut self,
+        manifest: &LedgerManifest,
+        cycle: u64,
+        silent_nodes: &mut BTreeSet<NodeId>,
+    ) -> Result<(), LedgerError> {
+        let query = "SELECT later.cycle FROM cycles AS own JOIN cycles AS later ON later.round > own.round
+            WHERE own.cycle = ? ORDER BY min(later.start_unix_s - own.start_unix_s, ?) DESC, later.round LIMIT 1";
+        // Invalid certificates are a failure of their own cycle alone.
+        if !silent_nodes.is_empty()
+            && let Some(later_cycle) =
+                self.query_rows(query, (cycle, RETENTION_TIME.as_secs()), |row| row.get(0))?.pop()
+            && let Ok((later, _)) = self.read_certificates(later_cycle)
+        {
+            let later_nodes = manifest.mesh.get_manifest().map_nodes(later.mesh.get_manifest());
+            silent_nodes.retain(|node| later_nodes[node.to_index()].is_some());
+        }
+        Ok(())
     }
 
     /// Verifies the certificates of `cycle`, and returns them with their manifest.

@@ -195,6 +195,9 @@ fn verify_cycle(
     )?;
     let [is_late, is_unconfirmed] = [OfferState::Denied, OfferState::Unknown]
         .map(|state| offers.iter().flat_map(|offers| offers.states.values()).any(|offer| *offer == state));
+    if let Some(offers) = &mut offers {
+        ledger.remove_retired_nodes(&manifest, cycle, &mut offers.silent_nodes)?;
+    }
     let lacks_receipts = offers.as_ref().is_some_and(|offers| {
         let mut states = offers.states.iter();
         states.any(|(node, state)| *state == OfferState::Unknown && !offers.silent_nodes.contains(node))

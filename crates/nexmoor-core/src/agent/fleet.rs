@@ -53,9 +53,13 @@ impl Agent {
             if !agent.distribution.has_received_manifest(&header) {
                 agent.protocol.runtime.store.modify_state().device.submitted_version = header.version;
             }
-            let is_abandoned = manifest.to_manifest().is_ok_and(|next| agent.abandons_council(&next));
+            let next = manifest.to_manifest().ok();
+            let is_abandoned = next.as_ref().is_some_and(|next| agent.abandons_council(next));
             agent.distribution.accept_manifest(now, manifest)?;
             agent.distribution.set_council_abandoned(&header, is_abandoned);
+            agent.is_retiring = next.is_some_and(|next| {
+                agent.get_mesh().get_manifest().map_nodes(&next)[agent.get_node().to_index()].is_none()
+            });
             Ok(())
         })
     }
@@ -228,6 +232,10 @@ impl Agent {
         let stages = successor.get_mesh().get_manifest().workflow.stages.iter().enumerate();
         successor.previous_settled =
             stages.filter_map(|(index, stage)| Some((index, find_settled(stage)?))).collect();
+        self.protocol
+            .archive
+            .offers
+            .add_announcers(&self.protocol.runtime, &self.protocol.participant.outcomes);
         successor.protocol.archive = core::mem::take(&mut self.protocol.archive);
         successor.protocol.archive.set_running_manifest(now, successor.distribution.get_running_manifest());
         let binding = (self.get_binding_mesh().clone(), self.get_binding_answers().to_vec());

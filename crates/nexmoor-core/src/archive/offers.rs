@@ -5,6 +5,7 @@
 //! An offer does not wait for the disk, so a restart within a cycle can lose it.
 
 use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
@@ -44,7 +45,7 @@ pub struct Offer {
     pub stage_indexes: Vec<u16>,
     /// Whether that is all.
     pub coverage: Coverage,
-    /// The neighbors that have told this device of their own offer of all stages, by their ids in the round's manifest.
+    /// The neighbors that have told this device of their own offer of these stages, by their ids in the round's manifest.
     pub informants: NodeSet,
     /// Whether the boot that first offered the round had caught up in it or in an earlier one.
     pub is_after_catch_up: bool,
@@ -116,8 +117,8 @@ pub(crate) struct OfferLog {
     cycle: Option<u64>,
     /// The cycle of the first binding round that began after `start`.
     first_complete_cycle: Option<u64>,
-    /// The manifest version and the cycle of this boot's latest offer, to which alone informants are added.
-    manifest_cycle: Option<(u32, u64)>,
+    /// The mesh and the cycle of this boot's latest offer, to which alone informants are added.
+    manifest_cycle: Option<(Arc<Mesh>, u64)>,
 }
 
 fn describe_offer(cycle: u64) -> HelloCause {
@@ -243,30 +244,52 @@ impl OfferLog {
             }
             offer.stage_indexes.push(index);
             offer.withheld_stage_count += u16::from(is_withheld);
-            self.manifest_cycle = Some((environment.mesh.get_manifest().version, cycle));
+            self.manifest_cycle = Some((environment.mesh.clone(), cycle));
         }
         if !is_withheld && self.find_offer(cycle).is_some_and(|offer| offer.withheld_stage_count > 0) {
             self.modify_offer(environment.now, cycle).withheld_stage_count = 0;
         }
         if view.evaluator.is_complete() {
-            outcomes
-                .list_announcers(view.get_stage_progress())
-                .for_each(|index| self.add_informant(environment, cycle, index));
+            self.add_announcers(runtime, outcomes);
         }
     }
 
+    /// Notes the neighbors that have announced the current binding outcome. No further stage of its round may follow,
+    /// so that outcome must be complete, or the last one under its manifest.
+    pub fn add_announcers(&mut self, runtime: &Runtime, outcomes: &Outcomes) {
+        let (environment, Some(view)) = (&runtime.environment, outcomes.get_binding(runtime)) else { return };
+        for index in outcomes.list_announcers(view.get_stage_progress()) {
+            self.add_informant(environment, environment.get_cycle_position().cycle, index);
+        }
+    }
+
+    /// Returns the mesh of the round of `cycle`, if that is this boot's latest offer. A fleet change may have followed.
+    fn find_offer_mesh(&self, cycle: u64) -> Option<&Mesh> {
+        self.manifest_cycle.as_ref().filter(|(_, offer_cycle)| *offer_cycle == cycle).map(|(mesh, _)| &**mesh)
+    }
+
     fn has_all_stages(&self, environment: &Environment, cycle: u64) -> bool {
-        self.find_offer(cycle).is_some_and(|offer| offer.stage_indexes.len() == environment.stages.len())
+        let stages = &self.find_offer_mesh(cycle).unwrap_or(&environment.mesh).get_manifest().workflow.stages;
+        self.find_offer(cycle).is_some_and(|offer| offer.stage_indexes.len() == stages.len())
+    }
+
+    /// Returns the id that the neighbor at `index` has in [`Self::find_offer_mesh`].
+    fn find_informant(&self, environment: &Environment, cycle: u64, index: usize) -> Option<NodeId> {
+        let (mesh, offer_mesh) = (&environment.mesh, self.find_offer_mesh(cycle)?);
+        let neighbor = mesh.get_neighbors(environment.node).get(index)?.node;
+        let get_key =
+            |mesh: &Mesh, node: NodeId| Some(mesh.get_manifest().devices.get(node.to_index())?.signing_key);
+        let mut nodes = core::iter::once(neighbor).chain(offer_mesh.get_nodes());
+        nodes.find(|node| get_key(offer_mesh, *node) == get_key(mesh, neighbor))
     }
 
     /// Notes the offer of the neighbor at `index`. That causes no write, and is saved with the next one.
     fn add_informant(&mut self, environment: &Environment, cycle: u64, index: usize) {
-        let (mesh, Some(logged)) = (&environment.mesh, self.offers.get_mut(&cycle)) else { return };
-        if self.manifest_cycle == Some((mesh.get_manifest().version, cycle))
-            && let Some(neighbor) = mesh.get_neighbors(environment.node).get(index)
-            && !logged.offer.informants.contains(neighbor.node)
+        if let Some(node) = self.find_informant(environment, cycle, index)
+            && let Some(logged) = self.offers.get_mut(&cycle)
+            && !logged.offer.informants.contains(node)
         {
-            logged.offer.informants = logged.offer.informants.iter().chain([neighbor.node]).collect();
+            logged.offer.informants = logged.offer.informants.iter().chain([node]).collect();
             logged.is_saved = false;
         }
     }

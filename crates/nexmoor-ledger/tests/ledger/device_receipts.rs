@@ -6,13 +6,17 @@ use nexmoor_core::NodeId;
 use nexmoor_core::archive::{OfferReceipt, OfferSummary};
 use nexmoor_core::crypto::{decode_value, encode_value};
 use nexmoor_core::wire::{PartKey, Signed};
+use nexmoor_ledger::{Grouping, UnconfirmedCycle, export_csv};
+use nexmoor_processors::build_registry;
 use nexmoor_testbed::fault::{Fault, FaultKind};
+use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
+use crate::fleet::create_options;
 use crate::offers::{find_offer_time_s, list_offered_devices, list_released_devices};
 use crate::simulated_agent::{SimulatedAgent, invert_bit};
-use crate::{TemporaryLedger, build_short_scenario};
+use crate::{TemporaryLedger, build_options, build_short_scenario};
 
 type StoredReceipts = (u8, Vec<(NodeId, OfferReceipt)>, Vec<Signed<OfferSummary>>);
 
@@ -222,40 +226,80 @@ fn known_issue_an_absent_device_counts_for_a_round_that_it_offers_after_a_restar
     assert!(released.contains(&node), "a settled binding allocation is not billed");
 }
 
-/// Submits a plan that retires device 8, `delay_s` after the first offers. Returns whether a recorder that starts after the
-/// switch bills every cycle that this device has offered.
-fn is_retired_device_billed(delay_s: f64) -> bool {
-    let scenario = build_short_scenario(9, 2, 12.0);
-    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
-    assert!(simulation.wait_until(60.0, |mesh| list_offered_devices(mesh, 0).len() == 9));
+/// Submits a plan that retires the last device, `delay_s` after the first offers, and starts a recorder after the switch.
+fn record_retirement(scenario: &Scenario, delay_s: f64) -> (Simulation, TemporaryLedger) {
+    let (mut simulation, file) = (Simulation::new(scenario, 1).unwrap(), TemporaryLedger::new());
+    let mut deployment = scenario.deployment.clone();
+    assert!(
+        simulation.wait_until(60.0, |mesh| list_offered_devices(mesh, 0).len() == deployment.devices.len())
+    );
     simulation.run_for(delay_s);
-    let workflow = simulation.get_mesh().get_manifest().workflow.clone();
-    let mut deployment = scenario.deployment;
     deployment.devices.pop();
-    deployment.links.retain(|link| !link.nodes.contains(&NodeId(8)));
+    deployment.links.retain(|link| !link.nodes.contains(&NodeId(deployment.devices.len() as u32)));
     // The aquifer's matrix has a row for the retired device.
     deployment.workflow.stages.truncate(2);
     simulation.plan_update(&deployment, &[]).unwrap();
     simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
     simulation.run_until(60.0);
     SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 200.0);
-    (0..4).filter(|index| list_offered_devices(&simulation, *index).contains(&NodeId(8))).all(|index| {
+    (simulation, file)
+}
+
+/// Returns whether [`record_retirement`] bills every cycle that the retired device has offered.
+fn is_retired_device_billed(scenario: &Scenario, delay_s: f64) -> bool {
+    let workflow = Simulation::new(scenario, 1).unwrap().get_mesh().get_manifest().workflow.clone();
+    let (simulation, file) = record_retirement(scenario, delay_s);
+    let retired_node = NodeId(scenario.deployment.devices.len() as u32 - 1);
+    (0..4).filter(|index| list_offered_devices(&simulation, *index).contains(&retired_node)).all(|index| {
         let cycle = simulation.get_first_cycle() + index as u64;
         let (_, devices) = file.open_ledger().read_cycle(&workflow, cycle).unwrap();
         let offered = list_offered_devices(&simulation, index);
-        assert!(offered.range(..NodeId(8)).all(|node| devices[node.to_index()].can_act()));
-        devices[8].can_act()
+        assert!(offered.range(..retired_node).all(|node| devices[node.to_index()].can_act()));
+        devices[retired_node.to_index()].can_act()
     })
 }
 
-/// See `journal/bug-retired_device_unbilled.md`.
 #[test]
-#[should_panic(expected = "the retired device is unbilled")]
-fn known_issue_a_device_that_is_retired_while_the_recorder_is_down_is_unbilled() {
-    for delay_s in 0..12 {
-        assert!(
-            is_retired_device_billed(delay_s.into()),
-            "the retired device is unbilled with delay_s = {delay_s}"
-        );
+fn a_device_that_is_retired_while_the_recorder_is_down_is_billed() {
+    for (node_count, period_s, delay_count) in [(9, 12.0, 12), (12, 60.0, 2)] {
+        for delay_s in 0..delay_count {
+            assert!(
+                is_retired_device_billed(&build_short_scenario(node_count, 2, period_s), delay_s.into()),
+                "the retired device is unbilled with period_s = {period_s} and delay_s = {delay_s}"
+            );
+        }
     }
+}
+
+#[test]
+fn a_device_that_is_retired_during_the_iteration_is_billed() {
+    let overrides = [("groundwater.method".to_string(), "jacobi".to_string())].into();
+    let options = GenerateOptions {
+        cycle_duration_s: 60.0,
+        input_window_s: 2.0,
+        delay_ms: Some(100.0),
+        overrides,
+        ..build_options(12, 2)
+    };
+    let scenario = generate_scenario(&options).unwrap();
+    let (simulation, file) = record_retirement(&scenario, 0.0);
+    assert_eq!(file.verify_against(&simulation).unwrap().unfinished_cycles, [simulation.get_first_cycle()]);
+    assert!(is_retired_device_billed(&scenario, 0.0));
+}
+
+#[test]
+fn a_retired_device_that_no_neighbor_confirms_makes_its_cycle_incomplete() {
+    let scenario = build_short_scenario(12, 2, 60.0);
+    let pause_s = find_offer_time_s(&scenario, NodeId(11));
+    let (simulation, file) =
+        record_retirement(&scenario.add_fault(FaultKind::Pause, [11], pause_s + 0.1, 50.0), 1.0);
+    assert_eq!(file.verify_against(&simulation).unwrap().incomplete_cycles, [simulation.get_first_cycle()]);
+    let options = create_options(Grouping::Device, None);
+    let report = export_csv(&mut file.open_ledger(), &build_registry(), &options, std::io::sink()).unwrap();
+    let expected = UnconfirmedCycle {
+        cycle: simulation.get_first_cycle(),
+        devices: vec!["11".into()],
+        is_incomplete: true,
+    };
+    assert_eq!(report.unconfirmed_cycles, [expected]);
 }

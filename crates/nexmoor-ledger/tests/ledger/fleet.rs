@@ -12,7 +12,7 @@ use nexmoor_testbed::simulator::Simulation;
 use crate::simulated_agent::SimulatedAgent;
 use crate::{TemporaryLedger, build_scenario, build_short_scenario};
 
-fn create_options(grouping: Grouping, farm: Option<&str>) -> ExportOptions {
+pub fn create_options(grouping: Grouping, farm: Option<&str>) -> ExportOptions {
     ExportOptions {
         grouping,
         interval_s: 0.0..f64::MAX,

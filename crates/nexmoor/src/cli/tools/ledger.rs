@@ -275,7 +275,7 @@ fn format_verification(verification: &Verification) -> String {
         let _ = writeln!(
             text,
             "cycle {cycle} lacks the receipts of some devices, which count as absent; they and their neighbors have \
-             not been reached since it ended, or the receipts were deleted"
+             not been reached since it ended, they were retired, or the receipts were deleted"
         );
     }
     if let Some([first, last]) = interval_unix_s.map(|bounds| bounds.map(format_time)) {
