@@ -22,6 +22,13 @@ A device boots in the window without a statement on that cycle, reports, and reb
 
 **Cause.** The first boot's agent was still catching up, so the statement names no round, and the controller substitutes the second boot's catch-up round.
 
-**Why it stays.** The same file results if a run has delivered the cycle, and the device then reboots twice. Only the earlier statement tells the two apart, and one that does not name the cycle may come from a failed disk or an old image. A missed delivery is preferred to a second one.
+**Why it stays.** Two histories give the second boot the same files, clocks and replies, and need different outcomes:
+
+| history | before the second boot | it must |
+| --- | --- | --- |
+| 1 | The device has been off for hours. It boots in the window, reports, and loses power. | deliver |
+| 2 | The device has run for hours with a checkpoint directory that accepts no write. It reports, opens the valve, and loses power before its agent has written the offer. It boots with a writable directory and a saved clock that shows the window, and loses power before it has heard a neighbor. | skip |
+
+The former statement is outdated in both, so carrying its round over would deliver history 2 twice. The agent's receipt lacks the offer in both. Telling them apart needs an offer that waits for the agent's disk, and then a full disk would stop that device's water. A missed delivery is preferred to a second one.
 
 **Test.** `test_a_reboot_during_the_catch_up_skips_no_billed_cycle` is expected to fail.

@@ -5,7 +5,7 @@ cycle, or as soon as the sensor or the agent fails before the delivery. Replace 
 
 It delivers a cycle at most once, and only within that cycle, under any restart, pause or clock. A cycle has one binding
 round, and each run delivers the rounds that reach the agent after its start, in ascending order. It delivers an earlier
-one only if a checkpoint beside MOISTURE_FILE proves that no run has.
+one only if a checkpoint in STATE_DIRECTORY proves that no run has.
 
 Usage: python valve_controller.py MOISTURE_FILE [--agent HOST:PORT] [--outage-m3 VOLUME] [--outage-after-s SECONDS]
 """
@@ -36,6 +36,8 @@ MAX_TIME_JITTER_S = 1.0
 INVALID_INPUT_STATUS = 422
 MAX_CYCLE_COUNT = 10_000
 DEVICE_PLACEHOLDER = "{device}"
+# All runs for one valve must share the checkpoint, so its path depends on no argument, user or environment variable.
+STATE_DIRECTORY = Path("/var/tmp")
 
 logger = logging.getLogger("valve_controller")
 
@@ -129,20 +131,29 @@ class OutageState:
         self.path, self.period_s = path, math.inf
         self.may_have_delivered = False
         """Whether such a delivery may lie in the current cycle."""
+        self.marker_path = ""
+        """A file whose existence states the same to the runs with another `path`."""
         with contextlib.suppress(OSError, TypeError, ValueError):
             if path:
-                period_s, self.may_have_delivered = json.loads(path.read_text())
-                self.period_s = float(period_s)
+                period_s, self.may_have_delivered, *marker_paths = json.loads(path.read_text())
+                self.period_s, self.marker_path = float(period_s), "".join(marker_paths)
 
-    def write_state(self, period_s: float, may_have_delivered: bool) -> None:
+    def record_delivery(self) -> None:
+        """Stores that a delivery follows. `may_have_delivered` tells whether that has succeeded."""
+        self.write_state(self.period_s, True, self.marker_path)
+        with contextlib.suppress(OSError), open(self.marker_path, "w") as file:
+            os.fsync(file)
+
+    def write_state(self, period_s: float, may_have_delivered: bool, marker_path: str) -> None:
         """Replaces the state if it differs. If the disk fails, the former one stays."""
+        state = period_s, may_have_delivered, marker_path
         try:
-            if self.path and (period_s, may_have_delivered) != (self.period_s, self.may_have_delivered):
+            if self.path and state != (self.period_s, self.may_have_delivered, self.marker_path):
                 with self.path.open("w") as file:
-                    json.dump([period_s, may_have_delivered], file)
+                    json.dump(state, file)
                     file.flush()
                     os.fsync(file)
-                self.period_s, self.may_have_delivered = period_s, may_have_delivered
+                self.period_s, self.may_have_delivered, self.marker_path = state
         except OSError as error:
             logger.warning("%s was not written, so outage water may be skipped: %s", self.path, error)
 
@@ -151,6 +162,7 @@ class OutageState:
 class MeshState:
     """The mesh's time and rounds, as the agent last reported them. The device's wall clock is never read."""
 
+    mesh_id: str = ""
     device_name: str = ""
     offset_s: float = 0.0
     used_round: float = math.inf
@@ -267,11 +279,12 @@ def wait_for_schedule(
     while True:
         try:
             mesh.read_status(agent)
+            mesh.mesh_id = agent.get_mesh_id()
             return agent.get_schedule()
         except nexmoor.NexmoorError as error:
             logger.warning("no schedule: %s", error)
         if outage.volume_m3 > 0 and time.clock_gettime(time.CLOCK_BOOTTIME) >= due_s:
-            state.write_state(state.period_s, may_have_delivered=True)
+            state.record_delivery()
             if state.may_have_delivered:
                 device.deliver_water(outage.volume_m3)
             due_s = time.clock_gettime(time.CLOCK_BOOTTIME) + state.period_s
@@ -292,6 +305,15 @@ def wait_for_cycle(
         time.sleep(min(max(schedule.get_cycle_end(now_s) - now_s, 0.0), RETRY_INTERVAL_S))
 
 
+def compute_max_period_s(schedule: nexmoor.Schedule, cycle: int) -> float:
+    """Returns the length of the longest cycle from `cycle` on, including a planned change of the period."""
+    boundaries = [segment.first_cycle for segment in schedule.segments if segment.first_cycle > cycle]
+    cycles = [cycle, *boundaries, *(boundary - 1 for boundary in boundaries)]
+    return round(
+        max(schedule.get_cycle_start(other + 1) - schedule.get_cycle_start(other) for other in cycles), 3
+    )
+
+
 def run_controller(
     agent: nexmoor.Agent,
     device: Device,
@@ -299,19 +321,24 @@ def run_controller(
     checkpoint_path: Path | None = None,
     outage_path: Path | None = None,
 ) -> None:
-    """Runs until an exception. The device's name replaces `DEVICE_PLACEHOLDER` in `checkpoint_path`."""
+    """Runs until an exception. The mesh's id and the device's name replace `DEVICE_PLACEHOLDER` in `checkpoint_path`."""
     try:
         device.close_valve()
         outage_state, outage_s = OutageState(outage_path), 0.0
         mesh, delivered_cycles = MeshState(), deque[int](maxlen=MAX_CYCLE_COUNT)
         schedule = wait_for_schedule(agent, mesh, device, outage, outage_state)
+        marker_path = ""
         if checkpoint_path:
-            name = checkpoint_path.name.replace(DEVICE_PLACEHOLDER, quote(mesh.device_name, safe=""))
-            checkpoint_path = checkpoint_path.with_name(name)
+            device_id = quote(f"{mesh.mesh_id[:16]}.{mesh.device_name}", safe="")
+            checkpoint_path = checkpoint_path.with_name(
+                checkpoint_path.name.replace(DEVICE_PLACEHOLDER, device_id)
+            )
+            marker_path = f"{checkpoint_path}.outage"
         mesh.checkpoint = checkpoint = Checkpoint(checkpoint_path, schedule.get_cycle(mesh.get_time_s()))
         mesh.inherited_checkpoint = copy.copy(checkpoint)
         # The mesh time may be wrong during an outage, so the latest outage delivery is dated by the boot clock.
-        outage_boot_s = time.clock_gettime(time.CLOCK_BOOTTIME) if outage_state.may_have_delivered else None
+        may_have_delivered = outage_state.may_have_delivered or os.path.exists(marker_path)
+        outage_boot_s = time.clock_gettime(time.CLOCK_BOOTTIME) if may_have_delivered else None
 
         def has_delivery(cycle: int) -> bool:
             return cycle in delivered_cycles or (
@@ -326,9 +353,12 @@ def run_controller(
         while True:
             previous_cycle, (schedule, cycle) = cycle, wait_for_cycle(agent, mesh, schedule, cycle)
             start_s, end_s = schedule.get_cycle_start(cycle), schedule.get_cycle_start(cycle + 1)
-            if outage.volume_m3 > 0 or outage_state.may_have_delivered:
+            if outage.volume_m3 > 0 or outage_state.period_s < math.inf:
                 is_delivered = outage_state.may_have_delivered and has_delivery(cycle)
-                outage_state.write_state(round(end_s - start_s, 3), is_delivered)
+                outage_state.write_state(compute_max_period_s(schedule, cycle), is_delivered, marker_path)
+            if not has_delivery(cycle):
+                with contextlib.suppress(OSError):
+                    os.remove(marker_path)
             cycles = [other for other in (cycle, cycle + 1) if not has_delivery(other)]
             # A previous run's statement on this cycle has an earlier round, so it stays until the wait has ended.
             is_inherited = previous_cycle is None and cycle in checkpoint.cycles
@@ -394,7 +424,7 @@ def main() -> None:
         )
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     agent, device = nexmoor.Agent(arguments.agent, timeout_s=5.0), FileDevice(arguments.moisture_file)
-    checkpoint_path = arguments.moisture_file.with_name(f"valve.{DEVICE_PLACEHOLDER}.checkpoint")
+    checkpoint_path = STATE_DIRECTORY / f"valve.{DEVICE_PLACEHOLDER}.checkpoint"
     outage_path = Path(f"{arguments.moisture_file}.{agent.address}.outage")
     run_controller(agent, device, outage, checkpoint_path, outage_path)
 

@@ -11,6 +11,7 @@ from conftest import FAST_SETTINGS
 
 import nexmoor
 from nexmoor.binary import run_command
+from nexmoor.documents import ScheduleSegment
 
 FIRST, LAST = (0, 0), (1, 2)
 
@@ -19,7 +20,10 @@ FIRST, LAST = (0, 0), (1, 2)
 def mesh(irrigation):
     with irrigation.start_mesh(period="4s", input_window="500ms") as mesh:
         assert mesh.set_parameter("quota_m3", 3) == "acknowledged"
+        mesh_id = mesh.agents[FIRST].get_mesh_id()
         yield mesh
+    for path in valve_controller.STATE_DIRECTORY.glob(f"valve.{mesh_id[:16]}.*"):
+        path.unlink()
 
 
 def wait_for_cycle(mesh):
@@ -153,6 +157,9 @@ class ScriptedSite:
 
     def get_schedule(self):
         return self.schedule
+
+    def get_mesh_id(self):
+        return "a" * 64
 
     def get_status(self):
         if self.is_agent_down:
@@ -434,15 +441,29 @@ def test_a_run_that_cannot_open_the_checkpoint_causes_no_second_delivery(site, t
     assert site.deliveries == [(1001, 1.0)]
 
 
-def test_all_spellings_of_an_address_share_one_checkpoint(site, tmp_path, monkeypatch):
+@pytest.fixture
+def run_main(site, tmp_path, monkeypatch):
+    """Returns a function that runs `main` until `end_s`, with a sensor file in `directory_name`."""
+    monkeypatch.setattr(valve_controller, "STATE_DIRECTORY", tmp_path)
     monkeypatch.setattr(nexmoor, "Agent", lambda *_arguments, **_options: site)
     monkeypatch.setattr(valve_controller, "FileDevice", lambda _path: site)
     monkeypatch.setattr(valve_controller.signal, "signal", lambda *_arguments: None)
-    for address, end_s in ("127.0.0.1:1", 100_110), ("localhost:1", 100_130), ("127.0.0.1:1", 100_190):
-        site.address, site.end_s = address, end_s
-        monkeypatch.setattr(sys, "argv", ["valve_controller.py", str(tmp_path / "moisture")])
+    site.address = "127.0.0.1:1"
+
+    def run_until(end_s, directory_name, *options):
+        site.end_s, directory = end_s, tmp_path / directory_name
+        directory.mkdir(exist_ok=True)
+        monkeypatch.setattr(sys, "argv", ["valve_controller.py", str(directory / "moisture"), *options])
         with pytest.raises(KeyboardInterrupt):
             valve_controller.main()
+
+    return run_until
+
+
+def test_all_spellings_of_an_address_share_one_checkpoint(site, run_main):
+    for address, end_s in ("127.0.0.1:1", 100_110), ("localhost:1", 100_130), ("127.0.0.1:1", 100_190):
+        site.address = address
+        run_main(end_s, "service")
     assert site.deliveries == [(1001, 1.0)]
 
 
@@ -468,11 +489,44 @@ def test_a_boot_with_a_time_in_the_next_cycle_skips_no_round(site):
     assert site.deliveries == [(1001, 1.0), (1002, 1.0)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-valve_stale_checkpoint_delivers_twice.md"
-)
-def test_a_run_with_another_directory_causes_no_second_delivery(site, tmp_path):
-    for name, end_s in ("service", 100_110), ("manual", 100_130), ("service", 100_190):
-        site.checkpoint_path = tmp_path / name
-        site.run_until(end_s)
+def test_a_run_with_another_directory_causes_no_second_delivery(site, run_main):
+    for directory_name, end_s in ("service", 100_110), ("manual", 100_130), ("service", 100_190):
+        run_main(end_s, directory_name)
     assert site.deliveries == [(1001, 1.0)]
+
+
+def test_a_run_with_another_directory_delivers_a_round_that_no_run_has_delivered(site, run_main):
+    run_main(100_110, "service")
+    site.true_s = 100_140.0
+    run_main(100_190, "manual")
+    assert site.deliveries == [(1001, 1.0)]
+
+
+def test_the_checkpoint_of_another_mesh_permits_no_delivery(site, run_main):
+    run_main(100_110, "service")
+    site.true_s, site.get_mesh_id = 100_140.0, lambda: "b" * 64
+    run_main(100_290, "service")
+    assert site.deliveries == [(1002, 1.0)]
+
+
+def test_a_run_with_another_directory_skips_a_cycle_with_outage_water(site, run_main):
+    run_main(100_105, "service", "--outage-m3=2", "--outage-after-s=200")
+    site.is_agent_down = True
+    run_main(100_310, "service", "--outage-m3=2", "--outage-after-s=200")
+    site.is_agent_down = False
+    run_main(100_505, "manual")
+    run_main(100_590, "manual")
+    assert site.deliveries == [(1003, 2.0), (1004, 1.0), (1005, 1.0)]
+
+
+@pytest.mark.parametrize(("stop_s", "outage_m3"), [(100_210, 2.0), (100_310, 0.0)])
+def test_outage_water_without_the_agent_follows_a_longer_period(site, tmp_path, stop_s, outage_m3):
+    site.outage_path, site.allocation_m3 = tmp_path / "outage", 0.0
+    site.run_until(100_105, outage_m3=2.0)
+    segments = ScheduleSegment(0, 0.0, 100.0, 10.0), ScheduleSegment(1003, 100_300.0, 300.0, 10.0)
+    site.schedule = nexmoor.Schedule(300.0, 100.0, 10.0, segments)
+    site.run_until(stop_s, outage_m3=outage_m3)
+    cycles, site.is_agent_down = [], True
+    site.deliver_water = lambda _volume_m3: cycles.append(site.schedule.get_cycle(site.true_s))
+    site.run_until(101_400, outage_m3=2.0)
+    assert len(cycles) == len(set(cycles)) == 3

@@ -156,6 +156,10 @@ class Agent:
         """Returns the agent's state and diagnosis."""
         return Status.from_json(self._transport.request_json("GET", "/v1/status"))
 
+    def get_mesh_id(self) -> str:
+        """Returns the mesh's public recovery key in hexadecimal digits, which no fleet change alters."""
+        return str(self._transport.request_json("GET", "/v1/archive")["recovery_key"])
+
     def get_schedule(self) -> Schedule:
         """Returns the workflow's schedule."""
         return Schedule.from_json(self._transport.request_json("GET", "/v1/workflow"))
