@@ -1,7 +1,18 @@
-# A device that was retired while the recorder was down was unbilled (open)
+# A device that was retired while the recorder was down was unbilled
 
 Found by a model tester on running agents. The recorder started after five fleet changes, each of which retired a running device. For two cycles, `export` named two devices as silent after their report, counted them as absent, and exited with 0. One of those cycles released 5.58 m³ of the 6 m³ that it had allocated.
 
-**Cause**, from reading and not traced. The recorder cannot ask a retired device for its receipt. Its neighbors note its offer from a hello after the cycle's end, and only under that cycle's manifest, so an early switch leaves no evidence.
+The recorder cannot ask a retired device for its receipt, so only its neighbors can confirm it.
 
-**Test.** `known_issue_a_device_that_is_retired_while_the_recorder_is_down_is_unbilled`, on 9 simulated devices. With a period of 12 s, 1 of 12 submission times shows it. With 60 s, none of 4 did. No fix was tried.
+| cause | fix | test in `device_receipts.rs` |
+| --- | --- | --- |
+| A device announces an outcome only to neighbors that have not announced it, and a retired one sends no hello after the cycle. | Once it has stored its retirement, it announces its binding outcome to all of them. | `a_device_that_is_retired_while_the_recorder_is_down_is_billed` |
+| Only the announcement of a complete outcome counted, and the switch ends an iteration. | At the switch, that of the last outcome counts. | `a_device_that_is_retired_during_the_iteration_is_billed` |
+| A hello counted only under the cycle's manifest, so a switch also removed the evidence for devices that left later. | The sender's key gives its id in that manifest. | `neighbors_confirm_each_device_that_fails_after_a_cycle_with_a_fleet_change` |
+| A retired device that nobody confirmed was taken for a failed one. | If it was retired while it kept its receipt, `export` and `verify` exit with 3. | `a_retired_device_that_no_neighbor_confirms_makes_its_cycle_incomplete` |
+
+On 12 running agents with four retirements in four cycles, 78.5 of 88 m³ were billed before the fix, and all after it. That run revealed the third cause, which the first draft had missed.
+
+**Rejected.** Handing the signed receipts to the neighbors would also cover a whole retired farm. It needs a new message, which earlier agents count as invalid.
+
+**Cost.** A retiring device sends one message to each neighbor for each binding outcome. An agent keeps the former manifest in memory until its next offer. If a device fails between its report and the result, and is replaced within 90 minutes, that cycle stays incomplete.

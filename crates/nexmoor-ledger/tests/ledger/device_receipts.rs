@@ -226,30 +226,38 @@ fn known_issue_an_absent_device_counts_for_a_round_that_it_offers_after_a_restar
     assert!(released.contains(&node), "a settled binding allocation is not billed");
 }
 
-/// Submits a plan that retires the last device, `delay_s` after the first offers, and starts a recorder after the switch.
-fn record_retirement(scenario: &Scenario, delay_s: f64) -> (Simulation, TemporaryLedger) {
+/// Submits a plan that retires `node`, `delay_s` after the first offers, and starts a recorder at `start_s`.
+fn record_retirement(
+    scenario: &Scenario,
+    node: NodeId,
+    delay_s: f64,
+    start_s: f64,
+) -> (Simulation, TemporaryLedger) {
     let (mut simulation, file) = (Simulation::new(scenario, 1).unwrap(), TemporaryLedger::new());
     let mut deployment = scenario.deployment.clone();
     assert!(
         simulation.wait_until(60.0, |mesh| list_offered_devices(mesh, 0).len() == deployment.devices.len())
     );
     simulation.run_for(delay_s);
-    deployment.devices.pop();
-    deployment.links.retain(|link| !link.nodes.contains(&NodeId(deployment.devices.len() as u32)));
+    deployment.devices.remove(node.to_index());
+    deployment.links.retain(|link| !link.nodes.contains(&node));
+    for other in deployment.links.iter_mut().flat_map(|link| &mut link.nodes).filter(|other| **other > node) {
+        other.0 -= 1;
+    }
     // The aquifer's matrix has a row for the retired device.
     deployment.workflow.stages.truncate(2);
     simulation.plan_update(&deployment, &[]).unwrap();
     simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
-    simulation.run_until(60.0);
+    simulation.run_until(start_s);
     SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 200.0);
     (simulation, file)
 }
 
-/// Returns whether [`record_retirement`] bills every cycle that the retired device has offered.
+/// Retires the last device, and returns whether a recorder that starts after the switch bills all its offers.
 fn is_retired_device_billed(scenario: &Scenario, delay_s: f64) -> bool {
     let workflow = Simulation::new(scenario, 1).unwrap().get_mesh().get_manifest().workflow.clone();
-    let (simulation, file) = record_retirement(scenario, delay_s);
     let retired_node = NodeId(scenario.deployment.devices.len() as u32 - 1);
+    let (simulation, file) = record_retirement(scenario, retired_node, delay_s, 60.0);
     (0..4).filter(|index| list_offered_devices(&simulation, *index).contains(&retired_node)).all(|index| {
         let cycle = simulation.get_first_cycle() + index as u64;
         let (_, devices) = file.open_ledger().read_cycle(&workflow, cycle).unwrap();
@@ -282,7 +290,7 @@ fn a_device_that_is_retired_during_the_iteration_is_billed() {
         ..build_options(12, 2)
     };
     let scenario = generate_scenario(&options).unwrap();
-    let (simulation, file) = record_retirement(&scenario, 0.0);
+    let (simulation, file) = record_retirement(&scenario, NodeId(11), 0.0, 60.0);
     assert_eq!(file.verify_against(&simulation).unwrap().unfinished_cycles, [simulation.get_first_cycle()]);
     assert!(is_retired_device_billed(&scenario, 0.0));
 }
@@ -291,8 +299,12 @@ fn a_device_that_is_retired_during_the_iteration_is_billed() {
 fn a_retired_device_that_no_neighbor_confirms_makes_its_cycle_incomplete() {
     let scenario = build_short_scenario(12, 2, 60.0);
     let pause_s = find_offer_time_s(&scenario, NodeId(11));
-    let (simulation, file) =
-        record_retirement(&scenario.add_fault(FaultKind::Pause, [11], pause_s + 0.1, 50.0), 1.0);
+    let (simulation, file) = record_retirement(
+        &scenario.add_fault(FaultKind::Pause, [11], pause_s + 0.1, 50.0),
+        NodeId(11),
+        1.0,
+        60.0,
+    );
     assert_eq!(file.verify_against(&simulation).unwrap().incomplete_cycles, [simulation.get_first_cycle()]);
     let options = create_options(Grouping::Device, None);
     let report = export_csv(&mut file.open_ledger(), &build_registry(), &options, std::io::sink()).unwrap();
@@ -302,4 +314,19 @@ fn a_retired_device_that_no_neighbor_confirms_makes_its_cycle_incomplete() {
         is_incomplete: true,
     };
     assert_eq!(report.unconfirmed_cycles, [expected]);
+}
+
+/// The first switch shifts the ids and removes a stage, before the hellos that follow the cycle.
+#[test]
+fn neighbors_confirm_each_device_that_fails_after_a_cycle_with_a_fleet_change() {
+    let scenario = build_short_scenario(12, 2, 60.0);
+    for node in [3, 7, 11] {
+        let scenario = scenario.clone().add_fault(FaultKind::Crash, [node], 70.0, Fault::NEVER_S);
+        let (simulation, file) = record_retirement(&scenario, NodeId(1), 0.0, 90.0);
+        let verification = file.verify_against(&simulation).unwrap();
+        let cycle = simulation.get_first_cycle();
+        assert_eq!(file.open_ledger().list_cycles(0.0..f64::MAX).unwrap()[0].cycle, cycle);
+        assert!(read_receipts(&file, cycle).1.iter().all(|(other, _)| other.0 != node));
+        assert!(!verification.unconfirmed_cycles.contains(&cycle), "device {node}");
+    }
 }
