@@ -13,6 +13,20 @@ An agent checks every submitted manifest, and a copied one against the one in it
 
 **Tests.** `a_plan_from_a_backup_that_lacks_a_change_of_period_is_refused` and `a_drop_of_the_parameters_whose_version_the_mesh_has_run_is_refused`. A second model saw both fail without the fix. The tester's script passes, with `plan` and with `rotate-key`.
 
-**Limit.** A backup's plan with a later change of schedule of its own looks like one with `--running-version`. Only the `late_schedule` check of a submission refuses it, and `--renumber` skips that check. `known_issue_renumber_admits_a_plan_from_a_backup_with_its_own_change_of_period` shows that the agent accepts such a plan; it does not run a second binding round.
-
 **Cost.** One more refusal.
+
+## With a change of period of its own
+
+Such a plan looks like one with `--running-version`, so it passed `check_history`, and `--renumber` skipped the remaining check. On 7 agents of b722bf3, a bound cycle of 120 s then got a further binding round every 4 s.
+
+**Fix.** A device takes no manifest that gives another start or period to a cycle which its log has bound and which has not ended, or which that log is about to bind. That holds for a submission, for a neighbor's manifest and, at a council member, for a copy.
+A device that accepts such a manifest while its log stalls votes no more in that log. A neighbor's manifest is checked again every 5 s, so a device follows a mesh that has switched once its bound cycle has ended.
+
+**Rejected.** Refusing every plan that lacks a running segment. The correction of a pending period lacks one too, as does the remedy for a late switch, and neither misreads a bound cycle.
+
+**Tests.** `a_plan_from_a_backup_with_its_own_change_of_period_binds_no_cycle_twice_by_any_route` fails on b722bf3. Two others keep the remedy for a late switch, and the repeated check. The 7 agents now refuse the plan.
+
+**Two tests were wrong.** The expected failure used a running period that had not begun, so its plan read every bound cycle correctly. The last step of `a_plan_whose_new_period_has_begun_is_refused_until_it_is_planned_again` expected `--renumber` to accept
+a plan that misdates the running cycle. It now expects that refusal, and then the acceptance of a late plan that continues the running version.
+
+**Cost.** If such a plan is installed on empty disks that the council needs, the rounds stop until the bound cycle ends, and the mesh then switches to it.

@@ -1,9 +1,12 @@
-# Open: a device with a stray manifest takes the correction only from a neighbor
+# A device with a stray manifest took the correction only from a neighbor
 
 Found by a model tester on running agents, as a regression of [the check of a plan's history](bug-backup_plan_binds_cycle_twice.md). A device that was cut off got another version 2, with a new `period`. It then refused the mesh's version 3 from `update-manifest`, and did not start with it in its directory.
 
-**Cause.** Those two routes compare the plan with the device's manifest, also if no round was decided under that.
+**Cause.** Those two routes compared the plan with the device's manifest, also if no round was decided under that.
 
-**Why it stays.** A device without a decision cannot tell whether its own manifest or the submitted one is the stray. Accepting there would bind a cycle twice again, if a backup's plan arrives just after a switch. That bug was worse, and the device does accept the correction from a neighbor. No other fix was tried.
+**Fix.** Every route compares it with the latest manifest under which the disk holds a decision or a lock, since a succession reads only such a log. A device without either cannot tell which manifest is the stray one, so a submission needs `--renumber`, which the refusal names.
+A device that has accepted the plan votes no more under its own manifest. So a backup's plan that arrives just after a switch cannot misread a later decision: each voter of that decision refuses it.
 
-**Test.** `known_issue_a_device_with_a_stray_manifest_refuses_a_submitted_correction` is expected to fail.
+**Tests.** `a_device_with_a_stray_manifest_takes_a_submitted_correction_on_request` and `a_device_with_a_stray_manifest_starts_with_a_copied_correction` run agent processes, and fail on b722bf3. No test has that race after a switch.
+
+**Cost.** A start with a copied manifest reads the archived manifests before its first write.

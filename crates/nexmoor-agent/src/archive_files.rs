@@ -44,7 +44,23 @@ fn format_manifest_name(index: usize) -> String {
     format!("{MANIFEST_PREFIX}{index}")
 }
 
+/// Returns the manifest with `version` from the archive in `directory`.
+pub(crate) fn read_archived_manifest(
+    directory: PathBuf,
+    recovery_key: PublicKey,
+    version: u32,
+) -> Option<SignedManifest> {
+    let files = ArchiveFiles::new(directory, recovery_key);
+    let mut manifests =
+        files.list_manifest_indexes().ok()?.into_iter().filter_map(|index| files.read_manifest(index));
+    manifests.find(|manifest| manifest.get_header().version == version)
+}
+
 impl ArchiveFiles {
+    fn new(directory: PathBuf, recovery_key: PublicKey) -> Self {
+        Self { directory, recovery_key, rotation_time: Instant::now(), min_version: Arc::default() }
+    }
+
     /// Returns the first `max_bytes` of the file `name`, as far as they can be read.
     fn read_file(&self, name: &str, max_bytes: usize) -> Vec<u8> {
         let (path, mut content) = (self.directory.join(name), Vec::new());
@@ -190,12 +206,7 @@ impl ArchiveWriter {
     pub fn spawn(directory: PathBuf, recovery_key: PublicKey) -> io::Result<Self> {
         let ((writes, write_receiver), (result_sender, results)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let files = ArchiveFiles {
-            directory,
-            recovery_key,
-            rotation_time: Instant::now(),
-            min_version: Arc::default(),
-        };
+        let files = ArchiveFiles::new(directory, recovery_key);
         let min_version = files.min_version.clone();
         let run_thread = move || files.run_thread(write_receiver, &result_sender);
         let thread = thread::Builder::new().name("archive".into()).spawn(run_thread)?.thread().clone();

@@ -15,11 +15,12 @@ use nexmoor_core::crypto::{PublicKey, SoftwareVerifier};
 use nexmoor_core::distribution::{Readiness, ReadinessError, UpdateError};
 use nexmoor_core::manifest::{DescentError, SignedManifest};
 use nexmoor_core::stage::{Algorithm, Registry};
-use nexmoor_core::{Agent, AgentConfig, Mesh};
+use nexmoor_core::{Agent, AgentConfig, Instant, Manifest, Mesh};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tracing::{error, info};
 
+use crate::archive_files::read_archived_manifest;
 use crate::driver::Driver;
 use crate::server::bind_links;
 use crate::types::{ManifestOptions, UpdateReport};
@@ -65,6 +66,17 @@ pub(crate) enum StoreError {
          already runs this manifest, pass --renumber instead"
     )]
     LateSchedule(u32),
+    #[error(
+        "the manifest lacks the schedule of version {0}, so it could bind the running cycle twice; save \
+         `GET /v1/archive/manifest` of an agent that runs version {0} as manifest.bin in the plan directory, and repeat \
+         the change from it"
+    )]
+    MisdatedCycle(u32),
+    #[error(
+        "{0}. This agent knows no round of its own manifest; if the rest of the mesh has never run that, pass --renumber \
+         instead"
+    )]
+    DivergedFromUndecided(DescentError),
     #[error(transparent)]
     Diverged(#[from] DescentError),
     #[error(
@@ -89,17 +101,29 @@ pub(crate) enum StoreError {
     NotReady(#[from] ReadinessError),
 }
 
+/// Refuses a `manifest` whose succession would misread one of the `cycles` of `earlier`.
+fn check_cycles(manifest: &Manifest, earlier: &Manifest, cycles: &[u64]) -> Result<(), StoreError> {
+    let is_misdated = cycles.iter().any(|cycle| manifest.misdates_cycle(earlier, *cycle));
+    (!is_misdated).then_some(()).ok_or(StoreError::MisdatedCycle(earlier.version))
+}
+
 /// What only a client's manifest must pass. A device that refused a neighbor's for these causes would be left behind.
 struct SubmissionCheck {
     schedule: Option<ScheduleCheck>,
     readiness: Option<Readiness>,
     restores_devices: bool,
     starts_epoch: bool,
+    /// Whether the running manifest is the newest one, and this device cannot show that a quorum ran it.
+    may_be_stray: bool,
 }
 
 impl SubmissionCheck {
     fn check_mesh(self, mesh: &Mesh, newest: &Mesh) -> Result<(), StoreError> {
-        mesh.get_manifest().check_history(newest.get_manifest())?;
+        match mesh.get_manifest().check_history(newest.get_manifest()) {
+            Err(error) if !self.may_be_stray => return Err(error.into()),
+            Err(error) if self.schedule.is_some() => return Err(StoreError::DivergedFromUndecided(error)),
+            _ => {}
+        }
         let restored = mesh.get_manifest().list_restored_devices(newest.get_manifest());
         let omitted = mesh.get_manifest().list_omitted_devices(newest.get_manifest());
         let format_names = |mesh: &Mesh, nodes: &Vec<_>| {
@@ -165,6 +189,9 @@ pub(crate) struct Fleet {
     stored: Option<RunnableManifest>,
     /// The version of a received manifest that was not stored, and the cause.
     failure: Option<(u32, String)>,
+    /// A received manifest that waits until the running log binds no cycle, and the time of its next check. Waiting in
+    /// `writes` would block a client's correction.
+    deferred: Option<(Arc<SignedManifest>, Instant)>,
 }
 
 fn write_manifest(directory: &DeviceDirectory, signed: &SignedManifest) -> io::Result<()> {
@@ -213,6 +240,7 @@ impl Fleet {
             writes: JoinSet::new(),
             stored: None,
             failure: None,
+            deferred: None,
         }
     }
 
@@ -238,8 +266,7 @@ impl Fleet {
                     (newest, path) = (stored, self.directory.get_manifest_path());
                 }
                 Ok(stored) if stored.get_header().version < newest.get_header().version => {
-                    let (manifest, earlier) = (newest.to_manifest()?, stored.to_manifest()?);
-                    let descent = manifest.check_descent(&earlier).and(manifest.check_history(&earlier));
+                    let descent = newest.to_manifest()?.check_descent(&stored.to_manifest()?);
                     descent.map_err(|error| FileError::new(&path, error))?;
                 }
                 Ok(stored) if stored.get_header().root != newest.get_header().root => {
@@ -254,6 +281,33 @@ impl Fleet {
         }
         let manifest = RunnableManifest::build(Arc::new(newest), &self.registry);
         Ok((manifest.map_err(|error| FileError::new(&path, error))?, damage))
+    }
+
+    /// Refuses a manifest that was copied into `installed`, if it would misread the latest log on the disk of `agent`. It
+    /// must be called before the first write, after which the former manifest could not use that state.
+    pub fn check_copied_manifest(
+        &self,
+        agent: &Agent,
+        installed: &DeviceDirectory,
+        unix_time: Duration,
+    ) -> Result<(), ServerError> {
+        let (manifest, key) = (agent.get_mesh().get_manifest(), self.identity.recovery_key);
+        let Some(version) = agent.find_certified_version().filter(|version| *version < manifest.version)
+        else {
+            return Ok(());
+        };
+        let earlier = match self.directory.read_signed_manifest(&key).ok() {
+            Some(stored) if stored.get_header().version == manifest.version => None,
+            Some(stored) if stored.get_header().version == version => Some(stored),
+            stored => read_archived_manifest(self.directory.get_path().into(), key, version).or(stored),
+        };
+        let Some(earlier) = earlier.map(|signed| signed.to_manifest()).transpose()? else { return Ok(()) };
+        let cycle = agent.find_earlier_binding_cycle().filter(|cycle| {
+            earlier.version == version && *cycle >= earlier.workflow.policy.locate_cycle(unix_time).0
+        });
+        let history = manifest.check_history(&earlier).map_err(StoreError::from);
+        let result = history.and(check_cycles(manifest, &earlier, cycle.as_slice()));
+        Ok(result.map_err(|error| FileError::new(&installed.get_manifest_path(), error))?)
     }
 
     /// Returns the configuration of an agent without stored state, or an error if `manifest` retires this device.
@@ -288,24 +342,32 @@ impl Fleet {
     fn start_write(
         &mut self,
         agent: &Agent,
+        now: Instant,
         signed: Arc<SignedManifest>,
         reply: Option<Reply>,
         check: Option<SubmissionCheck>,
         delay: Duration,
     ) {
         let (registry, directory, input) = (self.registry.clone(), self.directory.clone(), signed.clone());
-        let (running, is_decided) = (agent.get_mesh(), agent.is_manifest_decided());
+        let (running, certified_version) = (agent.get_mesh(), agent.find_certified_version());
+        // Any later manifest may itself be the stray one, which the mesh's next plan must replace.
+        let certified = std::iter::once(agent.get_signed_manifest())
+            .chain(agent.list_former_manifests())
+            .find(|manifest| Some(manifest.get_header().version) == certified_version)
+            .cloned();
+        let cycles = agent.list_bindable_cycles(now);
         let newest = self.stored.as_ref().map_or(running, |stored| &stored.mesh).clone();
         let key = self.identity.keys.to_signing_key().verifying_key().to_bytes();
         let (running, bound_address) = (running.clone(), self.bound_address);
         let store_manifest = move || {
             let manifest = RunnableManifest::build(input, &registry)?;
             manifest.mesh.get_manifest().check_descent(newest.get_manifest())?;
-            // A manifest without a decision may itself be the stray one, which the mesh's next plan must replace.
-            if is_decided {
-                manifest.mesh.get_manifest().check_history(running.get_manifest())?;
+            if let Some(certified) = certified {
+                let earlier = certified.to_manifest().map_err(ServerError::from)?;
+                manifest.mesh.get_manifest().check_history(&earlier)?;
             }
             check.map(|check| check.check_mesh(&manifest.mesh, &newest)).transpose()?;
+            check_cycles(manifest.mesh.get_manifest(), running.get_manifest(), &cycles)?;
             bound_address.map(|bound| check_address(&manifest.mesh, &running, &key, bound)).transpose()?;
             write_manifest(&directory, &manifest.signed)?;
             Ok(manifest)
@@ -347,9 +409,12 @@ impl Driver {
                     readiness: self.agent.get_readiness(self.get_now()).filter(|_| !is_repeated),
                     restores_devices: options.restore_devices,
                     starts_epoch: options.start_epoch,
+                    may_be_stray: self.fleet.stored.is_none()
+                        && self.agent.find_certified_version() != Some(running.get_manifest().version),
                 };
                 self.fleet.start_write(
                     &self.agent,
+                    self.get_now(),
                     Arc::new(signed),
                     Some(reply),
                     Some(check),
@@ -366,10 +431,17 @@ impl Driver {
     }
 
     pub fn store_received_manifest(&mut self) {
-        if self.fleet.writes.is_empty()
-            && let Some(signed) = self.agent.poll_manifest()
-        {
-            self.fleet.start_write(&self.agent, signed, None, None, Duration::ZERO);
+        if !self.fleet.writes.is_empty() {
+            return;
+        }
+        let now = self.get_now();
+        self.fleet
+            .deferred
+            .take_if(|(signed, _)| !matches!(self.agent.check_manifest(signed.get_header()), Ok(true)));
+        if let Some(signed) = self.agent.poll_manifest().or_else(|| {
+            self.fleet.deferred.take_if(|(_, retry_time)| now >= *retry_time).map(|(signed, _)| signed)
+        }) {
+            self.fleet.start_write(&self.agent, now, signed, None, None, Duration::ZERO);
         }
     }
 
@@ -390,13 +462,16 @@ impl Driver {
                     error!(version, %cause, "the received manifest cannot take effect");
                     self.fleet.failure = failure;
                 }
+                if matches!(cause, StoreError::MisdatedCycle(_)) {
+                    self.fleet.deferred = Some((signed.clone(), self.get_now() + RETRY_INTERVAL));
+                }
                 if matches!(cause, StoreError::Diverged(_)) {
                     self.agent.refuse_manifest(self.get_now(), signed.get_header());
                 }
                 if matches!(cause, StoreError::Write(_) | StoreError::Invalid(ServerError::Bind { .. }))
                     && self.agent.check_manifest(signed.get_header()).is_ok()
                 {
-                    self.fleet.start_write(&self.agent, signed, None, None, RETRY_INTERVAL);
+                    self.fleet.start_write(&self.agent, self.get_now(), signed, None, None, RETRY_INTERVAL);
                 }
             }
         }

@@ -150,6 +150,7 @@ impl AgentServer {
             udp_address: links.get_local_address(),
         };
         let mut agent = Agent::new(config, Instant(0), hooks.get_unix_time())?;
+        fleet.check_copied_manifest(&agent, &options.device_directory, hooks.get_unix_time())?;
         hooks.configure_agent(&mut agent, &mesh, node);
         let hook_routes = hooks.build_routes();
         let initial_state = agent.poll_write().expect("every start stores its boot id");

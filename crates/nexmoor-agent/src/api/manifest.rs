@@ -115,9 +115,10 @@ impl From<ManifestError> for ApiError {
 impl From<StoreError> for ApiError {
     fn from(error: StoreError) -> Self {
         let (status, code) = match error {
-            StoreError::Diverged(_) | StoreError::Refused(UpdateError::Descent(_)) => {
-                (StatusCode::CONFLICT, "diverged_plan")
-            }
+            StoreError::Diverged(_)
+            | StoreError::DivergedFromUndecided(_)
+            | StoreError::MisdatedCycle(_)
+            | StoreError::Refused(UpdateError::Descent(_)) => (StatusCode::CONFLICT, "diverged_plan"),
             StoreError::InheritedEpoch(_) => (StatusCode::CONFLICT, "inherited_epoch"),
             StoreError::RestoredDevices(..) | StoreError::OmittedDevices(..) => {
                 (StatusCode::CONFLICT, "restored_devices")

@@ -53,9 +53,12 @@ impl Agent {
             if !agent.distribution.has_received_manifest(&header) {
                 agent.protocol.runtime.store.modify_state().device.submitted_version = header.version;
             }
+            agent.distribution.accept_manifest(now, manifest.clone())?;
+            let switch_time = agent.get_mesh_time(now) + agent.estimate_switch_delay(now, &manifest);
             let next = manifest.to_manifest().ok();
-            let is_abandoned = next.as_ref().is_some_and(|next| agent.abandons_council(next));
-            agent.distribution.accept_manifest(now, manifest)?;
+            let is_abandoned = next
+                .as_ref()
+                .is_some_and(|next| agent.abandons_council(next) || agent.misreads_log(next, switch_time));
             agent.distribution.set_council_abandoned(&header, is_abandoned);
             agent.is_retiring = next.is_some_and(|next| {
                 agent.get_mesh().get_manifest().map_nodes(&next)[agent.get_node().to_index()].is_none()
@@ -77,6 +80,46 @@ impl Agent {
         let nodes = running.map_nodes(next);
         let retired = council.members.iter().filter(|member| nodes[member.to_index()].is_none());
         next.get_epoch_version() > running.version || retired.count() >= council.quorum.into()
+    }
+
+    /// Returns whether the succession of `next` could misread what the running log decides until `switch_time`.
+    fn misreads_log(&self, next: &Manifest, switch_time: Duration) -> bool {
+        let (running, proposal) =
+            (self.get_mesh().get_manifest(), self.protocol.runtime.get_latest_proposal());
+        let cycle = running.workflow.policy.locate_cycle(switch_time).0;
+        next.check_history(running).is_err()
+            || (next.misdates_cycle(running, cycle) && !proposal.used_cycles.contains(cycle))
+    }
+
+    /// Returns the bound cycles that have not ended, and the current one if the running log is about to bind it.
+    pub fn list_bindable_cycles(&self, now: Instant) -> Vec<u64> {
+        let (status, proposal) = (self.get_status(now), self.protocol.runtime.get_latest_proposal());
+        let is_deciding = self.is_manifest_decided() && status.is_in_contact && !status.is_log_stalled;
+        let current = self.get_mesh().get_policy().locate_cycle(self.get_mesh_time(now)).0;
+        let cycles = [
+            proposal.get_header().and_then(|header| header.get_latest_binding_cycle()),
+            self.get_latest_binding_cycle(),
+            self.get_binding_answers().first().and_then(|answer| answer.binding_cycle),
+            (is_deciding && !proposal.used_cycles.contains(current)).then_some(current),
+        ];
+        cycles.into_iter().flatten().filter(|cycle| *cycle >= current).collect()
+    }
+
+    /// Returns the latest manifest version under which this disk holds a decision or a lock, which shows that a quorum ran it.
+    pub fn find_certified_version(&self) -> Option<u32> {
+        let member = self.protocol.runtime.get_member_state();
+        if self.is_manifest_decided() || member.acceptor.get_locked_proposal().is_some() {
+            return Some(self.get_mesh().get_manifest().version);
+        }
+        let mut logs = member.earlier_logs.iter();
+        logs.rfind(|log| log.decided_round.is_some() || !log.held_checkpoints.is_empty())
+            .map(|log| log.index.version)
+    }
+
+    /// Returns the latest cycle that an earlier log has bound, at a member of its council that lacks the succession.
+    pub fn find_earlier_binding_cycle(&self) -> Option<u64> {
+        let ballot = self.protocol.runtime.get_member_state().earlier_ballot.as_ref()?;
+        ballot.content.proposal.get_header()?.get_latest_binding_cycle()
     }
 
     /// Returns the devices on which a switch cannot rely, or `None` if this device knows of no current round that settles.

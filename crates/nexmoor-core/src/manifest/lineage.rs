@@ -175,6 +175,18 @@ impl Manifest {
         Digest::compute("operator keys", &(self.operator_key, &self.delegation))
     }
 
+    /// Returns whether a succession would give `cycle` of `earlier` another start or period, and could thus bind its
+    /// time again. A later operator key resets those cycles instead.
+    pub fn misdates_cycle(&self, earlier: &Self, cycle: u64) -> bool {
+        let actual = &earlier.workflow.policy;
+        let assumed = (self.workflow.policy.to_earlier_schedule(earlier.version))
+            .unwrap_or_else(|| Policy { segments: Vec::new(), ..actual.clone() });
+        let describe_cycle =
+            |policy: &Policy| (policy.get_cycle_start(cycle), policy.get_segment(cycle).period);
+        self.get_generation() == earlier.get_generation()
+            && describe_cycle(&assumed) != describe_cycle(actual)
+    }
+
     /// Returns the cycles that get no binding round because the manifest of `version`, with that `period` and
     /// `schedule_offset`, used `cycles`: those that overlap one in time, and those that would repeat its number.
     pub(crate) fn convert_cycles(

@@ -226,6 +226,16 @@ async fn a_plan_whose_new_period_has_begun_is_refused_until_it_is_planned_again(
     mesh.update_manifest("plan", &agents, 4).await;
     mesh.run_checked("plan . --out plan --set period=3s --running-version 2", 0, "Manifest version 5");
     mesh.run_checked(&update, 1, "--running-version 4");
+    // Version 2 has another period for the cycles that version 4 binds.
+    agents[0].submit_moisture(0.25).await;
+    agents[0].wait_for_fresh_answer().await;
+    mesh.run_checked(&format!("{update} --renumber"), 1, "lacks the schedule of version 4");
+    mesh.run_checked(
+        "plan . --out plan --set period=3s --running-version 4 --schedule-delay 0s",
+        0,
+        "Manifest version 6",
+    );
+    mesh.run_checked(&update, 1, "--running-version 4");
     mesh.run_checked(&format!("{update} --renumber"), 0, "is stored");
 }
 

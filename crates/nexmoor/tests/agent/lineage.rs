@@ -1,6 +1,7 @@
 //! Plans from an older copy of the plan directory, from a stolen key, and for a mesh in which devices are down.
 
 use std::fs;
+use std::time::{Duration, SystemTime};
 
 use nexmoor::agent::DeviceDirectory;
 use nexmoor::agent::types::StatusReport;
@@ -88,17 +89,8 @@ async fn a_rotation_frees_the_cycles_that_a_stolen_key_has_used() {
     mesh.run_checked("plan . --out plan --set period=2s", 0, "Wrote plan");
     mesh.copy_directory("plan", "stolen");
     let agents = [mesh.install_device("0", "device0")];
-    let wait_for_binding = |first_round: u64| {
-        let deadline = std::time::Instant::now() + crate::harness::TIMEOUT;
-        let get_round =
-            || agents[0].post_json("/v1/binding/mean/wait?timeout_s=1", "").parse_body()["round"].as_u64();
-        while get_round() < Some(first_round) {
-            assert!(std::time::Instant::now() < deadline, "no binding round from {first_round} on");
-            std::thread::sleep(std::time::Duration::from_millis(50));
-        }
-    };
     agents[0].submit_moisture(0.25).await;
-    wait_for_binding(1);
+    wait_for_binding(&agents[0], 1);
     // An epoch uses up the current cycle, which the thief has made long.
     mesh.run_checked(
         "plan . --out stolen --set period=24h --schedule-delay 0s --new-epoch",
@@ -115,7 +107,7 @@ async fn a_rotation_frees_the_cycles_that_a_stolen_key_has_used() {
         0,
         "runs manifest version 100001",
     );
-    wait_for_binding(100_000 * 1_000_000_000);
+    wait_for_binding(&agents[0], 100_000 * 1_000_000_000);
 }
 
 #[tokio::test]
@@ -410,19 +402,115 @@ async fn a_rotation_from_a_backup_starts_its_unsubmitted_epoch_after_the_running
     assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
 }
 
-/// See `journal/bug-backup_plan_binds_cycle_twice.md`.
+/// Returns the first binding round that `agent` offers from `first_round` on.
+fn wait_for_binding(agent: &TestAgent, first_round: u64) -> u64 {
+    let deadline = std::time::Instant::now() + crate::harness::TIMEOUT;
+    loop {
+        match agent.post_json("/v1/binding/mean/wait?timeout_s=1", "").parse_body()["round"].as_u64() {
+            Some(round) if round >= first_round => return round,
+            _ => assert!(std::time::Instant::now() < deadline, "no binding round from {first_round} on"),
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Plans a period of 1 s into `plan` and `backup`, and then one of 1 h into `plan`. Returns once that has begun, with the
+/// devices installed from version 1 and not started.
+async fn plan_longer_period(device_count: usize) -> TestMesh {
+    let mesh = TestMesh::new(device_count);
+    mesh.run_checked("plan . --out plan --set period=1s", 0, "Wrote plan");
+    mesh.copy_directory("plan", "backup");
+    (0..device_count)
+        .for_each(|name| mesh.copy_directory(format!("plan/devices/{name}"), format!("device{name}")));
+    let get_unix_time = || SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    let recovery_key = DeviceDirectory::new(mesh.get_path("device0")).read_identity().unwrap().recovery_key;
+    // A planner that misses the boundary starts the period an hour later.
+    for delay_s in 2.. {
+        let start_s = get_unix_time().as_secs() + delay_s;
+        let options =
+            format!("--set period=1h --set schedule_offset={}s --schedule-delay 0s", start_s % 3600);
+        fs::copy(mesh.get_path("backup/manifest.bin"), mesh.get_path("plan/manifest.bin")).unwrap();
+        mesh.run_checked(&format!("plan . --out plan {options}"), 0, "Manifest version 2");
+        let manifest = DeviceDirectory::new(mesh.get_path("plan")).read_manifest(&recovery_key).unwrap();
+        let start_time = manifest.workflow.policy.get_segment(u64::MAX).start_time;
+        if start_time.as_secs() == start_s {
+            tokio::time::sleep(start_time.saturating_sub(get_unix_time())).await;
+            break;
+        }
+    }
+    mesh
+}
+
 #[tokio::test]
-#[should_panic(expected = "the agent accepts a plan that lacks the running schedule")]
-async fn known_issue_renumber_admits_a_plan_from_a_backup_with_its_own_change_of_period() {
-    let (mesh, agents) = start_mesh(1).await;
-    mesh.run_checked("plan . --out plan --set period=48h", 0, "Wrote plan");
-    mesh.update_manifest("plan", &agents, 2).await;
-    agents[0].wait_for_fresh_answer().await;
-    mesh.run_checked("plan . --out backup", 0, "Wrote backup");
-    mesh.run_checked("plan . --out backup --set period=2h", 0, "Wrote backup");
-    let output =
-        mesh.run_command(&format!("update-manifest backup --renumber --agent {}", agents[0].address));
-    assert!(!output.status.success(), "the agent accepts a plan that lacks the running schedule");
+async fn a_plan_from_a_backup_with_its_own_change_of_period_binds_no_cycle_twice_by_any_route() {
+    let mesh = plan_longer_period(2).await;
+    let copy_manifest = |source: &str, target: &str| {
+        let [source, target] = [source, target].map(|name| mesh.get_path(name).join("manifest.bin"));
+        fs::copy(source, target).unwrap();
+    };
+    let mut agents = ["device0", "device1"].map(|name| {
+        copy_manifest("plan", name);
+        mesh.start_device(name)
+    });
+    agents[0].submit_moisture(0.25).await;
+    let binding_round = wait_for_binding(&agents[0], 1);
+    agents[1].submit_moisture(0.25).await;
+    mesh.run_checked("plan . --out backup --set period=1s", 0, "Wrote backup");
+    mesh.run_checked("plan . --out backup --set period=2s", 0, "Wrote backup");
+    let expected_text = "lacks the schedule of version 2";
+    run_at_agent(&mesh, &agents[0], "update-manifest backup --renumber", 1, expected_text);
+
+    agents[1].terminate_process();
+    mesh.copy_directory("device1", "copied1");
+    copy_manifest("backup", "copied1");
+    mesh.run_checked("agent copied1", 1, expected_text);
+    fs::remove_dir_all(mesh.get_path("copied1/data")).unwrap();
+    agents[1] = mesh.start_device("copied1");
+    let status = agents[0].wait_for_status(|status| has_problem(status, "update_failed")).await;
+    assert_eq!(status.manifest_version, 2);
+
+    agents[1].kill_process();
+    agents[1] = mesh.start_device("device1");
+    copy_manifest("plan", "backup");
+    (0..2).for_each(|_| mesh.run_checked("plan . --out backup --set period=2s", 0, "Wrote backup"));
+    mesh.update_manifest("backup", &agents, 4).await;
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 2);
+    assert_eq!(wait_for_binding(&agents[0], 1), binding_round);
+}
+
+#[tokio::test]
+async fn the_former_schedule_ends_the_wait_after_a_late_switch_to_a_longer_period() {
+    let mesh = plan_longer_period(1).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let agent = mesh.start_device("device0");
+    agent.submit_moisture(0.25).await;
+    wait_for_binding(&agent, 1);
+    run_at_agent(&mesh, &agent, "update-manifest plan --renumber --wait", 0, "runs manifest version 2");
+    agent.wait_for_fresh_answer().await;
+    mesh.run_checked("plan . --out plan --set period=1h --running-version 1", 0, "Wrote plan");
+    run_at_agent(&mesh, &agent, "update-manifest plan --renumber --wait", 0, "runs manifest version 3");
+    wait_for_binding(&agent, 2_000_000_000);
+}
+
+#[tokio::test]
+async fn a_device_takes_a_manifest_without_its_schedule_once_its_bound_cycle_has_ended() {
+    let mesh = TestMesh::new(2);
+    mesh.run_checked("plan . --out plan --set period=1s", 0, "Wrote plan");
+    mesh.copy_directory("plan/devices", "installed");
+    mesh.run_checked("plan . --out plan --set period=8s --schedule-delay 0s", 0, "Wrote plan");
+    let mut agents = ["0", "1"].map(|name| {
+        let directory = format!("device{name}");
+        mesh.copy_directory(format!("installed/{name}"), &directory);
+        mesh.install_device(name, &directory)
+    });
+    agents[0].submit_moisture(0.25).await;
+    mesh.run_checked("plan . --out plan --set period=1s --running-version 1", 0, "Wrote plan");
+    wait_for_binding(&agents[0], wait_for_binding(&agents[0], 1) + 1);
+    agents[1].kill_process();
+    fs::copy(mesh.get_path("plan/manifest.bin"), mesh.get_path("device1/data/manifest.bin")).unwrap();
+    agents[1] = mesh.start_device("device1");
+    agents[0].wait_for_status(|status| status.manifest_version == 3).await;
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
 }
 
 /// See `journal/bug-backup_epoch_has_stale_version.md`.
@@ -440,15 +528,37 @@ async fn known_issue_a_rotation_without_an_agent_keeps_an_epoch_whose_version_th
     run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "inherits the new epoch of version 100000,");
 }
 
-#[tokio::test]
-#[should_panic(expected = "differs from version 2 in its schedule")]
-async fn known_issue_a_device_with_a_stray_manifest_refuses_a_submitted_correction() {
+/// Returns a mesh with version 3 in `plan`, and device 0 under a stray version 2. Device 1 is off.
+async fn start_stray_device() -> (TestMesh, TestAgent) {
     let (mesh, mut agents) = start_mesh(2).await;
     agents.pop();
     mesh.run_checked("plan . --out backup --set period=48h", 0, "Wrote backup");
-    agents[0].kill_process();
-    fs::copy(mesh.get_path("backup/manifest.bin"), mesh.get_path("device0/manifest.bin")).unwrap();
-    agents[0] = mesh.start_device("device0");
+    agents[0].terminate_process();
+    fs::copy(mesh.get_path("backup/manifest.bin"), mesh.get_path("device0/data/manifest.bin")).unwrap();
+    let agent = mesh.start_device("device0");
     (0..2).for_each(|_| mesh.run_checked("plan . --out plan", 0, "Wrote plan"));
-    run_at_agent(&mesh, &agents[0], "update-manifest plan --renumber", 0, "version 3");
+    (mesh, agent)
+}
+
+async fn assert_corrected(mesh: &TestMesh) {
+    let neighbor = mesh.start_device("device1");
+    neighbor.wait_for_status(|status| status.manifest_version == 3).await;
+    assert_settled(&neighbor.wait_for_fresh_answer().await, 0.25, 1);
+}
+
+#[tokio::test]
+async fn a_device_with_a_stray_manifest_takes_a_submitted_correction_on_request() {
+    let (mesh, agent) = start_stray_device().await;
+    run_at_agent(&mesh, &agent, "update-manifest plan", 1, "differs from version 2 in its schedule");
+    run_at_agent(&mesh, &agent, "update-manifest plan --renumber", 0, "version 3");
+    assert_corrected(&mesh).await;
+}
+
+#[tokio::test]
+async fn a_device_with_a_stray_manifest_starts_with_a_copied_correction() {
+    let (mesh, mut agent) = start_stray_device().await;
+    agent.terminate_process();
+    fs::copy(mesh.get_path("plan/manifest.bin"), mesh.get_path("device0/manifest.bin")).unwrap();
+    let _restarted = mesh.start_device("device0");
+    assert_corrected(&mesh).await;
 }
