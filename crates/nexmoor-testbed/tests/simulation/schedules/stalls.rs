@@ -57,18 +57,30 @@ fn the_roots_are_disjoint_even_if_the_sites_take_every_device() {
     assert!(first.members.iter().all(|member| !second.contains(*member)), "{first:?} and {second:?}");
 }
 
-/// See `journal/bug-slow_writes_interrupt_views.md`.
-#[test]
-#[should_panic(expected = "no outcome arrives")]
-fn known_issue_no_outcome_arrives_while_every_write_exceeds_the_round_timeout() {
-    let edges = (0..4).flat_map(|second| (0..second).map(move |first| (first, second)));
-    let mut scenario = crate::support::create_scenario(4, edges).add_readings(0, |_| vec![1.0]);
+/// Calls for a fresh round in a mesh without a radio limit, where each write of `slow_devices` takes 5 s.
+fn assert_outcome_with_slow_disks(device_count: u32, slow_devices: std::ops::Range<u32>) {
+    let edges = (0..device_count).flat_map(|second| (0..second).map(move |first| (first, second)));
+    let mut scenario = crate::support::create_scenario(device_count, edges).add_readings(0, |_| vec![1.0]);
     scenario.deployment.workflow.policy.period *= 60;
     scenario.deployment.radio.bits_per_second = None;
     scenario.deployment.links.iter_mut().for_each(|link| (link.delay_ms, link.loss) = (1.0, 0.0));
     let (mut simulation, _) = start_settled_mesh(&scenario);
-    (0..4).for_each(|device| simulation.set_write_delay(NodeId(device), 5.0));
+    slow_devices.for_each(|device| simulation.set_write_delay(NodeId(device), 5.0));
     let token = simulation.update_agent(NodeId(2), |agent, now| agent.request_fresh_round(now)).unwrap();
     let has_outcome = |mesh: &Simulation| mesh.get_agent(NodeId(2)).unwrap().get_fresh_round(token).is_some();
-    assert!(simulation.wait_until(200.0, has_outcome), "no outcome arrives");
+    assert!(simulation.wait_until(120.0, has_outcome), "no outcome arrives");
+}
+
+#[test]
+fn an_outcome_arrives_while_every_write_exceeds_the_round_timeout() {
+    for device_count in [4, 9] {
+        assert_outcome_with_slow_disks(device_count, 0..device_count);
+    }
+}
+
+/// See `journal/bug-slow_writes_interrupt_views.md`.
+#[test]
+#[should_panic(expected = "no outcome arrives")]
+fn known_issue_no_outcome_arrives_while_a_proposer_with_a_fast_disk_needs_slow_ones() {
+    assert_outcome_with_slow_disks(4, 2..4);
 }
