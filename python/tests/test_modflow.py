@@ -174,7 +174,27 @@ def add_explicit_ghost_nodes(model):
     flopy.mf6.ModflowGwfgnc(model, explicit=True, numgnc=len(nodes), numalphaj=1, gncdata=nodes)
 
 
-@pytest.mark.parametrize("add_terms", [add_xt3d_on_the_right_hand_side, add_explicit_ghost_nodes])
+def add_buoyancy_on_the_right_hand_side(model):
+    model.npf.xt3doptions, simulation = None, model.simulation
+    species = [(0, 0.7, 0, "salt", "concentration")]
+    flopy.mf6.ModflowGwfbuy(model, hhformulation_rhs=True, nrhospecies=1, packagedata=species)
+    transport = flopy.mf6.ModflowGwt(simulation, modelname="salt")
+    solver = flopy.mf6.ModflowIms(
+        simulation, filename="salt.ims", pname="salt_ims", linear_acceleration="bicgstab"
+    )
+    simulation.register_ims_package(solver, ["salt"])
+    keys = ["nlay", "nrow", "ncol", "delr", "delc", "top", "botm", "idomain"]
+    flopy.mf6.ModflowGwtdis(transport, **{key: getattr(model.dis, key).get_data() for key in keys})
+    flopy.mf6.ModflowGwtic(transport, strt=35)
+    flopy.mf6.ModflowGwtmst(transport, porosity=0.3)
+    flopy.mf6.ModflowGwtssm(transport)
+    flopy.mf6.ModflowGwfgwt(simulation, exgmnamea=model.name, exgmnameb="salt")
+
+
+@pytest.mark.parametrize(
+    "add_terms",
+    [add_xt3d_on_the_right_hand_side, add_explicit_ghost_nodes, add_buoyancy_on_the_right_hand_side],
+)
 def test_terms_on_the_right_hand_side_respond_to_pumping(tmp_path, add_terms):
     valley = Valley(has_xt3d=True)
     for name, allocations_m3 in [("model", REFERENCE_M3), ("reference", ALLOCATIONS_M3)]:

@@ -1,4 +1,8 @@
 import time
+from dataclasses import dataclass
+from types import SimpleNamespace
+
+import pytest
 
 import nexmoor
 
@@ -50,3 +54,48 @@ def test_a_step_after_a_pause_longer_than_a_subscription_has_the_newest_value(me
     time.sleep(3)
     next(rule)
     assert latest[str(SECOND)].value == 7
+
+
+class ChangingAgent:
+    """Replies like an agent whose neighbors are all devices of a fleet that the test changes."""
+
+    def __init__(self, devices):
+        self.devices = devices
+
+    def get_status(self):
+        return SimpleNamespace(neighbors=[SimpleNamespace(device=device) for device in self.devices])
+
+    def list_tags(self):
+        return ["level"]
+
+    def publish_value(self, tag, value):
+        pass
+
+    def read_value(self, peer, tag, timeout_s):
+        if peer not in self.devices:
+            raise nexmoor.RefusedError(f"the mesh has no device named {peer}", 404, "unknown_device", None)
+        return PeerDelivery()
+
+
+@dataclass
+class PeerDelivery:
+    value: int = 1
+    version: int = 1
+    age_s: float = 0.0
+
+
+@pytest.mark.parametrize(("peers", "expected"), [(None, ["added", "kept"]), (["kept", "retired"], ["kept"])])
+def test_a_rule_follows_a_fleet_change(peers, expected):
+    agent = ChangingAgent(["kept", "retired"])
+    rule = nexmoor.iterate_update_rule(
+        agent, "level", [], lambda _, deliveries: sorted(deliveries), peers=peers, interval_s=0
+    )
+    assert [next(rule), next(rule)] == [[], ["kept", "retired"]]
+    agent.devices = ["kept", "added"]
+    assert next(rule) == expected
+
+
+def test_a_rule_refuses_a_peer_that_the_mesh_never_had():
+    rule, _ = start_rule(ChangingAgent(["kept"]), "misspelled", 0)
+    with pytest.raises(nexmoor.RefusedError, match="misspelled"):
+        next(rule), next(rule)

@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from .agent import Agent
 from .documents import Delivery, DeviceName
-from .errors import NexmoorError
+from .errors import NexmoorError, RefusedError
 from .transport import encode_value
 
 Value = TypeVar("Value")
@@ -30,6 +30,10 @@ def convert_delivery(delivery: Delivery, own_value: object) -> Delivery:
     return delivery
 
 
+def list_neighbors(agent: Agent) -> list[DeviceName]:
+    return [neighbor.device for neighbor in agent.get_status().neighbors]
+
+
 @contextmanager
 def keep_subscriptions(agent: Agent, peers: list[DeviceName], tag: str) -> Iterator[None]:
     """Subscribes to `tag` at each of `peers`, and renews that in a thread, however long the caller pauses."""
@@ -37,7 +41,7 @@ def keep_subscriptions(agent: Agent, peers: list[DeviceName], tag: str) -> Itera
 
     def renew_subscriptions() -> None:
         while not is_closed.is_set():
-            for peer in peers:
+            for peer in peers.copy():
                 # The next step raises any error that lasts.
                 with suppress(NexmoorError):
                     agent.read_value(peer, tag, timeout_s=0)
@@ -62,10 +66,13 @@ def iterate_update_rule(
     """Publishes and yields `initial_value`, and then each result of `update(value, newest_peer_values)`.
 
     No step waits for a peer: the mapping lacks those that have not been heard, and may repeat a delivery.
-    `peers` defaults to the radio neighbors. `interval_s` is the pause between steps.
+    `peers` defaults to the current radio neighbors, and a retired one is dropped. `interval_s` is the pause
+    between steps.
     If `initial_value` is a NumPy array, so is each list that a peer publishes.
     """
-    peers = [neighbor.device for neighbor in agent.get_status().neighbors] if peers is None else list(peers)
+    follows_neighbors = peers is None
+    peers = list_neighbors(agent) if peers is None else list(peers)
+    may_be_retired = follows_neighbors
     value = initial_value
     # Each delivery, with the monotonic time before its request.
     received: dict[DeviceName, tuple[Delivery, float]] = {}
@@ -79,12 +86,21 @@ def iterate_update_rule(
                 published_content = content
             yield value
             time.sleep(interval_s)
+            if follows_neighbors:
+                peers[:] = list_neighbors(agent)
+                received = {peer: entry for peer, entry in received.items() if peer in peers}
             for peer in peers:
                 request_s = time.monotonic()
-                delivery = agent.read_value(peer, tag, timeout_s=0)
+                try:
+                    delivery = agent.read_value(peer, tag, timeout_s=0)
+                except RefusedError as error:
+                    if error.code != "unknown_device" or not may_be_retired:
+                        raise
+                    received.pop(peer, None)
+                    continue
                 if delivery and (peer not in received or delivery.version >= received[peer][0].version):
                     received[peer] = convert_delivery(delivery, initial_value), request_s
-            now_s = time.monotonic()
+            now_s, may_be_retired = time.monotonic(), True
             deliveries = {
                 peer: dataclasses.replace(delivery, age_s=delivery.age_s + now_s - request_s)
                 for peer, (delivery, request_s) in received.items()

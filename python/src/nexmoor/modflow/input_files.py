@@ -18,6 +18,7 @@ PATH_KEYWORD_PATTERN = re.compile("OPEN/CLOSE|FILEIN|FILEOUT", re.IGNORECASE)
 EXPLICIT_OPTION_PATTERNS = {
     "NPF6": re.compile(r"^([ \t]*XT3D)[ \t,]+RHS\b", re.IGNORECASE | re.MULTILINE),
     "GNC6": re.compile(r"^([ \t]*)EXPLICIT\b.*", re.IGNORECASE | re.MULTILINE),
+    "BUY6": re.compile(r"^([ \t]*)HHFORMULATION_RHS\b.*", re.IGNORECASE | re.MULTILINE),
 }
 """The options that keep flow terms on the right-hand side, where they would not respond to pumping.
 
