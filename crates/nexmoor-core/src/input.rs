@@ -188,8 +188,12 @@ impl Order {
         if decided == Some(self.get_rank()) {
             return Some(Receipt::Acknowledged);
         }
-        (self.has_revoked_version(mesh) || decided.is_some_and(|decided| decided.0 >= self.get_version()))
-            .then_some(Receipt::Superseded)
+        let is_outdated = self.get_key().is_none()
+            && mesh.get_manifest().lineage.order_rules.is_list_outdated(self.get_version());
+        (is_outdated
+            || self.has_revoked_version(mesh)
+            || decided.is_some_and(|decided| decided.0 >= self.get_version()))
+        .then_some(Receipt::Superseded)
     }
 
     /// Returns the id by which reports name the order.

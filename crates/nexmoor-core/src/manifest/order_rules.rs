@@ -143,6 +143,12 @@ impl OrderRules {
         self.revoked_version.max(name.and_then(|name| self.removed_parameters.get(name).copied()))
     }
 
+    /// Returns whether a suspension list with `version` precedes the removal or narrowing of a parameter. Only a succession
+    /// takes it, since a list above that floor would replace it although its author has not seen it.
+    pub(crate) fn is_list_outdated(&self, version: u64) -> bool {
+        self.removed_parameters.values().any(|floor| version <= *floor)
+    }
+
     /// Returns whether the next revocation may end below `version`.
     pub(crate) fn exceeds_next_floor(&self, version: u64) -> bool {
         version > self.compute_raised_floor(&[])

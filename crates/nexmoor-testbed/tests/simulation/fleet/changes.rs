@@ -2,6 +2,7 @@
 
 use nexmoor_core::Agent;
 use nexmoor_core::distribution::UpdateError;
+use nexmoor_core::input::SignedSuspension;
 use nexmoor_core::manifest::{InputField, Setting};
 use nexmoor_core::pubsub::TagValue;
 use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
@@ -307,4 +308,29 @@ fn the_first_round_after_a_switch_without_replicas_misses_no_device() {
         assert!(simulation.wait_until(120.0, |mesh| get_answer(mesh).round.0 > ROUNDS_PER_MANIFEST));
         assert_eq!(get_answer(&simulation).missing, [], "seed {seed}");
     }
+}
+
+#[test]
+fn only_one_of_two_lists_that_edit_the_same_list_is_decided_across_a_narrowing() {
+    let scenario = create_small_scenario(9);
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
+    let suspend_device = |simulation: &mut Simulation, entry: u32, version: u64, name: &str| {
+        let list = SignedSuspension::sign(&simulation.get_plan().operator_key, version, vec![name.into()]);
+        simulation
+            .update_agent(NodeId(entry), |agent, now| agent.submit_suspension(now, list))
+            .unwrap()
+            .unwrap();
+    };
+    add_partition(&mut simulation, [0..8, 8..9], 120.0);
+    suspend_device(&mut simulation, 8, 1, "1");
+    deployment.workflow.parameters[0].maximum = 10.0;
+    let plan = simulation.plan_update(&deployment, &[]).unwrap();
+    let version_floor = plan.mesh.get_manifest().lineage.order_rules.version_floor;
+    assert_eq!(simulation.submit_manifest(NodeId(0), 2), Some(Ok(())));
+    wait_for_devices(&mut simulation, 0..8, 2, 4.0, 100.0);
+    add_partition(&mut simulation, [0..1, 1..9], 200.0);
+    suspend_device(&mut simulation, 0, version_floor + 1, "2");
+    simulation.run_for(200.0);
+    check_settled_values(&simulation, 2, 4.0);
+    wait_for_value(&mut simulation, 2, 34.0 / 8.0, 60.0);
 }

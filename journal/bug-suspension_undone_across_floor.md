@@ -1,0 +1,15 @@
+# One `suspend` undid another across a fleet change
+
+Found by a model tester on running agents. Two commands edited the same decided list at agents that were briefly cut off, one before and one after the switch to a plan that removed a cap. Both exited with 0, and the second list dropped the first one's device.
+
+**Cause.** Two edits of one list normally get the same version, so only one is decided. That plan raised the floor of the versions, so they got 1 and 2⁴³ + 1.
+
+**Fix.** Only the succession takes a list from before a removal or narrowing. Later rounds refuse it, and its command fails. A list above the floor is signed only after the succession, so its author has seen every lower one that can be decided.
+
+**Rejected.** Putting the edited version into the low bits of the new one would refuse lists that were signed offline just above the floor. Revoking the lists like the parameter's orders would keep a later epoch from recovering the decided one.
+
+**Limit.** An epoch's floor refuses no list, since a returning device may hold the only copy of an acknowledged one. As for a parameter, a list that is set in the epoch replaces that one.
+
+**Test.** `only_one_of_two_lists_that_edit_the_same_list_is_decided_across_a_narrowing`, which failed before.
+
+**Cost.** A list that has only a 202 at such a switch must be submitted again.
