@@ -30,6 +30,9 @@ import nexmoor
 
 DEMAND_SETTINGS = {"priority": 1.0, "min_m3": 0.0, "max_m3": 4.0}
 RETRY_INTERVAL_S = 5.0
+REQUEST_TIMEOUT_S = 5.0
+# The last request of a cycle with outage water starts this long before its end, so that its timeout ends within it.
+OUTAGE_MARGIN_S = REQUEST_TIMEOUT_S + 1.0
 RECONNECT_INTERVAL_S = 1.0
 MAX_WRITE_DURATION_S = 0.5
 MAX_TIME_JITTER_S = 1.0
@@ -348,7 +351,7 @@ def run_controller(
         # Shortly before a cycle's end, a previous run may have delivered its outage water, so that cycle is skipped.
         now_s = mesh.get_time_s()
         cycle: int | None = schedule.get_cycle(now_s)
-        if outage.volume_m3 == 0 or schedule.get_cycle_end(now_s) - now_s > RETRY_INTERVAL_S:
+        if outage.volume_m3 == 0 or schedule.get_cycle_end(now_s) - now_s > OUTAGE_MARGIN_S:
             cycle = None
         while True:
             previous_cycle, (schedule, cycle) = cycle, wait_for_cycle(agent, mesh, schedule, cycle)
@@ -369,7 +372,7 @@ def run_controller(
             outage_s += (end_s - start_s) * is_watched
             is_outage_due = outage.volume_m3 > 0 and is_watched and outage_s >= outage.after_s
             # Outage water is delivered shortly before the cycle's end, since the binding round may come until then.
-            margin_s = min((end_s - start_s) / 4, RETRY_INTERVAL_S) * is_outage_due
+            margin_s = min((end_s - start_s) / 4, OUTAGE_MARGIN_S) * is_outage_due
             volume_m3 = request_allocation(agent, device, schedule, cycle, mesh, margin_s)
             is_closed = volume_m3 is None and not is_outage_due
             if is_closed:
@@ -423,7 +426,8 @@ def main() -> None:
             f"--outage-m3 must be from 0 to {DEMAND_SETTINGS['max_m3']}, and --outage-after-s at least 0"
         )
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-    agent, device = nexmoor.Agent(arguments.agent, timeout_s=5.0), FileDevice(arguments.moisture_file)
+    agent = nexmoor.Agent(arguments.agent, timeout_s=REQUEST_TIMEOUT_S)
+    device = FileDevice(arguments.moisture_file)
     checkpoint_path = STATE_DIRECTORY / f"valve.{DEVICE_PLACEHOLDER}.checkpoint"
     outage_path = Path(f"{arguments.moisture_file}.{agent.address}.outage")
     run_controller(agent, device, outage, checkpoint_path, outage_path)

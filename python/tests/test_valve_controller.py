@@ -530,3 +530,14 @@ def test_outage_water_without_the_agent_follows_a_longer_period(site, tmp_path, 
     site.deliver_water = lambda _volume_m3: cycles.append(site.schedule.get_cycle(site.true_s))
     site.run_until(101_400, outage_m3=2.0)
     assert len(cycles) == len(set(cycles)) == 3
+
+
+def test_a_hung_agent_causes_outage_water_in_every_cycle(site):
+    def fail_request():
+        site.advance_time(5.0)
+        raise nexmoor.NoReplyError("timed out")
+
+    site.run_until(
+        100_901, (100_105, {"get_status": fail_request, "get_schedule": fail_request}), outage_m3=2.0
+    )
+    assert site.deliveries == [(cycle, 2.0) for cycle in range(1002, 1009)]
