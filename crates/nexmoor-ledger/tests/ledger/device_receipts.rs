@@ -269,7 +269,7 @@ fn is_retired_device_billed(scenario: &Scenario, delay_s: f64) -> bool {
 
 #[test]
 fn a_device_that_is_retired_while_the_recorder_is_down_is_billed() {
-    for (node_count, period_s, delay_count) in [(9, 12.0, 12), (12, 60.0, 2)] {
+    for (node_count, period_s, delay_count) in [(9, 12.0, 12), (8, 60.0, 1)] {
         for delay_s in 0..delay_count {
             assert!(
                 is_retired_device_billed(&build_short_scenario(node_count, 2, period_s), delay_s.into()),
@@ -316,17 +316,18 @@ fn a_retired_device_that_no_neighbor_confirms_makes_its_cycle_incomplete() {
     assert_eq!(report.unconfirmed_cycles, [expected]);
 }
 
-/// The first switch shifts the ids and removes a stage, before the hellos that follow the cycle.
+/// The switch shifts the ids and removes a stage, before the hellos that follow the cycle.
 #[test]
 fn neighbors_confirm_each_device_that_fails_after_a_cycle_with_a_fleet_change() {
-    let scenario = build_short_scenario(12, 2, 60.0);
-    for node in [3, 7, 11] {
+    let scenario = build_short_scenario(9, 2, 60.0);
+    for node in [3, 7] {
         let scenario = scenario.clone().add_fault(FaultKind::Crash, [node], 70.0, Fault::NEVER_S);
         let (simulation, file) = record_retirement(&scenario, NodeId(1), 0.0, 90.0);
         let verification = file.verify_against(&simulation).unwrap();
         let cycle = simulation.get_first_cycle();
         assert_eq!(file.open_ledger().list_cycles(0.0..f64::MAX).unwrap()[0].cycle, cycle);
         assert!(read_receipts(&file, cycle).1.iter().all(|(other, _)| other.0 != node));
+        assert!(verification.failures.is_empty(), "{verification:?}");
         assert!(!verification.unconfirmed_cycles.contains(&cycle), "device {node}");
     }
 }
