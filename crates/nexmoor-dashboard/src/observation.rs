@@ -85,7 +85,13 @@ impl Failure {
 
     pub fn describe_cause(&self) -> String {
         let detail = self.detail.as_ref().map(|detail| format!(" Detail: {detail}.")).unwrap_or_default();
-        format!("{}{detail}", explain_reason(self.reason).cause)
+        let cause = match self.reason {
+            Reason::InProgress => {
+                "The recorded round lacks the result of a stage, as when a fleet change has ended it."
+            }
+            reason => explain_reason(reason).cause,
+        };
+        format!("{cause}{detail}")
     }
 }
 

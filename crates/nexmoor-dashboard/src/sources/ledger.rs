@@ -73,6 +73,15 @@ fn convert_device(row: &DeviceRow) -> DeviceObservation {
     }
 }
 
+/// Returns the first stage failure among the `reasons` of a cycle. Its round has ended, so an unfinished stage counts too.
+fn find_recorded_failure(
+    layout: &Layout,
+    mut reasons: impl Iterator<Item = Reason> + Clone,
+) -> Option<Failure> {
+    let reason = reasons.clone().find(|reason| is_stage_failure(reason, layout.has_row_ranges()));
+    reason.or_else(|| reasons.find(|reason| *reason == Reason::InProgress)).map(Failure::new)
+}
+
 fn get_unix_time() -> f64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
 }
@@ -140,11 +149,7 @@ impl LedgerReader {
         Ok(Observation {
             round: Some(ShownRound { time_s, is_binding: true }),
             devices: devices.iter().map(convert_device).collect(),
-            failure: devices
-                .iter()
-                .filter_map(|device| device.reason)
-                .find(|reason| is_stage_failure(reason, layout.has_row_ranges()))
-                .map(Failure::new),
+            failure: find_recorded_failure(layout, devices.iter().filter_map(|device| device.reason)),
             delivery,
             membership: Some(Membership {
                 excluded: list_nodes(DeviceState::Excluded),
@@ -204,13 +209,11 @@ impl LedgerReader {
                 Some(reasons) => reasons.clone(),
                 None => self.ledger.list_reasons(cycle)?,
             };
-            let reason =
-                reasons.iter().copied().find(|reason| is_stage_failure(reason, layout.has_row_ranges()));
+            let failure = find_recorded_failure(layout, reasons.iter().copied());
             let result = observation.cycles.entry(cycle).or_default();
             result.is_overdue = reasons.contains(&Reason::RoundOverdue);
             self.cached_failures.insert(key, reasons);
-            (result.duration_s, result.failure) =
-                (duration_s, result.failure.take().or(reason.map(Failure::new)));
+            (result.duration_s, result.failure) = (duration_s, result.failure.take().or(failure));
         }
         Ok(Observation { time_s, ..observation })
     }

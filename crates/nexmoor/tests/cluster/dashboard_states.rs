@@ -242,3 +242,20 @@ fn a_cycle_that_is_shown_follows_its_correction() {
     std::fs::copy(corrected_path, &path).unwrap();
     assert_eq!(get_release(), "released");
 }
+
+#[test]
+fn a_recorded_cycle_without_the_result_of_a_stage_is_not_finished() {
+    let directory = tempfile::tempdir().unwrap();
+    let (dashboard, first_s) = show_ledger(directory.path());
+    let statements = "UPDATE devices SET state = 'partial', reason = 'in_progress', groundwater = NULL";
+    rusqlite::Connection::open(directory.path().join("ledger.sqlite"))
+        .unwrap()
+        .execute_batch(statements)
+        .unwrap();
+    let snapshot = get_snapshot(&dashboard, first_s);
+    assert_eq!(snapshot["cycle"]["status"], "fault", "{}", snapshot["cycle"]);
+    assert!(snapshot["cycle"].to_string().contains("lacks the result of a stage"), "{}", snapshot["cycle"]);
+    assert_eq!(snapshot["history"].as_array().unwrap().last().unwrap()["outcome"], "failed");
+    let query = format!("/api/report?from_s={first_s}&before_s={}", first_s + 1.0);
+    assert_eq!(get_json(&dashboard.get_url(), &query)["cycles"][0]["outcome"], "failed");
+}
