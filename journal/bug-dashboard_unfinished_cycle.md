@@ -6,6 +6,6 @@ Found by a model tester on running agents. A fleet change ended the binding roun
 
 **Fix.** In a ledger, that reason means no full result, unless another failure explains it. The tester's script passes, also in Chromium.
 
-**Test.** `a_recorded_cycle_without_the_result_of_a_stage_is_not_finished`.
+**Test.** `a_recorded_cycle_without_the_result_of_a_stage_is_not_finished`, which failed before.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ The recorder cannot ask a retired device for its receipt, so only its neighbors 
 | A hello counted only under the cycle's manifest, so a switch also removed the evidence for devices that left later. | The sender's key gives its id in that manifest. | `neighbors_confirm_each_device_that_fails_after_a_cycle_with_a_fleet_change` |
 | A retired device that nobody confirmed was taken for a failed one. | If it was retired while it kept its receipt, `export` and `verify` exit with 3. | `a_retired_device_that_no_neighbor_confirms_makes_its_cycle_incomplete` |
 
-On 12 running agents with four retirements in four cycles, 78.5 of 88 m³ were billed before the fix, and all after it. That run revealed the third cause, which the first draft had missed.
+All four tests failed before. On 12 running agents with four retirements in four cycles, 78.5 of 88 m³ were billed before the fix, and all after it. That run revealed the third cause, which the first draft had missed.
 
 **Rejected.** Handing the signed receipts to the neighbors would also cover a whole retired farm. It needs a new message, which earlier agents count as invalid.
 

@@ -322,7 +322,7 @@ fn neighbors_confirm_each_device_that_fails_after_a_cycle_with_a_fleet_change() 
     let scenario = build_short_scenario(9, 2, 60.0);
     for node in [3, 7] {
         let scenario = scenario.clone().add_fault(FaultKind::Crash, [node], 70.0, Fault::NEVER_S);
-        let (simulation, file) = record_retirement(&scenario, NodeId(1), 0.0, 90.0);
+        let (simulation, file) = record_retirement(&scenario, NodeId(2), 0.0, 90.0);
         let verification = file.verify_against(&simulation).unwrap();
         let cycle = simulation.get_first_cycle();
         assert_eq!(file.open_ledger().list_cycles(0.0..f64::MAX).unwrap()[0].cycle, cycle);
