@@ -124,7 +124,8 @@ impl Scenario {
                 ["period", "input_window", "schedule_offset"].into_iter().find(|key| is_overridden(key));
             key.map_or(Ok(()), |key| {
                 Err(PlanError::new(format!(
-                    "{key} cannot be overridden; set cycle_duration_s and input_window_s in scenario.json"
+                    "{key} cannot be overridden; set cycle_duration_s and input_window_s in scenario.json, or in Python \
+                     pass duration_s and input_window_s to simulate"
                 )))
             })
         };

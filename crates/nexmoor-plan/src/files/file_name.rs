@@ -19,6 +19,7 @@ fn list_siblings(path: &Path, is_match: impl Fn(&str, &str) -> bool) -> Vec<Path
 }
 
 /// Returns whether `name` is `expected` in the singular or plural, as a numbered copy, or with a mistaken extension.
+/// Google Sheets names a download `WORKBOOK - SHEET.csv`, where either part may be the expected one.
 fn is_near_miss(name: &str, expected: &str) -> bool {
     let split_name = |name: &str| {
         let stem = name.split('.').next().unwrap_or_default();
@@ -27,8 +28,9 @@ fn is_near_miss(name: &str, expected: &str) -> bool {
         let extension = name.rsplit_once('.').map_or("", |parts| parts.1.trim());
         (stem.trim_end_matches('s').to_string(), extension.to_string())
     };
-    let ((stem, extension), expected) = (split_name(name), split_name(expected));
-    stem == expected.0 && (extension == expected.1 || MISTAKEN_EXTENSIONS.contains(&extension.as_str()))
+    let ((_, extension), expected) = (split_name(name), split_name(expected));
+    name.split(" - ").any(|part| split_name(part).0 == expected.0)
+        && (extension == expected.1 || MISTAKEN_EXTENSIONS.contains(&extension.as_str()))
 }
 
 /// Returns the file `name` in any letter case, or else `name.gz`.

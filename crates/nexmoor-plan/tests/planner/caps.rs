@@ -101,9 +101,17 @@ fn a_file_is_read_in_any_letter_case_and_a_similar_name_is_refused() {
     for name in ["Caps.csv", "CAPS.CSV"] {
         assert_eq!(read_file(name).unwrap(), [0.0, 1.0]);
     }
-    for name in
-        ["caps.csv.txt", "caps.csv.csv", "Caps (1).csv", "caps - Copy.csv", "cap.csv", "caps.xlsx", "caps"]
-    {
+    for name in [
+        "caps.csv.txt",
+        "caps.csv.csv",
+        "Caps (1).csv",
+        "caps - Copy.csv",
+        "cap.csv",
+        "caps.xlsx",
+        "caps",
+        "caps - Sheet1.csv",
+        "Water 1.2 - Caps.csv",
+    ] {
         assert_error(read_file(name).unwrap_err(), &[name, "resembles caps.csv"]);
     }
     for name in ["caps.csv.bak", "caps_old.csv", "capacity.csv"] {
