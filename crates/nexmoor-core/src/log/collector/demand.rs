@@ -81,6 +81,7 @@ impl DeviceBudgets {
         }
         let (mesh, header) = (&environment.mesh, runtime.get_latest_proposal().get_header());
         let is_recovery = entry.stamp.boot != record.stamp.boot
+            || runtime.get_latest_proposal().is_timed_out(record.node)
             || header.is_some_and(|header| header.membership.missing.contains(record.node));
         // An accused device's records pass only now and then, and each would cost a round.
         let is_accused = || {

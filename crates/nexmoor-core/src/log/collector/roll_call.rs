@@ -143,6 +143,7 @@ impl Collector {
             let is_lacking = |node: NodeId| {
                 membership.is_none_or(|membership| {
                     membership.missing.contains(node)
+                        || previous.is_timed_out(node)
                         || (self.has_replicas && membership.absent.contains(node))
                 })
             };

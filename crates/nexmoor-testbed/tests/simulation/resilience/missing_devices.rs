@@ -1,5 +1,6 @@
 //! Partitions, suspensions, and meshes without replicas.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use nexmoor_core::wire::{Item, RequestBody};
@@ -49,6 +50,45 @@ fn a_finite_absence_timeout_suspends_a_missing_device_until_it_returns() {
     assert_eq!(get_answer(&simulation, 0, MEAN).suspended, [NodeId(9)]);
     simulation.run_until(150.0);
     assert_total(&mut simulation, 0..10, 15.0);
+}
+
+fn start_with_absence_timeout() -> Simulation {
+    let mut scenario = create_ring(10);
+    let policy = &mut scenario.deployment.workflow.policy;
+    (policy.input_replicas, policy.absence_timeout) = (0, Some(Duration::from_secs(40)));
+    start_settled_mesh(&scenario)
+}
+
+#[test]
+fn a_device_whose_record_arrives_just_after_the_roll_call_is_not_suspended() {
+    let mut simulation = start_with_absence_timeout();
+    let node = *simulation.get_mesh().get_first_configuration().regions[0].list_members().last().unwrap();
+    let is_own_record =
+        move |item: &Item| matches!(item, Item::Record { record, .. } if record.content.node == node);
+    drop_items(&mut simulation, is_own_record);
+    acknowledge_input(&mut simulation, NodeId((node.0 + 1) % 10), 2.0);
+    simulation.run_for(35.0);
+    assert_eq!(get_answer(&simulation, (node.0 + 1) % 10, MEAN).missing, [node]);
+    // The next roll call is the one at the end of `absence_timeout`.
+    let is_closed = AtomicBool::new(false);
+    drop_items(&mut simulation, move |item| {
+        let is_closing = matches!(item, Item::Request(signed)
+            if matches!(signed.content.body, RequestBody::SignBatch { header, .. } if header.is_roll_call));
+        !is_closed.fetch_or(is_closing, Ordering::Relaxed) && is_own_record(item)
+    });
+    assert_total(&mut simulation, 0..10, 11.0);
+    let mut answers = list_settled_answers(simulation.get_history());
+    assert!(answers.all(|answer| answer.suspended.is_empty()), "device {} was suspended", node.0);
+}
+
+#[test]
+fn a_timed_out_device_counts_again_when_it_returns_without_a_new_input() {
+    let mut simulation = start_with_absence_timeout();
+    isolate_nodes(&mut simulation, &[NodeId(9)], 120.0);
+    acknowledge_input(&mut simulation, NodeId(0), 2.0);
+    simulation.run_until(150.0);
+    assert_eq!(get_answer(&simulation, 0, MEAN).suspended, [NodeId(9)]);
+    assert_total(&mut simulation, 0..10, 11.0);
 }
 
 /// Returns a mesh without replicas just before its second cycle, whose `absence_timeout` expires before a retry is due.

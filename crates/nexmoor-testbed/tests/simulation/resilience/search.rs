@@ -93,8 +93,7 @@ fn known_issue_some_seeds_with_corrupt_firmware_settle_late() {
 
 /// See `journal/bug-burst_loss_suspends_reachable_device.md`.
 #[test]
-#[should_panic(expected = "omits the acknowledged input of the reachable device")]
-fn known_issue_burst_loss_lets_a_short_absence_timeout_suspend_a_reachable_device() {
+fn burst_loss_does_not_let_a_short_absence_timeout_suspend_a_reachable_device() {
     if let Err(failure) = check_seed(4_014_340, MeshSize::Small) {
         panic!("{failure}");
     }
