@@ -83,10 +83,13 @@ impl DeviceBudgets {
         let is_recovery = entry.stamp.boot != record.stamp.boot
             || runtime.get_latest_proposal().is_timed_out(record.node)
             || header.is_some_and(|header| header.membership.missing.contains(record.node));
-        // An accused device's records pass only now and then, and each would cost a round.
+        // An accused device's records pass only now and then, and each would cost a round. One accuser may be lying, so the
+        // device must also be excluded or unreachable.
         let is_accused = || {
             let table = runtime.find_decided_table(mesh.get_node_region(record.node));
             table.is_some_and(|table| table.list_accusers(mesh, record.node).next().is_some())
+                && (header.is_some_and(|header| header.membership.excluded.contains(record.node))
+                    || !runtime.transport.is_reachable(environment, record.node))
         };
         let has_input = has_new_input(runtime, entry, record) && !is_accused();
         let has_change = is_recovery || has_input || entry.is_faulty || entry.accused & !record.accused != 0;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use nexmoor_core::agent::Receipt;
 use nexmoor_core::input::SignedParameter;
 use nexmoor_core::{Event, NodeId};
-use nexmoor_testbed::fault::{Fault, FaultKind};
+use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::simulator::Simulation;
 
@@ -162,4 +162,12 @@ fn an_input_counts_until_max_input_age_whether_or_not_its_device_lives() {
     simulation.run_until(120.0);
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 7.0);
     assert_eq!(get_answer(&simulation, 0, MEAN).contributor_count, 2);
+}
+
+#[test]
+fn one_false_accuser_does_not_delay_an_input_until_the_next_cycle() {
+    let accusation = FaultKind::CorruptFirmware(FirmwareMode::FalseAccusation);
+    let mut simulation = start_settled_mesh(&create_ring(10).add_fault(accusation, [4], 0.0, Fault::NEVER_S));
+    simulation.update_agent(NodeId(5), |agent, now| agent.submit_input(now, &[2.0]).unwrap());
+    assert_total(&mut simulation, 5..10, 11.0);
 }

@@ -367,3 +367,17 @@ fn a_member_keeps_two_headers_of_one_table() {
     };
     assert_eq!(batches.map(is_served), [false, false, false, false, true]);
 }
+
+#[test]
+fn a_roll_call_without_a_round_does_not_block_a_waiting_client() {
+    let mut scenario = create_scenario();
+    scenario.deployment.workflow.policy.period = std::time::Duration::from_secs(300);
+    let mut fixture = Fixture::from_scenario(&scenario, |proposers| proposers[3]);
+    let leader = fixture.list_site_members()[0];
+    let (round, region) =
+        (get_next_round(&fixture.simulation, leader), fixture.simulation.get_mesh().get_regions()[0]);
+    let request = RequestBody::Collect { round, region, cycle: None };
+    fixture.injector.send_request(&mut fixture.simulation, &[leader], request);
+    fixture.simulation.run_for(3.0);
+    fixture.run_round(3.0);
+}
