@@ -381,3 +381,31 @@ fn a_roll_call_without_a_round_does_not_block_a_waiting_client() {
     fixture.simulation.run_for(3.0);
     fixture.run_round(3.0);
 }
+
+#[test]
+fn without_replicas_the_poll_of_a_decided_round_does_not_replace_an_answer() {
+    let mut scenario = create_scenario();
+    scenario.deployment.workflow.policy.input_replicas = 0;
+    let mut fixture = Fixture::from_scenario(&scenario, |proposers| proposers[3]);
+    assert!(fixture.simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled));
+    let node = fixture
+        .list_honest_nodes()
+        .into_iter()
+        .rfind(|node| *node != fixture.list_site_members()[0])
+        .unwrap();
+    let decided_round = get_next_round(&fixture.simulation, node);
+    // The device gets the decision of that round, and no outcome.
+    fixture.record_items(|item| matches!(item, Item::Outcome(_)));
+    fixture.run_round(3.0);
+    fixture.simulation.run_for(5.0);
+    assert_eq!(fixture.get_decided_proposal().round, decided_round);
+    for round in [decided_round.get_next(), decided_round] {
+        fixture.injector.send_request(&mut fixture.simulation, &[node], RequestBody::Poll { round });
+        fixture.simulation.run_for(0.5);
+        let polled_round = fixture.find_latest(|item| match item {
+            Item::Record { record, .. } if record.content.node == node => Some(record.content.polled_round),
+            _ => None,
+        });
+        assert_eq!(polled_round, Some(Some(decided_round.get_next())), "after the poll for {round:?}");
+    }
+}
