@@ -1,9 +1,18 @@
-# Open: burst loss let an `absence_timeout` suspend a reachable device
+# An `absence_timeout` suspended a device that had answered its poll
 
-The [fault search](fault-search.md) found it in seed 4014340, the only one of 20,000 that broke a safety rule. That seed passes on 821a470, whose random streams differ, so it may or may not be a regression.
+The [fault search](fault-search.md) found it in seed 4014340, the only one of 20,000 that broke a safety rule.
 
-**How it showed.** Thirteen devices have `input_replicas = 0` and an `absence_timeout` of 10 s. For 47 s all of them have bursts of loss, and the quota changes meanwhile. Eight seconds later, a round settles without the acknowledged input of a device that is reachable.
+**How it showed.** Thirteen devices have `input_replicas = 0` and an `absence_timeout` of 10 s. For 47 s all of them have bursts of loss, so a round lists several as missing and the timeout expires.
+Eight seconds after the last burst, the binding round settles without the acknowledged input of a reachable device.
 
-**Cause.** Not traced. Probably the timeout expired during the bursts, and the suspension came before the device's next record. The default, `"never"`, suspends nobody.
+| cause | fix | test |
+| --- | --- | --- |
+| The device answered the poll for round 5, and then a delayed one for round 4, whose outcome it lacked. The later record replaced the answer, and the leader did not poll it again. | Without replicas, a device answers no poll of a round that it knows to be decided. | `without_replicas_the_poll_of_a_decided_round_does_not_replace_an_answer` |
+| In the minimized schedule, the answer reached one leader in time, and another just after its batch. The proposer took that batch while the united one was being signed. | A proposal that newly suspends a reachable device waits half a round timeout. | `a_device_whose_record_arrives_just_after_the_roll_call_is_not_suspended` |
+| The device then stayed suspended until the next cycle: nobody polled it, and a record without a new input started no round. | Leaders treat it like a missing device. | `a_timed_out_device_counts_again_when_it_returns_without_a_new_input` |
 
-No fix was tried, for lack of time. `known_issue_burst_loss_lets_a_short_absence_timeout_suspend_a_reachable_device` is expected to fail.
+The checker is unchanged.
+
+**Wrong guess.** The minimized schedule failed for another cause than the seed, so the wait alone did not fix the seed.
+
+**Cost.** The suspension of a silent device whose links are not known to have failed comes half a round timeout later: 3 s for those 13 devices. Its return takes a round.

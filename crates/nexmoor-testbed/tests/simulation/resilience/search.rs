@@ -98,3 +98,16 @@ fn burst_loss_does_not_let_a_short_absence_timeout_suspend_a_reachable_device() 
         panic!("{failure}");
     }
 }
+
+/// Every certificate of one collecting site needs device 14. See `journal/bug-site_needs_corrupt_member.md`.
+#[test]
+#[should_panic(expected = "device 0 caught up after")]
+fn known_issue_a_corrupt_member_that_its_site_needs_delays_a_restarted_device() {
+    let mut scenario = Case::generate(4_008_936, MeshSize::Small).unwrap().scenario;
+    scenario.faults.retain(|fault| fault.kind.is_corrupt_firmware());
+    scenario.faults[0].nodes = vec![NodeId(14)];
+    let mut simulation = Simulation::new(&scenario.add_fault(FaultKind::Crash, [0], 40.0, 41.0), 1).unwrap();
+    simulation.run_until(101.0);
+    let reason = simulation.get_agent(NodeId(0)).unwrap().get_answers()[0].reason;
+    assert_ne!(reason, Some(Reason::CatchingUp), "device 0 caught up after more than 60 s");
+}
