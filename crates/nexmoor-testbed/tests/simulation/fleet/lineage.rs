@@ -385,3 +385,19 @@ fn the_latest_former_manifest_outlasts_its_rounds() {
     simulation.run_for(nexmoor_core::archive::RETENTION_TIME.as_secs_f64() + 600.0);
     assert_eq!(simulation.get_agent(NodeId(0)).unwrap().list_former_manifests().count(), 1);
 }
+
+#[test]
+fn an_epoch_settles_with_too_few_remaining_devices_for_two_roots() {
+    for remaining_count in [3, 8, 9] {
+        let scenario = create_dense_scenario();
+        let mut simulation = start_simulation(&scenario, 1);
+        crash_devices(&mut simulation, remaining_count..24, 200.0);
+        start_epoch(&mut simulation, &scenario.deployment, remaining_count..24);
+        simulation.run_for(40.0);
+        suspend_devices(&mut simulation, remaining_count..24);
+        wait_for_devices(&mut simulation, 0..remaining_count, 2, f64::from(remaining_count - 1) / 2.0, 120.0);
+        simulation.run_until(230.0);
+        suspend_devices(&mut simulation, 0..0);
+        wait_for_value(&mut simulation, 2, 11.5, 120.0);
+    }
+}

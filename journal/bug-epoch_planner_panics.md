@@ -1,0 +1,11 @@
+# An epoch could not be planned if few devices remained
+
+Found by two model testers. With at most 8 remaining devices of over 16, `plan --new-epoch --lost` panicked. With a few more, it and later plans were refused because "no two committee members have a common neighbor", although the remaining devices were adjacent.
+
+**Cause.** The two roots share no member. The first took 8 devices, and left the second empty or unable to certify.
+
+**Fix.** If devices are lost or avoided, a second root that cannot certify is omitted, as in a small mesh. Every manifest that could be planned before keeps its committees.
+
+**Test.** `an_epoch_settles_with_too_few_remaining_devices_for_two_roots`.
+
+**Cost.** Such a mesh has one root until a later plan has more eligible devices.
