@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::{TestAgent, TestMesh};
+use crate::harness::{TestAgent, TestMesh, assert_settled};
 
 fn post_input(agent: &TestAgent) -> u16 {
     agent.post_json("/v1/input?timeout_s=1", r#"{"moisture": 0.5}"#).status
@@ -24,6 +24,23 @@ async fn the_status_acknowledges_no_input_under_an_undecided_plan_without_replic
 fn install_without_replicas(mesh: &TestMesh) -> [TestAgent; 3] {
     mesh.run_checked("plan . --out plan --set input_replicas=0", 0, "Wrote plan");
     [0, 1, 2].map(|name| mesh.install_device(&name.to_string(), &format!("device{name}")))
+}
+
+#[tokio::test]
+async fn a_new_device_acknowledges_nothing_before_the_switch() {
+    let mesh = TestMesh::new(4);
+    let plan = "plan . --out plan --set input_replicas=0";
+    mesh.run_checked(plan, 0, "Wrote plan");
+    let mut agents = ["0", "1", "2", "3"].map(|name| mesh.install_device(name, &format!("device{name}")));
+    agents[0].submit_moisture(0.25).await;
+    agents[0].wait_for_fresh_answer().await;
+    agents[3].kill_process();
+    mesh.run_checked(&format!("{plan} --replace 3"), 0, "Replaced: 3");
+    agents[3] = mesh.install_device("3", "replacement3");
+    assert_eq!(post_input(&agents[3]), 202);
+    mesh.update_manifest("plan", &agents, 2).await;
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.375, 2);
+    agents[3].submit_moisture(0.5).await;
 }
 
 /// Returns a stopped mesh that has changed to replicas. `copy0` holds the data directory of device 0 before that change.
