@@ -107,7 +107,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         decided_suspension: status
             .decided_suspension
             .map(|names| names.into_iter().map(DeviceName).collect()),
-        order_version_floor: mesh.get_manifest().lineage.order_rules.version_floor,
+        order_version_floor: mesh.get_manifest().get_signing_floor(),
         council: Some(report_committee(mesh, CommitteeRole::Council, &status.configuration.council)),
         input: status.input.map(|values| field_names.zip(values).collect()),
         parameters: parameters.collect(),

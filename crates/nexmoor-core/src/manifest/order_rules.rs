@@ -167,6 +167,13 @@ impl OrderRules {
 }
 
 impl Manifest {
+    /// Returns the version above which clients sign. An epoch of release 0.3.0 has raised no floor, although its lost devices
+    /// may hold higher versions than the others. Half a step stays below the floor of the next plan.
+    pub fn get_signing_floor(&self) -> u64 {
+        let epoch_floor = if self.lineage.epoch.is_some() { FLOOR_STEP / 2 } else { 0 };
+        self.lineage.order_rules.version_floor.max(epoch_floor)
+    }
+
     /// Returns the names of the parameters of `earlier` that this manifest removes or narrows.
     fn list_restricted_parameters<'a>(&self, earlier: &'a Self) -> impl Iterator<Item = &'a str> {
         let is_restricted = |ParameterField { name, minimum, maximum, .. }: &&ParameterField| {

@@ -5,6 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use nexmoor::agent::DeviceDirectory;
 use nexmoor::agent::types::StatusReport;
+use nexmoor_core::input::SignedParameter;
+use nexmoor_core::manifest::{Epoch, MAX_CHUNK_BYTES, SignedManifest};
 
 use crate::harness::{TestAgent, TestMesh, assert_settled, has_problem};
 
@@ -561,4 +563,22 @@ async fn a_device_with_a_stray_manifest_starts_with_a_copied_correction() {
     fs::copy(mesh.get_path("plan/manifest.bin"), mesh.get_path("device0/manifest.bin")).unwrap();
     let _restarted = mesh.start_device("device0");
     assert_corrected(&mesh).await;
+}
+
+#[tokio::test]
+async fn a_quota_outranks_those_of_the_devices_that_an_epoch_of_an_earlier_release_has_lost() {
+    let mesh = TestMesh::new(1);
+    let mut manifest = mesh.plan.mesh.get_manifest().clone();
+    (manifest.version, manifest.lineage.endorsers) = (2, vec![nexmoor_core::NodeId(0)]);
+    manifest.lineage.epoch = Some(Epoch { first_version: 2, start_time: Duration::ZERO });
+    let signed =
+        SignedManifest::sign(&manifest, &mesh.plan.operator_key, |bytes| bytes.len().min(MAX_CHUNK_BYTES));
+    mesh.start_agent(0).submit_moisture(0.25).await;
+    DeviceDirectory::new(mesh.get_path("0")).write_manifest(signed.unwrap().get_bytes()).unwrap();
+    let agent = mesh.start_agent(0);
+    run_at_agent(&mesh, &agent, "set-parameter quota_m3=2 --key operator.key", 0, "saved");
+    // This is the order with which a lost device returns.
+    let earlier = SignedParameter::sign(&mesh.plan.operator_key, "quota_m3", 3, 15.0);
+    agent.client.submit_parameter(earlier).await.unwrap_err();
+    assert_eq!(agent.wait_for_fresh_answer().await.parameters["quota_m3"], Some(2.0));
 }
