@@ -8,6 +8,16 @@ Found by a model tester on running agents. An epoch from a backup got the runnin
 
 **Tests.** `an_epoch_whose_version_the_mesh_has_run_is_refused` and `a_rotation_from_a_backup_starts_its_unsubmitted_epoch_after_the_running_version`. A second model saw both fail without the fix. The tester's script passes.
 
-**Limit.** `rotate-key operator --drop-parameters` corrects nothing if no agent answers. It warns. `known_issue_a_rotation_without_an_agent_keeps_an_epoch_whose_version_the_mesh_has_run` shows the stale epoch; no lost device returns in it.
-
 **Cost.** One more refusal.
+
+## Without an agent
+
+`rotate-key operator --drop-parameters` corrected nothing if no agent was in contact. By a reading of the code, a rotation also kept an epoch with the running one's version and other lost devices.
+
+**Fix.** A rotation moves its epoch above every version of the former key, unless the running manifest shows that epoch and its lost devices. An agent refuses a submitted rotation that fails this rule or [lacks its epoch](bug-backup_rotation_forgets_epoch.md).
+The next rotation reads that epoch even from an agent that is out of contact, so a thief cannot block it.
+
+**Tests.** `a_rotation_without_an_agent_starts_its_epoch_after_any_running_version` was an expected failure. `a_rotation_that_lacks_the_running_epoch_is_refused_until_it_has_read_any_agent` and
+`a_rotation_repeats_an_epoch_that_has_the_running_version_and_other_lost_devices` are new. All run agent processes; no lost device returns in them.
+
+**Cost.** Without an agent in contact, a rotation repeats an epoch that has run. That needs `--start-epoch`, and waits for every committee member that is not lost.

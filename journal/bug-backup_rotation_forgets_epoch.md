@@ -8,4 +8,4 @@ Found by a model tester on running agents. Six of nine devices were lost, and an
 
 **Test.** `a_rotation_from_a_backup_keeps_the_running_epoch`, which failed before.
 
-**Cost.** None. A rotation that cannot read the running manifest still lacks the epoch.
+**Cost.** None. A rotation that cannot read the running manifest still lacks the epoch, and `update-manifest` [refuses it](bug-backup_epoch_has_stale_version.md#without-an-agent). A copy of it in a device directory is not checked.

@@ -97,6 +97,11 @@ pub(crate) enum StoreError {
          quota. Make sure of that, and pass --start-epoch"
     )]
     InheritedEpoch(u32),
+    #[error(
+        "the rotation has not read version {0}, and has another epoch, so lost devices could bind a cycle twice; run \
+         `nexmoor rotate-key operator` again with this --agent"
+    )]
+    MisstatedEpoch(u32),
     #[error(transparent)]
     NotReady(#[from] ReadinessError),
 }
@@ -109,6 +114,7 @@ fn check_cycles(manifest: &Manifest, earlier: &Manifest, cycles: &[u64]) -> Resu
 
 /// What only a client's manifest must pass. A device that refused a neighbor's for these causes would be left behind.
 struct SubmissionCheck {
+    running: Arc<Mesh>,
     schedule: Option<ScheduleCheck>,
     readiness: Option<Readiness>,
     restores_devices: bool,
@@ -135,6 +141,9 @@ impl SubmissionCheck {
         }
         if !omitted.is_empty() && !self.restores_devices {
             return Err(StoreError::OmittedDevices(format_names(newest, &omitted), version));
+        }
+        if mesh.get_manifest().misstates_epoch(self.running.get_manifest()) {
+            return Err(StoreError::MisstatedEpoch(self.running.get_manifest().version));
         }
         // Only `nexmoor plan --new-epoch` tells the operator to stop the other devices.
         let [epoch_version, known_epoch_version] = [mesh, newest]
@@ -405,6 +414,7 @@ impl Driver {
                 let is_repeated =
                     self.fleet.stored.iter().any(|stored| stored.signed.get_header() == signed.get_header());
                 let check = SubmissionCheck {
+                    running: running.clone(),
                     schedule: (!options.renumber).then(|| ScheduleCheck(running.clone(), times)),
                     readiness: self.agent.get_readiness(self.get_now()).filter(|_| !is_repeated),
                     restores_devices: options.restore_devices,

@@ -142,6 +142,24 @@ impl Manifest {
         Err(DescentError::ReusedVersion(version, difference))
     }
 
+    /// Returns whether a device that runs `running` would go on voting, although this manifest has an epoch or lost devices
+    /// that `running` lacks. An epoch stops only the devices that run an earlier version.
+    pub fn has_stale_epoch(&self, running: &Self) -> bool {
+        let (epoch_version, nodes) = (self.get_epoch_version(), self.map_nodes(running));
+        let mut lost = self.lineage.lost.iter().filter_map(|node| *nodes.get(node.to_index())?);
+        (1..=running.version).contains(&epoch_version)
+            && (epoch_version > running.get_epoch_version()
+                || lost.any(|node| !running.lineage.lost.contains(node)))
+    }
+
+    /// Returns whether this manifest of a later operator key would fail to stop lost devices, because its rotation has not
+    /// read `running`.
+    pub fn misstates_epoch(&self, running: &Self) -> bool {
+        let lacks_epoch = self.get_epoch_version() < running.get_epoch_version()
+            && running.get_epoch_version() < self.version;
+        self.get_generation() > running.get_generation() && (lacks_epoch || self.has_stale_epoch(running))
+    }
+
     /// Returns whether this manifest assumes replicas for a version that had none according to `earlier`, or ends the
     /// replicas before `earlier`, which has some.
     pub fn misstates_replicas(&self, earlier: &Self) -> bool {

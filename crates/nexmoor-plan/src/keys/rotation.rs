@@ -4,7 +4,9 @@ use std::time::SystemTime;
 
 use nexmoor_core::Manifest;
 use nexmoor_core::crypto::{Digest, SigningKey};
-use nexmoor_core::manifest::{OperatorCertificate, OrderRules, SignedManifest, VERSIONS_PER_GENERATION};
+use nexmoor_core::manifest::{
+    Epoch, OperatorCertificate, OrderRules, SignedManifest, VERSIONS_PER_GENERATION,
+};
 
 use super::{KeyRole, compute_next_version, generate_key, get_public_key};
 use crate::lineage::{build_available_lineage, find_last_unreplicated_version, list_forgotten_devices};
@@ -16,6 +18,8 @@ use crate::{DEFAULT_SCHEDULE_DELAY, PlanError};
 pub struct RunningState {
     /// The manifest, which a stolen operator key or a later copy of the plan directory may have signed.
     pub manifest: Option<Manifest>,
+    /// The epoch of an agent that is out of contact, whose manifest may be outdated.
+    pub unconfirmed_epoch: Option<Epoch>,
     /// The names of the devices that are down.
     pub unavailable: Vec<String>,
     /// The versions of the parameters and of the suspension list.
@@ -107,14 +111,15 @@ fn issue_daily_key(
         {
             manifest.lineage.replicated_versions.clear();
         }
-        // An epoch stops only the devices that run an earlier version.
-        if let Some(epoch) = &mut manifest.lineage.epoch
-            && is_later_key
-            && epoch.first_version <= running.version
-            && running_epoch.is_none_or(|known| known.first_version < epoch.first_version)
-        {
-            epoch.first_version = manifest.version - 1;
-        }
+    }
+    // Without the running manifest, the mesh may have run another one with the epoch's version.
+    let repeats_epoch = match &running.manifest {
+        Some(running) => manifest.misstates_epoch(running),
+        None => manifest.get_generation() > previous.get_generation(),
+    };
+    if repeats_epoch {
+        let epoch = manifest.lineage.epoch.or(running.unconfirmed_epoch);
+        manifest.lineage.epoch = epoch.map(|epoch| Epoch { first_version: manifest.version - 1, ..epoch });
     }
     match retained_signatures {
         Some(_) => manifest.lineage.order_rules.retain_values(&running.order_versions),

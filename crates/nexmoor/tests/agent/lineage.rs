@@ -515,10 +515,37 @@ async fn a_device_takes_a_manifest_without_its_schedule_once_its_bound_cycle_has
     assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
 }
 
-/// See `journal/bug-backup_epoch_has_stale_version.md`.
 #[tokio::test]
-#[should_panic(expected = "inherits the new epoch of version 2,")]
-async fn known_issue_a_rotation_without_an_agent_keeps_an_epoch_whose_version_the_mesh_has_run() {
+async fn a_rotation_that_lacks_the_running_epoch_is_refused_until_it_has_read_any_agent() {
+    let (mesh, mut agents) = start_mesh(2).await;
+    mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
+    mesh.update_manifest("plan", &agents, 2).await;
+    agents[0].wait_for_fresh_answer().await;
+    agents.iter_mut().for_each(TestAgent::kill_process);
+    let rotation = "rotate-key operator backup --drop-parameters";
+    run_at_agent(&mesh, &agents[0], rotation, 0, "version 100001");
+    // Without device 1, this agent is out of contact.
+    agents[0] = mesh.start_device("device0");
+    run_at_agent(&mesh, &agents[0], "update-manifest backup --start-epoch", 1, "again with this --agent");
+    run_at_agent(&mesh, &agents[0], rotation, 0, "version 200001");
+    run_at_agent(&mesh, &agents[0], "update-manifest backup --start-epoch --wait", 0, "version 200001");
+    agents[1] = mesh.start_device("device1");
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
+}
+
+#[tokio::test]
+async fn a_rotation_repeats_an_epoch_that_has_the_running_version_and_other_lost_devices() {
+    let (mesh, agents) = start_mesh(4).await;
+    mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
+    mesh.update_manifest("plan", &agents, 2).await;
+    agents[0].wait_for_fresh_answer().await;
+    mesh.run_checked("plan . --out backup --new-epoch --lost 3", 0, "New epoch");
+    run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 0, "version 100001");
+    run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "inherits the new epoch of version 100000,");
+}
+
+#[tokio::test]
+async fn a_rotation_without_an_agent_starts_its_epoch_after_any_running_version() {
     let (mesh, mut agents) = start_mesh(1).await;
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
     mesh.update_manifest("plan", &agents, 2).await;

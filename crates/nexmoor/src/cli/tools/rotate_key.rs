@@ -88,17 +88,22 @@ fn fetch_running_state(
     previous: &Manifest,
 ) -> anyhow::Result<(StatusReport, RunningState)> {
     let status = fetch_status(connection)?;
-    let bytes = connection.call_agent(async |client| client.get_signed_manifest().await)?;
-    let running = SignedManifest::decode(bytes, &previous.get_recovery_key())?.to_manifest()?;
     let versions = status.parameters.iter().map(|parameter| parameter.version);
     let state = RunningState {
-        manifest: Some(Mesh::new(running)?.get_manifest().clone()),
+        manifest: Some(fetch_manifest(connection, previous)?),
         unavailable: status.unavailable_devices.iter().map(|DeviceName(name)| name.clone()).collect(),
         order_versions: versions
             .chain(status.suspension.iter().map(|suspension| suspension.version))
             .collect(),
+        ..RunningState::default()
     };
     Ok((status, state))
+}
+
+fn fetch_manifest(connection: &ConnectionArguments, previous: &Manifest) -> anyhow::Result<Manifest> {
+    let bytes = connection.call_agent(async |client| client.get_signed_manifest().await)?;
+    let running = SignedManifest::decode(bytes, &previous.get_recovery_key())?.to_manifest()?;
+    Ok(Mesh::new(running)?.get_manifest().clone())
 }
 
 fn fetch_status(connection: &ConnectionArguments) -> anyhow::Result<StatusReport> {
@@ -133,7 +138,9 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
                 "warning: no agent reports the devices that are down, the schedule and the order versions ({error:#}); \
                  if the mesh runs, rotate again with --agent"
             );
-            (None, RunningState::default())
+            let unconfirmed_epoch =
+                fetch_manifest(&connection, &previous).ok().and_then(|manifest| manifest.lineage.epoch);
+            (None, RunningState { unconfirmed_epoch, ..RunningState::default() })
         }
         Err(error) => {
             return Err(error.context(
