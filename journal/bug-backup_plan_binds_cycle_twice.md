@@ -19,8 +19,8 @@ An agent checks every submitted manifest, and a copied one against the one in it
 
 Such a plan looks like one with `--running-version`, so it passed `check_history`, and `--renumber` skipped the remaining check. On 7 agents of b722bf3, a bound cycle of 120 s then got a further binding round every 4 s.
 
-**Fix.** A device takes no manifest that gives another start or period to a cycle which its log has bound and which has not ended, or which that log is about to bind. That holds for a submission, for a neighbor's manifest and, at a council member, for a copy.
-A device that accepts such a manifest while its log stalls votes no more in that log. A neighbor's manifest is checked again every 5 s, so a device follows a mesh that has switched once its bound cycle has ended.
+**Fix.** A device takes no manifest that gives another start or period to a cycle which its log has bound and which has not ended. That holds for a submission, for a neighbor's manifest and, at a council member, for a copy.
+A submission is also refused for the cycle that is about to be bound. A neighbor's manifest [waits for the bound cycle's end](bug-canceled_period_binds_twice.md). A device that accepts such a manifest votes no more in its log.
 
 **Rejected.** Refusing every plan that lacks a running segment. The correction of a pending period lacks one too, as does the remedy for a late switch, and neither misreads a bound cycle.
 
@@ -29,4 +29,4 @@ A device that accepts such a manifest while its log stalls votes no more in that
 **Two tests were wrong.** The expected failure used a running period that had not begun, so its plan read every bound cycle correctly. The last step of `a_plan_whose_new_period_has_begun_is_refused_until_it_is_planned_again` expected `--renumber` to accept
 a plan that misdates the running cycle. It now expects that refusal, and then the acceptance of a late plan that continues the running version.
 
-**Cost.** If such a plan is installed on empty disks that the council needs, the rounds stop until the bound cycle ends, and the mesh then switches to it.
+**Cost.** If such a plan is installed on an empty disk, that device is cut off until the bound cycle ends, and the mesh then switches to it.

@@ -106,9 +106,9 @@ pub(crate) enum StoreError {
     NotReady(#[from] ReadinessError),
 }
 
-/// Refuses a `manifest` whose succession would misread one of the `cycles` of `earlier`.
-fn check_cycles(manifest: &Manifest, earlier: &Manifest, cycles: &[u64]) -> Result<(), StoreError> {
-    let is_misdated = cycles.iter().any(|cycle| manifest.misdates_cycle(earlier, *cycle));
+/// Refuses a `manifest` whose succession would misread `cycle` of `earlier`.
+fn check_cycle(manifest: &Manifest, earlier: &Manifest, cycle: Option<u64>) -> Result<(), StoreError> {
+    let is_misdated = cycle.is_some_and(|cycle| manifest.misdates_cycle(earlier, cycle));
     (!is_misdated).then_some(()).ok_or(StoreError::MisdatedCycle(earlier.version))
 }
 
@@ -198,9 +198,8 @@ pub(crate) struct Fleet {
     stored: Option<RunnableManifest>,
     /// The version of a received manifest that was not stored, and the cause.
     failure: Option<(u32, String)>,
-    /// A received manifest that waits until the running log binds no cycle, and the time of its next check. Waiting in
-    /// `writes` would block a client's correction.
-    deferred: Option<(Arc<SignedManifest>, Instant)>,
+    /// A received manifest that waits for the end of a bound cycle. Waiting in `writes` would block a client's correction.
+    deferred: Option<Arc<SignedManifest>>,
 }
 
 fn write_manifest(directory: &DeviceDirectory, signed: &SignedManifest) -> io::Result<()> {
@@ -315,7 +314,7 @@ impl Fleet {
             earlier.version == version && *cycle >= earlier.workflow.policy.locate_cycle(unix_time).0
         });
         let history = manifest.check_history(&earlier).map_err(StoreError::from);
-        let result = history.and(check_cycles(manifest, &earlier, cycle.as_slice()));
+        let result = history.and(check_cycle(manifest, &earlier, cycle));
         Ok(result.map_err(|error| FileError::new(&installed.get_manifest_path(), error))?)
     }
 
@@ -364,7 +363,9 @@ impl Fleet {
             .chain(agent.list_former_manifests())
             .find(|manifest| Some(manifest.get_header().version) == certified_version)
             .cloned();
-        let cycles = agent.list_bindable_cycles(now);
+        let cycle = agent
+            .find_bound_cycle(now)
+            .or_else(|| agent.find_bindable_cycle(now).filter(|_| check.is_some()));
         let newest = self.stored.as_ref().map_or(running, |stored| &stored.mesh).clone();
         let key = self.identity.keys.to_signing_key().verifying_key().to_bytes();
         let (running, bound_address) = (running.clone(), self.bound_address);
@@ -376,7 +377,7 @@ impl Fleet {
                 manifest.mesh.get_manifest().check_history(&earlier)?;
             }
             check.map(|check| check.check_mesh(&manifest.mesh, &newest)).transpose()?;
-            check_cycles(manifest.mesh.get_manifest(), running.get_manifest(), &cycles)?;
+            check_cycle(manifest.mesh.get_manifest(), running.get_manifest(), cycle)?;
             bound_address.map(|bound| check_address(&manifest.mesh, &running, &key, bound)).transpose()?;
             write_manifest(&directory, &manifest.signed)?;
             Ok(manifest)
@@ -445,12 +446,14 @@ impl Driver {
             return;
         }
         let now = self.get_now();
-        self.fleet
-            .deferred
-            .take_if(|(signed, _)| !matches!(self.agent.check_manifest(signed.get_header()), Ok(true)));
-        if let Some(signed) = self.agent.poll_manifest().or_else(|| {
-            self.fleet.deferred.take_if(|(_, retry_time)| now >= *retry_time).map(|(signed, _)| signed)
-        }) {
+        if let Some(signed) = self.agent.poll_manifest() {
+            self.fleet.start_write(&self.agent, now, signed, None, None, Duration::ZERO);
+        } else if let Some(signed) =
+            self.fleet.deferred.take_if(|_| self.agent.find_bound_cycle(now).is_none())
+            && matches!(self.agent.check_manifest(signed.get_header()), Ok(true))
+        {
+            // The next cycle must not be bound during the write.
+            self.agent.abandon_council(now, signed.get_header());
             self.fleet.start_write(&self.agent, now, signed, None, None, Duration::ZERO);
         }
     }
@@ -473,7 +476,7 @@ impl Driver {
                     self.fleet.failure = failure;
                 }
                 if matches!(cause, StoreError::MisdatedCycle(_)) {
-                    self.fleet.deferred = Some((signed.clone(), self.get_now() + RETRY_INTERVAL));
+                    self.fleet.deferred = Some(signed.clone());
                 }
                 if matches!(cause, StoreError::Diverged(_)) {
                     self.agent.refuse_manifest(self.get_now(), signed.get_header());

@@ -91,18 +91,30 @@ impl Agent {
             || (next.misdates_cycle(running, cycle) && !proposal.used_cycles.contains(cycle))
     }
 
-    /// Returns the bound cycles that have not ended, and the current one if the running log is about to bind it.
-    pub fn list_bindable_cycles(&self, now: Instant) -> Vec<u64> {
+    /// Stops voting under the running manifest, in favor of the received one with `header`.
+    pub fn abandon_council(&mut self, now: Instant, header: &ManifestHeader) {
+        self.run_protocol(now, |agent| agent.distribution.set_council_abandoned(header, true));
+    }
+
+    fn get_current_cycle(&self, now: Instant) -> u64 {
+        self.get_mesh().get_policy().locate_cycle(self.get_mesh_time(now)).0
+    }
+
+    /// Returns the latest cycle that this device knows to be bound, unless it has ended.
+    pub fn find_bound_cycle(&self, now: Instant) -> Option<u64> {
+        let header = self.protocol.runtime.get_latest_proposal().get_header();
+        (header.and_then(|header| header.get_latest_binding_cycle()))
+            .max(self.get_latest_binding_cycle())
+            .max(self.get_binding_answers().first().and_then(|answer| answer.binding_cycle))
+            .filter(|cycle| *cycle >= self.get_current_cycle(now))
+    }
+
+    /// Returns the current cycle, if the running log is about to bind it.
+    pub fn find_bindable_cycle(&self, now: Instant) -> Option<u64> {
         let (status, proposal) = (self.get_status(now), self.protocol.runtime.get_latest_proposal());
         let is_deciding = self.is_manifest_decided() && status.is_in_contact && !status.is_log_stalled;
-        let current = self.get_mesh().get_policy().locate_cycle(self.get_mesh_time(now)).0;
-        let cycles = [
-            proposal.get_header().and_then(|header| header.get_latest_binding_cycle()),
-            self.get_latest_binding_cycle(),
-            self.get_binding_answers().first().and_then(|answer| answer.binding_cycle),
-            (is_deciding && !proposal.used_cycles.contains(current)).then_some(current),
-        ];
-        cycles.into_iter().flatten().filter(|cycle| *cycle >= current).collect()
+        Some(self.get_current_cycle(now))
+            .filter(|cycle| is_deciding && !proposal.used_cycles.contains(*cycle))
     }
 
     /// Returns the latest manifest version under which this disk holds a decision or a lock, which shows that a quorum ran it.

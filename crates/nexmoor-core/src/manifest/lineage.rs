@@ -35,6 +35,13 @@ pub struct CycleReset {
     pub trusted_digest: Option<Digest>,
 }
 
+impl CycleReset {
+    /// Returns whether it discards the used cycles of the manifest with `version` and `digest`.
+    pub fn applies_to(&self, version: u32, digest: Digest) -> bool {
+        version < self.version && self.trusted_digest != Some(digest)
+    }
+}
+
 /// What the planner knows about the earlier manifests.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -176,15 +183,19 @@ impl Manifest {
     }
 
     /// Returns whether a succession would give `cycle` of `earlier` another start or period, and could thus bind its
-    /// time again. A later operator key resets those cycles instead.
+    /// time again. A later operator key resets those cycles instead, unless it trusts `earlier`.
     pub fn misdates_cycle(&self, earlier: &Self, cycle: u64) -> bool {
         let actual = &earlier.workflow.policy;
         let assumed = (self.workflow.policy.to_earlier_schedule(earlier.version))
             .unwrap_or_else(|| Policy { segments: Vec::new(), ..actual.clone() });
         let describe_cycle =
             |policy: &Policy| (policy.get_cycle_start(cycle), policy.get_segment(cycle).period);
-        self.get_generation() == earlier.get_generation()
-            && describe_cycle(&assumed) != describe_cycle(actual)
+        describe_cycle(&assumed) != describe_cycle(actual)
+            && (self.get_generation() == earlier.get_generation()
+                || self
+                    .lineage
+                    .cycle_reset
+                    .is_some_and(|reset| !reset.applies_to(earlier.version, earlier.compute_digest())))
     }
 
     /// Returns the cycles that get no binding round because the manifest of `version`, with that `period` and

@@ -74,9 +74,7 @@ impl<'a> Translation<'a> {
     fn convert_cycles(&self, cycles: &UsedCycles) -> UsedCycles {
         let (manifest, index) = (self.mesh.get_manifest(), &self.log.index);
         match manifest.lineage.cycle_reset {
-            Some(reset) if index.version < reset.version && reset.trusted_digest != Some(index.digest) => {
-                UsedCycles::default()
-            }
+            Some(reset) if reset.applies_to(index.version, index.digest) => UsedCycles::default(),
             _ => manifest.convert_cycles(cycles, index.version, index.schedule),
         }
     }

@@ -18,6 +18,8 @@ use crate::{DEFAULT_SCHEDULE_DELAY, PlanError};
 pub struct RunningState {
     /// The manifest, which a stolen operator key or a later copy of the plan directory may have signed.
     pub manifest: Option<Manifest>,
+    /// Whether the plan directory shows that `manifest` is an ancestor of its own, so that no thief has signed it.
+    pub is_ancestor: bool,
     /// The epoch of an agent that is out of contact, whose manifest may be outdated.
     pub unconfirmed_epoch: Option<Epoch>,
     /// The names of the devices that are down.
@@ -94,6 +96,15 @@ fn issue_daily_key(
     manifest.delegation.daily_key = Some(get_public_key(&daily_key));
     manifest.workflow.policy.absence_timeout = previous.get_absence_timeout();
     manifest.lineage = build_available_lineage(previous, &manifest, &running.unavailable)?;
+    // `previous` has not run, so the cycles to keep are those of its ancestor.
+    if let Some(ancestor) = running.manifest.as_ref().filter(|_| running.is_ancestor)
+        && let Some(reset) =
+            manifest.lineage.cycle_reset.as_mut().filter(|reset| reset.version == manifest.version)
+        && let digest = ancestor.compute_digest()
+        && previous.lineage.cycle_reset.is_none_or(|earlier| !earlier.applies_to(ancestor.version, digest))
+    {
+        reset.trusted_digest = Some(digest);
+    }
     if let Some(running) = &running.manifest {
         manifest.lineage.order_rules = OrderRules::from_running(running, &manifest);
         let last_version = &mut manifest.lineage.last_unreplicated_version;

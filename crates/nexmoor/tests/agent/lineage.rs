@@ -496,11 +496,11 @@ async fn the_former_schedule_ends_the_wait_after_a_late_switch_to_a_longer_perio
 
 #[tokio::test]
 async fn a_device_takes_a_manifest_without_its_schedule_once_its_bound_cycle_has_ended() {
-    let mesh = TestMesh::new(2);
+    let mesh = TestMesh::new(4);
     mesh.run_checked("plan . --out plan --set period=1s", 0, "Wrote plan");
     mesh.copy_directory("plan/devices", "installed");
     mesh.run_checked("plan . --out plan --set period=8s --schedule-delay 0s", 0, "Wrote plan");
-    let mut agents = ["0", "1"].map(|name| {
+    let mut agents = ["0", "1", "2", "3"].map(|name| {
         let directory = format!("device{name}");
         mesh.copy_directory(format!("installed/{name}"), &directory);
         mesh.install_device(name, &directory)
@@ -608,4 +608,16 @@ async fn a_quota_outranks_those_of_the_devices_that_an_epoch_of_an_earlier_relea
     let earlier = SignedParameter::sign(&mesh.plan.operator_key, "quota_m3", 3, 15.0);
     agent.client.submit_parameter(earlier).await.unwrap_err();
     assert_eq!(agent.wait_for_fresh_answer().await.parameters["quota_m3"], Some(2.0));
+}
+
+#[tokio::test]
+async fn a_rotation_after_an_unsubmitted_plan_keeps_the_used_cycles_of_the_running_one() {
+    let mesh = plan_longer_period(1).await;
+    let agent = mesh.start_device("device0");
+    agent.submit_moisture(0.25).await;
+    run_at_agent(&mesh, &agent, "rotate-key operator plan", 0, "version 100001");
+    let recovery_key = DeviceDirectory::new(mesh.get_path("device0")).read_identity().unwrap().recovery_key;
+    let [running, rotation] = ["device0", "plan"]
+        .map(|name| DeviceDirectory::new(mesh.get_path(name)).read_manifest(&recovery_key).unwrap());
+    assert!(!rotation.lineage.cycle_reset.unwrap().applies_to(1, running.compute_digest()));
 }

@@ -131,7 +131,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         DeviceDirectory::new(&plan_directory).read_manifest(signing_key.verifying_key().as_bytes())?;
 
     let (mut summary, mut retained_signatures) = (Summary::default(), Vec::new());
-    let (status, running) = match fetch_running_state(&connection, &previous) {
+    let (status, mut running) = match fetch_running_state(&connection, &previous) {
         Ok((status, running)) => (Some(status), running),
         Err(error) if drop_parameters => {
             eprintln!(
@@ -155,7 +155,8 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             && previous.check_descent(manifest).is_ok()
             && directory.read_version(&previous, manifest.version).is_ok_and(|archived| archived == *manifest)
     };
-    let newer = running.manifest.as_ref().filter(|manifest| !is_ancestor(manifest));
+    running.is_ancestor = running.manifest.as_ref().is_some_and(is_ancestor);
+    let newer = running.manifest.as_ref().filter(|_| !running.is_ancestor);
     if let Some(newer) = newer {
         // The lineage differs in every version, and the rotation writes its own.
         let restored = Manifest { lineage: newer.lineage.clone(), ..previous.clone() };
