@@ -25,6 +25,7 @@ A [neighbor with a new key](bug-new_key_strands_device.md) is fixed apart. A dev
 Trying the source of any failed handshake as the address of each silent neighbor would cover part of that, but a retired device that still runs would then cause false key mismatches. The former addresses in the manifest would change its format. Neither was tried.
 
 The archive holds three former manifests, or those of the last 90 minutes, so an older address is not probed.
+`known_issue_four_fleet_changes_drop_the_address_of_a_device_that_is_off` shows that loss in a simulation, which has no sockets.
 
 ## Cost
 

@@ -401,3 +401,32 @@ fn an_epoch_settles_with_too_few_remaining_devices_for_two_roots() {
         wait_for_value(&mut simulation, 2, 11.5, 120.0);
     }
 }
+
+/// The driver probes the addresses in the former manifests. See `journal/bug-address_change_strands_device.md`.
+#[test]
+#[should_panic(expected = "no former manifest has the address of the device that is off")]
+fn known_issue_four_fleet_changes_drop_the_address_of_a_device_that_is_off() {
+    let set_addresses = |deployment: &mut Deployment, host: &str| {
+        for (index, device) in deployment.devices.iter_mut().enumerate() {
+            device.address = Some(format!("{host}:{}", 7000 + index));
+        }
+    };
+    let mut scenario = create_small_scenario(5);
+    set_addresses(&mut scenario.deployment, "127.0.0.2");
+    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
+    crash_devices(&mut simulation, 4..5, 1e6);
+    set_addresses(&mut deployment, "127.0.0.3");
+    for version in 2..=5 {
+        submit_update(&mut simulation, &deployment, 0);
+        wait_for_devices(&mut simulation, 0..4, version, 2.0, 120.0);
+    }
+    let knows_address = |simulation: &Simulation| {
+        let mut manifests = simulation.get_agent(NodeId(0)).unwrap().list_former_manifests();
+        manifests.any(|signed| {
+            signed.to_manifest().unwrap().devices[4].address.as_deref() == Some("127.0.0.2:7004")
+        })
+    };
+    assert!(knows_address(&simulation));
+    simulation.run_for(nexmoor_core::archive::RETENTION_TIME.as_secs_f64() + 600.0);
+    assert!(knows_address(&simulation), "no former manifest has the address of the device that is off");
+}
