@@ -10,6 +10,6 @@ Found by a model tester on running agents. Two commands edited the same decided 
 
 **Limit.** An epoch's floor refuses no list, since a returning device may hold the only copy of an acknowledged one. As for a parameter, a list that is set in the epoch replaces that one.
 
-**Test.** `only_one_of_two_lists_that_edit_the_same_list_is_decided_across_a_narrowing`, which failed before.
+**Test.** `only_one_of_two_lists_that_edit_the_same_list_is_decided_across_a_narrowing`, which failed before. The tester's script expects the first command to succeed. A corrected copy, which requires that exactly the successful commands take effect, passes on running agents.
 
 **Cost.** A list that has only a 202 at such a switch must be submitted again.

@@ -206,7 +206,9 @@ async fn wait_for_receipt(
             let status = handle.call_driver(|driver| report_status(driver)).await?;
             let version = status.find_highest_version(parameter_name.as_deref());
             let name = parameter_name.as_deref().unwrap_or(SUSPENSION_NAME);
-            let message = format!("{name} was superseded by another value; version {version} is in force");
+            let message = format!(
+                "{name} was superseded by another value or by a new manifest; version {version} is in force"
+            );
             return Err(ApiError::new(StatusCode::CONFLICT, "stale_version", message).with_field(name));
         }
         Receipt::WriteFailed => {
