@@ -98,14 +98,14 @@ fn an_epoch_prefers_the_decided_one_of_two_orders_of_one_version() {
     assert_eq!([0, 1, 2].map(|device| get_used_limit(&simulation, device)), [Some(2.0); 3]);
 }
 
-/// Returns an epoch whose devices hold the limit 10, and were off while 15 was acknowledged.
-fn start_outdated_epoch(outage_s: f64) -> Simulation {
+/// Returns an epoch whose devices hold the limit 10, and were off while 15 was acknowledged with `missed_version`.
+fn start_outdated_epoch(outage_s: f64, missed_version: u64) -> Simulation {
     let scenario = create_small_scenario(9);
     let mut simulation = start_simulation(&scenario, 1);
     acknowledge_limit(&mut simulation, 0, 1, 10.0);
     (0..3).for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 40.0));
     let restart_s = simulation.get_time_s() + 40.0;
-    acknowledge_limit(&mut simulation, 4, 2, 15.0);
+    acknowledge_limit(&mut simulation, 4, missed_version, 15.0);
     (3..9).for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, outage_s));
     simulation.run_until(restart_s + 1.0);
     start_recovery(&mut simulation, &scenario.deployment);
@@ -115,16 +115,31 @@ fn start_outdated_epoch(outage_s: f64) -> Simulation {
 #[test]
 #[should_panic(expected = "the acknowledged limit is lost")]
 fn known_issue_an_epoch_lacks_an_order_that_only_lost_devices_hold() {
-    let simulation = start_outdated_epoch(1e6);
+    let simulation = start_outdated_epoch(1e6, 2);
     assert_eq!(get_used_limit(&simulation, 0), Some(15.0), "the acknowledged limit is lost");
 }
 
 #[test]
 fn an_order_that_only_lost_devices_hold_returns_with_them() {
-    let mut simulation = start_outdated_epoch(200.0);
+    for missed_version in [2, 1 << 50] {
+        let mut simulation = start_outdated_epoch(200.0, missed_version);
+        simulation.run_until(400.0);
+        run_fresh_round(&mut simulation, NodeId(0));
+        assert_eq!(get_used_limit(&simulation, 0), Some(15.0), "missed_version {missed_version}");
+    }
+}
+
+/// See `journal/bug-high_version_escapes_revocation.md`.
+#[test]
+#[should_panic(expected = "the superseded limit is in force")]
+fn known_issue_a_lost_order_with_a_version_far_above_the_floor_outranks_one_of_the_epoch() {
+    let mut simulation = start_outdated_epoch(200.0, 1 << 50);
+    let version_floor = 1 << 43;
+    acknowledge_limit(&mut simulation, 1, version_floor + 1, 2.0);
+    assert_eq!(get_used_limit(&simulation, 0), Some(2.0));
     simulation.run_until(400.0);
     run_fresh_round(&mut simulation, NodeId(0));
-    assert_eq!(get_used_limit(&simulation, 0), Some(15.0));
+    assert_eq!(get_used_limit(&simulation, 0), Some(2.0), "the superseded limit is in force");
 }
 
 #[test]
