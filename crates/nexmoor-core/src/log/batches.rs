@@ -123,11 +123,11 @@ impl Batches {
     }
 
     /// Returns the next table from the `merged` batches and the last of `records` of each device, if those batches and
-    /// the decided table are held. No date moves past a clock step that is undone at the Unix time `closed_ms`.
+    /// the decided table are held. No date moves past a clock step that is undone by this member's mesh time,
+    /// whatever time the leader states.
     pub(super) fn build_table<'a>(
         &self,
         runtime: &Runtime,
-        closed_ms: u64,
         merged: &[Digest],
         records: impl Iterator<Item = &'a Record>,
     ) -> Option<Table> {
@@ -137,7 +137,8 @@ impl Batches {
             Some(table.merge_table(other, base))
         })?;
         let records = BTreeMap::from_iter(records.map(|record| (record.node, record)));
-        let steps = &runtime.get_latest_proposal().extension.clock_steps.select_taken(closed_ms / 1000);
+        let time_s = runtime.environment.get_mesh_time().as_secs();
+        let steps = &runtime.get_latest_proposal().extension.clock_steps.select_taken(time_s);
         Some(table.apply_records(mesh, self.round, steps, records.into_values()))
     }
 
@@ -160,10 +161,7 @@ impl Batches {
         let lacking = Vec::from_iter(lacking_chunks.chain(lacking_batches.map(Dependency::Batch)));
         let records =
             ids.iter().filter_map(find_chunk).flat_map(|chunk| chunk.iter()).map(|signed| &signed.content);
-        let table = lacking
-            .is_empty()
-            .then(|| self.build_table(runtime, header.closed_ms, merged, records))
-            .flatten();
+        let table = lacking.is_empty().then(|| self.build_table(runtime, merged, records)).flatten();
         let Some((table, base)) = table.zip(runtime.find_decided_table(*region)) else {
             return Verdict::Lacking(lacking);
         };

@@ -227,8 +227,7 @@ impl Drafts {
         let is_changed =
             core::mem::replace(&mut self.rivals, batches.list_rivals(&runtime.environment)) != self.rivals;
         let best = *self.rivals.first().filter(|_| is_changed && pool.list_records().next().is_some())?;
-        let time_ms = runtime.environment.get_mesh_time().as_millis() as u64;
-        let united = batches.build_table(runtime, time_ms, &self.list_merged(), pool.list_records())?;
+        let united = batches.build_table(runtime, &self.list_merged(), pool.list_records())?;
         self.inherit_demands();
         let own = self.latest.as_ref().map(|draft| draft.batch);
         let is_best = own.is_some_and(|own| own.table == best.table);
@@ -343,8 +342,7 @@ impl Drafts {
             merged.truncate(1);
         }
         let closed_ms = environment.get_mesh_time().as_millis() as u64;
-        let table =
-            batches.build_table(runtime, closed_ms, &merged, pool.list_records().filter(|_| !is_repeated))?;
+        let table = batches.build_table(runtime, &merged, pool.list_records().filter(|_| !is_repeated))?;
         let has_inherited = self.rivals[..merged.len()].iter().any(|batch| {
             (is_repeated || batch.header.leader != environment.node)
                 && is_current_roll_call(environment, &batch.header, None)

@@ -4,8 +4,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
+use nexmoor_core::crypto::Digest;
+use nexmoor_core::table::Table;
 use nexmoor_core::wire::{
-    ClockStep, Endorsement, Item, Proposal, Request, RequestBody, Statement, Summary, SummaryQuery,
+    Batch, BatchHeader, ClockStep, ClockSteps, Dependency, Endorsement, Item, NodeSet, Proposal, Request,
+    RequestBody, Statement, Summary, SummaryQuery,
 };
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
@@ -560,4 +563,91 @@ fn saved_clocks_do_not_backdate_the_input_of_an_earlier_boot() {
         acknowledge_input(&mut simulation, NodeId(0), 2.0);
         assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 52.0, "has_poll_loss {has_poll_loss}");
     }
+}
+
+/// A batch that closed before the step would leave the date of the record unmoved, and so expire its input.
+#[test]
+fn a_site_signs_no_batch_whose_time_hides_a_step() {
+    let links = (0..7).flat_map(|second| (0..second).map(move |first| (first, second)));
+    let mut simulation = start_settled_mesh(&limit_input_age(create_scenario(7, links)));
+    let mesh = simulation.get_mesh().clone();
+    let nodes = mesh.get_first_configuration().regions[0].0[0].members.clone();
+    let (corrupt, device, items) = (nodes[5], nodes[6], Arc::new(Mutex::new(Vec::new())));
+    let (injector, recorded) = (Injector::install_filter(&mut simulation, corrupt), items.clone());
+    drop_items(&mut simulation, move |item| {
+        recorded.lock().unwrap().push(item.clone());
+        matches!(item, Item::Record { record, .. } if record.content.node == device)
+    });
+    injector.restore_filter(&mut simulation);
+    simulation.submit_input(device, &[5.0]).unwrap();
+    simulation.run_for(0.5);
+    inject_fault(&mut simulation, FaultKind::Crash, &[device], PERMANENT_S);
+    step_clocks(&mut simulation, &nodes, 7200.0);
+    simulation.run_until(2.5 * PERIOD_S);
+    let (mut chunk, mut proposal, mut batch) = (Arc::default(), None, None);
+    for item in items.lock().unwrap().drain(..) {
+        match item {
+            Item::Record { record, .. } if record.content.node == device => chunk = Arc::new(vec![record]),
+            Item::Endorsement(endorsement) => proposal = Some(endorsement.content.proposal.clone()),
+            Item::Batch(certificate, _) => batch = Some(certificate.content),
+            _ => {}
+        }
+    }
+    let (proposal, Batch { region, header, .. }) = (proposal.unwrap(), batch.unwrap());
+    let fetch = Item::Fetch(vec![Dependency::Table(proposal.tables[0])]);
+    injector.send_items(&mut simulation, [(nodes[0], fetch)]);
+    simulation.run_for(2.0);
+    let base = items.lock().unwrap().iter().find_map(|item| match item {
+        Item::Table(_, delta) => Table::create_blank(&mesh, region, false).apply_delta(delta),
+        _ => None,
+    });
+    let (base, round) = (base.unwrap(), proposal.round.get_next());
+    for (closed_ms, steps, is_signed) in
+        [(header.closed_ms, &proposal.extension.clock_steps, true), (0, &ClockSteps::default(), false)]
+    {
+        let header = BatchHeader { leader: corrupt, closed_ms, ..header };
+        let table = base.apply_records(&mesh, round, steps, [&chunk[0].content]).get_digest();
+        let statement = Batch { round, region, table, header }.get_digest(&mesh);
+        let chunks = vec![Digest::compute("record chunk", &chunk).to_prefix()];
+        let (merged, unheard) = (Vec::new(), NodeSet::default());
+        let body = RequestBody::SignBatch { round, region, header, merged, chunks, unheard };
+        let request = injector.sign_value(&simulation, Request { author: corrupt, statement, body });
+        let sent = [Item::Records(round, chunk.clone()), Item::Request(request)];
+        injector.send_items(&mut simulation, sent.map(|item| (nodes[0], item)));
+        simulation.run_for(2.0);
+        let is_vote =
+            |item: &Item| matches!(item, Item::Vote(vote) if vote.statement == statement.to_prefix());
+        assert_eq!(items.lock().unwrap().iter().any(is_vote), is_signed, "closed_ms {closed_ms}");
+    }
+}
+
+/// Steps all clocks forward by 7,200 s, and back by `backward_s` once device 6 has had its input 50 acknowledged and has stopped.
+/// Returns the total `age_s` later, with the new input 2 of device 0.
+fn measure_total_after_undone_step(backward_s: f64, age_s: f64) -> f64 {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+    let nodes = list_devices(&simulation);
+    step_clocks(&mut simulation, &nodes, 7200.0);
+    simulation.run_for(PERIOD_S);
+    acknowledge_input(&mut simulation, nodes[6], 50.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes[6..], PERMANENT_S);
+    step_clocks(&mut simulation, &nodes, -backward_s);
+    simulation.run_for(age_s);
+    acknowledge_input(&mut simulation, NodeId(0), 2.0);
+    run_fresh_round(&mut simulation, NodeId(0))
+}
+
+#[test]
+fn a_partly_undone_step_expires_no_recent_input() {
+    assert_eq!(measure_total_after_undone_step(5400.0, 2.0 * PERIOD_S), 57.0);
+}
+
+/// See `journal/bug-undone_clock_step_extends_input.md`.
+#[test]
+#[should_panic(expected = "the expired input counts")]
+fn known_issue_an_input_from_between_a_step_and_its_undoing_expires_by_its_true_age() {
+    assert_eq!(
+        measure_total_after_undone_step(7200.0, MAX_AGE_S + PERIOD_S),
+        2.0,
+        "the expired input counts"
+    );
 }
