@@ -20,12 +20,31 @@ On 14 running agents, a relay died while it held the second reading. The first r
 **A fourth cause.** On 27 running agents, a relay restarted with a reading that was taken 5 s before the window's end. Its first timeout took 6.8 s, so the first reading counted in 5 of 6 runs.
 An unconfirmed further reading is now sent once more just before the window ends, and the second counted in all of 6 runs (`no_backoff_delays_a_later_reading_past_the_window`). A second model saw that test fail without the fix.
 
+## A device that keeps taking several readings
+
+After a window with several readings, a device marks its records of that window and the next as provisional, and sends a final one at the window's end. Without that one, it is `absent` (`a_device_that_takes_several_readings_is_absent_if_its_last_one_is_lost`).
+On 24 running agents, a leaf took its third reading while it was cut off. It was present before the fix, and `absent` after it.
+
+**Cost.** Up to two more records of such a device in a cycle. `streaming` on 1,000 devices, seeds 101 to 103, had 66.7%, 100% and 92.0% on time before, and 66.7%, 100% and 93.1% after.
+In the late cycle of seed 101, 172 devices are absent instead of 36.
+
 ## Still open
 
-Before that last fix, 25 of the 2,500 runs counted an earlier reading. In 15, a fault lasted past the window's end. In 10, frames collided, and the fault or the reading fell into the last 4 s.
+Before the fix of the fourth cause, 25 of the 2,500 runs counted an earlier reading. In 15, a fault lasted past the window's end. In 10, frames collided, and the fault or the reading fell into the last 4 s.
 Of those that we traced, the record arrived after the roll call had closed, and the deadline left no time for another batch. In one, a former stand-in gave a restarted leader the first reading, so it did not poll the device, which was cut off.
 
-A leader cannot tell a device whose second record is delayed from one that took a single reading. Only a record of every device after the window would, which doubles the records and puts them all on the round's critical path. We did not build that.
-It would list the device as `absent`, and still count its earlier reading (`known_issue_a_second_reading_that_misses_the_roll_call_counts_or_its_device_is_absent`).
+A leader cannot tell a device whose second record is delayed from one that took a single reading. Only a record of every device after the window would (`known_issue_a_second_reading_that_misses_the_roll_call_counts_or_its_device_is_absent`).
+
+**Failed attempt.** We built that: every record of a window was provisional, and the leader polled for the final records that it lacked. The assertion of that test held.
+But six other fault tests failed. In one a cycle had no binding round after a partition, and in another no device settled a cycle beside a corrupt device. We did not trace them, and undid the change. Its other costs, over seeds 101 to 103:
+
+| simulation | without it | with it |
+| --- | --- | --- |
+| a cycle of `valley`, 60 devices | 4.4 to 6.5 s | 5.7 to 7.7 s |
+| the same, 1,000 devices | 11.9 to 13.9 s | 14.2 to 16.9 s |
+| the same on `hopping` | 32 to 41 s | 45 to 59 s |
+| absent devices in the fourth cycle of `field`, 1,000 devices | 58, 67 and 122 | 97, 155 and 206 |
+
+Not tried: a leader need not forward a final record that only repeats its predecessor, which would save a part of that time.
 
 The copies for former recipients [slowed `streaming`](bug-streaming_regression.md).
