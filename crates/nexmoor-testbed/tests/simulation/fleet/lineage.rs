@@ -430,3 +430,17 @@ fn known_issue_four_fleet_changes_drop_the_address_of_a_device_that_is_off() {
     simulation.run_for(nexmoor_core::archive::RETENTION_TIME.as_secs_f64() + 600.0);
     assert!(knows_address(&simulation), "no former manifest has the address of the device that is off");
 }
+
+#[test]
+fn an_epoch_of_an_earlier_release_has_no_empty_committee() {
+    let simulation = Simulation::new(&create_dense_scenario(), 1).unwrap();
+    for remaining_count in 1..12 {
+        let mut manifest = simulation.get_mesh().get_manifest().clone();
+        manifest.lineage.placement_version = 0;
+        manifest.lineage.lost = (remaining_count..24).map(NodeId).collect();
+        let mesh = Mesh::new(manifest).unwrap();
+        let configuration = mesh.get_first_configuration();
+        assert!(configuration.is_well_formed(&mesh), "{remaining_count} devices remain");
+        assert_eq!(configuration.roots.len(), if remaining_count > 7 { 2 } else { 1 });
+    }
+}
