@@ -184,8 +184,8 @@ pub(crate) fn build_snapshot(layout: &Layout, observation: &Observation) -> Valu
             "time_s": delivery.time_s,
             "is_current": delivery.cycle == cycle && observation.delay != Delay::ClockMismatch,
             "quota": delivery.quota,
-            "sum": delivery.sum_water(&all_nodes),
-            "devices": delivery.devices,
+            "sum": delivery.sum_all_water(),
+            "devices": delivery.devices[..all_nodes.len()],
         })
     });
     json!({

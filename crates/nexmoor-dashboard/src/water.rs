@@ -45,10 +45,15 @@ pub(crate) struct Delivery {
     /// When the round ran.
     pub time_s: f64,
     pub quota: Option<f64>,
+    /// By id, followed by the devices that have been retired since the round.
     pub devices: Vec<DeviceWater>,
 }
 
 impl Delivery {
+    pub fn sum_all_water(&self) -> WaterSum {
+        self.sum_water(&Vec::from_iter((0..).map(NodeId).take(self.devices.len())))
+    }
+
     pub fn sum_water<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> WaterSum {
         let mut sum = WaterSum::default();
         for DeviceWater { amount, release } in nodes.into_iter().map(|node| self.devices[node.to_index()]) {

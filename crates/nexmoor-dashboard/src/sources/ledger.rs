@@ -180,8 +180,28 @@ impl LedgerReader {
         Ok(self.cached_cycle.insert((key, observation)).1.clone())
     }
 
-    /// Returns the on-time history up to `time_s`, with the figures of the latest cycle from `first_cycle` on if its
-    /// manifest is that of `layout`.
+    /// Returns the water of `cycle`, which ran under `former_mesh`, with the ids of `layout`.
+    fn read_former_delivery(
+        &self,
+        layout: &Layout,
+        former_mesh: Arc<Mesh>,
+        cycle: u64,
+    ) -> Result<Option<Delivery>, LedgerError> {
+        let former_layout = Layout::new(former_mesh, "");
+        let Some(delivery) = self.read_figures(&former_layout, cycle)?.delivery else { return Ok(None) };
+        let names = former_layout.mesh.get_manifest().devices.iter().map(|device| &device.name);
+        let mut water_by_name = BTreeMap::from_iter(names.zip(delivery.devices));
+        let mut devices = Vec::from_iter(layout.mesh.get_manifest().devices.iter().map(|device| {
+            water_by_name
+                .remove(&device.name)
+                .unwrap_or(DeviceWater { amount: None, release: Release::Withheld })
+        }));
+        devices.extend(water_by_name.into_values());
+        Ok(Some(Delivery { devices, ..delivery }))
+    }
+
+    /// Returns the on-time history up to `time_s`, with the figures of the latest cycle from `first_cycle` on. If its
+    /// manifest is not that of `layout`, only its water is included.
     pub fn read_observation(
         &mut self,
         layout: &Layout,
@@ -190,11 +210,17 @@ impl LedgerReader {
     ) -> Result<Observation, LedgerError> {
         let row = self.ledger.find_cycle(time_s)?.filter(|row| row.cycle >= first_cycle);
         let manifest = row.as_ref().map(|row| self.ledger.read_cycle_manifest(row)).transpose()?;
-        let is_shown =
-            manifest.is_some_and(|manifest| manifest.mesh.get_digest() == layout.mesh.get_digest());
-        let mut observation = match row.filter(|_| is_shown) {
-            Some(row) => self.read_cycle(layout, row)?,
-            None => Observation {
+        let mut observation = match row.zip(manifest) {
+            Some((row, manifest)) if manifest.mesh.get_digest() == layout.mesh.get_digest() => {
+                self.read_cycle(layout, row)?
+            }
+            former => Observation {
+                delivery: match former {
+                    Some((row, manifest)) => {
+                        self.read_former_delivery(layout, manifest.mesh.clone(), row.cycle)?
+                    }
+                    None => None,
+                },
                 devices: vec![DeviceObservation::default(); layout.mesh.get_node_count()],
                 ..Observation::default()
             },
@@ -296,5 +322,46 @@ impl LedgerReader {
             }
         }
         Ok(report)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nexmoor_plan::{Deployment, parse_workflow};
+
+    use super::*;
+    use crate::snapshot::build_snapshot;
+
+    #[test]
+    fn a_fleet_change_keeps_the_water_of_the_latest_cycle() {
+        let (directory, fixture) =
+            (tempfile::tempdir().unwrap(), "../nexmoor/tests/fixtures/7fad743/regions/ledger.sqlite");
+        let path = directory.path().join("ledger.sqlite");
+        std::fs::copy(Path::new(env!("CARGO_MANIFEST_DIR")).join(fixture), &path).unwrap();
+        let mut reader = LedgerReader::open(&path, Registry::default()).unwrap();
+        let row = reader.ledger.find_latest_cycle().unwrap().unwrap();
+        let former_layout = reader.read_layout(&row).unwrap();
+        let mut read_water = |layout: &Layout| {
+            build_snapshot(layout, &reader.read_observation(layout, row.start_unix_s, 0).unwrap())["water"]
+                .take()
+        };
+        // The next manifest keeps two of the 72 devices, and adds one.
+        let workflow =
+            parse_workflow("input = [{ name = 'x' }]\n[[stage]]\nname = 'mean'\nprocessor = 'mean'");
+        let mut deployment = Deployment::from_edges(3, [(0, 1), (1, 2)], workflow.unwrap());
+        for (device, name) in deployment.devices.iter_mut().zip(["41", "added", "2"]) {
+            device.name = name.into();
+        }
+        let (expected, actual) =
+            (read_water(&former_layout), read_water(&Layout::from_deployment(&deployment, "").unwrap()));
+        assert_eq!(
+            (&actual["devices"][0], &actual["devices"][2]),
+            (&expected["devices"][41], &expected["devices"][2])
+        );
+        assert_eq!(actual["devices"].as_array().unwrap().len(), 3);
+        assert!(actual["devices"][1]["amount"].is_null());
+        let [expected_m3, actual_m3] =
+            [expected, actual].map(|water| water["sum"]["released"].as_f64().unwrap());
+        assert!(expected_m3 > 0.0 && (actual_m3 - expected_m3).abs() < 1e-9);
     }
 }
