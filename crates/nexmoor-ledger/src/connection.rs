@@ -144,6 +144,8 @@ pub(crate) fn open_connection(
         // This also merges and removes the write-ahead log of an earlier release.
         connection.pragma_update(None, "journal_mode", "delete")?;
         connection.pragma_update(None, "synchronous", "extra")?;
+        // A correction deletes and inserts a cycle's rows, which a user's foreign key must neither block nor cascade.
+        connection.pragma_update(None, "foreign_keys", "off")?;
         if version == 1 {
             upgrade_schema(&mut connection)?;
         }

@@ -141,3 +141,10 @@ fn altered_or_deleted_receipts_do_not_pass_verification() {
         assert_eq!(file.verify_against(&simulation).unwrap().valid_cycle_count, 1, "byte {index}");
     }
 }
+
+#[test]
+fn an_index_with_a_math_function_passes_verification() {
+    let (simulation, file) = record_two_cycles();
+    let extended = file.copy_and_alter("CREATE INDEX cycles_by_day ON cycles (floor(start_unix_s / 86400))");
+    assert!(is_valid(&extended.verify_against(&simulation).unwrap()));
+}

@@ -186,3 +186,27 @@ fn a_cycle_with_failed_devices_is_complete_once_their_neighbors_have_answered_af
         }
     }
 }
+
+#[test]
+fn a_foreign_key_of_the_user_neither_blocks_a_correction_nor_loses_its_row() {
+    for action in ["NO ACTION", "CASCADE"] {
+        let scenario = build_short_scenario(9, 3, 60.0).add_fault(FaultKind::Pause, [8], 50.0, 100.0);
+        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+        let (mut recorder, options) = (file.create_recorder(), build_export_options(None));
+        SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, 99.0);
+        assert_eq!(file.export_column(&options, "absent_count"), ["0", "1"]);
+        let connection = rusqlite::Connection::open(&file.path).unwrap();
+        let statements = format!(
+            "CREATE TABLE tariffs (cycle INTEGER REFERENCES cycles (cycle) ON DELETE {action});
+            INSERT INTO tariffs SELECT cycle FROM cycles"
+        );
+        connection.execute_batch(&statements).unwrap();
+        SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, 175.0);
+        assert_eq!(file.export_column(&options, "absent_count"), ["0"; 3], "{action}");
+        assert_eq!(
+            connection.query_row("SELECT count(*) FROM tariffs", [], |row| row.get(0)),
+            Ok(2),
+            "{action}"
+        );
+    }
+}
