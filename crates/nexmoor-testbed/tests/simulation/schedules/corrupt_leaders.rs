@@ -377,9 +377,13 @@ fn a_roll_call_without_a_round_does_not_block_a_waiting_client() {
     let (round, region) =
         (get_next_round(&fixture.simulation, leader), fixture.simulation.get_mesh().get_regions()[0]);
     let request = RequestBody::Collect { round, region, cycle: None };
-    fixture.injector.send_request(&mut fixture.simulation, &[leader], request);
+    // Any member without a roll call would stand in.
+    let members = fixture.list_honest_nodes();
+    fixture.injector.send_request(&mut fixture.simulation, &members, request);
     fixture.simulation.run_for(3.0);
-    fixture.run_round(3.0);
+    fixture.simulation.submit_input(members[0], &[3.0]).unwrap();
+    fixture.simulation.update_agent(members[0], |agent, now| agent.request_round(now));
+    assert!(fixture.simulation.wait_until(SETTLE_S, |mesh| get_total(mesh, members[0]) == Some(9.0)));
 }
 
 #[test]
