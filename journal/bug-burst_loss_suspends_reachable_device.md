@@ -11,7 +11,7 @@ Eight seconds after the last burst, the binding round settles without the acknow
 | In the minimized schedule, the answer reached one leader in time, and another just after its batch. The proposer took that batch while the united one was being signed. | A proposal that newly suspends a reachable device waits half a round timeout. | `a_device_whose_record_arrives_just_after_the_roll_call_is_not_suspended` |
 | The device then stayed suspended until the next cycle: nobody polled it, and a record without a new input started no round. | Leaders treat it like a missing device. | `a_timed_out_device_counts_again_when_it_returns_without_a_new_input` |
 
-The checker is unchanged.
+Each test fails without the fixes, and the checker is unchanged. Only the third case ran on agent processes: among seven, the device counted again after 1.4 s, and before the fix not within 45 s.
 
 **Wrong guess.** The minimized schedule failed for another cause than the seed, so the wait alone did not fix the seed.
 

@@ -6,6 +6,6 @@ The [fault search](fault-search.md) found it in seed 4018365: a stored input, fo
 
 **Fix.** That holds only for a device that is also excluded or unreachable.
 
-**Test.** `one_false_accuser_does_not_delay_an_input_until_the_next_cycle`. It was not run on real agents.
+**Test.** `one_false_accuser_does_not_delay_an_input_until_the_next_cycle`, which fails without the fix. It was not run on real agents.
 
 **Cost.** A corrupt device with one accuser and a working link can start rounds with its inputs, as one without an accuser can.

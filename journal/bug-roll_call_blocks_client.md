@@ -6,6 +6,6 @@ The [fault search](fault-search.md) found it in seed 4004802: an input counted a
 
 **Fix.** A closed roll call holds back that batch only until a round timeout after its end.
 
-**Test.** `a_roll_call_without_a_round_does_not_block_a_waiting_client`. It was not run on real agents.
+**Test.** `a_roll_call_without_a_round_does_not_block_a_waiting_client`, which fails without the fix. It was not run on real agents.
 
 **Cost.** A roll call whose round is not proposed within a round timeout can get a further batch.
