@@ -32,7 +32,7 @@ Each fix has a test in `tests/simulation/schedules/` or in the models.
 | --- | --- |
 | A replaced table admits a replayed record that a corrupt member had hinted the reserved boot id to, or that an earlier replacement asked for. | [Fixed since](bug-K-A4.md). |
 | A corrupt proposer makes the latest answers partial once in a round timeout or two, can keep changing a summarizer's query, and can split the root's votes on an iteration. | Root members would have to ask the regions themselves, and sites keep a draft for each proposer. |
-| A corrupt site member's polls make devices sign without a budget. | |
+| A corrupt site member's polls make devices sign without a budget. | [Fixed since](bug-K-C6.md). |
 | A device that is both the first proposer and the collecting leader, and garbles what it forwards, makes a cycle up to 30 s late in a simulation. | A rival proposer passes over it as a collector, but only after its turn. |
 | A corrupt leader misstates `inputs_fixed_unix_s`. | Checking it would make every round depend on the signers' clocks. |
 | Any device can fetch whole tables, limited only by its request budget. | |

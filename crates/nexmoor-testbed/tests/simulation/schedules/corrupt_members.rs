@@ -2,11 +2,11 @@
 
 use std::sync::{Arc, OnceLock};
 
-use nexmoor_core::NodeId;
 use nexmoor_core::wire::{
     Abridged, AbridgedContent, Demand, Item, Justification, LinkReport, Message, Record, RecordStamp,
     RequestBody, Signed,
 };
+use nexmoor_core::{NodeId, Round};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::injector::Injector;
@@ -150,17 +150,27 @@ fn a_repaired_relay_withdraws_a_link_report_of_any_version() {
 }
 
 #[test]
-#[should_panic(expected = "polls made the device sign")]
-fn known_issue_each_repeated_poll_costs_a_signed_record() {
+fn repeated_polls_cost_few_signed_records() {
+    assert_polls_are_limited(|round| round);
+}
+
+#[test]
+fn polls_for_ever_later_rounds_cost_few_signed_records() {
+    assert_polls_are_limited(Round::get_next);
+}
+
+/// A site member polls one device ten times a second. `advance_round` gives the round of each further poll.
+fn assert_polls_are_limited(advance_round: fn(Round) -> Round) {
     const POLL_COUNT: u32 = 40;
     let (mut simulation, members) = start_settled_mesh(&create_scenario());
     let device = members[5];
     let [observer, injector] =
         [device, members[6]].map(|node| Injector::install_filter(&mut simulation, node));
-    let (round, first_sequence) = (get_next_round(&simulation, device), observer.get_stamp().sequence);
+    let (mut round, first_sequence) = (get_next_round(&simulation, device), observer.get_stamp().sequence);
     for _ in 0..POLL_COUNT {
         injector.send_request(&mut simulation, &[device], RequestBody::Poll { round });
         simulation.run_for(0.1);
+        round = advance_round(round);
     }
     let record_count = observer.get_stamp().sequence - first_sequence;
     assert!(record_count < POLL_COUNT / 4, "{POLL_COUNT} polls made the device sign {record_count} records");
