@@ -13,6 +13,15 @@ A ledger takes an iteration's conclusion from its certificate, so recorded cycle
 
 **Cost.** One more number in the check of a device that is within rounding of `lasso`. Where half of the agents lack this fix, an all-zero stage stays `in_progress` in place of `not_converged`; another stage settled in that run.
 
+## The gossip mean
+
+If a failed check shows that its own rounding exceeds the tolerance, `Processor::find_next_candidate` asks for one more check. That adds up the inputs exactly, as fixed-point digits, and its total gives the answer.
+So a mean that nearly cancels settles too, such as that of 0.1, 0.2 and -0.3. Every other check is unchanged. The digits count only if they cover all contributors, since a site of an earlier build adds none.
+
+**Test.** `a_gossip_mean_settles_if_its_inputs_cancel`, whose first case was expected to fail before. On four agent processes, both sets of inputs stayed partial with b722bf3, and settle with the fix.
+
+**Cost.** For such inputs, one more phase with 67 more numbers in each aggregate. With two agents of b722bf3 among four, such a stage stayed `in_progress`; another stage, and the next round with other inputs, settled.
+
 ## Still open
 
-The gossip mean needs an exact sum in its check of 0, which earlier agents would not reproduce either. We did not build that. `known_issue_a_gossip_mean_that_cancels_to_zero_stays_partial` shows it.
+`cola` cannot prove 0 if a |column · target| is within rounding of `lasso`. `known_issue_cola_stays_partial_at_the_smallest_lasso_that_makes_every_element_zero` shows it.

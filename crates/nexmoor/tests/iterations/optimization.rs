@@ -133,13 +133,18 @@ fn gradient_tracking_settles_on_a_single_device() {
     }
 }
 
-fn assert_settles_on_zero(settings: &str) {
+/// Returns the settled value of a stage on a ring of four devices, whose field `a` has `inputs`.
+fn settle_ring(settings: &str, inputs: [f64; 4]) -> Vec<f64> {
     let workflow = parse_workflow(&format!("{HEADER}[[stage]]\nname = 'result'\n{settings}")).unwrap();
     let scenario = Scenario::new(Deployment::from_edges(4, [(0, 1), (1, 2), (2, 3), (3, 0)], workflow))
-        .add_readings(0, |index| vec![[1.0, -1.0, 0.5, -0.5][index as usize], 0.0, 0.0]);
+        .add_readings(0, |index| vec![inputs[index as usize], 0.0, 0.0]);
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
-    assert!(simulation.wait_until(120.0, Simulation::is_mesh_settled), "an exact 0 does not settle");
-    assert_eq!(simulation.get_settled_value(NodeId(0), 0).unwrap(), [0.0]);
+    assert!(simulation.wait_until(120.0, Simulation::is_mesh_settled), "the inputs {inputs:?} do not settle");
+    simulation.get_settled_value(NodeId(0), 0).unwrap().to_vec()
+}
+
+fn assert_settles_on_zero(settings: &str) {
+    assert_eq!(settle_ring(settings, [1.0, -1.0, 0.5, -0.5]), [0.0]);
 }
 
 #[test]
@@ -147,9 +152,21 @@ fn cola_settles_if_the_lasso_makes_every_element_zero() {
     assert_settles_on_zero("processor = 'cola'\ncolumn = ['a']\ntarget = [1]\nridge = 2\nlasso = 2");
 }
 
+#[test]
+fn a_gossip_mean_settles_if_its_inputs_cancel() {
+    for method in ["push_sum", "push_flow"] {
+        let settings = format!("processor = 'mean'\nmethod = '{method}'\nfield = 'a'");
+        assert_settles_on_zero(&settings);
+        assert_eq!(settle_ring(&settings, [0.1, 0.2, -0.3, 0.0]), [2f64.powi(-57)]);
+        for remainder in [1e-12, -1e-200] {
+            assert_eq!(settle_ring(&settings, [1.0, remainder, -0.5, -0.5]), [remainder / 4.0]);
+        }
+    }
+}
+
 /// See `journal/bug-iteration_zero_never_settles.md`.
 #[test]
-#[should_panic(expected = "an exact 0 does not settle")]
-fn known_issue_a_gossip_mean_that_cancels_to_zero_stays_partial() {
-    assert_settles_on_zero("processor = 'mean'\nmethod = 'push_sum'\nfield = 'a'");
+#[should_panic(expected = "do not settle")]
+fn known_issue_cola_stays_partial_at_the_smallest_lasso_that_makes_every_element_zero() {
+    assert_settles_on_zero("processor = 'cola'\ncolumn = ['a']\ntarget = [1]\nridge = 2\nlasso = 1");
 }

@@ -399,6 +399,13 @@ impl<P: Processor> Algorithm for Adapter<P> {
                 return check.map(build_result);
             }
         }
+        if P::SCOPE == Scope::Common
+            && usize::from(attempt.schedule.index) + 1 < Step::MAX_SWEEP_COUNT / 2
+            && let Some(next) =
+                self.processor.find_next_candidate(context, &attempt.candidate, &verdict.residual)
+        {
+            return Ok(attempt.into_next_check(next, verdict.residual).into_step(P::SCOPE, plan.moves));
+        }
         // An exact value of 0 settles only on exactly 0, which an iteration from another value never reaches.
         if P::SCOPE == Scope::Common
             && attempt.schedule.index == 0

@@ -112,11 +112,16 @@ impl Attempt {
         self.schedule.remaining_hops = 0;
     }
 
-    /// Returns the check of the zero vector, which follows the first attempt. `total` is that of the failed check.
-    pub fn into_zero_check(mut self, total: Residual) -> Self {
-        self.candidate.fill(0.0);
+    /// Returns the check of `candidate`, which follows a failed check with `total` without an iteration.
+    pub fn into_next_check(mut self, candidate: Vec<f64>, total: Residual) -> Self {
         self.schedule.index += 1;
-        Self { last_check: Some(total), ..self }
+        Self { candidate, last_check: Some(total), ..self }
+    }
+
+    /// Returns the check of the zero vector, which follows the first attempt. `total` is that of the failed check.
+    pub fn into_zero_check(self, total: Residual) -> Self {
+        let candidate = alloc::vec![0.0; self.candidate.len()];
+        self.into_next_check(candidate, total)
     }
 
     pub fn is_zero_check(&self) -> bool {

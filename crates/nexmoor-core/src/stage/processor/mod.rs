@@ -228,6 +228,17 @@ pub trait Processor: Send + Sync + Sized + 'static {
         false
     }
 
+    /// With [`Scope::Common`]: returns another candidate to check at once, after the check of `candidate` has failed with
+    /// `total`. It may have any length if `get_total_answer` gives its answer.
+    fn find_next_candidate(
+        &self,
+        _context: &Context<'_>,
+        _candidate: &[f64],
+        _total: &Residual,
+    ) -> Option<Vec<f64>> {
+        None
+    }
+
     /// Returns a device's answer from its checked value.
     fn get_answer(&self, _member: &Member<'_>, value: &[f64]) -> Result<Vec<f64>, StageError> {
         Ok(value.to_vec())
