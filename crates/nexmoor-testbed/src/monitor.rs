@@ -14,7 +14,7 @@ use nexmoor_core::stage::{
     Algorithm, Context, Estimate, Forecast, Iteration, IterationStart, Member, Payload, Query, Reduction,
     Sample, StageError, Step, Survey, Update,
 };
-use nexmoor_core::{Mesh, NodeId, Round, Version, ZoneId};
+use nexmoor_core::{Mesh, NodeId, Reason, Round, Version, ZoneId};
 
 /// A stage's index, the subscribing unit, the publishing unit and its host.
 type Subscription = (usize, u32, u32, NodeId);
@@ -119,6 +119,10 @@ impl Algorithm for MonitoredAlgorithm {
 
     fn is_verifiable(&self) -> bool {
         self.inner.is_verifiable()
+    }
+
+    fn get_answer_reason(&self, certified_reason: Reason) -> Reason {
+        self.inner.get_answer_reason(certified_reason)
     }
 
     fn reads_previous_details(&self, query: &Query) -> bool {

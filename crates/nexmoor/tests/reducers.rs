@@ -1,10 +1,10 @@
 //! Every certified reducer in one workflow, on a simulated lossy mesh with a corrupt device.
 
-use nexmoor::NodeId;
 use nexmoor::plan::{Deployment, parse_workflow};
 use nexmoor::testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor::testbed::scenario::Scenario;
 use nexmoor::testbed::simulator::Simulation;
+use nexmoor::{NodeId, Reason};
 
 const NODE_COUNT: u32 = 48;
 /// The last device has no input.
@@ -90,6 +90,26 @@ fn every_reducer_settles_exactly_beside_a_device_that_miscalculates() {
                 is_close && actual.len() == expected.len(),
                 "device {index}, stage {stage_index}: {actual:?}"
             );
+        }
+    }
+}
+
+#[test]
+fn dependent_features_are_infeasible_only_without_a_ridge() {
+    for (ridge, expected) in [("0", Reason::Infeasible), ("1e-40", Reason::NotConverged)] {
+        let workflow = format!(
+            "input_window = '1s'\ninput = [{{ name = 'x', minimum = 0, maximum = 1 }}]\n[[stage]]\nname = 'fit'\n\
+             processor = 'least_squares'\nfeatures = ['x', 'x']\ntarget = 1\nridge = {ridge}"
+        );
+        let edges = (0..4).map(|index| (index, (index + 1) % 4));
+        let scenario = Scenario::new(Deployment::from_edges(4, edges, parse_workflow(&workflow).unwrap()))
+            .add_readings(0, |index| vec![0.1 * f64::from(index + 1)]);
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        simulation.run_until(30.0);
+        let agent = simulation.get_agent(NodeId(0)).unwrap();
+        for answer in [&agent.get_answers()[0], &agent.get_binding_answers()[0]] {
+            assert_eq!(answer.reason, Some(expected), "ridge = {ridge}");
+            assert!(answer.detail.as_ref().unwrap().contains("column 1"), "{answer:?}");
         }
     }
 }

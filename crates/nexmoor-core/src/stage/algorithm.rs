@@ -222,6 +222,12 @@ pub trait Algorithm: Send + Sync {
         member: &Member<'_>,
     ) -> Result<Estimate, StageError>;
 
+    /// Returns the reason that answers state for a failure with `certified_reason`. Unlike that one, it may change between
+    /// builds, since no committee or ledger recomputes it.
+    fn get_answer_reason(&self, certified_reason: Reason) -> Reason {
+        certified_reason
+    }
+
     /// Starts the iteration of one device or zone at its host. It runs until the stage ends, across phases,
     /// unless a later query moves it to another host.
     fn start_iteration(

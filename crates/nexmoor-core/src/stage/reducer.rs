@@ -117,6 +117,11 @@ pub trait Reducer: Send + Sync + 'static {
         Ok(Self::Query::default())
     }
 
+    /// See [`Algorithm::get_answer_reason`].
+    fn get_answer_reason(&self, certified_reason: Reason) -> Reason {
+        certified_reason
+    }
+
     /// Returns the algorithm that runs this reducer as the stage `spec`.
     fn into_algorithm(self, spec: &StageSpec) -> Arc<dyn Algorithm>
     where
@@ -285,5 +290,9 @@ impl<R: Reducer> Algorithm for Adapter<R> {
         member: &Member<'_>,
     ) -> Result<Estimate, StageError> {
         self.reducer.evaluate(context, R::Output::from_payload(result)?, member)
+    }
+
+    fn get_answer_reason(&self, certified_reason: Reason) -> Reason {
+        self.reducer.get_answer_reason(certified_reason)
     }
 }

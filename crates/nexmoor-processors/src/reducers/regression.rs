@@ -180,4 +180,12 @@ impl Statistic for LeastSquares {
         let [guess, correction] = compute_correction(&matrix, &inverse, &right_side)?;
         merge_elements(guess, correction, Add::add)
     }
+
+    /// With `ridge` > 0, dependent features have a solution, and only its error is unbounded.
+    fn get_answer_reason(&self, certified_reason: Reason) -> Reason {
+        match certified_reason {
+            Reason::Infeasible if self.ridge > 0.0 => Reason::NotConverged,
+            reason => reason,
+        }
+    }
 }

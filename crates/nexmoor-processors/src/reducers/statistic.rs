@@ -27,6 +27,10 @@ pub(super) trait Statistic: Send + Sync + Sized + 'static {
 
     fn finish(&self, contributor_count: u32, total: Self::Term) -> Result<Vec<Ball>, StageError>;
 
+    fn get_answer_reason(&self, certified_reason: Reason) -> Reason {
+        certified_reason
+    }
+
     fn into_algorithm(self, settings: Settings<'_>) -> BuildResult {
         settings.refuse_unknown_keys()?;
         Ok(SingleSweep(self).into_algorithm(settings.get_spec()))
@@ -68,6 +72,10 @@ impl<S: Statistic> Reducer for SingleSweep<S> {
         _: &Member<'_>,
     ) -> Result<Estimate, StageError> {
         Ok(build_estimate(context, &output))
+    }
+
+    fn get_answer_reason(&self, certified_reason: Reason) -> Reason {
+        self.0.get_answer_reason(certified_reason)
     }
 }
 
