@@ -267,8 +267,52 @@ fn known_issue_a_corrupt_proposer_makes_the_answers_of_a_connected_mesh_partial(
     let summary = fixture.build_summary(&[]);
     fixture.send_summary(&summary);
     fixture.simulation.take_history();
-    if fixture.request_endorsement(Some(&summary), NodeSet::default()) {
-        let endorsement = Endorsement { proposal: Arc::new(fixture.build_proposal(Some(&summary))) };
+    let is_endorsed = fixture.request_endorsement(Some(&summary), NodeSet::default());
+    let endorsement = Endorsement { proposal: Arc::new(fixture.build_proposal(Some(&summary))) };
+    assert_no_device_is_missing(fixture, is_endorsed.then_some(endorsement));
+}
+
+/// The site itself certifies the summary of a roll call that it has not run, as it does for a region that is carried.
+#[test]
+#[should_panic(expected = "connected devices are missing")]
+fn known_issue_a_corrupt_proposer_carries_every_region_of_a_connected_mesh() {
+    let mut fixture = Fixture::new(7, |proposers| proposers[6]);
+    let (previous, mesh) = (fixture.get_decided_proposal(), fixture.simulation.get_mesh().clone());
+    let round = previous.round.get_next();
+    let query = SummaryQuery { round, roll_call_round: round, suspended: NodeSet::default() };
+    fixture.send_request(RequestBody::Summarize { region: mesh.get_regions()[0], query });
+    fixture.simulation.run_for(1.0);
+    let summary = fixture.find_latest(|item| match item {
+        Item::Summary(summary, _) if summary.content.round == round => Some(summary.content.clone()),
+        _ => None,
+    });
+    let summary = summary.unwrap();
+    fixture.send_summary(&summary);
+    fixture.simulation.take_history();
+
+    let mut proposal = Proposal { roll_call_round: round, ..fixture.build_proposal(Some(&summary)) };
+    let basis = Arc::make_mut(proposal.basis.as_mut().unwrap());
+    basis.surveys = previous.basis.as_ref().unwrap().surveys.clone();
+    let membership = &mut Arc::make_mut(&mut basis.header).membership;
+    membership.missing = std::mem::take(&mut membership.absent);
+    let choice = ProposalChoice {
+        root_index: 0,
+        is_roll_call: true,
+        cycle: None,
+        may_keep_basis: false,
+        evidence: None,
+        time_s: summary.read_s,
+    };
+    let body =
+        RequestBody::Endorse { round, choice, summaries: vec![Some(summary.get_digest(&mesh).to_prefix())] };
+    let endorsement = Endorsement { proposal: Arc::new(proposal) };
+    let is_endorsed = fixture.request_vote(endorsement.clone(), body);
+    assert_no_device_is_missing(fixture, is_endorsed.then_some(endorsement));
+}
+
+/// Sends the certificate of `endorsement`, and asserts that no later answer has missing devices.
+fn assert_no_device_is_missing(mut fixture: Fixture, endorsement: Option<Endorsement>) {
+    if let Some(endorsement) = endorsement {
         let members = fixture.simulation.get_mesh().get_first_configuration().roots[0].members.clone();
         fixture.send_item(Item::Endorsement(fixture.certify_statement(endorsement, &members)));
     }
