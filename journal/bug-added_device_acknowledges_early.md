@@ -6,6 +6,6 @@ Found by a model tester on running agents, with `input_replicas = 0` and no faul
 
 **Fix.** Under a later manifest than the first, a local write acknowledges only if the device knows a decision of some log, or has run the first manifest.
 
-**Test.** `a_new_device_acknowledges_nothing_before_the_switch`, on agent processes.
+**Test.** `a_new_device_acknowledges_nothing_before_the_switch`, on agent processes. It failed before, and the tester's script passes.
 
 **Cost.** An added or replaced device replies 202 until the switch. So does every device until the first decision, if a mesh starts with its second plan.

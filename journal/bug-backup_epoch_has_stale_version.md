@@ -18,6 +18,7 @@ Found by a model tester on running agents. An epoch from a backup got the runnin
 The next rotation reads that epoch even from an agent that is out of contact, so a thief cannot block it.
 
 **Tests.** `a_rotation_without_an_agent_starts_its_epoch_after_any_running_version` was an expected failure. `a_rotation_that_lacks_the_running_epoch_is_refused_until_it_has_read_any_agent` and
-`a_rotation_repeats_an_epoch_that_has_the_running_version_and_other_lost_devices` are new. All run agent processes; no lost device returns in them.
+`a_rotation_repeats_an_epoch_that_has_the_running_version_and_other_lost_devices` are new. All run agent processes, and fail on b722bf3.
+On 9 agents, of which 6 were lost and returned, b722bf3 offered 5.1 m³ of a quota of 4, and the fix offers 4.
 
 **Cost.** Without an agent in contact, a rotation repeats an epoch that has run. That needs `--start-epoch`, and waits for every committee member that is not lost.

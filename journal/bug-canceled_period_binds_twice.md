@@ -9,5 +9,6 @@ Found by a model tester on running agents. A plan restored the former period bef
 **Failed attempt.** The first version also refused for the cycle that was about to be bound. A mesh with a quorum would then never have taken the plan, and its one switched device would have stayed cut off.
 
 **Tests.** `a_plan_from_a_backup_with_its_own_change_of_period_binds_no_cycle_twice_by_any_route` has the wait, and `a_device_takes_a_manifest_without_its_schedule_once_its_bound_cycle_has_ended` the switch.
+The tester's script has one binding round, and the switch 0.1 s after that cycle. It expected an earlier switch, so a copy that waits for it was run.
 
 **Cost.** Such a switch comes up to one long period later, unless a plan from the running manifest replaces it.

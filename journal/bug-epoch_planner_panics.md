@@ -6,6 +6,6 @@ Found by two model testers. With at most 8 remaining devices of over 16, `plan -
 
 **Fix.** If devices are lost or avoided, a second root that cannot certify is omitted, as in a small mesh. Every manifest that could be planned before keeps its committees.
 
-**Test.** `an_epoch_settles_with_too_few_remaining_devices_for_two_roots`.
+**Test.** `an_epoch_settles_with_too_few_remaining_devices_for_two_roots`, which panicked before. The tester's script passes. Of 240 random sets of lost devices, 123 that have a pair with a common neighbor failed before, and none does now.
 
 **Cost.** Such a mesh has one root until a later plan has more eligible devices.

@@ -6,6 +6,6 @@ Found by a model tester on running agents. The remaining devices of that epoch h
 
 **Fix.** Under any manifest with an epoch, the status reports an `order_version_floor` of at least 2^42. That exceeds Unix times in milliseconds, and lies below the floor of the next plan.
 
-**Test.** `a_quota_outranks_those_of_the_devices_that_an_epoch_of_an_earlier_release_has_lost`, on an agent process.
+**Test.** `a_quota_outranks_those_of_the_devices_that_an_epoch_of_an_earlier_release_has_lost`, on an agent process. It failed before, and the tester's script passes.
 
 **Cost.** Once a client has signed above that floor, a program that chooses versions must do so too. Until then the API accepts its lower ones, as 0.3.0 did.

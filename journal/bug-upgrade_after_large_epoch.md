@@ -6,6 +6,6 @@ Found by a model tester on running agents. A mesh of 7fad743 with 20 devices had
 
 **Fix.** An empty second root is omitted under every manifest. No stored decision can rest on such a configuration.
 
-**Test.** `an_epoch_of_an_earlier_release_has_no_empty_committee`.
+**Test.** `an_epoch_of_an_earlier_release_has_no_empty_committee`. It failed before, and the tester's script passes.
 
 **Cost.** None.

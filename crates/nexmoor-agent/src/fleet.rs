@@ -121,13 +121,17 @@ struct SubmissionCheck {
     starts_epoch: bool,
     /// Whether the running manifest is the newest one, and this device cannot show that a quorum ran it.
     may_be_stray: bool,
+    /// Whether a neighbor runs another manifest with the running version.
+    has_conflict: bool,
 }
 
 impl SubmissionCheck {
     fn check_mesh(self, mesh: &Mesh, newest: &Mesh) -> Result<(), StoreError> {
         match mesh.get_manifest().check_history(newest.get_manifest()) {
             Err(error) if !self.may_be_stray => return Err(error.into()),
-            Err(error) if self.schedule.is_some() => return Err(StoreError::DivergedFromUndecided(error)),
+            Err(error) if self.schedule.is_some() && !self.has_conflict => {
+                return Err(StoreError::DivergedFromUndecided(error));
+            }
             _ => {}
         }
         let restored = mesh.get_manifest().list_restored_devices(newest.get_manifest());
@@ -420,6 +424,8 @@ impl Driver {
                     readiness: self.agent.get_readiness(self.get_now()).filter(|_| !is_repeated),
                     restores_devices: options.restore_devices,
                     starts_epoch: options.start_epoch,
+                    has_conflict: (running.get_neighbors(self.get_node()).iter())
+                        .any(|neighbor| !self.agent.list_manifest_conflicts(neighbor.node).is_empty()),
                     may_be_stray: self.fleet.stored.is_none()
                         && self.agent.find_certified_version() != Some(running.get_manifest().version),
                 };

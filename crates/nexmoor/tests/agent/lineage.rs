@@ -584,6 +584,17 @@ async fn a_device_with_a_stray_manifest_takes_a_submitted_correction_on_request(
 }
 
 #[tokio::test]
+async fn a_device_with_a_stray_manifest_takes_a_submitted_correction_beside_a_conflicting_neighbor() {
+    let (mesh, agent) = start_stray_device().await;
+    fs::copy(mesh.get_path("plan/archive/2/manifest.bin"), mesh.get_path("device1/manifest.bin")).unwrap();
+    let agents = [agent, mesh.start_device("device1")];
+    let names_difference = |status: &StatusReport| !status.neighbors[0].manifest_conflicts.is_empty();
+    agents[0].wait_for_status(names_difference).await;
+    mesh.update_manifest("plan", &agents, 3).await;
+    assert_settled(&agents[1].wait_for_fresh_answer().await, 0.25, 1);
+}
+
+#[tokio::test]
 async fn a_device_with_a_stray_manifest_starts_with_a_copied_correction() {
     let (mesh, mut agent) = start_stray_device().await;
     agent.terminate_process();
