@@ -7,7 +7,7 @@
 **Cause.** The limit counts what a neighbor originates, which is an envelope with an empty trail. A trail and a fetch are unsigned.
 
 **Why it is not fixed.** An honest relay carries the fetches of up to the whole mesh, so a link has no small limit for relayed items. A budget for each claimed source gives the forger as many budgets as the mesh has devices,
-and lets it use up those of honest sources. A fix needs a signed, fresh source on every fetch. None of these was built.
+and lets it use up those of honest sources. A site could serve a repeated fetch of an outcome less often, but that delays a restarted device, and leaves the fetches of tables unlimited. A fix needs a signed, fresh source on every fetch. None of these was built.
 
 **Test.** `resilience::floods::known_issue_a_forged_trail_does_not_multiply_the_traffic_of_a_flood`.
 
