@@ -357,6 +357,21 @@ fn only_the_operator_may_suspend_a_reachable_device() {
 }
 
 #[test]
+fn a_cycle_is_not_missed_for_the_input_of_a_suspended_device() {
+    let options = GenerateOptions { cycle_count: 2, ..GenerateOptions::new(Kind::Ideal, 8, 1) };
+    let scenario = generate_scenario(&options).unwrap().add_fault(FaultKind::Suspend, [5], 200.0, 700.0);
+    let mut simulation = nexmoor_testbed::simulator::Simulation::new(&scenario, 1).unwrap();
+    simulation.run_to_end();
+    let list_missed_cycles = |scenario: &Scenario| {
+        check_history(scenario, simulation.get_history(), &CheckOptions::default()).unwrap().missed_cycles
+    };
+    assert_eq!(list_missed_cycles(&scenario), [0; 0]);
+    let mut resumed = scenario.clone();
+    resumed.faults.last_mut().unwrap().until_s = 400.0;
+    assert_eq!(list_missed_cycles(&resumed), [1]);
+}
+
+#[test]
 fn an_expired_input_does_not_excuse_settling_after_a_newer_one() {
     let mut run = Run::new(&[], &[5]);
     run.scenario.deployment.workflow.policy.max_input_age = Some(std::time::Duration::from_secs(10));
