@@ -8,4 +8,7 @@ Found by the project's own benchmark: 59 s at 4,000 devices and 34 s at 250, on 
 
 **Test.** `known_issue_jacobi_on_a_stiff_aquifer_misses_the_deadline`, expected to fail.
 
-**Control.** The same simulated scenario and seed, with `radio_profile = "unlimited"`: 19.2 s instead of 41.5 s, at 4,000 devices. So it is probably airtime. That profile also shortens the timeouts, and no message was traced, so waits may be a part of the difference.
+**Control.** The same simulated scenario and seed, with `radio_profile = "unlimited"`: 19.2 s instead of 41.5 s, at 4,000 devices. That profile also shortens the timeouts.
+
+**Wait or airtime?** The sweeps' airtime and latency. A model traced `valley` with 1,000 devices and seed 101 on b722bf3, which takes 32.9 s. The iteration starts 9 s after the window, the devices commit between 18 and 26 s,
+and the root concludes after 28 s, in the first attempt. No commit or aggregate is repeated.

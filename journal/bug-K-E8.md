@@ -1,7 +1,23 @@
 # Open: MAC retries make a shared channel late
 
-Recorded in the project's own notes: 9 of 24 seeds of 60 devices took over 60 s.
+Recorded in the project's [own notes](link-prediction.md#mac-retries): 9 of 24 seeds of 60 devices took over 60 s.
 
-**Wait or airtime?** Not traced again. By the [earlier measurements](link-prediction.md#mac-retries), the cycle is airtime, since shorter timeouts saturate the leader. The slower failover is a wait that those longer timeouts cause.
+**Traced** by a model on b722bf3: `valley` with 60 devices on `shared`, `mac_retry_count = 7` and `frame_overhead_bytes = 90`. Seeds 1 to 24 take 32 to 127 s, and seven of them over 60 s.
+
+**The cycle is airtime.** In 23 seeds, at most 13 of the 212 to 318 items of the first 100 s are repetitions or spare copies. The radio counts two to three collisions for each frame, and the busiest device sends 200 to 456 kB.
+In seed 1, which takes 71 s, the records need until 14 s after the window, each of the council's two votes takes 7 to 9 s, and the outcome needs 19 s to reach the last device.
+Seed 18 is the exception, with 127 s. The devices turned from their working leader to another member 20 s after the window, and sent their records again.
+
+**The failover is a wait.** The first proposer was killed 0.5 s after its proposal. Seconds until the next one takes over:
+
+| seed | with MAC retries | without them, and with the default overhead |
+| --- | --- | --- |
+| 1 | 90 | 34 |
+| 6 | 55 | 26 |
+
+In seed 1, the whole mesh sends seven items in the 86 s before any device turns to another leader. By reading, the link's failure detector takes that long, since collisions raise its loss estimate,
+and with it the limit of unanswered probes from 8 to at most 80. Link frames were not traced.
+
+In seed 3, the dead proposer and a corrupt device cut off 16 others. The remaining 42 had no round in that cycle, and the cause was not traced.
 
 No fix was attempted for this entry, and it has no test of its own.
