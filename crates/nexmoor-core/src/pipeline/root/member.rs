@@ -66,11 +66,14 @@ impl RootMember {
     ) -> bool {
         let (round, stored_round) =
             (computation.basis.header.round, runtime.get_member_state().iteration_round);
-        let can_vote = computation
-            .configuration
-            .roots
-            .get(usize::from(computation.basis.root_index))
-            .is_some_and(|root| runtime.can_vote(root, round));
+        // An iteration follows its round's decision, and the earlier disk was gone before the one that confirmed this boot.
+        let is_confirmed = runtime.get_member_state().complete_from == Some(round.get_next());
+        let can_vote =
+            computation.configuration.roots.get(usize::from(computation.basis.root_index)).is_some_and(
+                |root| {
+                    runtime.can_vote(root, round) || (is_confirmed && root.contains(runtime.environment.node))
+                },
+            );
         if !can_vote || round < stored_round {
             return false;
         }
@@ -95,7 +98,7 @@ impl RootMember {
         prefixes: &[[u8; 4]],
     ) -> Verdict {
         let Some(computation) = computations.find_by_phase(id) else {
-            return computations.judge_idle_phase(id);
+            return computations.answer_idle_phase(runtime, header, id);
         };
         let Some((conclusion, _)) = compute_conclusion(&runtime.environment, computation, id, prefixes)
         else {

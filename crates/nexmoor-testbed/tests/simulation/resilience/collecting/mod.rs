@@ -8,6 +8,7 @@ mod lost_demands;
 mod lost_sites;
 mod records;
 mod reruns;
+mod restarted_leaders;
 mod returns;
 mod roll_calls;
 mod second_readings;

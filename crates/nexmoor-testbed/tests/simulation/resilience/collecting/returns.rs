@@ -20,7 +20,7 @@ use crate::schedules::{
 const NODE_COUNT: u32 = 40;
 
 /// Returns a device that is in no committee.
-fn find_client(simulation: &Simulation) -> NodeId {
+pub(super) fn find_client(simulation: &Simulation) -> NodeId {
     let mesh = simulation.get_mesh();
     mesh.get_nodes().find(|node| !mesh.get_first_configuration().has_member(*node)).unwrap()
 }
@@ -38,12 +38,16 @@ fn get_round_timeout_s(simulation: &Simulation) -> f64 {
     simulation.get_mesh().get_round_timeout().as_secs_f64()
 }
 
-fn has_all_binding_answers(simulation: &Simulation) -> bool {
+pub(super) fn has_all_binding_answers(simulation: &Simulation) -> bool {
     simulation.get_mesh().get_nodes().all(|node| has_binding_answers(simulation, node))
 }
 
 #[track_caller]
-fn assert_within(simulation: &mut Simulation, limit_s: f64, condition: impl FnMut(&Simulation) -> bool) {
+pub(super) fn assert_within(
+    simulation: &mut Simulation,
+    limit_s: f64,
+    condition: impl FnMut(&Simulation) -> bool,
+) {
     let start_s = simulation.get_time_s();
     assert!(simulation.wait_until(100.0, condition), "the condition did not hold within 100 s");
     let time_s = simulation.get_time_s() - start_s;

@@ -1,0 +1,259 @@
+//! Leaders that have lost what the other members still hold. Those pass it on, so that no round waits for a timeout.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
+
+use nexmoor_core::NodeId;
+use nexmoor_core::manifest::Medium;
+use nexmoor_core::wire::{Item, Message, RequestBody, StageState};
+use nexmoor_plan::{KeySource, build_plan};
+use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
+use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
+
+use super::super::{PERIOD_S, WINDOW_S, generate_with, has_binding_answers};
+use super::returns::{assert_within, find_client, has_all_binding_answers};
+use super::{create_dense_ring, list_site_members};
+use crate::schedules::{
+    SETTLE_S, acknowledge_input, drop_items, edit_items, edit_messages, get_total, inject_fault,
+    isolate_nodes,
+};
+
+const NODE_COUNT: u32 = 40;
+
+/// Returns a settled mesh whose latest round is not the binding one, and a device in no committee. It has the timeouts of
+/// the default radio, under which a round timeout nears the deadline, and no collisions.
+fn start_mesh() -> (Simulation, NodeId) {
+    let mut scenario = create_dense_ring(NODE_COUNT);
+    scenario.deployment.radio.medium = Medium::Hopping;
+    let options = SimulationOptions::new(1);
+    let plan = build_plan(&scenario.deployment, &options.registry, KeySource::Seeded(1)).unwrap();
+    let mut simulation = Simulation::with_channel(&scenario, plan, options, None).unwrap();
+    simulation.run_until(30.0);
+    let client = find_client(&simulation);
+    acknowledge_input(&mut simulation, client, 2.0);
+    simulation.run_for(10.0);
+    (simulation, client)
+}
+
+fn list_proposers(simulation: &Simulation) -> Vec<NodeId> {
+    simulation.get_mesh().get_first_configuration().list_proposers()
+}
+
+fn find_request(item: &Item) -> Option<(NodeId, &RequestBody)> {
+    let Item::Request(signed) = item else { return None };
+    Some((signed.content.author, &signed.content.body))
+}
+
+/// Runs until a device originates an item for which `predicate` holds.
+fn wait_for_item(simulation: &mut Simulation, predicate: impl Fn(&Item) -> bool + Send + Sync + 'static) {
+    let is_seen = Arc::new(AtomicBool::new(false));
+    let shared = is_seen.clone();
+    edit_items(simulation, move |item| {
+        shared.fetch_or(predicate(item), Ordering::Relaxed);
+        true
+    });
+    assert!(simulation.wait_until(100.0, |_| is_seen.load(Ordering::Relaxed)), "no device sent the item");
+}
+
+/// Submits an input of 3 at `client`, and runs until its round is endorsed.
+fn start_round(simulation: &mut Simulation, client: NodeId) {
+    simulation.submit_input(client, &[3.0]).unwrap();
+    wait_for_item(simulation, |item| matches!(item, Item::Endorsement(_)));
+    simulation.run_for(0.3);
+}
+
+fn has_new_total(simulation: &Simulation, client: NodeId) -> bool {
+    get_total(simulation, client) == Some(f64::from(NODE_COUNT + 2))
+}
+
+#[test]
+fn a_record_of_an_earlier_boot_does_not_delay_an_emptied_device() {
+    let (mut simulation, client) = start_mesh();
+    let (leader, sender) = (list_site_members(&simulation, 0)[0], list_site_members(&simulation, 0)[1]);
+    let earlier_record = Arc::new(OnceLock::new());
+    let captured = earlier_record.clone();
+    edit_items(&mut simulation, move |item| {
+        if let Item::Record { record, .. } = item {
+            captured.get_or_init(|| record.clone());
+        }
+        true
+    });
+    acknowledge_input(&mut simulation, client, 3.0);
+    simulation.run_for(10.0);
+    // The leader has no table yet that would refuse the delayed record.
+    edit_items(&mut simulation, |item| !matches!(item, Item::Table(..)));
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &[leader, client], 0.5);
+    simulation.run_for(5.0);
+    edit_items(&mut simulation, move |item| {
+        if let Item::Record { record, .. } = item
+            && record.content.node == sender
+        {
+            *record = earlier_record.get().unwrap().clone();
+        }
+        true
+    });
+    simulation.submit_input(sender, &[1.0]).unwrap();
+    simulation.run_for(1.0);
+    drop_items(&mut simulation, |_| false);
+    assert_within(&mut simulation, 15.0, |mesh| mesh.is_settled(client));
+}
+
+/// The collecting leader closes no batch while the round is proposed, so the proposer's boot starts none.
+#[test]
+fn a_restarted_proposer_resumes_its_endorsed_round() {
+    let (mut simulation, client) = start_mesh();
+    let (proposers, members) = (list_proposers(&simulation), list_site_members(&simulation, 0));
+    assert!(proposers[0] == members[0] && proposers[1] != members[1]);
+    inject_fault(&mut simulation, FaultKind::Crash, &proposers[..1], PERIOD_S);
+    simulation.submit_input(client, &[4.0]).unwrap();
+    simulation.run_for(60.0);
+    start_round(&mut simulation, client);
+    inject_fault(&mut simulation, FaultKind::Crash, &proposers[1..2], 0.2);
+    assert_within(&mut simulation, 17.0, |mesh| has_new_total(mesh, client));
+}
+
+/// The first proposer returns, and only its own council seat enters its later view.
+#[test]
+fn a_stand_in_commits_its_lock_despite_one_refusal() {
+    let (mut simulation, client) = start_mesh();
+    let first = list_proposers(&simulation)[0];
+    start_round(&mut simulation, client);
+    isolate_nodes(&mut simulation, &[first], 18.0);
+    let (commit_prefixes, has_refusal) = (Arc::new(Mutex::new(Vec::new())), Arc::new(AtomicBool::new(false)));
+    let shared = has_refusal.clone();
+    drop_items(&mut simulation, move |item| match (item, find_request(item)) {
+        (Item::Vote(vote), _) => {
+            !shared.load(Ordering::Relaxed) && commit_prefixes.lock().unwrap().contains(&vote.statement)
+        }
+        (Item::Request(signed), Some((_, RequestBody::Commit(_)))) => {
+            commit_prefixes.lock().unwrap().push(signed.content.statement.to_prefix());
+            false
+        }
+        (_, Some((author, RequestBody::Refusal { .. }))) => {
+            shared.fetch_or(author == first, Ordering::Relaxed);
+            false
+        }
+        (_, Some((author, RequestBody::Prepare { view, .. }))) => author == first && *view > 0,
+        _ => false,
+    });
+    assert!(simulation.wait_until(100.0, |_| has_refusal.load(Ordering::Relaxed)), "no member has refused");
+    assert_within(&mut simulation, 15.0, |mesh| has_new_total(mesh, client));
+}
+
+/// The other root members hold the conclusions, and sign none of them again.
+#[test]
+fn a_restarted_proposer_gets_the_conclusions_from_its_signers() {
+    let (mut simulation, _) = start_mesh();
+    let victims = [&list_site_members(&simulation, 0)[..3], &list_site_members(&simulation, 1)].concat();
+    inject_fault(&mut simulation, FaultKind::Crash, &victims, 0.5);
+    simulation.run_for(0.6);
+    assert_within(&mut simulation, 15.0, has_all_binding_answers);
+}
+
+/// The restarted proposer releases the binding round to all, with no entry that the client could recognize.
+#[test]
+fn a_fetch_of_the_binding_round_is_answered_just_after_its_release() {
+    let (mut simulation, client) = start_mesh();
+    let victims = [list_proposers(&simulation)[0], client];
+    inject_fault(&mut simulation, FaultKind::Crash, &victims, 0.5);
+    simulation.run_for(0.6);
+    assert!(simulation.wait_until(SETTLE_S, |mesh| mesh.is_settled(client)));
+    assert_within(&mut simulation, 5.0, |mesh| has_binding_answers(mesh, client));
+}
+
+#[test]
+fn a_fetch_of_the_binding_round_outlasts_its_release() {
+    let (mut simulation, client) = start_mesh();
+    let nodes = Vec::from_iter(simulation.get_mesh().get_nodes());
+    let binding_round = simulation.get_agent(client).unwrap().get_binding_answers()[0].round;
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 0.5);
+    simulation.run_for(0.6);
+    drop_items(&mut simulation, |item| matches!(item, Item::Aggregate(_)));
+    assert!(
+        simulation.wait_until(100.0, |mesh| !mesh
+            .get_agent(client)
+            .unwrap()
+            .get_binding_answers()
+            .is_empty())
+    );
+    wait_for_item(&mut simulation, move |item| {
+        matches!(item, Item::Outcome(outcome) if outcome.content.header.round == binding_round
+            && outcome.content.stages.iter().all(|stage| matches!(stage, StageState::Done(_))))
+    });
+    assert_within(&mut simulation, 12.0, |mesh| has_binding_answers(mesh, client));
+}
+
+/// Lost decisions stand for one that the proposer cannot follow, since it lacks that round's configuration.
+#[test]
+fn another_proposer_runs_a_binding_round_that_the_first_cannot_follow() {
+    let (mut simulation, client) = start_mesh();
+    let (nodes, proposers) = (Vec::from_iter(simulation.get_mesh().get_nodes()), list_proposers(&simulation));
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &proposers[..1], 0.5);
+    let drop_decisions = |simulation: &mut Simulation| {
+        drop_items(
+            simulation,
+            |item| matches!(item, Item::Decision(decision) if decision.content.proposal.get_binding_cycle().is_some()),
+        )
+    };
+    drop_decisions(&mut simulation);
+    simulation.run_for(SETTLE_S);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 0.5);
+    simulation.run_for(0.501);
+    drop_decisions(&mut simulation);
+    assert_within(&mut simulation, 2.0 * SETTLE_S, |mesh| has_binding_answers(mesh, client));
+}
+
+#[test]
+fn a_demand_after_a_pause_does_not_wait_for_the_whole_gap_of_a_spent_budget() {
+    let (mut simulation, client) = start_mesh();
+    let mut nodes = simulation.get_mesh().get_nodes().collect::<Vec<_>>().into_iter().cycle();
+    while simulation.get_time_s() < 200.0 {
+        simulation.update_agent(nodes.next().unwrap(), |agent, now| agent.request_fresh_round(now));
+        simulation.run_for(1.0);
+    }
+    simulation.run_for(40.0);
+    simulation.submit_input(client, &[3.0]).unwrap();
+    assert_within(&mut simulation, 13.0, |mesh| has_new_total(mesh, client));
+}
+
+#[test]
+fn a_restarted_device_fetches_a_configuration_that_its_neighbors_do_not_send() {
+    let (mut simulation, client) = start_mesh();
+    let (nodes, members) = (simulation.get_mesh().get_nodes(), list_site_members(&simulation, 0));
+    edit_messages(&mut simulation, nodes, |message| !matches!(message, Message::Configuration(_)));
+    inject_fault(&mut simulation, FaultKind::Crash, &members[2..], 2.0 * PERIOD_S);
+    inject_fault(&mut simulation, FaultKind::Crash, &[client], PERIOD_S);
+    simulation.update_agent(members[0], |agent, now| agent.request_fresh_round(now));
+    simulation.run_for(PERIOD_S + 0.1);
+    assert!(!simulation.get_status(members[0]).unwrap().configuration.has_member(members[2]));
+    assert_within(&mut simulation, SETTLE_S, |mesh| mesh.is_settled(client));
+}
+
+#[test]
+fn the_council_does_not_protect_the_view_of_a_proposer_that_is_cut_off() {
+    let (mut simulation, client) = start_mesh();
+    let first = list_proposers(&simulation)[0];
+    start_round(&mut simulation, client);
+    simulation.run_for(0.5);
+    inject_fault(&mut simulation, FaultKind::Crash, &[first], PERIOD_S);
+    assert_within(&mut simulation, 12.0, |mesh| has_new_total(mesh, client));
+}
+
+#[test]
+fn root_members_on_empty_disks_conclude_the_iteration_of_the_round_that_confirms_them() {
+    let options = GenerateOptions {
+        topology: Some(Topology::Dense),
+        cycle_count: 2,
+        input_window_s: WINDOW_S,
+        corrupt_fraction: Some(0.0),
+        ..GenerateOptions::new(Kind::Calm, 24, 1)
+    };
+    let scenario = generate_with(options, &[("groundwater.method", "block_jacobi")]);
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(PERIOD_S + 1.0);
+    let root = simulation.get_mesh().get_first_configuration().roots[0].members.clone();
+    inject_fault(&mut simulation, FaultKind::WipeDisk, &root[5..], 0.1);
+    simulation.run_until(PERIOD_S + WINDOW_S);
+    assert_within(&mut simulation, SETTLE_S, has_all_binding_answers);
+}
