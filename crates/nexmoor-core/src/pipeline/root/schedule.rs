@@ -21,6 +21,8 @@ const BUDGET_DIVISOR: u32 = 12;
 /// How much of that time the budget saves up: for a round that few devices need, and for one that many need. So single
 /// restarts share the one round that may follow the scheduled one at once, while a recovery gets several in a row.
 const BUDGET_HORIZONS: [Duration; 2] = [Duration::from_secs(160), Duration::from_secs(420)];
+/// The refill time of the radio's duty-cycle budget when a quarter of it is used.
+const MAX_DUTY_REFILL_TIME: Duration = Duration::from_secs(225);
 /// The reciprocal of the share of the devices that counts as many.
 const MANY_DEVICES_DIVISOR: usize = 100;
 
@@ -204,7 +206,12 @@ impl Schedule {
         // The wait doubles, but leaves time for the round wherever the deadline can be met.
         let limit = if timing.get_round_time() * 3 < deadline { deadline / 2 } else { Duration::MAX };
         let quiet_time = (base_time * (1 << self.overdraft_count.min(8))).max(interval).min(limit);
-        let start = budget_time.min(self.last_demand.max(earliest) + quiet_time).max(earliest);
+        // A record that has just missed a round needs two. So the wait counts from that one while the duty cycle allows it.
+        let quiet_end = match limit < Duration::MAX && environment.budget_refill_time < MAX_DUTY_REFILL_TIME {
+            true => (earliest + quiet_time).max(self.last_demand + base_time),
+            false => self.last_demand.max(earliest) + quiet_time,
+        };
+        let start = budget_time.min(quiet_end).max(earliest);
         // A demand from before a window does not wait for its end. Only such a one, or an urgent one, closes a batch in it.
         let is_carried_over = summaries.list_summaries().any(|held| held.summary.get_demand() > Demand::None)
             || (demand == Demand::Input && environment.precedes_cycle(self.last_order.1));

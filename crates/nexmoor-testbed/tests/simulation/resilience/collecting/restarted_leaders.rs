@@ -1,5 +1,6 @@
 //! Leaders that have lost what the other members still hold. Those pass it on, so that no round waits for a timeout.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -9,9 +10,10 @@ use nexmoor_core::wire::{Item, Message, RequestBody, StageState};
 use nexmoor_plan::{KeySource, build_plan};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
+use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
-use super::super::{PERIOD_S, WINDOW_S, generate_with, has_binding_answers};
+use super::super::{PERIOD_S, WINDOW_S, create_scenario, generate_with, has_binding_answers};
 use super::returns::{assert_within, find_client, has_all_binding_answers};
 use super::{create_dense_ring, list_site_members};
 use crate::schedules::{
@@ -23,8 +25,7 @@ const NODE_COUNT: u32 = 40;
 
 /// Returns a settled mesh whose latest round is not the binding one, and a device in no committee. It has the timeouts of
 /// the default radio, under which a round timeout nears the deadline, and no collisions.
-fn start_mesh() -> (Simulation, NodeId) {
-    let mut scenario = create_dense_ring(NODE_COUNT);
+fn start_scenario(mut scenario: Scenario) -> (Simulation, NodeId) {
     scenario.deployment.radio.medium = Medium::Hopping;
     let options = SimulationOptions::new(1);
     let plan = build_plan(&scenario.deployment, &options.registry, KeySource::Seeded(1)).unwrap();
@@ -34,6 +35,10 @@ fn start_mesh() -> (Simulation, NodeId) {
     acknowledge_input(&mut simulation, client, 2.0);
     simulation.run_for(10.0);
     (simulation, client)
+}
+
+fn start_mesh() -> (Simulation, NodeId) {
+    start_scenario(create_dense_ring(NODE_COUNT))
 }
 
 fn list_proposers(simulation: &Simulation) -> Vec<NodeId> {
@@ -256,4 +261,27 @@ fn root_members_on_empty_disks_conclude_the_iteration_of_the_round_that_confirms
     inject_fault(&mut simulation, FaultKind::WipeDisk, &root[5..], 0.1);
     simulation.run_until(PERIOD_S + WINDOW_S);
     assert_within(&mut simulation, SETTLE_S, has_all_binding_answers);
+}
+
+/// The leader is the hub of a ring, on which its five neighbors are seven or more hops apart.
+#[test]
+fn the_distant_links_of_a_dead_leader_are_tested_at_once() {
+    let hub = NODE_COUNT - 1;
+    let spokes = (0..5).map(|index| (hub, index * 8));
+    let links = (0..hub).map(|node| (node, (node + 1) % hub)).chain(spokes);
+    let (mut simulation, client) = start_scenario(create_scenario(NODE_COUNT, links));
+    assert_eq!(list_site_members(&simulation, 0)[0], NodeId(hub));
+    inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(hub)], PERIOD_S);
+    simulation.submit_input(client, &[3.0]).unwrap();
+    let tested_links = Arc::new(Mutex::new(BTreeSet::new()));
+    let shared = tested_links.clone();
+    edit_items(&mut simulation, move |item| {
+        if let Item::LinkTest(link_index) = item {
+            shared.lock().unwrap().insert(*link_index);
+        }
+        true
+    });
+    assert!(simulation.wait_until(SETTLE_S, |_| !tested_links.lock().unwrap().is_empty()));
+    assert_eq!(tested_links.lock().unwrap().len(), 4);
+    assert_within(&mut simulation, SETTLE_S, |mesh| has_new_total(mesh, client));
 }
