@@ -16,3 +16,5 @@ Each test fails without the fixes, and the checker is unchanged. Only the third 
 **Wrong guess.** The minimized schedule failed for another cause than the seed, so the wait alone did not fix the seed.
 
 **Cost.** The suspension of a silent device whose links are not known to have failed comes half a round timeout later: 3 s for those 13 devices. Its return takes a round.
+Of 2,694 seeds from 4,100,000 without replicas and with at most 16 devices, none broke a safety rule, and 8 were late or missed a binding round, against 7 on b722bf3.
+The eighth, 4124518, has a radio of 50 kbit/s whose rounds end after their cycle on both. With these fixes it sends 35 polls in 150 s instead of 26, and skips one cycle.

@@ -41,4 +41,4 @@ Simulated, on seeds 7401 to 7403, with no safety violation. Shares are on time, 
 | `hopping`, 4,000 | 133, 128, 82 s | 62, 86, 60 s | 65, 99, 81 s | 78, 82, 69 s |
 | slow radio, 4,000 | 70, 96, 109 s | 62, 65, 56 s | 62, 69, 56 s | 63, 76, 62 s |
 
-**Not done.** Of the last 20,000 seeds of [the fault search](fault-search.md), the 43 that failed are not traced. The tables of docs/performance.md were not measured again.
+**Not done.** Of the last 20,000 seeds of [the fault search](fault-search.md), the 27 that only settled late are not traced. The tables of docs/performance.md were not measured again.
