@@ -16,3 +16,13 @@ All four tests failed before. On 12 running agents with four retirements in four
 **Rejected.** Handing the signed receipts to the neighbors would also cover a whole retired farm. It needs a new message, which earlier agents count as invalid.
 
 **Cost.** A retiring device sends one message to each neighbor for each binding outcome. An agent keeps the former manifest in memory until its next offer. If a device fails between its report and the result, and is replaced within 90 minutes, that cycle stays incomplete.
+
+## Still open: a device that was absent in the round
+
+A device is cut off during the round, gets the result later in the cycle, and is retired before a recorder has asked it. Its water is unbilled, and `export` does not name it.
+
+A model found this after the fix, in three runs of 20 agents with 8 s cycles, about 100 faults each, fleet changes and stopped recorders. Of 2,501 deliveries, none was double, and three were unbilled in a ledger: this case, a second absent device that was not traced, and a device that was killed for its replacement just after its offer. Three offers in a cycle's last 50 ms were billed and not delivered.
+
+**Why it stays.** A device that has restarted after the round sends the same announcement, and its valve [must skip that round](bug-restarted_absent_device_unbilled.md). So the neighbors' receipts are equal in two histories that need different bills. Only the device's own receipt differs, and handing that over needs the new message. Exiting with 3 for every absent device that is retired would fail the export after each replacement of a dead one.
+
+**Test.** `known_issue_an_absent_device_that_gets_the_result_and_is_retired_is_unbilled` is expected to fail.

@@ -331,3 +331,16 @@ fn neighbors_confirm_each_device_that_fails_after_a_cycle_with_a_fleet_change() 
         assert!(!verification.unconfirmed_cycles.contains(&cycle), "device {node}");
     }
 }
+
+/// See `journal/bug-retired_device_unbilled.md`.
+#[test]
+#[should_panic(expected = "the retired device is unbilled")]
+fn known_issue_an_absent_device_that_gets_the_result_and_is_retired_is_unbilled() {
+    let scenario = build_short_scenario(9, 3, 60.0).add_fault(FaultKind::Pause, [8], 50.0, 80.0);
+    let workflow = Simulation::new(&scenario, 1).unwrap().get_mesh().get_manifest().workflow.clone();
+    let (simulation, file) = record_retirement(&scenario, NodeId(8), 85.0, 130.0);
+    assert_eq!(list_offered_devices(&simulation, 1).len(), 9);
+    let (_, devices) = file.open_ledger().read_cycle(&workflow, simulation.get_first_cycle() + 1).unwrap();
+    assert!(devices[..8].iter().all(|device| device.can_act()));
+    assert!(devices[8].can_act(), "the retired device is unbilled");
+}
