@@ -71,6 +71,27 @@ fn known_issue_jacobi_on_a_stiff_aquifer_misses_the_deadline() {
     });
 }
 
+/// With one reading in each window, this mesh meets the deadline. See `journal/bug-streaming_regression.md`.
+#[test]
+#[should_panic(expected = "the deadline is missed with Streaming")]
+fn known_issue_streaming_sensors_on_a_slow_radio_miss_the_deadline() {
+    for kind in [Kind::Valley, Kind::Streaming] {
+        let options = GenerateOptions {
+            radio_profile: "wisun_fsk_50".into(),
+            overrides: vec![("groundwater.method".into(), "direct".into())],
+            ..GenerateOptions::new(kind, 200, 103)
+        };
+        let mut simulation = Simulation::new(&generate_scenario(&options).unwrap(), options.seed).unwrap();
+        simulation.run_until(options.cycle_duration_s + options.input_window_s + 30.0);
+        let is_bound = |node: &NodeId| {
+            let answer = simulation.get_agent(*node).unwrap().get_binding_answers().first();
+            answer.is_some_and(|answer| answer.binding_cycle == Some(simulation.get_first_cycle() + 1))
+        };
+        let bound_count = simulation.get_mesh().get_nodes().filter(is_bound).count();
+        assert!(bound_count >= 180, "the deadline is missed with {kind:?}: bound_count {bound_count}");
+    }
+}
+
 #[test]
 #[ignore = "needs tens of gigabytes of memory"]
 #[should_panic(expected = "the deadline is missed")]
