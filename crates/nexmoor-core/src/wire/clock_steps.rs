@@ -1,4 +1,4 @@
-//! The forward steps of the mesh's clocks that the log has decided. They count toward no age.
+//! The steps of the mesh's clocks that the log has decided. They count toward no age.
 
 use alloc::vec::Vec;
 
@@ -15,7 +15,7 @@ const MAX_STEP_COUNT: usize = 16;
 pub struct ClockStep {
     /// The Unix second at which it was proposed.
     pub end_s: u64,
-    /// The seconds that the clocks have skipped.
+    /// The seconds that the clocks have skipped, or 0 if this is `backward_step` itself.
     pub length_s: u64,
     /// The backward step that it corrects: the last round before that step, and its seconds. The inputs up to that round
     /// have aged by those seconds.
@@ -23,6 +23,11 @@ pub struct ClockStep {
 }
 
 impl ClockStep {
+    /// Returns the seconds by which the clocks have gone back, if this is a backward step.
+    pub(crate) fn find_backward_s(&self) -> Option<u64> {
+        self.backward_step.filter(|_| self.length_s == 0).map(|(_, length_s)| length_s)
+    }
+
     /// Returns whether a clock that shows `time_s` has taken this step.
     fn is_taken(&self, time_s: u64) -> bool {
         time_s >= self.end_s.saturating_sub(self.length_s / 2)
@@ -55,12 +60,13 @@ impl ClockSteps {
 
     /// Returns the seconds that have elapsed from the Unix second `date_s` to `time_s`.
     pub(crate) fn compute_age_s(&self, date_s: u64, time_s: u64) -> u64 {
-        self.compute_age_since_round(None, date_s, time_s)
+        time_s
+            .saturating_sub(self.list_taken(time_s).fold(date_s, |date_s, (_, step)| step.shift_date(date_s)))
     }
 
     /// Returns the age of `input` at `time_s`. Its date already includes the steps of earlier rounds.
     pub(crate) fn compute_input_age_s(&self, input: &EntryInput, time_s: u64) -> u64 {
-        self.compute_age_since_round(Some(input.round), input.submitted_s, time_s)
+        self.compute_age_since_round(input.round, input.submitted_s, time_s)
     }
 
     /// Returns the seconds that the clocks have skipped since they showed `time_s`, which was in `round` or later.
@@ -69,21 +75,41 @@ impl ClockSteps {
         steps.fold(time_s, |time_s, step| step.shift_date(time_s)) - time_s
     }
 
-    fn compute_age_since_round(&self, first_round: Option<Round>, date_s: u64, time_s: u64) -> u64 {
-        let taken =
-            self.0.iter().filter(|(round, step)| Some(*round) >= first_round && step.is_taken(time_s));
-        let steps = taken.map(|(_, step)| first_round.map_or(*step, |round| step.subtract_correction(round)));
-        time_s.saturating_sub(steps.fold(date_s, |date_s, step| step.shift_date(date_s)))
+    /// Returns the backward steps that the rounds after `round` have decided.
+    pub(crate) fn list_backward_steps(&self, round: Round) -> impl Iterator<Item = &ClockStep> {
+        let later = self.0.iter().filter(move |(later_round, _)| *later_round > round);
+        later.map(|(_, step)| step).filter(|step| step.find_backward_s().is_some())
+    }
+
+    /// Returns whether `time_s` shows that the clocks have undone `step` of `round`, and no later round says by how much.
+    fn is_undone(&self, (round, step): &(Round, ClockStep), time_s: u64) -> bool {
+        step.find_backward_s().is_none()
+            && !step.is_taken(time_s)
+            && self.list_backward_steps(*round).next().is_none()
+    }
+
+    fn compute_age_since_round(&self, first_round: Round, date_s: u64, time_s: u64) -> u64 {
+        let steps = self.0.iter().filter(|entry| entry.0 >= first_round && !self.is_undone(entry, time_s));
+        time_s.saturating_sub(steps.fold(date_s, |date_s, (_, step)| match step.find_backward_s() {
+            Some(backward_s) => date_s.saturating_sub(backward_s),
+            None => step.subtract_correction(first_round).shift_date(date_s),
+        }))
+    }
+
+    fn list_taken(&self, time_s: u64) -> impl Iterator<Item = &(Round, ClockStep)> {
+        self.0.iter().filter(move |(round, step)| {
+            step.is_taken(time_s) && self.list_backward_steps(*round).all(|later| step.is_taken(later.end_s))
+        })
     }
 
     /// Returns the steps that the clocks have not undone by `time_s`.
     pub(crate) fn select_taken(&self, time_s: u64) -> Self {
-        Self(self.0.iter().copied().filter(|(_, step)| step.is_taken(time_s)).collect())
+        Self(self.list_taken(time_s).copied().collect())
     }
 
-    /// Returns the seconds of the steps that the clocks have undone by `time_s`.
+    /// Returns the seconds of the steps that the clocks have undone by `time_s`, without a decided backward step.
     pub(crate) fn compute_undone_s(&self, time_s: u64) -> u64 {
-        self.0.iter().filter(|(_, step)| !step.is_taken(time_s)).map(|(_, step)| step.length_s).sum()
+        self.0.iter().filter(|entry| self.is_undone(entry, time_s)).map(|(_, step)| step.length_s).sum()
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -95,14 +121,20 @@ impl ClockSteps {
         self.0.push((round, step));
     }
 
-    /// Drops the steps that the clocks have undone by the latest of `times_s`, and those that ended over `max_age_s` before
-    /// the earliest. Neither decides whether an age at those times exceeds `max_age_s`.
+    /// Drops the steps that the clocks have undone by the latest of `times_s`, and those whose earlier dates are all over
+    /// `max_age_s` before the earliest without them. Neither decides whether an age at those times exceeds `max_age_s`.
     pub(crate) fn drop_steps(&mut self, times_s: &[u64], max_age_s: u64) {
         let all = self.clone();
-        self.0.retain(|(_, step)| {
-            times_s
-                .iter()
-                .any(|time_s| step.is_taken(*time_s) && all.compute_age_s(step.end_s, *time_s) <= max_age_s)
+        self.0.retain(|entry @ (round, step)| {
+            times_s.iter().any(|time_s| {
+                let age_s = match (step.find_backward_s(), all.list_backward_steps(*round).next()) {
+                    (None, Some(_)) => all.compute_age_since_round(round.get_next(), step.end_s, *time_s),
+                    (backward_s, _) => {
+                        all.compute_age_s(step.end_s.saturating_add(backward_s.unwrap_or(0)), *time_s)
+                    }
+                };
+                !all.is_undone(entry, *time_s) && age_s <= max_age_s
+            })
         });
     }
 }

@@ -1,4 +1,4 @@
-//! Measures a forward step of the mesh time on the monotonic clock, and has the log decide it before the next round reads ages.
+//! Measures a step of the mesh time on the monotonic clock, and has the log decide it before the next round reads ages.
 
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::wire::{ClockStep, ClockSteps, Endorsement, Proposal, Statement};
@@ -10,9 +10,10 @@ const UNKNOWN_LENGTH_S: u64 = u64::MAX;
 
 /// Returns the latest Unix second that `proposal` states.
 fn find_log_time_s(proposal: &Proposal) -> Option<u64> {
-    let step_end_s = proposal.extension.clock_steps.get_latest().map(|step| step.end_s);
-    let basis = proposal.basis.as_ref()?;
-    Some(basis.header.inputs_fixed_s.saturating_add(*basis.read_offsets_s.iter().max()?)).max(step_end_s)
+    let (steps, basis) = (&proposal.extension.clock_steps, proposal.basis.as_ref()?);
+    let read_s = basis.header.inputs_fixed_s.saturating_add(*basis.read_offsets_s.iter().max()?);
+    let has_gone_back = steps.list_backward_steps(basis.header.round).next().is_some();
+    Some(read_s).filter(|_| !has_gone_back).max(steps.get_latest().map(|step| step.end_s))
 }
 
 /// Returns the length up to which a step is within the error of the mesh time.
@@ -83,8 +84,11 @@ impl StepDetector {
         let change_s = offset_us.abs_diff(previous_us) / 1_000_000;
         let is_step = |(_, length_s): &(Round, u64)| *length_s > get_min_length_s(runtime);
         self.backward_step = if offset_us < previous_us {
-            // The log drops a forward step that is undone, so that part changes no age.
-            let undone_s = steps.compute_undone_s(environment.get_mesh_time().as_secs());
+            // No age changes by a backward step that the log has decided, or by a forward step that it drops as undone.
+            let decided = self.log_state.1.list_backward_steps(round).filter_map(ClockStep::find_backward_s);
+            let undone_s = decided
+                .reduce(u64::saturating_add)
+                .unwrap_or_else(|| steps.compute_undone_s(environment.get_mesh_time().as_secs()));
             Some((round, change_s.saturating_sub(undone_s))).filter(is_step).or(self.backward_step)
         } else if let Some((_, UNKNOWN_LENGTH_S)) = self.backward_step {
             self.backward_step.filter(|_| change_s <= get_min_length_s(runtime))
@@ -100,11 +104,22 @@ impl StepDetector {
         self.offset_us = None;
     }
 
-    /// Returns the longest step before `end_s` that leaves the time which this device has seen elapse.
-    fn compute_max_length_s(&self, runtime: &Runtime, end_s: u64) -> Option<u64> {
+    /// Returns the earliest Unix second that the clocks would show without a step since the log's time, if the log can hold one.
+    fn compute_unstepped_time_s(&self, runtime: &Runtime) -> Option<u64> {
         let (time_s, arrival) =
             self.log_time.filter(|_| !runtime.get_latest_proposal().extension.clock_steps.is_full())?;
-        end_s.checked_sub(time_s)?.checked_sub((runtime.environment.now - arrival).as_secs())
+        time_s.checked_add((runtime.environment.now - arrival).as_secs())
+    }
+
+    /// Returns the longest step before `end_s` that leaves the time which this device has seen elapse.
+    fn compute_max_length_s(&self, runtime: &Runtime, end_s: u64) -> Option<u64> {
+        end_s.checked_sub(self.compute_unstepped_time_s(runtime)?)
+    }
+
+    /// Returns the longest backward step before `end_s` that ages no input beyond the time which this device has seen elapse.
+    fn compute_max_backward_s(&self, runtime: &Runtime, end_s: u64) -> Option<u64> {
+        runtime.environment.mesh.get_policy().max_input_age?;
+        self.compute_unstepped_time_s(runtime)?.checked_sub(end_s)
     }
 
     /// Returns the step that the next round has to decide, and that round. Only an age that the log tracks needs one.
@@ -113,14 +128,19 @@ impl StepDetector {
         (environment.mesh.get_policy().max_input_age.is_some() || !previous.missing_since.is_empty())
             .then_some(())?;
         let end_s = environment.get_mesh_time().as_secs();
-        let measured_us =
-            u64::try_from(environment.get_mesh_offset_us().saturating_sub(self.offset_us?)).ok()?;
-        let length_s = (measured_us / 1_000_000).min(self.compute_max_length_s(runtime, end_s)?);
-        let step = ClockStep { end_s, length_s, backward_step: self.backward_step };
-        (length_s > get_min_length_s(runtime)).then(|| (step, build_step_proposal(previous, step)))
+        let measured_s = environment.get_mesh_offset_us().saturating_sub(self.offset_us?) / 1_000_000;
+        let step = if measured_s < 0 {
+            let backward_s = measured_s.unsigned_abs().min(self.compute_max_backward_s(runtime, end_s)?);
+            ClockStep { end_s, length_s: 0, backward_step: Some((previous.round, backward_s)) }
+        } else {
+            let length_s = measured_s.unsigned_abs().min(self.compute_max_length_s(runtime, end_s)?);
+            ClockStep { end_s, length_s, backward_step: self.backward_step }
+        };
+        (step.find_backward_s().unwrap_or(step.length_s) > get_min_length_s(runtime))
+            .then(|| (step, build_step_proposal(previous, step)))
     }
 
-    /// Endorses `step`, unless it would discount time that this member has seen elapse.
+    /// Endorses `step`, unless it would discount time that this member has seen elapse, or add more than that.
     pub fn handle_endorse_step(
         &self,
         runtime: &mut Runtime,
@@ -132,9 +152,17 @@ impl StepDetector {
         let is_valid = runtime.get_configuration().list_proposers().contains(&header.author)
             && step.end_s <= time_s + tolerance_s
             && time_s.saturating_sub(step.end_s) <= environment.timing.get_round_timeout().as_secs()
-            && step.length_s > get_min_length_s(runtime)
-            && step.end_s.checked_sub(step.length_s) >= self.log_time.map(|(log_time_s, _)| log_time_s)
-            && self.compute_max_length_s(runtime, time_s + tolerance_s) >= Some(step.length_s);
+            && step.find_backward_s().unwrap_or(step.length_s) > get_min_length_s(runtime)
+            && match step.find_backward_s() {
+                Some(backward_s) => {
+                    self.compute_max_backward_s(runtime, time_s.saturating_sub(tolerance_s + 1))
+                        >= Some(backward_s)
+                }
+                None => {
+                    step.end_s.checked_sub(step.length_s) >= self.log_time.map(|(log_time_s, _)| log_time_s)
+                        && self.compute_max_length_s(runtime, time_s + tolerance_s) >= Some(step.length_s)
+                }
+            };
         let statement =
             build_step_proposal(runtime.get_latest_proposal(), step).get_digest(&environment.mesh);
         runtime.vote_if_expected(header, is_valid.then_some(statement))

@@ -194,7 +194,7 @@ fn the_input_of_an_absent_device_expires_by_its_true_age_after_steps_of_all_cloc
 #[test]
 fn a_root_endorses_no_step_that_discounts_elapsed_time() {
     let links = (0..7).flat_map(|second| (0..second).map(move |first| (first, second)));
-    for (offset_s, is_endorsed) in [(0.0, false), (30.0, true)] {
+    for (offset_s, length_s, is_endorsed) in [(0.0, 25, false), (30.0, 25, true), (0.0, 0, false)] {
         let mut simulation = start_settled_mesh(&limit_input_age(create_scenario(7, links.clone())));
         let (nodes, items) = (list_devices(&simulation), Arc::new(Mutex::new(Vec::new())));
         // The injector runs a round and replaces its device's filter, so it precedes the step and avoids the first proposer.
@@ -224,8 +224,8 @@ fn a_root_endorses_no_step_that_discounts_elapsed_time() {
         let latest = items.lock().unwrap().iter().rev().find_map(find_proposal).unwrap();
         let step = ClockStep {
             end_s: simulation.get_unix_time().as_secs() + offset_s as u64,
-            length_s: 25,
-            backward_step: None,
+            length_s,
+            backward_step: (length_s == 0).then_some((latest.round, 25)),
         };
         let mut proposal = Proposal { round: latest.round.get_next(), ..Proposal::clone(&latest) };
         proposal.extension.clock_steps.add_step(proposal.round, step);
@@ -641,13 +641,66 @@ fn a_partly_undone_step_expires_no_recent_input() {
     assert_eq!(measure_total_after_undone_step(5400.0, 2.0 * PERIOD_S), 57.0);
 }
 
-/// See `journal/bug-undone_clock_step_extends_input.md`.
 #[test]
-#[should_panic(expected = "the expired input counts")]
-fn known_issue_an_input_from_between_a_step_and_its_undoing_expires_by_its_true_age() {
+fn an_input_from_between_a_step_and_its_undoing_expires_by_its_true_age() {
     assert_eq!(
         measure_total_after_undone_step(7200.0, MAX_AGE_S + PERIOD_S),
         2.0,
         "the expired input counts"
     );
+}
+
+#[test]
+fn the_input_of_an_absent_device_expires_by_its_true_age_after_backward_steps() {
+    for offsets_s in
+        [[14_400.0, -8400.0], [-7200.0, 0.0], [-7200.0, 7200.0], [-7200.0, 3000.0], [-300.0, -240.0]]
+    {
+        let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+        let nodes = list_devices(&simulation);
+        acknowledge_input(&mut simulation, nodes[6], 50.0);
+        inject_fault(&mut simulation, FaultKind::Crash, &nodes[6..], PERMANENT_S);
+        for offset_s in offsets_s {
+            step_clocks(&mut simulation, &nodes, offset_s);
+            simulation.run_for(PERIOD_S);
+            assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 56.0, "offsets_s {offsets_s:?}");
+        }
+        // At the last two times, the last pair's clocks have passed the input's date again.
+        for (excess_s, expected) in [(-10.0, 57.0), (50.0, 2.0), (400.0, 2.0), (700.0, 2.0)] {
+            simulation.run_until(MAX_AGE_S + excess_s);
+            acknowledge_input(&mut simulation, NodeId(0), 2.0);
+            let total = run_fresh_round(&mut simulation, NodeId(0));
+            assert_eq!(total, expected, "offsets_s {offsets_s:?}, excess_s {excess_s}");
+        }
+    }
+}
+
+/// See `journal/bug-undone_clock_step_extends_input.md`.
+#[test]
+#[should_panic(expected = "the expired inputs count")]
+fn known_issue_inputs_expire_after_a_backward_step_during_a_restart_of_all_devices() {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+    let nodes = list_devices(&simulation);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 1.0);
+    step_clocks(&mut simulation, &nodes, -7200.0);
+    simulation.run_for(MAX_AGE_S + PERIOD_S);
+    acknowledge_input(&mut simulation, NodeId(0), 5.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 5.0, "the expired inputs count");
+}
+
+/// See `journal/bug-restart_revives_expired_input.md`.
+#[test]
+#[should_panic(expected = "the recent input has expired")]
+fn known_issue_an_input_from_a_reset_clock_counts_if_the_clock_is_set_before_the_next_boot() {
+    let (mut simulation, nodes) = (start_settled_mesh(&limit_input_age(create_ring(7))), [NodeId(6)]);
+    simulation.run_for(MAX_AGE_S);
+    isolate_nodes(&mut simulation, &nodes, 4.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 0.1);
+    inject_fault(&mut simulation, FaultKind::ClockJump { offset_s: -7200.0 }, &nodes, 2.5);
+    simulation.run_for(1.0);
+    simulation.submit_input(nodes[0], &[5.0]).unwrap();
+    simulation.run_for(1.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 1.0);
+    simulation.run_for(PERIOD_S);
+    acknowledge_input(&mut simulation, NodeId(0), 2.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 7.0, "the recent input has expired");
 }
