@@ -704,3 +704,22 @@ fn known_issue_an_input_from_a_reset_clock_counts_if_the_clock_is_set_before_the
     acknowledge_input(&mut simulation, NodeId(0), 2.0);
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 7.0, "the recent input has expired");
 }
+
+#[test]
+fn an_input_that_an_unchecked_step_has_dated_again_expires_after_a_restart() {
+    let links = (0..6).map(|node| (node, (node + 1) % 6)).chain([(0, 6)]);
+    let (mut simulation, nodes) =
+        (start_settled_mesh(&limit_input_age(create_scenario(7, links))), [NodeId(6)]);
+    isolate_nodes(&mut simulation, &nodes, 2.0 * PERIOD_S);
+    simulation.run_for(1.0);
+    simulation.submit_input(nodes[0], &[50.0]).unwrap();
+    simulation.run_for(PERIOD_S);
+    inject_fault(&mut simulation, FaultKind::ClockJump { offset_s: 7200.0 }, &nodes, 50.0);
+    simulation.run_for(55.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes, 0.1);
+    for (time_s, expected) in [(MAX_AGE_S - PERIOD_S, 57.0), (MAX_AGE_S + 3.0 * PERIOD_S, 2.0)] {
+        simulation.run_until(time_s);
+        acknowledge_input(&mut simulation, NodeId(0), 2.0);
+        assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), expected, "time_s {time_s}");
+    }
+}
