@@ -30,7 +30,10 @@ The signature covers the name, the version and the value. So these histories giv
 
 `known_issue_a_replayed_order_with_a_version_far_above_the_floor_returns_after_a_narrowing` shows the second. Where the log has lost the version, as after a recovery, only a signature over the floor tells them apart, and that changes what clients sign.
 
-An epoch revokes nothing, so that a lost device brings back an acknowledged order. One with such a version [still outranks](bug-quota_reverts_after_epoch.md) an order that a client has numbered in the epoch.
+An epoch revokes nothing, so that a lost device brings back an acknowledged order. One with such a version [still outranks](bug-quota_reverts_after_epoch.md) an order that a client has numbered in the epoch
+(`known_issue_a_lost_order_with_a_version_far_above_the_floor_outranks_one_of_the_epoch`). The survivors get the same bytes whether the program signed that order before the epoch, or afterwards for the returning device, when it must take effect.
+Only that device knows. Dropping the order there would lose an acknowledged one that nothing has followed (`an_order_that_only_lost_devices_hold_returns_with_them`).
+It would have to learn in which epoch the value in force was set, which no decision states. We did not build that.
 
 ## Cost
 
