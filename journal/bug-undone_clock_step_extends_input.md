@@ -25,11 +25,14 @@ The log keeps the step until the earlier dates have expired without it. It uses 
 **Tests.** `an_input_from_between_a_step_and_its_undoing_expires_by_its_true_age`, which failed before, and `the_input_of_an_absent_device_expires_by_its_true_age_after_backward_steps`. The tester's three scenarios pass on running agents.
 
 **Failed attempt.** Moving a date back by the length of the undone step expired a recent input if the clocks went only partly back (`a_partly_undone_step_expires_no_recent_input`).
+Random steps on running agents suggested that a device can date its input again before the step's round, so that the step would count twice. So a date that entered the table in the previous round moves only if it lies after the step (`a_backward_step_moves_no_date_that_may_follow_it`).
+That condition for the dates of all rounds failed `the_correction_of_a_backward_step_leaves_each_input_its_true_age`.
 
 **Cost.** One more round for each backward step. By reading: the step takes one of the log's 16 entries until the clocks have made it up; if they do so during a restart of the root, that correction ages the inputs like any unmeasured step; and a member of an earlier build endorses no such step, and computes other ages after one.
 
 **Still open.** A backward step during a restart of the root is not measured, and the inputs count that much longer (`known_issue_inputs_expire_after_a_backward_step_during_a_restart_of_all_devices`).
 A restart of a second with a step of B equals an outage of L with a step of B + L, in every disk, message and clock reading. With L above `max_input_age`, the inputs must count in the first, and must not in the second.
 By reading, a date from before the step that enters the table after it, from a later boot, also counts that much longer.
+With steps a few seconds apart, those runs also had single rounds that omitted a recent input or counted an expired one, before and after this fix. We did not trace them.
 
 **Lead.** On a simulated ring of seven with one dead device, a `fresh=true` call took 34 s a minute after steps of −300 s and −200 s, also without `max_input_age`. We did not trace it.

@@ -90,10 +90,13 @@ impl ClockSteps {
 
     fn compute_age_since_round(&self, first_round: Round, date_s: u64, time_s: u64) -> u64 {
         let steps = self.0.iter().filter(|entry| entry.0 >= first_round && !self.is_undone(entry, time_s));
-        time_s.saturating_sub(steps.fold(date_s, |date_s, (_, step)| match step.find_backward_s() {
+        let shift_date = |date_s: u64, (round, step): &(Round, ClockStep)| match step.find_backward_s() {
+            // A device may have taken the step during the previous round, and have dated its input again in time for it.
+            Some(_) if first_round.get_next() >= *round && date_s <= step.end_s => date_s,
             Some(backward_s) => date_s.saturating_sub(backward_s),
             None => step.subtract_correction(first_round).shift_date(date_s),
-        }))
+        };
+        time_s.saturating_sub(steps.fold(date_s, shift_date))
     }
 
     fn list_taken(&self, time_s: u64) -> impl Iterator<Item = &(Round, ClockStep)> {
@@ -142,6 +145,19 @@ impl ClockSteps {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_backward_step_moves_no_date_that_may_follow_it() {
+        let mut steps = ClockSteps::default();
+        steps.add_step(
+            Round(2),
+            ClockStep { end_s: 9000, length_s: 0, backward_step: Some((Round(1), 7200)) },
+        );
+        assert_eq!(
+            [16_180, 8980].map(|date_s| steps.compute_age_since_round(Round(1), date_s, 9010)),
+            [30, 30]
+        );
+    }
 
     #[test]
     fn a_step_counts_toward_no_age_and_is_dropped_once_undone_or_old() {
