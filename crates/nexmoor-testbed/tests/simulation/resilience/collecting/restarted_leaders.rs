@@ -245,8 +245,9 @@ fn the_council_does_not_protect_the_view_of_a_proposer_that_is_cut_off() {
     assert_within(&mut simulation, 12.0, |mesh| has_new_total(mesh, client));
 }
 
-#[test]
-fn root_members_on_empty_disks_conclude_the_iteration_of_the_round_that_confirms_them() {
+/// Injects `kind` at three followers of the first root, `offset_s` into a cycle. Returns whether all devices get its
+/// iterated binding heads.
+fn has_heads_after_root_fault(kind: FaultKind, offset_s: f64, duration_s: f64) -> bool {
     let options = GenerateOptions {
         topology: Some(Topology::Dense),
         cycle_count: 2,
@@ -256,11 +257,24 @@ fn root_members_on_empty_disks_conclude_the_iteration_of_the_round_that_confirms
     };
     let scenario = generate_with(options, &[("groundwater.method", "block_jacobi")]);
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
-    simulation.run_until(PERIOD_S + 1.0);
+    simulation.run_until(PERIOD_S + offset_s);
     let root = simulation.get_mesh().get_first_configuration().roots[0].members.clone();
-    inject_fault(&mut simulation, FaultKind::WipeDisk, &root[5..], 0.1);
+    inject_fault(&mut simulation, kind, &root[5..], duration_s);
     simulation.run_until(PERIOD_S + WINDOW_S);
-    assert_within(&mut simulation, SETTLE_S, has_all_binding_answers);
+    simulation.wait_until(SETTLE_S, has_all_binding_answers)
+}
+
+#[test]
+fn root_members_on_empty_disks_conclude_the_iteration_of_the_round_that_confirms_them() {
+    assert!(has_heads_after_root_fault(FaultKind::WipeDisk, 1.0, 0.1));
+}
+
+/// The members notice only at their first write, when the proposal has named their root.
+#[test]
+#[should_panic(expected = "the binding heads are in progress")]
+fn known_issue_full_disks_in_a_root_end_the_binding_iteration() {
+    let has_heads = has_heads_after_root_fault(FaultKind::FailingWrites, WINDOW_S, PERIOD_S);
+    assert!(has_heads, "the binding heads are in progress");
 }
 
 /// The leader is the hub of a ring, on which its five neighbors are seven or more hops apart.
@@ -284,4 +298,21 @@ fn the_distant_links_of_a_dead_leader_are_tested_at_once() {
     assert!(simulation.wait_until(SETTLE_S, |_| !tested_links.lock().unwrap().is_empty()));
     assert_eq!(tested_links.lock().unwrap().len(), 4);
     assert_within(&mut simulation, SETTLE_S, |mesh| has_new_total(mesh, client));
+}
+
+/// Where three predicted rounds exceed the deadline, the wait doubles without that limit.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn known_issue_a_spent_budget_delays_the_last_round_of_a_long_mesh() {
+    let links = (0..NODE_COUNT).map(|node| (node, (node + 1) % NODE_COUNT));
+    let (mut simulation, client) = start_scenario(create_scenario(NODE_COUNT, links));
+    for index in 0..140 {
+        simulation.update_agent(NodeId(index % NODE_COUNT), |agent, now| agent.request_fresh_round(now));
+        simulation.run_for(1.0);
+    }
+    simulation.submit_input(client, &[3.0]).unwrap();
+    let start_s = simulation.get_time_s();
+    assert!(simulation.wait_until(PERIOD_S, |mesh| has_new_total(mesh, client)));
+    let time_s = simulation.get_time_s() - start_s;
+    assert!(time_s <= SETTLE_S, "the deadline is missed: {time_s:.1} s from {start_s:.1} s");
 }
