@@ -6,8 +6,8 @@ Found by a model tester on 24 real agents with `jacobi`. Three members of the fi
 
 **Fix.** It may conclude an iteration of the confirming round too. Its earlier disk was gone before that round was decided, and a site now signs an iteration's aggregate only once it holds the decision. So that disk has signed no conclusion for it.
 
-**Test,** in `resilience/collecting/restarted_leaders.rs`. `root_members_on_empty_disks_conclude_the_iteration_of_the_round_that_confirms_them`: over 100 s without the fix, and 6.6 s with it.
+**Test,** in `resilience/collecting/restarted_leaders.rs`. `root_members_on_empty_disks_conclude_the_iteration_of_the_round_that_confirms_them`: over 100 s without the fix, and 6.6 s with it. The tester's script passes on real agents, also with one empty disk and two dead members.
 
 **Cost.** A signer that lacks the decision fetches it first.
 
-**Still open.** Three disks that fill up unnoticed in the window have the same effect, as has any loss of the root's quorum after the proposal.
+**Still open.** Three disks that fill up unnoticed in the window have the same effect, as has any loss of the root's quorum after the proposal. `known_issue_full_disks_in_a_root_end_the_binding_iteration` is expected to fail. No fix was tried.

@@ -57,7 +57,7 @@ The leader confirmed the inputs of four devices only 28 to 34 s after the start,
 
 A model ran the tester's load on two meshes of 60 agents of 4f0df1f, on saturated cores. No safety rule was broken, and 3 of 34 recoveries were late: 31.4, 36.1 and 38.6 s. Three times, restarted devices also lacked their binding heads after 35 s, which was not traced.
 
-On 71e82da, 3 of 23 took 37.4, 48.1 and 49.7 s. In each, leaders that had returned on an empty or old disk stayed `catching_up`. These were not traced, and have no test of their own.
+On 71e82da, 3 of 23 took 37.4, 48.1 and 49.7 s. In each, leaders that had returned on an empty or old disk stayed `catching_up`. Those runs were not traced; [later ones](#traces-of-real-agents) with that symptom were.
 
 In the one of 38.6 s, the first proposer died 12 s before the cycle's end. `known_issue_a_proposer_that_dies_shortly_before_an_input_window_misses_the_deadline` does that in the simulator: a crash 6 to 12 s before the end takes 32 to 38 s, and one 14 s before it 18 s.
 
@@ -71,3 +71,40 @@ A model tester saw two more. Only the clients' history was read, so why their in
 | --- | --- | --- |
 | Five council members dead, two collectors restarted | 41 s | Three devices still waited after two rounds, which did not list the dead members as `absent`. The third, which did, counted their inputs. |
 | Both root leaders dead, six members restarted 20 s before a cycle's end | 46 s | Seven devices missed the one round before the input window, and waited for the scheduled one, as above. |
+
+## Traces of real agents
+
+A model ran the tester's load and checker on ten meshes of 12 to 220 agents side by side, with default settings, on builds that also logged every item that they sent.
+Under the default radio a round timeout is about 30 s for 60 devices, so any wait for one misses the deadline. The earlier simulations had timeouts of a third of that.
+
+| build | recoveries | late | binding answer missing after 35 s | load average on 32 cores |
+| --- | --- | --- | --- | --- |
+| b722bf3 | 196 | 18 | 10 | 100 to 160 |
+| most fixes below | 197 | 18 | 9 | 115 to 210 |
+| all but the link tests, with a longer budget wait and a change that was dropped | 195 | 19 | 2 | 90 to 140 |
+| all | 143 | 4 | 2 | 35 to 60 |
+
+No safety rule was broken. The faults depend on timing, and the last run was shorter and had far more CPU time, so these counts do not measure the fixes' gain. The scripted tests do.
+The two middle rows include three recoveries in which an outage and emptied disks had cost the council its quorum, and some in which the harness's relay lagged by up to 6 s. The last row leaves out three of one mesh, in which a stray SIGHUP had ended an agent.
+
+| cause | state |
+| --- | --- |
+| A record of an earlier boot displaced the current one. | [Fixed](bug-earlier_boot_displaces_record.md). |
+| A restarted proposer forgot its endorsed round. | [Fixed](bug-restarted_proposer_forgets_round.md). |
+| The council protected a view that nobody would finish. | [Partly fixed](bug-view_change_waits.md). |
+| Signers ignored a concluded phase. | [Fixed](bug-concluded_phase_unanswered.md). |
+| A release dropped the fetches of the binding round. | [Fixed](bug-binding_fetch_dropped.md). |
+| No proposer ran the binding round again. | [Fixed](bug-binding_rerun_without_configuration.md). |
+| A boot did not fetch a configuration. | [Fixed](bug-boot_lacks_configuration.md). |
+| A dead leader with distant neighbors counted as reachable for 35 s. | [Fixed](bug-distant_links_untested.md). |
+| The airtime budget's wait left no time for the round. | [Partly fixed](bug-budget_wait_restarts.md). |
+
+**Still late.** These share the expected failure of a proposer that dies before an input window; only the first is its own case.
+
+| case | trace |
+| --- | --- |
+| The faults end up to 11 s before a cycle does: 35 to 46 s. | A record misses the running round. Its summary arrives 2 to 8 s into the window, when no predicted round fits, and it waits for the scheduled one. |
+| Two or more leaders fail during a round: 31 to 57 s. | Their successor starts after 9 to 21 s and finishes that round. A roll call for `fresh=true` then takes 11 to 21 s. |
+| All devices restart, while some leaders stay off or have an old disk: 31 to 58 s. | Each device must find the dead ones anew, and the root waits for the announced batches. Twice the leader closed no batch for 19 and 33 s. Probably it had stored batches of that round before the restart, and kept its last two for a pause in the records. |
+
+**Failed attempt.** Letting every waiting proposer probe after two local timeouts, whatever its rank, changed nothing in a script with four failed proposers.
