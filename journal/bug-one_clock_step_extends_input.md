@@ -6,6 +6,6 @@
 
 **Fix.** A later date by an unchecked time is marked like that of a new input, so [the next boot corrects it](bug-restart_freezes_wrong_input_date.md).
 
-**Test.** `an_input_that_an_unchecked_step_has_dated_again_expires_after_a_restart`.
+**Test.** `an_input_that_an_unchecked_step_has_dated_again_expires_after_a_restart`, which fails without the fix. The tester's scenario passes on running agents.
 
 **Cost.** One more write once the time is checked. The corrected date is that of the boot, so the input can count for one `max_input_age` from then.

@@ -33,6 +33,6 @@ That condition for the dates of all rounds failed `the_correction_of_a_backward_
 **Still open.** A backward step during a restart of the root is not measured, and the inputs count that much longer (`known_issue_inputs_expire_after_a_backward_step_during_a_restart_of_all_devices`).
 A restart of a second with a step of B equals an outage of L with a step of B + L, in every disk, message and clock reading. With L above `max_input_age`, the inputs must count in the first, and must not in the second.
 By reading, a date from before the step that enters the table after it, from a later boot, also counts that much longer.
-With steps a few seconds apart, those runs also had single rounds that omitted a recent input or counted an expired one, before and after this fix. We did not trace them.
+With steps a few seconds apart, those runs also had single rounds that omitted a recent input or counted an expired one, before and after this fix: 24 such inputs in six runs of one schedule before, and 8 after. The longest time without a settled round was 35 s before, and 51 s after. We did not trace them.
 
 **Lead.** On a simulated ring of seven with one dead device, a `fresh=true` call took 34 s a minute after steps of −300 s and −200 s, also without `max_input_age`. We did not trace it.
