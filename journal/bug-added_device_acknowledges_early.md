@@ -8,4 +8,11 @@ Found by a model tester on running agents, with `input_replicas = 0` and no faul
 
 **Test.** `a_new_device_acknowledges_nothing_before_the_switch`, on agent processes. It failed before, and the tester's script passes.
 
-**Cost.** An added or replaced device replies 202 until the switch. So does every device until the first decision, if a mesh starts with its second plan.
+**Cost.** An added or replaced device replies 202 until the switch.
+
+## A regression
+
+A model tester found that a mesh which was installed from its second plan gave no 200 until its first decision. A device is now exempt if the lineage shows that its key was in version 1, so that every manifest has listed it.
+`a_device_of_the_first_plan_acknowledges_alone_if_it_is_installed_from_a_later_one` runs agent processes, and failed before.
+
+If such a second plan also changes the keys or the floor of the versions, the lineage shows that only for the first council. The other devices still reply 202 until the first decision.

@@ -43,6 +43,22 @@ async fn a_new_device_acknowledges_nothing_before_the_switch() {
     agents[3].submit_moisture(0.5).await;
 }
 
+#[test]
+fn a_device_of_the_first_plan_acknowledges_alone_if_it_is_installed_from_a_later_one() {
+    // Of 20 devices, some are outside the first council.
+    for (device_count, options) in [(20, ""), (4, " --replace 0")] {
+        let mesh = TestMesh::new(device_count);
+        let plan = "plan . --out plan --set input_replicas=0";
+        mesh.run_checked(plan, 0, "Wrote plan");
+        mesh.run_checked(&format!("{plan}{options}"), 0, "Manifest version 2");
+        for name in 1..device_count {
+            let agent = mesh.install_device(&name.to_string(), &format!("device{name}"));
+            let reply = agent.post_json("/v1/input?timeout_s=10", r#"{"moisture": 0.5}"#);
+            assert_eq!(reply.status, 200, "device {name} of {device_count}");
+        }
+    }
+}
+
 /// Returns a stopped mesh that has changed to replicas. `copy0` holds the data directory of device 0 before that change.
 async fn change_to_replicas() -> TestMesh {
     let mesh = TestMesh::new(3);
