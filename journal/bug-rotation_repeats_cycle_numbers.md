@@ -8,6 +8,14 @@ Found by a model tester on running agents. A plan with a longer period and `rota
 
 **Test.** `a_rotation_after_an_unsubmitted_plan_keeps_the_used_cycles_of_the_running_one` checks the signed manifest, since the late switch takes 5 minutes. It failed before, and the tester's script passes.
 
-**Limit.** A manifest exempts one digest. If the predecessor runs after all, its cycles are replaced by all up to the current one, which repeats a number only if that switch was late too.
-
 **Cost.** After a late switch, such a rotation waits for unused numbers like any other plan.
+
+## If the unsubmitted plan runs after all
+
+That fix exempted one digest, so the numbers still repeated if the mesh switched late to the predecessor, and then to the rotation.
+
+**Fix.** In a mesh that has changed its schedule, a rotation exempts every archived ancestor from the running version on, or all of them if no agent answers (`Lineage::trusted_digests`).
+
+**Test.** `a_rotation_keeps_the_used_cycles_of_every_ancestor_that_may_run` checks the signed manifest.
+
+**Cost.** 32 bytes of manifest for each such ancestor. Earlier builds of 0.4.0 cannot read a manifest that has any.

@@ -102,6 +102,12 @@ pub(crate) enum StoreError {
          `nexmoor rotate-key operator` again with this --agent"
     )]
     MisstatedEpoch(u32),
+    #[error(
+        "the rotation has not read version {0}, and has another epoch, so lost devices could bind a cycle twice; restore \
+         the former manifest.bin, and run `nexmoor rotate-key operator` again with this --agent. If only a stolen key has \
+         signed that epoch, empty the data directory instead"
+    )]
+    MisstatedEpochInCopy(u32),
     #[error(transparent)]
     NotReady(#[from] ReadinessError),
 }
@@ -318,7 +324,10 @@ impl Fleet {
             earlier.version == version && *cycle >= earlier.workflow.policy.locate_cycle(unix_time).0
         });
         let history = manifest.check_history(&earlier).map_err(StoreError::from);
-        let result = history.and(check_cycle(manifest, &earlier, cycle));
+        let result = match manifest.misstates_epoch(&earlier) {
+            true => Err(StoreError::MisstatedEpochInCopy(earlier.version)),
+            false => history.and(check_cycle(manifest, &earlier, cycle)),
+        };
         Ok(result.map_err(|error| FileError::new(&installed.get_manifest_path(), error))?)
     }
 

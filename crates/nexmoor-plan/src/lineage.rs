@@ -90,6 +90,11 @@ pub(crate) fn build_lineage(
             Some((convert_node(node).filter(|node| !lost.contains(*node))?, version))
         })
         .collect();
+    let cycle_reset = select_cycle_reset(&previous_mesh, manifest, new_epoch.is_some());
+    let trusted_digests = match cycle_reset == previous.lineage.cycle_reset {
+        true => previous.lineage.trusted_digests.clone(),
+        false => Vec::new(),
+    };
     let lineage = Lineage {
         endorsers,
         added,
@@ -101,7 +106,8 @@ pub(crate) fn build_lineage(
         last_unreplicated_version: find_last_unreplicated_version(previous),
         replicated_versions: list_replicated_versions(previous, manifest),
         formerly_lost,
-        cycle_reset: select_cycle_reset(&previous_mesh, manifest, new_epoch.is_some()),
+        cycle_reset,
+        trusted_digests,
         placement_version: Lineage::PLACEMENT_VERSION,
         replaced_keys: list_replaced_keys(previous, manifest),
         ..Lineage::default()

@@ -119,6 +119,7 @@ impl From<StoreError> for ApiError {
             | StoreError::DivergedFromUndecided(_)
             | StoreError::MisdatedCycle(_)
             | StoreError::MisstatedEpoch(_)
+            | StoreError::MisstatedEpochInCopy(_)
             | StoreError::Refused(UpdateError::Descent(_)) => (StatusCode::CONFLICT, "diverged_plan"),
             StoreError::InheritedEpoch(_) => (StatusCode::CONFLICT, "inherited_epoch"),
             StoreError::RestoredDevices(..) | StoreError::OmittedDevices(..) => {

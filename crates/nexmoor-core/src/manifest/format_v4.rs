@@ -14,13 +14,14 @@ use crate::NodeId;
 use crate::crypto::{Digest, PublicKey};
 use crate::wire::{ExtendedOption, FormerCommittee, NodeSet};
 
-/// The lineage's `founders` and `replaced_keys`. An empty `replaced_keys` takes no byte.
+/// The lineage's `founders`, `replaced_keys` and `trusted_digests`. Empty trailing fields take no byte.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 enum EarlierDevices {
     #[default]
     None,
     Founders(FormerCommittee),
     WithReplacements(Option<FormerCommittee>, Vec<(KeyPrefix, NodeId)>),
+    WithTrustedDigests(Option<FormerCommittee>, Vec<(KeyPrefix, NodeId)>, Vec<Digest>),
 }
 
 /// Fields of the lineage that take no byte while they are empty.
@@ -53,6 +54,10 @@ impl FieldsV4 {
         Self {
             order_rules: manifest.lineage.order_rules.clone(),
             earlier_devices: match (manifest.lineage.founders.clone(), &manifest.lineage.replaced_keys[..]) {
+                (founders, replaced_keys) if !manifest.lineage.trusted_digests.is_empty() => {
+                    let digests = manifest.lineage.trusted_digests.clone();
+                    EarlierDevices::WithTrustedDigests(founders, replaced_keys.into(), digests)
+                }
                 (None, []) => EarlierDevices::None,
                 (Some(founders), []) => EarlierDevices::Founders(founders),
                 (founders, replaced_keys) => EarlierDevices::WithReplacements(founders, replaced_keys.into()),
@@ -72,6 +77,10 @@ impl FieldsV4 {
             EarlierDevices::None => (None, Vec::new()),
             EarlierDevices::Founders(founders) => (Some(founders), Vec::new()),
             EarlierDevices::WithReplacements(founders, replaced_keys) => (founders, replaced_keys),
+            EarlierDevices::WithTrustedDigests(founders, replaced_keys, digests) => {
+                manifest.lineage.trusted_digests = digests;
+                (founders, replaced_keys)
+            }
         };
         manifest.lineage.avoided = self.avoided;
         manifest.lineage.last_unreplicated_version = self.last_unreplicated_version;

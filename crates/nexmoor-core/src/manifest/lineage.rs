@@ -83,6 +83,9 @@ pub struct Lineage {
     /// The latest reset of the used cycles.
     #[serde(skip)]
     pub cycle_reset: Option<CycleReset>,
+    /// The digests of further manifests that are exempt from `cycle_reset`: ancestors that may run before it.
+    #[serde(skip)]
+    pub trusted_digests: Vec<Digest>,
     /// The earlier keys and epochs.
     #[serde(skip)]
     pub key_history: KeyHistory,
@@ -102,6 +105,12 @@ impl Lineage {
     /// Returns whether `node` may be a member of a committee.
     pub fn is_eligible(&self, node: NodeId) -> bool {
         !self.lost.contains(node) && !self.avoided.contains(node)
+    }
+
+    /// Returns whether a succession discards the used cycles of the manifest with `version` and `digest`.
+    pub fn resets_cycles(&self, version: u32, digest: Digest) -> bool {
+        self.cycle_reset.is_some_and(|reset| reset.applies_to(version, digest))
+            && !self.trusted_digests.contains(&digest)
     }
 
     /// Returns whether the earlier manifest of `version` is known to have had `input_replicas` above 0.
@@ -192,10 +201,8 @@ impl Manifest {
             |policy: &Policy| (policy.get_cycle_start(cycle), policy.get_segment(cycle).period);
         describe_cycle(&assumed) != describe_cycle(actual)
             && (self.get_generation() == earlier.get_generation()
-                || self
-                    .lineage
-                    .cycle_reset
-                    .is_some_and(|reset| !reset.applies_to(earlier.version, earlier.compute_digest())))
+                || (self.lineage.cycle_reset.is_some()
+                    && !self.lineage.resets_cycles(earlier.version, earlier.compute_digest())))
     }
 
     /// Returns the cycles that get no binding round because the manifest of `version`, with that `period` and

@@ -73,9 +73,9 @@ impl<'a> Translation<'a> {
     /// Returns no cycle if a [`CycleReset`](crate::manifest::CycleReset) applies.
     fn convert_cycles(&self, cycles: &UsedCycles) -> UsedCycles {
         let (manifest, index) = (self.mesh.get_manifest(), &self.log.index);
-        match manifest.lineage.cycle_reset {
-            Some(reset) if reset.applies_to(index.version, index.digest) => UsedCycles::default(),
-            _ => manifest.convert_cycles(cycles, index.version, index.schedule),
+        match manifest.lineage.resets_cycles(index.version, index.digest) {
+            true => UsedCycles::default(),
+            false => manifest.convert_cycles(cycles, index.version, index.schedule),
         }
     }
 

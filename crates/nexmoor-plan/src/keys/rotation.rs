@@ -20,6 +20,8 @@ pub struct RunningState {
     pub manifest: Option<Manifest>,
     /// Whether the plan directory shows that `manifest` is an ancestor of its own, so that no thief has signed it.
     pub is_ancestor: bool,
+    /// The archived manifests that the mesh may run before the rotation, apart from `manifest`.
+    pub pending_ancestors: Vec<Manifest>,
     /// The epoch of an agent that is out of contact, whose manifest may be outdated.
     pub unconfirmed_epoch: Option<Epoch>,
     /// The names of the devices that are down.
@@ -101,9 +103,20 @@ fn issue_daily_key(
         && let Some(reset) =
             manifest.lineage.cycle_reset.as_mut().filter(|reset| reset.version == manifest.version)
         && let digest = ancestor.compute_digest()
-        && previous.lineage.cycle_reset.is_none_or(|earlier| !earlier.applies_to(ancestor.version, digest))
+        && !previous.lineage.resets_cycles(ancestor.version, digest)
     {
         reset.trusted_digest = Some(digest);
+    }
+    // Only a late change of schedule uses the numbers of future cycles.
+    if !previous.workflow.policy.segments.is_empty() {
+        for ancestor in running.pending_ancestors.iter().chain([previous]) {
+            let (version, digest) = (ancestor.version, ancestor.compute_digest());
+            if manifest.lineage.resets_cycles(version, digest)
+                && !previous.lineage.resets_cycles(version, digest)
+            {
+                manifest.lineage.trusted_digests.push(digest);
+            }
+        }
     }
     if let Some(running) = &running.manifest {
         manifest.lineage.order_rules = OrderRules::from_running(running, &manifest);

@@ -515,19 +515,53 @@ async fn a_device_takes_a_manifest_without_its_schedule_once_its_bound_cycle_has
     assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
 }
 
-#[tokio::test]
-async fn a_rotation_that_lacks_the_running_epoch_is_refused_until_it_has_read_any_agent() {
+const OFFLINE_ROTATION: &str = "rotate-key operator backup --drop-parameters";
+
+/// Returns a stopped mesh that has run an epoch, which the rotation in `backup` lacks.
+async fn plan_rotation_without_epoch() -> (TestMesh, Vec<TestAgent>) {
     let (mesh, mut agents) = start_mesh(2).await;
     mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
     mesh.update_manifest("plan", &agents, 2).await;
     agents[0].wait_for_fresh_answer().await;
     agents.iter_mut().for_each(TestAgent::kill_process);
-    let rotation = "rotate-key operator backup --drop-parameters";
-    run_at_agent(&mesh, &agents[0], rotation, 0, "version 100001");
+    run_at_agent(&mesh, &agents[0], OFFLINE_ROTATION, 0, "version 100001");
+    (mesh, agents)
+}
+
+#[tokio::test]
+async fn a_copied_rotation_that_lacks_the_running_epoch_is_refused() {
+    let (mesh, _) = plan_rotation_without_epoch().await;
+    let installed_path = mesh.get_path("device0/manifest.bin");
+    fs::copy(mesh.get_path("backup/manifest.bin"), &installed_path).unwrap();
+    mesh.run_checked("agent device0", 1, "has not read version 2, and has another epoch");
+    fs::copy(mesh.get_path("plan/manifest.bin"), &installed_path).unwrap();
+    let agents = ["device0", "device1"].map(|name| mesh.start_device(name));
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
+}
+
+/// See `journal/bug-backup_rotation_forgets_epoch.md`.
+#[tokio::test]
+#[should_panic(expected = "the mesh has dropped its epoch")]
+async fn known_issue_an_empty_disk_spreads_a_rotation_that_lacks_the_running_epoch() {
+    let (mesh, _) = plan_rotation_without_epoch().await;
+    fs::copy(mesh.get_path("backup/manifest.bin"), mesh.get_path("device1/manifest.bin")).unwrap();
+    fs::remove_dir_all(mesh.get_path("device1/data")).unwrap();
+    let agents = ["device0", "device1"].map(|name| mesh.start_device(name));
+    agents[0]
+        .wait_for_status(|status| status.manifest_version > 2 || has_problem(status, "update_failed"))
+        .await;
+    let recovery_key = DeviceDirectory::new(mesh.get_path("device0")).read_identity().unwrap().recovery_key;
+    let running = DeviceDirectory::new(mesh.get_path("device0/data")).read_manifest(&recovery_key).unwrap();
+    assert!(running.lineage.epoch.is_some(), "the mesh has dropped its epoch");
+}
+
+#[tokio::test]
+async fn a_rotation_that_lacks_the_running_epoch_is_refused_until_it_has_read_any_agent() {
+    let (mesh, mut agents) = plan_rotation_without_epoch().await;
     // Without device 1, this agent is out of contact.
     agents[0] = mesh.start_device("device0");
     run_at_agent(&mesh, &agents[0], "update-manifest backup --start-epoch", 1, "again with this --agent");
-    run_at_agent(&mesh, &agents[0], rotation, 0, "version 200001");
+    run_at_agent(&mesh, &agents[0], OFFLINE_ROTATION, 0, "version 200001");
     run_at_agent(&mesh, &agents[0], "update-manifest backup --start-epoch --wait", 0, "version 200001");
     agents[1] = mesh.start_device("device1");
     assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
@@ -631,4 +665,31 @@ async fn a_rotation_after_an_unsubmitted_plan_keeps_the_used_cycles_of_the_runni
     let [running, rotation] = ["device0", "plan"]
         .map(|name| DeviceDirectory::new(mesh.get_path(name)).read_manifest(&recovery_key).unwrap());
     assert!(!rotation.lineage.cycle_reset.unwrap().applies_to(1, running.compute_digest()));
+}
+
+#[tokio::test]
+async fn a_rotation_keeps_the_used_cycles_of_every_ancestor_that_may_run() {
+    for has_agent in [true, false] {
+        let mesh = plan_longer_period(1).await;
+        let mut agent = mesh.start_device("device0");
+        agent.submit_moisture(0.25).await;
+        mesh.run_checked("plan . --out plan", 0, "Manifest version 3");
+        if !has_agent {
+            agent.terminate_process();
+        }
+        run_at_agent(&mesh, &agent, "rotate-key operator plan --drop-parameters", 0, "version 100001");
+        let recovery_key =
+            DeviceDirectory::new(mesh.get_path("device0")).read_identity().unwrap().recovery_key;
+        let read_manifest =
+            |path: &str| DeviceDirectory::new(mesh.get_path(path)).read_manifest(&recovery_key).unwrap();
+        // A later plan inherits the exemptions.
+        mesh.run_checked("plan . --out plan", 0, "Manifest version 100002");
+        let lineage = read_manifest("plan").lineage;
+        for version in 1..=3 {
+            let mut ancestor = read_manifest(&format!("plan/archive/{version}"));
+            assert!(!lineage.resets_cycles(version, ancestor.compute_digest()), "version {version}");
+            ancestor.workflow.policy.period *= 2;
+            assert!(lineage.resets_cycles(version, ancestor.compute_digest()), "forged version {version}");
+        }
+    }
 }

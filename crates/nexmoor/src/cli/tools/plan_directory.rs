@@ -126,6 +126,15 @@ impl PlanDirectory {
         Ok(DeviceDirectory::new(self.get_archive_path(version)).read_manifest(&latest.get_recovery_key())?)
     }
 
+    /// Returns the versions in the archive, ascending. A restored backup may have none.
+    pub(super) fn list_archived_versions(&self) -> Vec<u32> {
+        let entries = fs::read_dir(self.path.join("archive")).into_iter().flatten();
+        let mut versions =
+            Vec::from_iter(entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()));
+        versions.sort_unstable();
+        versions
+    }
+
     fn get_archive_path(&self, version: u32) -> PathBuf {
         self.path.join("archive").join(version.to_string())
     }

@@ -156,6 +156,11 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             && directory.read_version(&previous, manifest.version).is_ok_and(|archived| archived == *manifest)
     };
     running.is_ancestor = running.manifest.as_ref().is_some_and(is_ancestor);
+    let running_version = running.manifest.as_ref().map_or(0, |manifest| manifest.version);
+    running.pending_ancestors = (directory.list_archived_versions().into_iter())
+        .filter(|version| *version > running_version)
+        .filter_map(|version| directory.read_version(&previous, version).ok().filter(is_ancestor))
+        .collect();
     let newer = running.manifest.as_ref().filter(|_| !running.is_ancestor);
     if let Some(newer) = newer {
         // The lineage differs in every version, and the rotation writes its own.
