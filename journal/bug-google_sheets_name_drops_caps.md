@@ -9,3 +9,5 @@ A model tester found it by reading. Google Sheets names a download after the wor
 **Test.** Two more names in `a_file_is_read_in_any_letter_case_and_a_similar_name_is_refused`, which failed before.
 
 **Cost.** An unrelated `caps - old.csv` must be moved if there is no caps.csv.
+
+**A regression.** A model tester found that `Pump test - Well 7.xlsx` then blocked a plan. Only a `.csv` or `.tsv` name is now split, since only those downloads hold a single sheet. The same test has such a name, and failed before.

@@ -29,7 +29,9 @@ fn is_near_miss(name: &str, expected: &str) -> bool {
         (stem.trim_end_matches('s').to_string(), extension.to_string())
     };
     let ((_, extension), expected) = (split_name(name), split_name(expected));
-    name.split(" - ").any(|part| split_name(part).0 == expected.0)
+    let has_expected_stem = |part: &str| split_name(part).0 == expected.0;
+    let is_sheet = ["csv", "tsv"].contains(&extension.as_str());
+    (has_expected_stem(name) || (is_sheet && name.split(" - ").any(has_expected_stem)))
         && (extension == expected.1 || MISTAKEN_EXTENSIONS.contains(&extension.as_str()))
 }
 

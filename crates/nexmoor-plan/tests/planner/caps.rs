@@ -114,7 +114,7 @@ fn a_file_is_read_in_any_letter_case_and_a_similar_name_is_refused() {
     ] {
         assert_error(read_file(name).unwrap_err(), &[name, "resembles caps.csv"]);
     }
-    for name in ["caps.csv.bak", "caps_old.csv", "capacity.csv"] {
+    for name in ["caps.csv.bak", "caps_old.csv", "capacity.csv", "Invoice - Cap 7.xlsx"] {
         assert_eq!(read_file(name).unwrap(), [0.0; 0]);
     }
     assert_error(read_file("Workflow.toml").unwrap_err(), &["differs only in letter case"]);
