@@ -13,3 +13,16 @@ Found by a model tester on running agents. Two commands edited the same decided 
 **Test.** `only_one_of_two_lists_that_edit_the_same_list_is_decided_across_a_narrowing`, which failed before. The tester's script expects the first command to succeed. A corrected copy, which requires that exactly the successful commands take effect, passes on running agents.
 
 **Cost.** A list that has only a 202 at such a switch must be submitted again.
+
+## A regression: the refused list returned
+
+A model tester found on running agents that a device which had stored such a list, and returned during a later switch, put it in force after its 409.
+
+**Cause.** Every succession took an outdated list, not only the one before the first refusal.
+
+**Fix.** A succession with a checkpoint takes none, since the checkpoint holds every acknowledged list. The exception is a checkpoint of the mesh's first manifest or of an earlier release: that log has refused no such list, and its checkpoint may lack one.
+
+**Test.** `a_refused_list_does_not_return_with_a_device_at_a_later_switch`, which failed before.
+
+**Still open.** An epoch that has lost the council has no checkpoint. The manifest does not say which version raised the floor, so a refused list looks like an acknowledged one whose decision is lost, and the epoch takes it
+(`known_issue_a_refused_list_returns_with_a_device_in_an_epoch_without_the_council`).

@@ -143,7 +143,7 @@ impl OrderRules {
         self.revoked_version.max(name.and_then(|name| self.removed_parameters.get(name).copied()))
     }
 
-    /// Returns whether a suspension list with `version` precedes the removal or narrowing of a parameter. Only a succession
+    /// Returns whether a suspension list with `version` precedes the removal or narrowing of a parameter. No round
     /// takes it, since a list above that floor would replace it although its author has not seen it.
     pub(crate) fn is_list_outdated(&self, version: u64) -> bool {
         self.removed_parameters.values().any(|floor| version <= *floor)

@@ -116,6 +116,14 @@ fn merge_operator_values(
         return recover_values(runtime, inheritance, revoked_orders);
     };
     let mut values = checkpoint.operator_values.merge_values(&runtime.operator_values);
+    // A round after the first manifest may have refused an outdated list, and its checkpoint holds the acknowledged one.
+    let lineage = &runtime.environment.mesh.get_manifest().lineage;
+    let ((list_version, _), _) = values.suspension;
+    if get_log_version(checkpoint.round) > lineage.key_history.first_version.into()
+        && lineage.order_rules.is_list_outdated(list_version)
+    {
+        values.suspension.clone_from(&checkpoint.operator_values.suspension);
+    }
     // The order lists names, which a replaced device keeps.
     if values.suspension.0 == runtime.operator_values.suspension.0 {
         values.suspension.clone_from(&runtime.operator_values.suspension);
