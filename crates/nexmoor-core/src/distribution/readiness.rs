@@ -19,8 +19,8 @@ pub enum ReadinessError {
     )]
     Committees(String),
     #[error(
-        "the manifest retires or loses so many council members that the switch may wait for the remaining ones that are \
-         absent, suspended or excluded: {0}; restore or resume those, or retire them too"
+        "the manifest retires or loses so many council members that the switch would wait for the remaining ones that are \
+         down: {0}; restore those, or retire them too. A suspended device may count as down until it is resumed"
     )]
     Council(String),
 }
