@@ -15,7 +15,7 @@ All four tests failed before. On 12 running agents with four retirements in four
 
 **Rejected.** Handing the signed receipts to the neighbors would also cover a whole retired farm. It needs a new message, which earlier agents count as invalid.
 
-**Cost.** A retiring device sends one message to each neighbor for each binding outcome. An agent keeps the former manifest in memory until its next offer. If a device fails between its report and the result, and is replaced within 90 minutes, that cycle stays incomplete.
+**Cost.** A retiring device sends one message to each neighbor for each binding outcome. An agent keeps the former manifest in memory until its next offer. If a device fails between its report and the result, and is replaced [before a later cycle shows it absent](bug-replaced_device_fails_verify.md), that cycle stays incomplete.
 
 ## Still open: a device that was absent in the round
 

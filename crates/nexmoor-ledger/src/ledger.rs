@@ -322,7 +322,7 @@ impl Ledger {
     }
 
     /// Removes the devices from `silent_nodes` that may have been retired while they kept their receipts of `cycle`.
-    /// No recorder can ask a retired device, so the lack of its receipt indicates no failure.
+    /// No recorder can ask a retired device, so the lack of its receipt indicates no failure, unless it stayed absent.
     pub(crate) fn remove_retired_nodes(
         &mut self,
         manifest: &LedgerManifest,
@@ -338,9 +338,42 @@ impl Ledger {
             && let Ok((later, _)) = self.read_certificates(later_cycle)
         {
             let later_nodes = manifest.mesh.get_manifest().map_nodes(later.mesh.get_manifest());
-            silent_nodes.retain(|node| later_nodes[node.to_index()].is_some());
+            let retired_nodes =
+                silent_nodes.extract_if(.., |node| later_nodes[node.to_index()].is_none()).collect();
+            silent_nodes.extend(self.select_absent_nodes(manifest, (cycle, later_cycle), retired_nodes)?);
         }
         Ok(())
+    }
+
+    /// Returns those `nodes` of `manifest` that are certified absent in every stored round that has their key, and in at
+    /// least one. It reads the rounds strictly between those of the two `cycles`.
+    fn select_absent_nodes(
+        &mut self,
+        manifest: &LedgerManifest,
+        cycles: (u64, u64),
+        mut nodes: BTreeSet<NodeId>,
+    ) -> Result<BTreeSet<NodeId>, LedgerError> {
+        let query = "SELECT cycle FROM cycles WHERE round > (SELECT round FROM cycles WHERE cycle = ?)
+            AND round < (SELECT round FROM cycles WHERE cycle = ?) ORDER BY round";
+        let mut absent_nodes = BTreeSet::new();
+        let mut later_cycles = self.query_rows(query, cycles, |row| row.get(0))?.into_iter();
+        while !nodes.is_empty()
+            && let Some(cycle) = later_cycles.next()
+        {
+            let Ok((later, certificates)) = self.read_certificates(cycle) else { continue };
+            let Ok((round, _)) = later.verify_certificates(&certificates) else { continue };
+            let later_nodes = manifest.mesh.get_manifest().map_nodes(later.mesh.get_manifest());
+            nodes.retain(|node| {
+                let Some(later_node) = later_nodes[node.to_index()] else { return false };
+                let is_absent = round.absent.contains(later_node);
+                match is_absent {
+                    true => absent_nodes.insert(*node),
+                    false => absent_nodes.remove(node),
+                };
+                is_absent
+            });
+        }
+        Ok(absent_nodes)
     }
 
     /// Verifies the certificates of `cycle`, and returns them with their manifest.

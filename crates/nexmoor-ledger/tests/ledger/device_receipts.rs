@@ -344,3 +344,26 @@ fn known_issue_an_absent_device_that_gets_the_result_and_is_retired_is_unbilled(
     assert!(devices[..8].iter().all(|device| device.can_act()));
     assert!(devices[8].can_act(), "the retired device is unbilled");
 }
+
+#[test]
+fn the_replacement_of_a_device_that_stayed_absent_keeps_its_last_cycle_complete() {
+    let (scenario, node) = (build_short_scenario(9, 2, 12.0), NodeId(8));
+    let crash_s = find_offer_time_s(&scenario, node) - 0.05;
+    let scenario = scenario.add_fault(FaultKind::Crash, [node.0], crash_s, 1000.0);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    let mut recorder = file.create_recorder();
+    let mut assert_complete = |simulation: &mut Simulation, end_s| {
+        SimulatedAgent::new(simulation, NodeId(0)).record_until(&mut recorder, end_s);
+        let options = create_options(Grouping::Device, None);
+        let report =
+            export_csv(&mut file.open_ledger(), &build_registry(), &options, std::io::sink()).unwrap();
+        let cycle = simulation.get_first_cycle();
+        let expected = UnconfirmedCycle { cycle, devices: vec!["8".into()], is_incomplete: false };
+        assert_eq!(report.unconfirmed_cycles, [expected], "end_s = {end_s}");
+        assert!(file.verify_against(simulation).unwrap().incomplete_cycles.is_empty());
+    };
+    assert_complete(&mut simulation, 70.0);
+    simulation.plan_update(&scenario.deployment, &["8".into()]).unwrap();
+    simulation.submit_manifest(NodeId(0), 2).unwrap().unwrap();
+    assert_complete(&mut simulation, 142.0);
+}
