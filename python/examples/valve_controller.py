@@ -356,6 +356,9 @@ def run_controller(
         while True:
             previous_cycle, (schedule, cycle) = cycle, wait_for_cycle(agent, mesh, schedule, cycle)
             start_s, end_s = schedule.get_cycle_start(cycle), schedule.get_cycle_start(cycle + 1)
+            if outage.volume_m3 > 0:
+                # The timeout stays below `margin_s`, so that the last request ends within a short cycle too.
+                agent.timeout_s = min((end_s - start_s) / 5, REQUEST_TIMEOUT_S)
             if outage.volume_m3 > 0 or outage_state.period_s < math.inf:
                 is_delivered = outage_state.may_have_delivered and has_delivery(cycle)
                 outage_state.write_state(compute_max_period_s(schedule, cycle), is_delivered, marker_path)

@@ -1,4 +1,5 @@
 import math
+import socket
 import time
 from contextlib import closing
 
@@ -62,6 +63,15 @@ def test_a_stream_delivers_the_settled_answer_and_reports_a_dead_agent(irrigatio
         mesh.kill_agent(LAST)
         with pytest.raises(nexmoor.NoReplyError):
             list(answers)
+
+
+def test_a_new_timeout_applies_to_the_next_request():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        agent = nexmoor.Agent(f"127.0.0.1:{server.getsockname()[1]}", timeout_s=60)
+        agent.timeout_s, start_s = 0.01, time.monotonic()
+        with pytest.raises(nexmoor.NoReplyError, match="timed out"):
+            agent.get_status()
+    assert time.monotonic() - start_s < 30
 
 
 def test_an_acknowledged_input_survives_sigkill(irrigation, mesh):

@@ -541,3 +541,19 @@ def test_a_hung_agent_causes_outage_water_in_every_cycle(site):
         100_901, (100_105, {"get_status": fail_request, "get_schedule": fail_request}), outage_m3=2.0
     )
     assert site.deliveries == [(cycle, 2.0) for cycle in range(1002, 1009)]
+
+
+@pytest.mark.parametrize("period_s", [2, 4, 8, 12, 20, 24])
+def test_a_hung_agent_causes_outage_water_in_every_short_cycle(site, period_s):
+    def fail_request():
+        site.advance_time(site.timeout_s)
+        raise nexmoor.NoReplyError("timed out")
+
+    cycles, site.timeout_s, site.has_rounds = [], valve_controller.REQUEST_TIMEOUT_S, False
+    site.schedule = nexmoor.Schedule(period_s, 0.0, 0.5)
+    site.deliver_water = lambda _volume_m3: cycles.append(site.schedule.get_cycle(site.true_s))
+    site.run_until(
+        100_560, (100_105, {"get_status": fail_request, "get_schedule": fail_request}), outage_m3=2.0
+    )
+    end_cycle = 100_560 // period_s
+    assert cycles[-10:] == list(range(end_cycle - 10, end_cycle))

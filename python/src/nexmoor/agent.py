@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Generator
+from dataclasses import replace
 from pathlib import Path
 from urllib.parse import quote, urlencode
 
@@ -26,6 +27,15 @@ class Agent:
     @property
     def address(self) -> str:
         return self._transport.address
+
+    @property
+    def timeout_s(self) -> float:
+        """The timeout of each later request, in addition to that request's own wait."""
+        return self._transport.timeout_s
+
+    @timeout_s.setter
+    def timeout_s(self, timeout_s: float) -> None:
+        self._transport = replace(self._transport, timeout_s=timeout_s)
 
     def _submit_value(self, method: str, path: str, body: object, timeout_s: float | None) -> Receipt:
         if timeout_s is None:
