@@ -49,7 +49,7 @@ impl DiskMonitor {
     pub fn ignores_probes(runtime: &Runtime) -> bool {
         has_write_failed(runtime)
             && runtime.environment.mesh.get_policy().input_replicas > 0
-            && runtime.get_configuration().roots.len() > 1
+            && runtime.environment.mesh.can_replace_members()
     }
 
     /// Returns whether this device answers no poll either. A round then lists it as absent and counts its input,

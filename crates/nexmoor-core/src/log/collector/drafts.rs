@@ -431,8 +431,7 @@ impl Drafts {
         {
             return;
         }
-        let (Runtime { environment, transport, .. }, configuration) =
-            (&*runtime, runtime.get_configuration());
+        let Runtime { environment, transport, .. } = &*runtime;
         // Until this round's first offer, the slot is that of the previous round.
         let is_refused =
             self.summarizer.is_some() && transport.has_tried_all(environment, Topic::Offer(self.region));
@@ -440,7 +439,7 @@ impl Drafts {
             !transport.is_reachable(environment, member)
                 || (is_refused && sites.find_index(member) != sites.find_index(environment.node))
         };
-        if configuration.roots.len() < 2
+        if !environment.mesh.can_replace_members()
             || !runtime.can_reach_council()
             || sites.can_store_table(&environment.mesh, &is_suspect)
         {

@@ -265,7 +265,7 @@ impl FailureDetector {
             runtime.get_latest_proposal().clone(),
         );
         let is_responsible = |root: &&Committee| {
-            configuration.roots.len() > 1
+            mesh.can_replace_members()
                 && runtime.find_rank(&root.members) == Some(0)
                 && runtime.can_reach_council()
         };

@@ -444,3 +444,20 @@ fn an_epoch_of_an_earlier_release_has_no_empty_committee() {
         assert_eq!(configuration.roots.len(), if remaining_count > 7 { 2 } else { 1 });
     }
 }
+
+#[test]
+fn an_epoch_with_one_root_replaces_failed_site_members() {
+    let scenario = create_dense_scenario();
+    let mut simulation = start_simulation(&scenario, 1);
+    crash_devices(&mut simulation, 8..24, 100.0);
+    start_epoch(&mut simulation, &scenario.deployment, 8..24);
+    simulation.run_until(130.0);
+    wait_for_value(&mut simulation, 2, 11.5, 120.0);
+    let configuration = simulation.get_status(NodeId(0)).unwrap().configuration;
+    assert_eq!(configuration.roots.len(), 1);
+    for member in &configuration.regions[0].0[0].members[..2] {
+        add_fault(&mut simulation, FaultKind::Crash, member.0, 1e6);
+        simulation.run_for(150.0);
+        wait_for_value(&mut simulation, 2, 11.5, 60.0);
+    }
+}
