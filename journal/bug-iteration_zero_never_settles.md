@@ -15,7 +15,7 @@ A ledger takes an iteration's conclusion from its certificate, so recorded cycle
 
 ## The gossip mean
 
-If a failed check shows that its own rounding exceeds the tolerance, `Processor::find_next_candidate` asks for one more check. That adds up the inputs exactly, as fixed-point digits, and its total gives the answer.
+If a failed check shows that its own rounding exceeds [half of `target_error`](bug-gossip_mean_with_downstream_stage.md), `Processor::find_next_candidate` asks for one more check. That adds up the inputs exactly, as fixed-point digits, and its total gives the answer.
 So a mean that nearly cancels settles too, such as that of 0.1, 0.2 and -0.3. Every other check is unchanged. The digits count only if they cover all contributors, since a site of an earlier build adds none.
 
 **Test.** `a_gossip_mean_settles_if_its_inputs_cancel`, whose first case was expected to fail before. On four agent processes, both sets of inputs stayed partial with b722bf3, and settle with the fix.

@@ -1,7 +1,7 @@
 //! The mean by gossip: push-sum with running sums, or push-flow.
 //!
 //! The check adds up input minus candidate over the signed inputs, so it does not rest on conserved mass. If the inputs
-//! cancel so far that its rounding exceeds the tolerance, one more check adds them up exactly.
+//! cancel so far that its rounding exceeds half of `target_error`, one more check adds them up exactly.
 
 use alloc::sync::Arc;
 use alloc::vec;
@@ -129,12 +129,13 @@ impl<C: Channel> Processor for GossipMean<C> {
         context: &Context<'_>,
         candidate: &[f64],
         total: &Residual,
+        target_error: f64,
     ) -> Option<Vec<f64>> {
         let (&[value], &[difference, magnitude, 0.0]) = (candidate, &total.sums[..]) else { return None };
         let sum = value * f64::from(context.contributor_count) + difference;
-        // The check of the mean itself has at least this rounding term.
+        // The check of the mean itself has at least this rounding term, and its sum of differences may be off by as much.
         let rounding_error = get_rounding_factor(context.mesh) * (magnitude - difference.abs());
-        (rounding_error > context.mesh.get_policy().tolerance * sum.abs()).then(|| EXACT_CANDIDATE.into())
+        (2.0 * rounding_error > target_error * sum.abs()).then(|| EXACT_CANDIDATE.into())
     }
 
     fn get_total_answer(&self, total: &Residual) -> Option<Vec<f64>> {

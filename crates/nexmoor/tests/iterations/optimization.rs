@@ -164,6 +164,16 @@ fn a_gossip_mean_settles_if_its_inputs_cancel() {
     }
 }
 
+#[test]
+fn a_gossip_mean_with_a_downstream_stage_settles_if_its_inputs_nearly_cancel() {
+    let settings = "processor = 'mean'\nmethod = 'push_sum'\nfield = 'a'\n\
+        [[stage]]\nname = 'downstream'\nprocessor = 'mean'\nfield = 'result'\nupstream = ['result']";
+    for remainder in (0..24).map(|exponent| 1e-7 * 1.5f64.powi(exponent)) {
+        let mean = settle_ring(settings, [1.0, remainder, -0.5, -0.5])[0];
+        assert!((4.0 * mean / remainder - 1.0).abs() <= 1e-10, "remainder = {remainder}, mean = {mean}");
+    }
+}
+
 /// See `journal/bug-iteration_zero_never_settles.md`.
 #[test]
 #[should_panic(expected = "do not settle")]

@@ -401,8 +401,12 @@ impl<P: Processor> Algorithm for Adapter<P> {
         }
         if P::SCOPE == Scope::Common
             && usize::from(attempt.schedule.index) + 1 < Step::MAX_SWEEP_COUNT / 2
-            && let Some(next) =
-                self.processor.find_next_candidate(context, &attempt.candidate, &verdict.residual)
+            && let Some(next) = self.processor.find_next_candidate(
+                context,
+                &attempt.candidate,
+                &verdict.residual,
+                self.target_error,
+            )
         {
             return Ok(attempt.into_next_check(next, verdict.residual).into_step(P::SCOPE, plan.moves));
         }

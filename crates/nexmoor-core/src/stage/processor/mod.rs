@@ -228,13 +228,14 @@ pub trait Processor: Send + Sync + Sized + 'static {
         false
     }
 
-    /// With [`Scope::Common`]: returns another candidate to check at once, after the check of `candidate` has failed with
-    /// `total`. It may have any length if `get_total_answer` gives its answer.
+    /// With [`Scope::Common`]: returns another candidate to check at once, after the check of `candidate` has missed
+    /// `target_error` with `total`. It may have any length if `get_total_answer` gives its answer.
     fn find_next_candidate(
         &self,
         _context: &Context<'_>,
         _candidate: &[f64],
         _total: &Residual,
+        _target_error: f64,
     ) -> Option<Vec<f64>> {
         None
     }
