@@ -176,6 +176,7 @@ pub trait Algorithm: Send + Sync {
     ///
     /// `commits` is empty without an iteration. Otherwise it has one entry for the cell's unit, or one for each
     /// member, as the placement says. An entry is `None` if the unit does not exist or its host is late.
+    /// It is an empty payload if a device's unit has moved to a restarted host that cannot run it.
     /// A corrupt host or site member can substitute any valid payload. With [`Self::reads_previous_details`], it
     /// holds those details, from the root down to the cell.
     fn reduce_cell(

@@ -11,7 +11,7 @@ use alloc::vec::Vec;
 
 use self::placement::list_unit_nodes;
 pub(super) use self::placement::{find_host, is_hosted_elsewhere, list_units};
-use self::unit::{HostState, RunningPhase, Unit};
+use self::unit::{HostState, RunningPhase, SentCommit, Unit};
 use super::evaluator::Evaluator;
 use super::region::{build_members, evaluate_cells};
 use super::{Computations, Outcomes};
@@ -19,7 +19,7 @@ use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::pubsub::TagValue;
 use crate::runtime::{RequestHeader, Runtime};
-use crate::stage::{IterationStart, Member, StageError};
+use crate::stage::{IterationStart, Member, Payload, StageError};
 use crate::wire::Iterate;
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
@@ -38,6 +38,10 @@ pub(crate) struct Hosting {
     hosted: HostedUnits,
     /// The samples that have not been published as tags, each with the index of its stage.
     new_estimates: Vec<(usize, Vec<f64>)>,
+    /// When the confirmation of this boot is overdue.
+    confirmation_deadline: Option<Instant>,
+    /// The empty commits of the units that this device has declined, by phase.
+    declined: BTreeMap<Digest, Vec<SentCommit>>,
 }
 
 impl Hosting {
@@ -177,6 +181,53 @@ impl Hosting {
                 self.hosted.units.insert(key, unit);
             }
             self.hosted.assignments.insert((phase.id, zone), numbers);
+        }
+    }
+
+    /// Sends an empty commit for each unit that this device cannot run because the confirmation of its boot is overdue.
+    ///
+    /// The round that confirms the boot may be waiting for the iteration. Once a unit has moved, the members wait a whole
+    /// timeout for a missing commit, while an empty one moves its unit at the next check.
+    pub fn decline_units(
+        &mut self,
+        runtime: &mut Runtime,
+        outcomes: &Outcomes,
+        computations: &mut Computations,
+    ) {
+        let (mesh, node) = (runtime.environment.mesh.clone(), runtime.environment.node);
+        let deadline = runtime.environment.now + runtime.environment.timing.get_round_timeout();
+        let deadline = *self.confirmation_deadline.get_or_insert(deadline);
+        let mut previous = core::mem::take(&mut self.declined);
+        let released = outcomes.find_pending_outcome().map(|outcome| Evaluator {
+            stages: outcome.stages.clone(),
+            ..Evaluator::new(&mesh, outcome.header.clone())
+        });
+        let computed = computations.find_latest(runtime).map(|computation| &computation.evaluator);
+        for evaluator in computed.into_iter().chain(&released) {
+            for (stage_index, phase) in evaluator.list_phases() {
+                if let Some(plan) = &phase.query.iteration
+                    && plan.placement.is_per_device()
+                    && !plan.moves.is_empty()
+                    && !self.declined.contains_key(&phase.id)
+                    && runtime.environment.poll_deadline(deadline)
+                {
+                    let configuration = runtime.find_configuration(&evaluator.header);
+                    let sign_empty_commit = |unit| {
+                        let (host, region) = find_host(&mesh, &configuration, evaluator, plan, unit)?;
+                        (host == node).then(|| {
+                            SentCommit::new(&runtime.environment, phase.id, unit, region, Payload::default())
+                        })
+                    };
+                    let mut commits = previous.remove(&phase.id).unwrap_or_else(|| {
+                        let units = list_units(&mesh, evaluator, plan, ZoneId::ROOT);
+                        units.into_iter().filter_map(sign_empty_commit).collect()
+                    });
+                    for commit in &mut commits {
+                        commit.send_commit(runtime, &self.state, &evaluator.header, (stage_index, phase.id));
+                    }
+                    self.declined.insert(phase.id, commits);
+                }
+            }
         }
     }
 

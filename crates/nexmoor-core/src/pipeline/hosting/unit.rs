@@ -48,11 +48,49 @@ pub(super) struct RunningPhase<'a> {
 }
 
 /// A unit's commit in the running phase.
-struct SentCommit {
+pub(super) struct SentCommit {
     item: Item,
     region: ZoneId,
     /// The requests up to this serial have been answered.
     answered_serial: Option<u64>,
+}
+
+impl SentCommit {
+    pub fn new(
+        environment: &Environment,
+        phase: Digest,
+        unit: u32,
+        region: ZoneId,
+        payload: Payload,
+    ) -> Self {
+        let commit = Commit { phase, unit, host: environment.node, payload };
+        Self { item: Item::Commit(Arc::new(environment.sign_value(commit))), region, answered_serial: None }
+    }
+
+    /// Answers the requests for the commit. Without one, which a restart may have lost, it goes to the likely leader.
+    pub fn send_commit(
+        &mut self,
+        runtime: &mut Runtime,
+        host: &HostState,
+        header: &crate::wire::RoundHeader,
+        (own_stage_index, own_phase): (usize, Digest),
+    ) {
+        let answered_serial = self.answered_serial.replace(host.request_serial);
+        let requests = host.commit_requests.iter().filter(|((stage_index, region, _), (phase, serial))| {
+            (*stage_index, *region, *phase) == (own_stage_index, self.region, own_phase)
+                && Some(*serial) > answered_serial
+        });
+        let members: Vec<NodeId> = requests.map(|((.., member), _)| *member).collect();
+        if !members.is_empty() {
+            runtime.send_item(Audience::Each, &members, &self.item);
+        } else if answered_serial.is_none() {
+            let members = runtime
+                .find_configuration(header)
+                .get_sites(&runtime.environment.mesh, self.region)
+                .list_members();
+            runtime.send_item(Audience::Any, &members, &self.item);
+        }
+    }
 }
 
 struct Peer {
@@ -289,35 +327,7 @@ impl Unit {
         )?;
         let payload = Some(iteration.get_commit()).filter(Payload::is_valid)?;
         host.saved_states.insert((self.stage_index, self.number), iteration.save_state());
-        let commit = Commit { phase: phase.id, unit: self.number, host: environment.node, payload };
-        let item = Item::Commit(Arc::new(environment.sign_value(commit)));
-        Some(SentCommit { item, region, answered_serial: None })
-    }
-
-    /// Answers the requests for the commit. Without one, which a restart may have lost, it goes to the likely leader.
-    fn send_commit(
-        &mut self,
-        runtime: &mut Runtime,
-        host: &HostState,
-        header: &crate::wire::RoundHeader,
-    ) -> Option<()> {
-        let SentCommit { item, region, answered_serial } = self.commit.as_mut()?;
-        let answered_serial = answered_serial.replace(host.request_serial);
-        let requests = host.commit_requests.iter().filter(|((stage_index, other, _), (phase, serial))| {
-            (*stage_index, *other, *phase) == (self.stage_index, *region, self.phase)
-                && Some(*serial) > answered_serial
-        });
-        let members: Vec<NodeId> = requests.map(|((.., member), _)| *member).collect();
-        if !members.is_empty() {
-            runtime.send_item(Audience::Each, &members, item);
-        } else if answered_serial.is_none() {
-            let members = runtime
-                .find_configuration(header)
-                .get_sites(&runtime.environment.mesh, *region)
-                .list_members();
-            runtime.send_item(Audience::Any, &members, item);
-        }
-        Some(())
+        Some(SentCommit::new(environment, phase.id, self.number, region, payload))
     }
 
     /// Does the work that is due.
@@ -340,6 +350,8 @@ impl Unit {
         if self.commit.is_none() && (is_converged || runtime.environment.poll_deadline(deadline)) {
             self.commit = self.sign_commit(runtime, host, running);
         }
-        self.send_commit(runtime, host, &running.evaluator.header);
+        if let Some(commit) = &mut self.commit {
+            commit.send_commit(runtime, host, &running.evaluator.header, (self.stage_index, self.phase));
+        }
     }
 }

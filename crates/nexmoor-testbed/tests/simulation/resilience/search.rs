@@ -37,6 +37,14 @@ fn known_issue_three_wiped_disks_during_jacobi_on_a_slow_radio_delay_the_heads()
     assert_eq!(failure_kind, None);
 }
 
+/// Units of the binding iteration move to restarted hosts, whose confirming round waits for that iteration.
+#[test]
+fn the_binding_iteration_waits_for_no_unconfirmed_host() {
+    for seed in [4_006_880, 4_019_826] {
+        assert_eq!(check_seed(seed, MeshSize::Small).err().map(|failure| failure.kind), None, "seed {seed}");
+    }
+}
+
 /// On this chain, every pair of the collecting site with a common neighbor includes the corrupt device 15.
 #[test]
 fn a_member_that_its_site_needs_gets_no_honest_device_suspended() {
