@@ -18,6 +18,10 @@ Seed 18 is the exception, with 127 s. The devices turned from their working lead
 In seed 1, the whole mesh sends seven items in the 86 s before any device turns to another leader. By reading, the link's failure detector takes that long, since collisions raise its loss estimate,
 and with it the limit of unanswered probes from 8 to at most 80. Link frames were not traced.
 
-In seed 3, the dead proposer and a corrupt device cut off 16 others. The remaining 42 had no round in that cycle, and the cause was not traced.
+In seed 3, the dead proposer and a corrupt device cut off 16 others. The remaining 42 had no round in that cycle, also after 129e0b3.
+They kept exactly the council's quorum of 11, and one of three sites. The second proposer, which alone probes early, was among the 16.
+The 42 sent no item from the death at 32 s until 210 s, when the first device repeated its record. By reading, a later proposer first probes after its rank times the local timeout, and a site's stand-ins wait by rank too.
+A proposer took over at 225 s. The one working site then had no other to store its batch, and no round replaced the lost sites before the cycle ended.
+A limit on the rank in those waits might help. It was not tried.
 
 No fix was attempted for this entry, and it has no test of its own.

@@ -93,20 +93,23 @@ The search first accepted any binding answer of the last cycle, even a partial o
 | bbc035d, with the four commits up to 6068601 | 6,000 from 1,400,000 | 0 | 9: 1400523, 1405783, 1405894, and six that took 30.2 to 34.6 s |
 | 9f61619 | 20,000 from 4,000,000 | 1, [fixed](bug-burst_loss_suspends_reachable_device.md) | 42, of which 15 did not settle within the wait or lack a binding answer |
 
-Of those 15, two are fixed, one is allowed, and twelve are open. The last column quotes the row of the README's known issues. Only 4008936 has a test of its own; the others share that row's.
+Of those 15, four are fixed, one passes, one is allowed, and nine are open. The last column quotes the row of the README's known issues. Only 4008936 has a test of its own; the others share that row's.
 
 | seed | trace | state |
 | --- | --- | --- |
 | 4004802 | A corrupt proposer's roll call blocked a waiting client. | [Fixed](bug-roll_call_blocks_client.md). |
 | 4018365 | The input of a falsely accused device started no round. | [Fixed](bug-false_accuser_delays_input.md). |
 | 4000495 | Without replicas, an `absence_timeout` of 60 s outlasts a cycle of 45 s. The next cycle is bound. | The contract allows it. |
-| 4006880, 4019826 | Restarted hosts need a round with a new basis, which waits for the binding `jacobi` iteration, which waits for them. The round is held for 273 s, until four attempts have timed out, and for 168 s at 50 kbit/s. | [Open](bug-restart_with_late_input_stalls.md#still-open): "During the binding round's `jacobi` iteration, a device restarts". |
-| 4009861 | Five of 16 council members have empty disks, so a decision needs all other votes. Both roots endorse within 0.2 s, and their proposers interrupt each other's views for 25 s. | Open: "Several faults coincide". |
+| 4006880, 4019826 | Restarted hosts need a round with a new basis, which waits for the binding `jacobi` iteration, which waits for them. The round is held for 273 s, until four attempts have timed out, and for 168 s at 50 kbit/s. | [Fixed](bug-iteration_waits_for_unconfirmed_hosts.md). They settle after 88 and 139 s, since the boots [still wait](bug-restart_with_late_input_stalls.md#still-open) for the iteration. |
+| 4009861 | Five of 16 council members have empty disks, so a decision needs all other votes. Both roots endorse within 0.2 s, and their proposers interrupt each other's views for 25 s. | It passes since 129e0b3, in 27.3 s. The two first views still split the council, and the decision takes 18 s. |
 | 4004089, 4011804 | 48 and 46 devices form regions of a few devices each, so a round with `block_jacobi` takes 30 s or more. A later record waits for it, and settles 43 and 48 s after the last fault or input. | Open: "Several faults coincide". |
 | 4013661, 4014139 | 13 and 7 regions share 50 kbit/s under a period of 60 s. In the first, each round takes 40 s or more and misses a few records. In the second, one decision takes over 100 s of repetitions. The queues were not measured. | Open: "The rounds alone take most of a slow radio's airtime". |
 | 4008936 | Every certificate of a collecting site needs its corrupt member. | [Open](bug-site_needs_corrupt_member.md#still-open): "Every certificate of a collecting site". |
 | 4010812 | Both neighbors shut out a repaired device for a period. Without replicas, every round waits for it. | Open: "A device that sent invalid messages is repaired". |
 | 4000346, 4004783, 4016758 | A corrupt device is a region's first leader under `jacobi`, with a period of 45 or 60 s. That region's outcome or the heads come after the cycle's end. In the first two, its devices are also `absent` in most cycles. | Open: "Several faults coincide". |
+
+Seed 4020927 lacks a binding answer at device 1, which stays `corrupt_neighbor`. Its corrupt neighbor is repaired and dies 2 ms later, so no test can show the repair.
+The contract allows that until the neighbor is suspended. The search exempts only a device that died before its repair, and is unchanged.
 
 These earlier seeds did not settle within the search's wait:
 
