@@ -12,6 +12,8 @@ Of the 800 seeds from 4,006,000, four change, and each settles sooner.
 
 **Failed attempt.** Three scripted tests restarted a device's neighbors, its cell, or most of the mesh, on 8 to 40 devices with the default cell size. All 33 runs took the same time with and without the fix.
 In the two that were traced, the units moved to confirmed hosts, and the time was that of the iteration itself. So the test uses seeds.
+Twelve running agents, nine of which restarted, did not show the bug either. With default cells, the binding heads took 61 s on b722bf3 and 47 s with the fix, untraced.
+With `cell_size = 2`, they stayed `in_progress` with and without it, while the allocation took 4 s. That matches the known issue of a restarted proposer.
 
 **Cost.** One signed commit for each declined unit. A boot that is confirmed later in that phase no longer saves the attempt.
 
