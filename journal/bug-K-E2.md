@@ -27,6 +27,6 @@ The round then shared the radio with the roll call, and its phases ended 11 s af
 Cycle 9 of seed 102 takes 120 s. Six devices had been cut off, and a returning neighbor connected them 156 s before that window's end. The two that we followed took every site member that they addressed for unreachable for another 271 s, while they repeated their records and fetches.
 That ended 2 s after another neighbor returned, and they had their outcome 5 s later.
 
-By reading, they hold an outdated link report, whose successor cannot pass the dead relays that brought it. A repetition takes the route with the fewest failed links, which can be one that is really dead, so it never tests the outdated report. Link reports were not traced.
+By reading, they hold an outdated link report, whose successor cannot pass the dead relays that brought it. A repetition takes the route with the fewest failed links, which can be one that is really dead, so it never tests the outdated report. Link reports were not traced. [That cause is fixed](bug-outdated_report_isolates_device.md).
 
-No fix was attempted, and none of these has a test of its own.
+No fix was attempted for the other two, and they have no test of their own.

@@ -1,4 +1,4 @@
-# Open: a recovery of `storm` is late at 4,000 devices
+# Partly open: a recovery of `storm` is late at 4,000 devices
 
 Found by the project's own benchmark: 108 s after the last fault.
 
@@ -8,4 +8,10 @@ Found by the project's own benchmark: 108 s after the last fault.
 
 In a trace of seed 7402, the faults end at 44.7 s. The proposer repeats its request for summaries until 61 s, then replies `Postponed` until it proposes at 82 s. That is a wait. The round itself takes 23 s.
 
-**Test.** `known_issue_a_recovery_of_4000_devices_misses_the_deadline`, which is ignored for its CPU time. No fix was attempted.
+**Cause.** In a trace of seed 7401, the recovery's first round spends the budget, and the last region's summary arrives 4 s after it. The proposer then waits 44 s: the gap that limits the rounds for single restarts that never stop.
+
+**Fix.** The first recovery beyond the budget waits only for other demands. Further ones keep that gap. Seed 7401 went from 75 to 35 s, and seeds 7402 and 7403 take 38 and 32 s, as before.
+
+**Cost.** At most one more round between two scheduled ones or refills of the budget. On `field` at 4,000 devices, the median device sends about 7% more than on ed73462, and the on-time shares are the same.
+
+**Tests.** `the_first_restart_beyond_the_airtime_budget_waits_only_for_others`, which took 26 s instead of 5 s before. The fix ran only in the simulator. `known_issue_a_recovery_of_4000_devices_misses_the_deadline` shows the rest, and is ignored for its CPU time.

@@ -4,7 +4,7 @@ Found by a model tester on running agents. Two commands edited the same decided 
 
 **Cause.** Two edits of one list normally get the same version, so only one is decided. That plan raised the floor of the versions, so they got 1 and 2⁴³ + 1.
 
-**Fix.** Only the succession takes a list from before a removal or narrowing. Later rounds refuse it, and its command fails. A list above the floor is signed only after the succession, so its author has seen every lower one that can be decided.
+**Fix.** Rounds refuse an undecided list from before a removal or narrowing, and its command fails. At first every succession still took it, which was [a regression](bug-refused_list_returns_with_device.md). A list above the floor is signed only after the succession, so its author has seen every lower one that can be decided.
 
 **Rejected.** Putting the edited version into the low bits of the new one would refuse lists that were signed offline just above the floor. Revoking the lists like the parameter's orders would keep a later epoch from recovering the decided one.
 

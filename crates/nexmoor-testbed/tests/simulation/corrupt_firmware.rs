@@ -159,16 +159,15 @@ fn check_interest_flood(method: &str, seed: u64) -> Report {
     check_run(&scenario, &run_scenario(&scenario, seed))
 }
 
-/// See `journal/bug-interest_flood_seeds.md`. Any change of the protocol shifts the seeds that fail.
 #[test]
-#[should_panic(expected = "0 violations, missed cycles [2]")]
-fn known_issue_the_queued_flood_of_a_repaired_device_keeps_it_out_of_the_next_cycle() {
+fn a_device_that_stops_flooding_at_the_end_of_a_cycle_is_in_the_next_one() {
     for seed in 8..40 {
         let report = check_interest_flood("direct", seed);
         assert!(report.is_passed(), "seed {seed}: {report}");
     }
 }
 
+/// See `journal/bug-interest_flood_seeds.md`. Any change of the protocol shifts the seeds that fail.
 #[test]
 #[should_panic(expected = "an honest device has sent")]
 fn known_issue_the_start_of_four_interest_floods_exceeds_the_traffic_limit_of_jacobi() {

@@ -199,8 +199,10 @@ impl Schedule {
         let index = usize::from(is_recovery || has_missing || demand >= Demand::Client);
         let budget_time = environment.now
             + (self.budget_ends[index] - environment.now).saturating_sub(BUDGET_HORIZONS[index]);
-        // The budget rations demands that never stop. A round soon follows the last of them.
-        let interval = if index == 0 { timing.get_round_airtime() * BUDGET_DIVISOR } else { Duration::ZERO };
+        // The budget rations demands that never stop. A round soon follows the last of them, and the first one beyond
+        // the budget may be for the last devices of a recovery.
+        let is_rationed = index == 0 && (self.overdraft_count > 0 || demand != Demand::Recovery);
+        let interval = if is_rationed { timing.get_round_airtime() * BUDGET_DIVISOR } else { Duration::ZERO };
         let deadline = environment.mesh.get_policy().deadline;
         let base_time = (deadline / 5).max(timing.get_round_time() / 2);
         // The wait doubles, but leaves time for the round wherever the deadline can be met.

@@ -1,7 +1,9 @@
-//! A healthy mesh repeats nothing on its longest routes.
+//! A healthy mesh repeats nothing on its longest routes, and repetitions find a route that works.
 
 use std::time::Duration;
 
+use nexmoor_core::NodeId;
+use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
 use super::create_scenario;
@@ -32,4 +34,27 @@ fn a_healthy_mesh_repeats_no_aggregate() {
             );
         }
     }
+}
+
+/// Device 45 reaches the mesh through 43 or 44 and then 42, 41 and 40, or along a chain that ends at the dead device 52.
+/// It learns three failures of the former path from 43, which dies before they end.
+#[test]
+fn repetitions_test_the_outdated_reports_of_a_dead_relay() {
+    let ring = (0..40).flat_map(|index| [1, 2, 5, 9].map(|step| (index, (index + step) % 40)));
+    let paths = [(0, 40), (40, 41), (41, 42), (42, 43), (42, 44), (43, 45), (44, 45), (52, 20)];
+    let edges = ring.chain(paths).chain((45..52).map(|index| (index, index + 1)));
+    let mut scenario = crate::support::create_scenario(53, edges)
+        .add_readings(0, |_| vec![1.0])
+        .add_fault(FaultKind::Crash, [52], 30.0, 1e6)
+        .add_fault(FaultKind::Crash, [40, 44], 30.0, 200.0)
+        .add_fault(FaultKind::Crash, [41], 100.0, 200.0)
+        .add_fault(FaultKind::Crash, [43], 170.0, 1e6);
+    scenario.deployment.workflow.policy.period *= 60;
+    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(31.0);
+    simulation.submit_input(NodeId(45), &[2.0]).unwrap();
+    simulation.run_until(200.0);
+    let has_input = |simulation: &_| crate::schedules::get_total(simulation, NodeId(45)) == Some(54.0);
+    assert!(simulation.wait_until(600.0, has_input), "the connected device stays unheard");
+    println!("T {}", simulation.get_time_s());
 }

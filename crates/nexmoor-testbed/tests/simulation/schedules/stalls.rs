@@ -2,9 +2,10 @@
 
 use nexmoor_core::NodeId;
 use nexmoor_core::wire::{Item, RequestBody};
+use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::Simulation;
 
-use super::{SETTLE_S, create_scenario, drop_items, start_settled_mesh};
+use super::{SETTLE_S, create_scenario, drop_items, get_total, inject_fault, start_settled_mesh};
 
 const PERIOD_S: f64 = 60.0;
 
@@ -83,4 +84,26 @@ fn an_outcome_arrives_while_every_write_exceeds_the_round_timeout() {
 #[should_panic(expected = "no outcome arrives")]
 fn known_issue_no_outcome_arrives_while_a_proposer_with_a_fast_disk_needs_slow_ones() {
     assert_outcome_with_slow_disks(4, 2..4);
+}
+
+#[test]
+fn the_first_restart_beyond_the_airtime_budget_waits_only_for_others() {
+    let mut scenario = crate::support::create_ring(16).add_readings(0, |_| vec![1.0]);
+    scenario.deployment.layout.cell_size = 2;
+    let policy = &mut scenario.deployment.workflow.policy;
+    // As in a large mesh, three rounds do not fit into the deadline.
+    (policy.region_size, policy.period, policy.deadline) = (0, policy.period * 60, policy.deadline / 3);
+    let (mut simulation, _) = start_settled_mesh(&scenario);
+    let proposers = simulation.get_mesh().get_first_configuration().list_proposers();
+    let node = simulation.get_mesh().get_nodes().find(|node| !proposers[..2].contains(node)).unwrap();
+    let times_s = [(); 9].map(|()| {
+        let start_s = simulation.get_time_s();
+        inject_fault(&mut simulation, FaultKind::Crash, &[node], 0.1);
+        simulation.run_for(0.2);
+        assert!(simulation.wait_until(200.0, |simulation| get_total(simulation, node).is_some()));
+        simulation.get_time_s() - start_s
+    });
+    // The wait for other demands is a fifth of the deadline, and the wait for the budget several deadlines.
+    let first_postponed_s = times_s.iter().find(|time_s| **time_s > times_s[0] + 1.0);
+    assert!(first_postponed_s.is_some_and(|time_s| *time_s < 10.0), "{times_s:?}");
 }
