@@ -7,12 +7,14 @@ use nexmoor_core::wire::{
     RequestBody, Signed,
 };
 use nexmoor_core::{NodeId, Round};
+use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::injector::Injector;
 use super::{
     SETTLE_S, acknowledge_input, create_scenario, drop_items, edit_messages, get_next_round, get_total,
-    start_settled_mesh,
+    inject_fault, start_settled_mesh,
 };
 
 /// Calls `send_items` every `interval_s`, and asserts that `nodes` settle on the total `expected` in `timeout_s`.
@@ -75,9 +77,9 @@ fn is_prepare_request(item: &Item) -> bool {
     }
 }
 
-#[test]
-fn a_proposer_that_keeps_opening_views_does_not_stop_the_decision() {
-    let (mut simulation, members) = start_settled_mesh(&create_scenario());
+/// Asserts that a round is decided while proposer 6 keeps opening views, after the first `crash_count` proposers crash.
+fn assert_decision_despite_views(scenario: &Scenario, crash_count: usize) {
+    let (mut simulation, members) = start_settled_mesh(scenario);
     let proposers = simulation.get_mesh().get_first_configuration().list_proposers();
     let injector = Injector::install_filter(&mut simulation, proposers[6]);
     let justification = Arc::new(OnceLock::<Justification>::new());
@@ -91,15 +93,34 @@ fn a_proposer_that_keeps_opening_views_does_not_stop_the_decision() {
     injector.restore_filter(&mut simulation);
     simulation.submit_input(members[0], &[5.0]).unwrap();
     assert!(simulation.wait_until(SETTLE_S, |_| justification.get().is_some()));
+    inject_fault(&mut simulation, FaultKind::Crash, &proposers[..crash_count], 10.0 * SETTLE_S);
+    let honest = [&proposers[crash_count..6], &proposers[7..]].concat();
     let open_view = |simulation: &mut Simulation, index: u64| {
-        let (view, justification) = ((index + 1_000_000) * 7 + 6, justification.get().unwrap().clone());
-        injector.send_request(simulation, &proposers[..6], RequestBody::Prepare { view, justification });
+        let view = (index + 1_000_000) * proposers.len() as u64 + 6;
+        let justification = justification.get().unwrap().clone();
+        injector.send_request(simulation, &honest, RequestBody::Prepare { view, justification });
     };
     open_view(&mut simulation, 0);
     simulation.run_for(0.5);
     drop_items(&mut simulation, |_| false);
     injector.restore_filter(&mut simulation);
-    assert_total_despite(&mut simulation, (&proposers[..6], 11.0), (1.0, 2.0 * SETTLE_S), open_view);
+    let expected = simulation.get_mesh().get_node_count() as f64 + 4.0;
+    assert_total_despite(&mut simulation, (&honest, expected), (1.0, 2.0 * SETTLE_S), open_view);
+}
+
+#[test]
+fn a_proposer_that_keeps_opening_views_does_not_stop_the_decision() {
+    assert_decision_despite_views(&create_scenario(), 0);
+}
+
+/// The proposer count divides `MAX_VIEW_STEP`, so each view that a member enters belongs to the crashed proposer.
+#[test]
+fn a_proposer_that_keeps_opening_views_of_a_crashed_one_does_not_stop_the_decision() {
+    let links = (0..8).flat_map(|second| (0..second).map(move |first| (first, second)));
+    assert_decision_despite_views(
+        &crate::support::create_scenario(8, links).add_readings(0, |_| vec![1.0]),
+        1,
+    );
 }
 
 #[test]
