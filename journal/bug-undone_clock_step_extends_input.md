@@ -19,7 +19,7 @@ A forward step that was undone by more than half expired such an input.
 
 **Cause.** No round decided a backward step. The log inferred from the time alone that a forward step was undone, and then took it as wholly undone.
 
-**Fix.** The proposer measures a backward step too, and a round decides it. Its length is at most the log's time, plus the time that has elapsed since, minus the mesh time. Each root member checks that bound, so no input ages too much.
+**Fix.** The proposer measures a backward step too, and a round decides it. Its length is at most the log's time, plus the time that has elapsed since, minus the mesh time. Each root member checks that bound. It did not keep inputs from aging too much, so members also [compare the step with their own measurement](bug-false_backward_step.md).
 The log keeps the step until the earlier dates have expired without it. It uses the encoding of a forward step of 0 s.
 
 **Tests.** `an_input_from_between_a_step_and_its_undoing_expires_by_its_true_age`, which failed before, and `the_input_of_an_absent_device_expires_by_its_true_age_after_backward_steps`. The tester's three scenarios pass on running agents.

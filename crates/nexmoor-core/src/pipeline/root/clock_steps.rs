@@ -4,6 +4,7 @@ use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::wire::{ClockStep, ClockSteps, Endorsement, Proposal, Statement};
 use crate::{Instant, Round};
 use alloc::sync::Arc;
+use core::ops::RangeInclusive;
 
 /// The length of a backward step across a restart. The outage adds to it, so the next forward step may be all its correction.
 const UNKNOWN_LENGTH_S: u64 = u64::MAX;
@@ -19,6 +20,11 @@ fn find_log_time_s(proposal: &Proposal) -> Option<u64> {
 /// Returns the length up to which a step is within the error of the mesh time.
 fn get_min_length_s(runtime: &Runtime) -> u64 {
     runtime.environment.timing.get_timeout(0).as_secs() * 3
+}
+
+/// Returns the largest difference at which the mesh time agrees with a new time of the log.
+fn get_max_log_delay_s(runtime: &Runtime) -> u64 {
+    runtime.environment.timing.get_round_timeout().as_secs() * 2
 }
 
 /// Returns the round after `previous` that decides only `step`.
@@ -45,13 +51,14 @@ pub(crate) struct StepDetector {
 impl StepDetector {
     pub fn follow_log(&mut self, runtime: &Runtime) {
         let (environment, held_s) = (&runtime.environment, self.log_time.map(|(time_s, _)| time_s));
-        if let Some(time_s) =
-            find_log_time_s(runtime.get_latest_proposal()).filter(|time_s| Some(*time_s) != held_s)
+        // A backward step may end in the second that the log has already stated.
+        let steps = &runtime.get_latest_proposal().extension.clock_steps;
+        let has_backward_step = steps.list_backward_steps(self.log_state.0).next().is_some();
+        if let Some(time_s) = find_log_time_s(runtime.get_latest_proposal())
+            .filter(|time_s| Some(*time_s) != held_s || has_backward_step)
         {
             self.log_time = Some((time_s, environment.now));
-            if environment.get_mesh_time().as_secs().abs_diff(time_s)
-                <= environment.timing.get_round_timeout().as_secs() * 2
-            {
+            if environment.get_mesh_time().as_secs().abs_diff(time_s) <= get_max_log_delay_s(runtime) {
                 let is_first = self.offset_us.is_none();
                 let reset = held_s.and_then(|held_s| self.find_clock_reset(runtime, held_s));
                 self.record_offset(runtime);
@@ -122,13 +129,30 @@ impl StepDetector {
         self.compute_unstepped_time_s(runtime)?.checked_sub(end_s)
     }
 
+    /// Returns the seconds by which the mesh time has stepped since `offset_us`, negative if backward.
+    fn measure_step_s(&self, runtime: &Runtime) -> Option<i64> {
+        Some(runtime.environment.get_mesh_offset_us().saturating_sub(self.offset_us?) / 1_000_000)
+    }
+
+    /// Returns the lengths that match the backward step which this member has measured, if it has measured one.
+    fn find_backward_range_s(&self, runtime: &Runtime, tolerance_s: u64) -> Option<RangeInclusive<u64>> {
+        let time_s = runtime.environment.get_mesh_time().as_secs();
+        // With half the minimum, members also agree on a step that only just exceeds the minimum at the proposer.
+        let measured_s = Some(self.measure_step_s(runtime)?.min(0).unsigned_abs())
+            .filter(|measured_s| *measured_s > get_min_length_s(runtime) / 2)?;
+        let max_s = self.compute_max_backward_s(runtime, time_s.saturating_sub(tolerance_s + 1))?;
+        // A proposer's step is shorter by the delay with which it has learned of the log's time.
+        let min_s = measured_s.min(max_s).saturating_sub(get_max_log_delay_s(runtime) + tolerance_s);
+        Some(min_s..=max_s.min(measured_s + tolerance_s))
+    }
+
     /// Returns the step that the next round has to decide, and that round. Only an age that the log tracks needs one.
     pub fn find_step(&self, runtime: &Runtime) -> Option<(ClockStep, Endorsement)> {
         let (environment, previous) = (&runtime.environment, runtime.get_latest_proposal());
         (environment.mesh.get_policy().max_input_age.is_some() || !previous.missing_since.is_empty())
             .then_some(())?;
         let end_s = environment.get_mesh_time().as_secs();
-        let measured_s = environment.get_mesh_offset_us().saturating_sub(self.offset_us?) / 1_000_000;
+        let measured_s = self.measure_step_s(runtime)?;
         let step = if measured_s < 0 {
             let backward_s = measured_s.unsigned_abs().min(self.compute_max_backward_s(runtime, end_s)?);
             ClockStep { end_s, length_s: 0, backward_step: Some((previous.round, backward_s)) }
@@ -140,7 +164,7 @@ impl StepDetector {
             .then(|| (step, build_step_proposal(previous, step)))
     }
 
-    /// Endorses `step`, unless it would discount time that this member has seen elapse, or add more than that.
+    /// Endorses `step`, unless it would discount time that this member has seen elapse, or is a backward step that it has not measured.
     pub fn handle_endorse_step(
         &self,
         runtime: &mut Runtime,
@@ -154,10 +178,9 @@ impl StepDetector {
             && time_s.saturating_sub(step.end_s) <= environment.timing.get_round_timeout().as_secs()
             && step.find_backward_s().unwrap_or(step.length_s) > get_min_length_s(runtime)
             && match step.find_backward_s() {
-                Some(backward_s) => {
-                    self.compute_max_backward_s(runtime, time_s.saturating_sub(tolerance_s + 1))
-                        >= Some(backward_s)
-                }
+                Some(backward_s) => self
+                    .find_backward_range_s(runtime, tolerance_s)
+                    .is_some_and(|range_s| range_s.contains(&backward_s)),
                 None => {
                     step.end_s.checked_sub(step.length_s) >= self.log_time.map(|(log_time_s, _)| log_time_s)
                         && self.compute_max_length_s(runtime, time_s + tolerance_s) >= Some(step.length_s)

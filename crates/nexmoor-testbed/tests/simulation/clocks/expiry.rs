@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::crypto::Digest;
+use nexmoor_core::manifest::Medium;
 use nexmoor_core::table::Table;
 use nexmoor_core::wire::{
     Batch, BatchHeader, ClockStep, ClockSteps, Dependency, Endorsement, Item, NodeSet, Proposal, Request,
@@ -191,54 +192,115 @@ fn the_input_of_an_absent_device_expires_by_its_true_age_after_steps_of_all_cloc
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 12.0);
 }
 
+/// Returns whether any root member endorses a step of `length_s`, backward if negative, after all clocks step by `offset_s`.
+fn is_step_endorsed(medium: Medium, offset_s: f64, length_s: i64) -> bool {
+    let links = (0..7).flat_map(|second| (0..second).map(move |first| (first, second)));
+    let mut scenario = limit_input_age(create_scenario(7, links));
+    scenario.deployment.radio.medium = medium;
+    let mut simulation = start_settled_mesh(&scenario);
+    let (nodes, items) = (list_devices(&simulation), Arc::new(Mutex::new(Vec::new())));
+    // The injector runs a round and replaces its device's filter, so it precedes the step and avoids the first proposer.
+    let author = *simulation.get_mesh().get_first_configuration().list_proposers().last().unwrap();
+    let (injector, recorded) = (Injector::install_filter(&mut simulation, author), items.clone());
+    drop_items(&mut simulation, move |item| {
+        recorded.lock().unwrap().push(item.clone());
+        matches!(item, Item::Request(request)
+                if request.content.author != author && matches!(request.content.body, RequestBody::EndorseStep { .. }))
+    });
+    injector.restore_filter(&mut simulation);
+    acknowledge_input(&mut simulation, NodeId(0), 2.0);
+    step_clocks(&mut simulation, &nodes, offset_s);
+    // The filter drops the proposer's own request, so only the one below states the step.
+    simulation.run_for(if offset_s == 0.0 { 30.0 } else { 0.0 });
+    while nodes.iter().any(|node| (super::get_time_error_s(&mut simulation, *node) - offset_s).abs() > 1.0) {
+        assert!(simulation.get_time_s() < MAX_AGE_S, "the mesh time has not followed the step");
+        simulation.run_for(0.5);
+    }
+    let find_proposal = |item: &Item| match item {
+        Item::Endorsement(endorsement) => Some(endorsement.content.proposal.clone()),
+        _ => None,
+    };
+    let latest = items.lock().unwrap().iter().rev().find_map(find_proposal).unwrap();
+    let step = ClockStep {
+        end_s: simulation.get_unix_time().as_secs().saturating_add_signed(offset_s as i64),
+        length_s: length_s.max(0).unsigned_abs(),
+        backward_step: (length_s < 0).then_some((latest.round, length_s.unsigned_abs())),
+    };
+    let mut proposal = Proposal { round: latest.round.get_next(), ..Proposal::clone(&latest) };
+    proposal.extension.clock_steps.add_step(proposal.round, step);
+    let body = RequestBody::EndorseStep { round: proposal.round, step };
+    let statement = Endorsement { proposal: Arc::new(proposal) }.get_digest(simulation.get_mesh());
+    let request = injector.sign_value(&simulation, Request { author, statement, body });
+    let others = nodes.iter().filter(|node| **node != author);
+    injector.send_items(&mut simulation, others.map(|node| (*node, Item::Request(request.clone()))));
+    simulation.run_for(2.0);
+    let is_vote = |item: &Item| matches!(item, Item::Vote(vote) if vote.statement == statement.to_prefix());
+    items.lock().unwrap().iter().any(is_vote)
+}
+
 #[test]
 fn a_root_endorses_no_step_that_discounts_elapsed_time() {
-    let links = (0..7).flat_map(|second| (0..second).map(move |first| (first, second)));
-    for (offset_s, length_s, is_endorsed) in [(0.0, 25, false), (30.0, 25, true), (0.0, 0, false)] {
-        let mut simulation = start_settled_mesh(&limit_input_age(create_scenario(7, links.clone())));
-        let (nodes, items) = (list_devices(&simulation), Arc::new(Mutex::new(Vec::new())));
-        // The injector runs a round and replaces its device's filter, so it precedes the step and avoids the first proposer.
-        let author = *simulation.get_mesh().get_first_configuration().list_proposers().last().unwrap();
-        let (injector, recorded) = (Injector::install_filter(&mut simulation, author), items.clone());
-        drop_items(&mut simulation, move |item| {
-            recorded.lock().unwrap().push(item.clone());
-            matches!(item, Item::Request(request)
-                if matches!(request.content.body, RequestBody::EndorseStep { step, .. } if step.length_s != 25))
-        });
-        injector.restore_filter(&mut simulation);
-        acknowledge_input(&mut simulation, NodeId(0), 2.0);
-        step_clocks(&mut simulation, &nodes, offset_s);
-        // The filter drops the proposer's own request, so only the one below states the step.
-        simulation.run_for(30.0 - offset_s);
-        while nodes
-            .iter()
-            .any(|node| (super::get_time_error_s(&mut simulation, *node) - offset_s).abs() > 1.0)
-        {
-            assert!(simulation.get_time_s() < MAX_AGE_S, "the mesh time has not followed the step");
-            simulation.run_for(0.5);
-        }
-        let find_proposal = |item: &Item| match item {
-            Item::Endorsement(endorsement) => Some(endorsement.content.proposal.clone()),
-            _ => None,
-        };
-        let latest = items.lock().unwrap().iter().rev().find_map(find_proposal).unwrap();
-        let step = ClockStep {
-            end_s: simulation.get_unix_time().as_secs() + offset_s as u64,
-            length_s,
-            backward_step: (length_s == 0).then_some((latest.round, 25)),
-        };
-        let mut proposal = Proposal { round: latest.round.get_next(), ..Proposal::clone(&latest) };
-        proposal.extension.clock_steps.add_step(proposal.round, step);
-        let body = RequestBody::EndorseStep { round: proposal.round, step };
-        let statement = Endorsement { proposal: Arc::new(proposal) }.get_digest(simulation.get_mesh());
-        let request = injector.sign_value(&simulation, Request { author, statement, body });
-        let others = nodes.iter().filter(|node| **node != author);
-        injector.send_items(&mut simulation, others.map(|node| (*node, Item::Request(request.clone()))));
-        simulation.run_for(2.0);
-        let is_vote =
-            |item: &Item| matches!(item, Item::Vote(vote) if vote.statement == statement.to_prefix());
-        assert_eq!(items.lock().unwrap().iter().any(is_vote), is_endorsed, "offset_s {offset_s}");
+    for (offset_s, length_s, expected) in [(0.0, 25, false), (30.0, 25, true), (0.0, -25, false)] {
+        assert_eq!(
+            is_step_endorsed(Medium::Ideal, offset_s, length_s),
+            expected,
+            "offset_s {offset_s}, length_s {length_s}"
+        );
     }
+}
+
+#[test]
+fn a_root_endorses_a_backward_step_only_with_its_measured_length() {
+    let lengths_s = [-4, -7000, -7198, -7300];
+    assert_eq!(
+        lengths_s.map(|length_s| is_step_endorsed(Medium::Ideal, -7200.0, length_s)),
+        [false, false, true, false]
+    );
+}
+
+#[test]
+fn a_root_endorses_no_backward_step_of_correct_clocks() {
+    assert_eq!([0.0, -8.0].map(|offset_s| is_step_endorsed(Medium::Hopping, offset_s, -4)), [false, true]);
+}
+
+/// One of the steps ends in the second that the log already states.
+#[test]
+fn a_backward_step_to_the_time_of_the_log_is_decided_once() {
+    for offset_s in [-46.0, -47.0, -48.0] {
+        let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+        let nodes = list_devices(&simulation);
+        acknowledge_input(&mut simulation, nodes[6], 50.0);
+        inject_fault(&mut simulation, FaultKind::Crash, &nodes[6..], PERMANENT_S);
+        simulation.run_until(2.0 * PERIOD_S - 12.0);
+        step_clocks(&mut simulation, &nodes, offset_s);
+        simulation.run_for(2.0);
+        acknowledge_input(&mut simulation, NodeId(0), 2.0);
+        simulation.run_until(MAX_AGE_S - 15.0);
+        acknowledge_input(&mut simulation, NodeId(0), 3.0);
+        assert!(
+            run_fresh_round(&mut simulation, NodeId(0)) > 50.0,
+            "offset_s {offset_s}: the input has expired early"
+        );
+    }
+}
+
+/// The proposer learns the log's time at its boot, so it proposes a shorter step than the other members measure.
+#[test]
+fn a_root_endorses_the_backward_step_of_a_restarted_proposer() {
+    let mut scenario = limit_input_age(create_ring(7));
+    scenario.deployment.radio.medium = Medium::Hopping;
+    let mut simulation = start_settled_mesh(&scenario);
+    let (nodes, proposer) = (list_devices(&simulation), get_first_proposer(&simulation));
+    acknowledge_input(&mut simulation, nodes[6], 50.0);
+    simulation.run_for(2.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &nodes[6..], PERMANENT_S);
+    simulation.run_for(5.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &[proposer], 0.1);
+    simulation.run_for(0.15);
+    step_clocks(&mut simulation, &nodes, -7200.0);
+    simulation.run_for(MAX_AGE_S + PERIOD_S);
+    acknowledge_input(&mut simulation, NodeId(0), 2.0);
+    assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 2.0);
 }
 
 #[test]
