@@ -9,3 +9,5 @@ A model found it in the [traces of real agents](bug-late_recoveries.md#traces-of
 **Test,** in `resilience/collecting/restarted_leaders.rs`. `a_restarted_proposer_gets_the_conclusions_from_its_signers`: 21.2 s without this and [the related fixes](bug-binding_fetch_dropped.md), and 7.2 s with them.
 
 **Cost.** Each signer that is asked sends its own copy.
+
+**Regression.** A model found by reading that every repeated request got all conclusions. A member now sends them to an author at most once per local timeout (`repeated_requests_for_a_concluded_phase_get_the_conclusions_once_per_timeout`: three replies before, one after; only in simulation).

@@ -67,7 +67,8 @@ impl RootMember {
         let (round, stored_round) =
             (computation.basis.header.round, runtime.get_member_state().iteration_round);
         // An iteration follows its round's decision, and the earlier disk was gone before the one that confirmed this boot.
-        let is_confirmed = runtime.get_member_state().complete_from == Some(round.get_next());
+        let is_confirmed = runtime.get_member_state().complete_from == Some(round.get_next())
+            && !runtime.is_council_abandoned;
         let can_vote =
             computation.configuration.roots.get(usize::from(computation.basis.root_index)).is_some_and(
                 |root| {

@@ -1,12 +1,12 @@
 //! Leaders that have lost what the other members still hold. Those pass it on, so that no round waits for a timeout.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
-use nexmoor_core::wire::{Item, Message, RequestBody, StageState};
+use nexmoor_core::wire::{Abridged, AbridgedContent, Item, Message, RequestBody, StageState};
 use nexmoor_plan::{KeySource, build_plan};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
@@ -16,6 +16,7 @@ use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 use super::super::{PERIOD_S, WINDOW_S, create_scenario, generate_with, has_binding_answers};
 use super::returns::{assert_within, find_client, has_all_binding_answers};
 use super::{create_dense_ring, list_site_members};
+use crate::schedules::injector::Injector;
 use crate::schedules::{
     SETTLE_S, acknowledge_input, drop_items, edit_items, edit_messages, get_total, inject_fault,
     isolate_nodes,
@@ -156,6 +157,36 @@ fn a_restarted_proposer_gets_the_conclusions_from_its_signers() {
     assert_within(&mut simulation, 15.0, has_all_binding_answers);
 }
 
+#[test]
+fn repeated_requests_for_a_concluded_phase_get_the_conclusions_once_per_timeout() {
+    let links = (0..7).flat_map(|second| (0..second).map(move |first| (first, second)));
+    let mut simulation = Simulation::new(&create_scenario(7, links), 1).unwrap();
+    simulation.run_until(30.0);
+    let members = list_proposers(&simulation);
+    let injector = Injector::install_filter(&mut simulation, members[6]);
+    let (body, conclusion_count) = (Arc::new(OnceLock::new()), Arc::new(AtomicUsize::new(0)));
+    let (captured, counter) = (body.clone(), conclusion_count.clone());
+    drop_items(&mut simulation, move |item| {
+        if let Item::Request(signed) = item
+            && matches!(signed.content.body, RequestBody::Conclude { .. })
+        {
+            captured.get_or_init(|| signed.content.body.clone());
+        }
+        counter.fetch_add(usize::from(matches!(item, Item::Conclusion(..))), Ordering::Relaxed);
+        false
+    });
+    injector.restore_filter(&mut simulation);
+    acknowledge_input(&mut simulation, members[0], 5.0);
+    simulation.run_for(15.0);
+    conclusion_count.store(0, Ordering::Relaxed);
+    for _ in 0..3 {
+        injector.send_request(&mut simulation, &members[1..2], body.get().unwrap().clone());
+        simulation.run_for(0.3);
+    }
+    simulation.run_for(2.0);
+    assert_eq!(conclusion_count.load(Ordering::Relaxed), 1);
+}
+
 /// The restarted proposer releases the binding round to all, with no entry that the client could recognize.
 #[test]
 fn a_fetch_of_the_binding_round_is_answered_just_after_its_release() {
@@ -245,9 +276,7 @@ fn the_council_does_not_protect_the_view_of_a_proposer_that_is_cut_off() {
     assert_within(&mut simulation, 12.0, |mesh| has_new_total(mesh, client));
 }
 
-/// Injects `kind` at three followers of the first root, `offset_s` into a cycle. Returns whether all devices get its
-/// iterated binding heads.
-fn has_heads_after_root_fault(kind: FaultKind, offset_s: f64, duration_s: f64) -> bool {
+fn create_iterating_mesh() -> Simulation {
     let options = GenerateOptions {
         topology: Some(Topology::Dense),
         cycle_count: 2,
@@ -256,7 +285,42 @@ fn has_heads_after_root_fault(kind: FaultKind, offset_s: f64, duration_s: f64) -
         ..GenerateOptions::new(Kind::Calm, 24, 1)
     };
     let scenario = generate_with(options, &[("groundwater.method", "block_jacobi")]);
-    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    Simulation::new(&scenario, 1).unwrap()
+}
+
+#[test]
+fn a_site_signs_the_aggregate_of_an_iteration_only_with_the_decision() {
+    let mut simulation = create_iterating_mesh();
+    simulation.run_until(PERIOD_S + WINDOW_S - 0.1);
+    let (prefixes, has_vote) = (Arc::new(Mutex::new(Vec::new())), Arc::new(AtomicBool::new(false)));
+    let (shared_prefixes, shared_has_vote) = (prefixes.clone(), has_vote.clone());
+    drop_items(&mut simulation, move |item| match item {
+        Item::Decision(_) | Item::Abridged(Abridged { content: AbridgedContent::Decision(_), .. }) => true,
+        Item::Request(signed) => {
+            if matches!(&signed.content.body, RequestBody::Reduce { commits, .. } if !commits.is_empty()) {
+                shared_prefixes.lock().unwrap().push(signed.content.statement.to_prefix());
+            }
+            false
+        }
+        Item::Vote(vote) => {
+            shared_has_vote
+                .fetch_or(shared_prefixes.lock().unwrap().contains(&vote.statement), Ordering::Relaxed);
+            false
+        }
+        _ => false,
+    });
+    assert!(
+        simulation.wait_until(SETTLE_S, |_| !prefixes.lock().unwrap().is_empty()),
+        "no iteration has ended"
+    );
+    simulation.run_for(3.0);
+    assert!(!has_vote.load(Ordering::Relaxed), "a member has signed without the decision");
+}
+
+/// Injects `kind` at three followers of the first root, `offset_s` into a cycle. Returns whether all devices get its
+/// iterated binding heads.
+fn has_heads_after_root_fault(kind: FaultKind, offset_s: f64, duration_s: f64) -> bool {
+    let mut simulation = create_iterating_mesh();
     simulation.run_until(PERIOD_S + offset_s);
     let root = simulation.get_mesh().get_first_configuration().roots[0].members.clone();
     inject_fault(&mut simulation, kind, &root[5..], duration_s);
