@@ -8,7 +8,7 @@ In simulation, root members endorsed a backward step of 4 s after one of 7,200 s
 **Fix.** A member endorses a backward step only if its own mesh time has gone back by over half the minimum, and by about that length.
 The step may be two round timeouts shorter, since a restarted proposer learns of the log's time that late (`a_root_endorses_the_backward_step_of_a_restarted_proposer`).
 
-**Tests.** `a_root_endorses_a_backward_step_only_with_its_measured_length` and `a_root_endorses_no_backward_step_of_correct_clocks`, which failed before. The corrupt proposer ran only in simulation.
+**Tests.** `a_root_endorses_a_backward_step_only_with_its_measured_length` and `a_root_endorses_no_backward_step_of_correct_clocks`, which failed before. The corrupt proposer ran only in simulation. A model tester's three scenarios of steps still pass on running agents.
 
 **Cost.** By reading, a step that too few members have measured is discarded after the proposer's timeouts, which delays that round.
 
