@@ -20,13 +20,30 @@ On 14 running agents, a relay died while it held the second reading. The first r
 **A fourth cause.** On 27 running agents, a relay restarted with a reading that was taken 5 s before the window's end. Its first timeout took 6.8 s, so the first reading counted in 5 of 6 runs.
 An unconfirmed further reading is now sent once more just before the window ends, and the second counted in all of 6 runs (`no_backoff_delays_a_later_reading_past_the_window`). A second model saw that test fail without the fix.
 
-## A device that keeps taking several readings
+## Failed attempt: every provisional record needs a successor
 
-After a window with several readings, a device marks its records of that window and the next as provisional, and sends a final one at the window's end. Without that one, it is `absent` (`a_device_that_takes_several_readings_is_absent_if_its_last_one_is_lost`).
-On 24 running agents, a leaf took its third reading while it was cut off. It was present before the fix, and `absent` after it.
+In commit 965c9fd, a device that had taken several readings in a window marked its records as provisional, and sent a final one at the window's end. Without that one it was `absent`, and so was an idle device.
+On 24 running agents, a leaf that took its third reading while it was cut off was then `absent` instead of present.
 
-**Cost.** Up to two more records of such a device in a cycle. `streaming` on 1,000 devices, seeds 101 to 103, had 66.7%, 100% and 92.0% on time before, and 66.7%, 100% and 93.1% after.
-In the late cycle of seed 101, 172 devices are absent instead of 36.
+A second model suspected a regression, and simulations confirmed it. The final records congest a slow radio, and devices whose final record is late count against the `quorum`.
+We compared b722bf3 (before) with 1d8ae20 (after) on `valley` (3 cycles) and `field` (4 cycles), at 250 and 1,000 devices, on three media and at 50 kbit/s, with seed 101.
+Either every device took two or three readings in each window ("several"), or nine tenths took none after the first cycle ("idle").
+
+| simulation | before | after | reverted |
+| --- | --- | --- | --- |
+| `field`, 1,000, 50 kbit/s, several: devices with the last cycle's binding allocation | 886 | 0, for lack of a quorum | 886 |
+| the same on `shared` | 885 | 0 | 0 |
+| `valley`, 250, 50 kbit/s, several: working devices that are absent, by cycle | 0, 0, 0 | 39, 42, 53 | 0, 0, 0 |
+| the same: on time | 63% | 0% | 54% |
+| `valley`, 250, 50 kbit/s, idle: working devices that are absent in the last cycle | 4 | 48 | 3 |
+| `field`, 1,000, 50 kbit/s, idle, seed 102: devices with the last cycle's binding allocation | 870 | 844 | 852 |
+| `valley`, 4,000, ideal, several, 2 cycles: on time | 100% | 96.9% | not run |
+
+No other cycle lost its binding round. We reverted the commit: exempting such devices from the quorum would have left the traffic and the absent devices.
+`several_readings_in_a_window_make_no_device_absent_on_a_slow_radio` covers the regression, and `known_issue_a_device_that_takes_several_readings_is_absent_if_its_last_one_is_lost` the bug.
+
+The revert does not restore the cycle on `shared`, whose rounds took 104 to 192 s before, too. Over seeds 101 to 104, b722bf3 bound all 16 cycles, two of them for only 685 and 779 devices, and the reverted build bound 14.
+We did not trace whether that is chance or another change. With one reading in a window, both bound every cycle of seeds 101 and 102.
 
 ## Still open
 

@@ -45,7 +45,7 @@ fn compute_grace_time(
 
 /// Returns whether a poll goes on after a provisional record, since the next one may be lost. In a period shorter than the
 /// deadline, the replies would delay the round into the next cycle.
-pub(crate) fn polls_provisional(mesh: &Mesh) -> bool {
+pub(super) fn polls_provisional(mesh: &Mesh) -> bool {
     mesh.get_policy().period >= mesh.get_policy().deadline
 }
 

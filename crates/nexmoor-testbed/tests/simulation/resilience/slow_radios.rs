@@ -1,5 +1,6 @@
 //! Small meshes on a radio of 50 kbit/s, on which the messages of one round wait in a queue for seconds.
 
+use nexmoor_core::NodeId;
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
 use nexmoor_testbed::simulator::Simulation;
@@ -36,4 +37,20 @@ fn repetitions_do_not_keep_a_slow_radio_saturated_after_faults() {
 #[should_panic(expected = "the rounds have not recovered")]
 fn known_issue_a_slow_radio_stays_saturated_under_a_short_period() {
     (1..60).for_each(|seed| assert_recovery(16, 30.0, seed));
+}
+
+#[test]
+fn several_readings_in_a_window_make_no_device_absent_on_a_slow_radio() {
+    let options = GenerateOptions {
+        cycle_count: 1,
+        radio_profile: "wisun_fsk_50".into(),
+        ..GenerateOptions::new(Kind::Valley, 250, 101)
+    };
+    let mut scenario = generate_with(options, &[]);
+    let mut second_readings = scenario.readings.clone();
+    second_readings.iter_mut().for_each(|reading| reading.values[0] += 0.001);
+    scenario.readings.extend(second_readings);
+    let mut simulation = Simulation::new(&scenario, 101).unwrap();
+    assert!(simulation.wait_until(120.0, |mesh| has_binding_answers(mesh, NodeId(0))));
+    assert_eq!(simulation.get_agent(NodeId(0)).unwrap().get_binding_answers()[0].absent, []);
 }

@@ -122,25 +122,11 @@ fn a_device_that_has_just_started_is_absent_if_its_first_reading_is_lost() {
     assert_absent_without_first_reading(Some(4.0));
 }
 
+/// See `journal/bug-first_reading_lost.md`.
 #[test]
-fn an_idle_device_is_absent_if_its_first_reading_is_lost() {
+#[should_panic(expected = "the device is present without its reading")]
+fn known_issue_an_idle_device_is_present_although_its_first_reading_is_lost() {
     assert_absent_without_first_reading(None);
-}
-
-#[test]
-fn a_device_that_takes_several_readings_is_absent_if_its_last_one_is_lost() {
-    // The lost reading is the third of its window, or the second of the next window.
-    for times_s in [&[1.0, 8.0][..], &[1.0, 8.0, PERIOD_S + 8.0]] {
-        let (mut simulation, members) = start_mesh();
-        let device = members[6];
-        times_s.iter().for_each(|time_s| submit_reading(&mut simulation, PERIOD_S + time_s, device, 2.0));
-        simulation.run_for(11.0);
-        drop_records(&mut simulation, device);
-        simulation.submit_input(device, &[3.0]).unwrap();
-        assert_eq!(wait_for_bound_reading(&mut simulation, device), 2.0);
-        let absent = &simulation.get_agent(device).unwrap().get_binding_answers()[SHARE].absent;
-        assert_eq!(*absent, [device], "times_s {times_s:?}");
-    }
 }
 
 /// See `journal/bug-second_reading_lost.md`.
@@ -156,4 +142,22 @@ fn known_issue_a_second_reading_that_misses_the_roll_call_counts_or_its_device_i
     let reading = wait_for_bound_reading(&mut simulation, device);
     let absent = &simulation.get_agent(device).unwrap().get_binding_answers()[SHARE].absent;
     assert!(reading == 3.0 || absent.contains(&device), "the device is present with its first reading");
+}
+
+/// See `journal/bug-second_reading_lost.md`.
+#[test]
+#[should_panic(expected = "the device is present without its last reading")]
+fn known_issue_a_device_that_takes_several_readings_is_absent_if_its_last_one_is_lost() {
+    // The lost reading is the third of its window, or the second of the next window.
+    for times_s in [&[1.0, 8.0][..], &[1.0, 8.0, PERIOD_S + 8.0]] {
+        let (mut simulation, members) = start_mesh();
+        let device = members[6];
+        times_s.iter().for_each(|time_s| submit_reading(&mut simulation, PERIOD_S + time_s, device, 2.0));
+        simulation.run_for(11.0);
+        drop_records(&mut simulation, device);
+        simulation.submit_input(device, &[3.0]).unwrap();
+        assert_eq!(wait_for_bound_reading(&mut simulation, device), 2.0);
+        let absent = &simulation.get_agent(device).unwrap().get_binding_answers()[SHARE].absent;
+        assert_eq!(*absent, [device], "the device is present without its last reading, times_s {times_s:?}");
+    }
 }
