@@ -75,11 +75,14 @@ fn known_issue_jacobi_on_a_stiff_aquifer_misses_the_deadline() {
 #[test]
 #[should_panic(expected = "the deadline is missed with Streaming")]
 fn known_issue_streaming_sensors_on_a_slow_radio_miss_the_deadline() {
-    for kind in [Kind::Valley, Kind::Streaming] {
+    // Any change of the protocol shifts the seeds that fail.
+    for (kind, seed) in
+        [(Kind::Valley, 103)].into_iter().chain((103..111).map(|seed| (Kind::Streaming, seed)))
+    {
         let options = GenerateOptions {
             radio_profile: "wisun_fsk_50".into(),
             overrides: vec![("groundwater.method".into(), "direct".into())],
-            ..GenerateOptions::new(kind, 200, 103)
+            ..GenerateOptions::new(kind, 200, seed)
         };
         let mut simulation = Simulation::new(&generate_scenario(&options).unwrap(), options.seed).unwrap();
         simulation.run_until(options.cycle_duration_s + options.input_window_s + 30.0);
