@@ -495,6 +495,16 @@ def test_a_run_with_another_directory_causes_no_second_delivery(site, run_main):
     assert site.deliveries == [(1001, 1.0)]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-valve_stale_checkpoint_delivers_twice.md"
+)
+def test_a_run_with_another_state_directory_causes_no_second_delivery(site, run_main, tmp_path, monkeypatch):
+    for directory_name, end_s in ("service", 100_110), ("manual", 100_130), ("service", 100_190):
+        monkeypatch.setattr(valve_controller, "STATE_DIRECTORY", tmp_path / directory_name)
+        run_main(end_s, directory_name)
+    assert site.deliveries == [(1001, 1.0)]
+
+
 def test_a_run_with_another_directory_delivers_a_round_that_no_run_has_delivered(site, run_main):
     run_main(100_110, "service")
     site.true_s = 100_140.0
