@@ -178,9 +178,13 @@ impl<'a> Checker<'a> {
         let Some(record) = round.records[answer.node.to_index()] else { return };
         let (submissions, input) =
             (&self.history.inputs[answer.node.to_index()], record.event.input.as_deref());
-        let is_dropped = input.is_none()
-            && (answer.suspended.contains(&answer.node)
-                || has_expired_input(self.model, submissions, answer.time_s, answer.time_s));
+        // A suspended device still answers the poll, so its seal has an input that the round has not read.
+        let is_dropped = match answer.suspended.contains(&answer.node) {
+            true => input.is_none() || !record.is_replica_read,
+            false => {
+                input.is_none() && has_expired_input(self.model, submissions, answer.time_s, answer.time_s)
+            }
+        };
         if answer.binding_cycle.is_none()
             && !is_dropped
             && list_matching_times(submissions, input, answer.time_s, answer.time_s).is_empty()

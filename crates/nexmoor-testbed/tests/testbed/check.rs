@@ -372,6 +372,17 @@ fn a_cycle_is_not_missed_for_the_input_of_a_suspended_device() {
 }
 
 #[test]
+fn a_suspended_device_may_settle_after_an_input_that_is_newer_than_its_seal() {
+    let mut run = Run::new(&[], &[5]);
+    run.answers.push(AnswerEvent { node: NodeId(5), ..run.answers[0].clone() });
+    run.answers.iter_mut().for_each(|answer| answer.binding_cycle = None);
+    run.inputs.push(InputEvent { submit_s: 20.5, ack_s: Some(20.6), ..run.inputs[21].clone() });
+    assert!(run.list_violated_rules().contains(&Rule::StaleInput));
+    run.answers.iter_mut().for_each(|answer| answer.suspended = std::mem::take(&mut answer.absent));
+    assert_eq!(run.add_fault(FaultKind::Suspend, &[5]).list_violated_rules(), []);
+}
+
+#[test]
 fn an_expired_input_does_not_excuse_settling_after_a_newer_one() {
     let mut run = Run::new(&[], &[5]);
     run.scenario.deployment.workflow.policy.max_input_age = Some(std::time::Duration::from_secs(10));
