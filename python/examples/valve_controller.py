@@ -223,7 +223,7 @@ def submit_reading(agent: nexmoor.Agent, device: Device) -> bool:
             logger.warning("the reading was not confirmed: %s", error)
             return True
         logger.warning("no valid reading: %s", error)
-        with contextlib.suppress(nexmoor.RefusedError):
+        with contextlib.suppress(nexmoor.RefusedError, nexmoor.NoReplyError):
             agent.delete_input(timeout_s=0)
         return False
     return True

@@ -406,6 +406,15 @@ def test_cycles_with_a_binding_round_and_a_failed_sensor_are_no_outage(site):
     assert site.deliveries == [(1005, 2.0)]
 
 
+def test_a_withdrawal_without_a_reply_is_no_outage(site):
+    def delete_input(timeout_s):
+        raise nexmoor.NoReplyError("timed out")
+
+    site.delete_input, site.read_moisture = delete_input, lambda: float("")
+    site.run_until(100_599, outage_m3=2.0)
+    assert site.deliveries == []
+
+
 @pytest.mark.parametrize("has_restart", [False, True])
 def test_a_start_without_the_agent_delivers_outage_water_once_in_each_cycle(site, tmp_path, has_restart):
     site.checkpoint_path, site.outage_path = tmp_path / "checkpoint", tmp_path / "outage"

@@ -115,6 +115,15 @@ impl ClockSteps {
         self.0.iter().filter(|entry| self.is_undone(entry, time_s)).map(|(_, step)| step.length_s).sum()
     }
 
+    /// Returns the sum of the steps that the rounds after `round` have decided, in seconds and negative if backward.
+    pub(crate) fn sum_steps_s(&self, round: Round) -> i64 {
+        self.0.iter().filter(|(later_round, _)| *later_round > round).fold(0, |sum_s: i64, (_, step)| {
+            sum_s
+                .saturating_add_unsigned(step.length_s)
+                .saturating_sub_unsigned(step.find_backward_s().unwrap_or(0))
+        })
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         self.0.len() >= MAX_STEP_COUNT
     }

@@ -66,7 +66,10 @@ impl StepDetector {
                     self.backward_step =
                         self.find_clock_reset(runtime, time_s).or(reset).or(self.backward_step);
                 }
-            } else if self.offset_us.is_none() {
+            } else if self.offset_us.is_none() || has_backward_step {
+                // The clocks may have been corrected before this device learned of the step. It still has to measure that.
+                let decided_us = steps.sum_steps_s(self.log_state.0).saturating_mul(1_000_000);
+                self.offset_us = self.offset_us.map(|offset_us| offset_us.saturating_add(decided_us));
                 let proposal = runtime.get_latest_proposal();
                 self.log_state = (proposal.round, proposal.extension.clock_steps.clone());
             }

@@ -352,6 +352,37 @@ fn a_date_check_without_a_result_keeps_no_reading_out_of_the_binding_round() {
     }
 }
 
+/// Steps all clocks back and forward again while the first proposer has `fault`.
+fn assert_inputs_after_missed_correction(fault: FaultKind) {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(10)));
+    let (nodes, proposer) = (list_devices(&simulation), get_first_proposer(&simulation));
+    let client = NodeId((proposer.0 + 5) % 10);
+    inject_fault(&mut simulation, FaultKind::Crash, &[NodeId((proposer.0 + 1) % 10)], PERMANENT_S);
+    run_fresh_round(&mut simulation, client);
+    inject_fault(&mut simulation, fault, &[proposer], 100.0);
+    let end_s = simulation.get_time_s() + 95.0;
+    step_clocks(&mut simulation, &nodes, -7200.0);
+    simulation.run_for(30.0);
+    run_fresh_round(&mut simulation, client);
+    simulation.run_until(end_s);
+    step_clocks(&mut simulation, &nodes, 7200.0);
+    inject_fault(&mut simulation, FaultKind::Loss { probability: 1.0 }, &nodes, 5.0);
+    simulation.run_for(PERIOD_S);
+    assert_eq!(run_fresh_round(&mut simulation, client), 10.0, "a recent input has expired");
+}
+
+#[test]
+fn a_proposer_that_pauses_across_a_backward_step_and_its_correction_expires_no_input() {
+    assert_inputs_after_missed_correction(FaultKind::Pause);
+}
+
+/// See `journal/bug-corrected_backward_step_expires_inputs.md`.
+#[test]
+#[should_panic(expected = "a recent input has expired")]
+fn known_issue_a_proposer_that_restarts_across_the_correction_of_a_backward_step_expires_inputs() {
+    assert_inputs_after_missed_correction(FaultKind::Crash);
+}
+
 #[test]
 fn the_correction_of_a_backward_step_leaves_each_input_its_true_age() {
     let mut simulation = start_settled_mesh(&limit_input_age(create_ring(10)));
