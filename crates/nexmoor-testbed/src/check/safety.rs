@@ -7,12 +7,13 @@ use nexmoor_core::Round;
 use nexmoor_core::manifest::WeakNodePolicy;
 
 use super::finality::find_difference;
-use super::index::{HistoryIndex, RoundIndex, has_expired_input, list_matching_times};
+use super::index::{HistoryIndex, RoundIndex, has_expired_input, list_admissible, list_matching_times};
 use super::inputs::InputChecker;
 use super::model::{Model, STAGE_NAMES};
 use super::solver::{CentralSolver, Solution};
 use super::{CheckOptions, Rule, Violation};
 
+use crate::fault::FaultKind;
 use crate::history::AnswerEvent;
 
 /// The largest relative error of a settled answer.
@@ -178,15 +179,18 @@ impl<'a> Checker<'a> {
         let Some(record) = round.records[answer.node.to_index()] else { return };
         let (submissions, input) =
             (&self.history.inputs[answer.node.to_index()], record.event.input.as_deref());
-        // A suspended device still answers the poll, so its seal has an input that the round has not read.
-        let is_dropped = match answer.suspended.contains(&answer.node) {
-            true => input.is_none() || !record.is_replica_read,
-            false => {
-                input.is_none() && has_expired_input(self.model, submissions, answer.time_s, answer.time_s)
-            }
-        };
+        let is_dropped = input.is_none()
+            && (answer.suspended.contains(&answer.node)
+                || has_expired_input(self.model, submissions, answer.time_s, answer.time_s));
+        // No round reads the entry of a suspended device, which may hold any input up to that round instead of its first seal.
+        let is_unread = !record.is_replica_read
+            && answer.suspended.contains(&answer.node)
+            && self.model.has_fault(answer.node, |kind| *kind == FaultKind::Suspend, 0.0, answer.time_s)
+            && list_admissible(submissions, answer.time_s, answer.time_s)
+                .any(|submission| submission.is_none_or(|submission| submission.submit_s <= round.end_s));
         if answer.binding_cycle.is_none()
             && !is_dropped
+            && !is_unread
             && list_matching_times(submissions, input, answer.time_s, answer.time_s).is_empty()
             && !self.input_checker.may_have_lost_inputs(answer.node, answer.time_s)
             && !self.input_checker.may_have_adopted_false_input(answer.node, answer.time_s)

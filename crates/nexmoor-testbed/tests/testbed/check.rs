@@ -376,10 +376,14 @@ fn a_suspended_device_may_settle_after_an_input_that_is_newer_than_its_seal() {
     let mut run = Run::new(&[], &[5]);
     run.answers.push(AnswerEvent { node: NodeId(5), ..run.answers[0].clone() });
     run.answers.iter_mut().for_each(|answer| answer.binding_cycle = None);
-    run.inputs.push(InputEvent { submit_s: 20.5, ack_s: Some(20.6), ..run.inputs[21].clone() });
-    assert!(run.list_violated_rules().contains(&Rule::StaleInput));
+    run.seals[5].time_s = 19.0;
+    run.inputs.push(InputEvent { submit_s: 19.5, ack_s: Some(19.6), ..run.inputs[21].clone() });
     run.answers.iter_mut().for_each(|answer| answer.suspended = std::mem::take(&mut answer.absent));
-    assert_eq!(run.add_fault(FaultKind::Suspend, &[5]).list_violated_rules(), []);
+    assert!(run.list_violated_rules().contains(&Rule::StaleInput));
+    let mut run = run.add_fault(FaultKind::Suspend, &[5]);
+    assert_eq!(run.list_violated_rules(), []);
+    run.inputs.push(InputEvent { submit_s: 20.5, ack_s: Some(20.6), ..run.inputs[21].clone() });
+    assert_eq!(run.list_violated_rules(), [Rule::StaleInput]);
 }
 
 #[test]

@@ -55,6 +55,5 @@ fn repetitions_test_the_outdated_reports_of_a_dead_relay() {
     simulation.submit_input(NodeId(45), &[2.0]).unwrap();
     simulation.run_until(200.0);
     let has_input = |simulation: &_| crate::schedules::get_total(simulation, NodeId(45)) == Some(54.0);
-    assert!(simulation.wait_until(600.0, has_input), "the connected device stays unheard");
-    println!("T {}", simulation.get_time_s());
+    assert!(simulation.wait_until(300.0, has_input), "the connected device stays unheard");
 }
