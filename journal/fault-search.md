@@ -92,8 +92,9 @@ The search first accepted any binding answer of the last cycle, even a partial o
 | ef58ce0, with that check | 3,000 from 1,303,000 | 1, [fixed](bug-site_needs_corrupt_member.md) | 5, and 27 [without binding heads](bug-binding_iteration_lost.md), which the check has exempted since |
 | bbc035d, with the four commits up to 6068601 | 6,000 from 1,400,000 | 0 | 9: 1400523, 1405783, 1405894, and six that took 30.2 to 34.6 s |
 | 9f61619 | 20,000 from 4,000,000 | 1, [fixed](bug-burst_loss_suspends_reachable_device.md) | 42, of which 15 did not settle within the wait or lack a binding answer |
+| d3a33f8 | 20,000 from 5,000,000 | 2, both [errors of the checker](bug-check_flags_suspended_seal.md) | 33, of which [14](#the-seeds-of-d3a33f8) did not settle or lack a binding answer |
 
-Of those 15, four are fixed, one passes, one is allowed, and nine are open. The last column quotes the row of the README's known issues. Only 4008936 has a test of its own; the others share that row's.
+Of the 15 on 9f61619, four are fixed, one passes, one is allowed, and nine are open. The last column quotes the row of the README's known issues. Only 4008936 has a test of its own; the others share that row's.
 
 | seed | trace | state |
 | --- | --- | --- |
@@ -127,3 +128,19 @@ These earlier seeds did not settle within the search's wait:
 | 1405894 | On a chain with five lost disks, a corrupt member confirms a device's records, whichever member they were sent to. | [Partly fixed](bug-failover_postponed.md#the-stand-in-of-a-small-site). |
 
 On 4f0df1f, seeds 1200591 and 1300972 passed, and 1200392, 1300479, 1303345, 1405783 and 1405894 still failed. `known_issue_some_seeds_with_corrupt_firmware_settle_late` is expected to fail until the last four all pass.
+
+## The seeds of d3a33f8
+
+No fix was tried for these 14. All but 5012643 also fail on b722bf3, so that one may be a regression.
+
+| seed | trace | state |
+| --- | --- | --- |
+| 5005462 | Without replicas, the rounds wait for a dead device's `absence_timeout` of 60 s, which outlasts the cycle. The next cycle is bound. | The contract allows it. |
+| 5003724 | An excluded device is repaired and dies 0.7 s later. It stays excluded, and its neighbors stay `corrupt_neighbor`. An `absence_timeout` of 60 s has not suspended it after 300 s. | The contract allows it until that device is suspended. |
+| 5008346 | Two neighbors shut out a device for invalid messages. Without replicas, answers are `missing_devices` until the next cycle, 265 s after its repair. | Open: "A device that sent invalid messages is repaired". |
+| 5014081 | A root member dies and two more are cut off, so the binding `block_jacobi` iteration lacks its quorum. The allocation settles, and the latest heads follow 124 s after the last fault. | Open: "During the binding round's iteration, its root loses its quorum". |
+| 5000711, 5004368, 5005016, 5013993, 5019742 | 6 to 12 regions share 50 kbit/s under periods of 45 to 120 s. In each, over 100 s pass between two rounds, and answers or heads miss their cycle. All but 5013993 use an iteration. The queues were not measured, and the cause of each delay was not traced. | Open: "The rounds alone take most of a slow radio's airtime". |
+| 5015226 | Six of 60 devices flood publications throughout, under `jacobi` with a period of 60 s. The heads take up to a minute or miss their cycle, and binding rounds list up to 11 running devices as `absent`. The queues were not measured. | Open: "Several faults coincide". |
+| 5012643 | Of four devices, one has an empty disk, and one has an old disk and floods. Two and then three proposers replace each other's views, and a decision comes 76 s after the last fault. On b722bf3 they also compete, but it passes in 27.3 s. | Open: "Several faults coincide". |
+| 5002917 | A device stops flooding without a restart, and two crashes then leave no quorum without it. Its neighbors answer none of its requests until the cycle ends, so an input waits for 73 s. | Open, without a test. |
+| 5004017 | A device restarts with a damaged disk, and its region's first leader then gets stuck firmware. Only that leader sends it outcomes, and it accepts none. It stays `catching_up` until the next cycle excludes the leader, 270 s after the last fault. | Open: "Several faults coincide". |
