@@ -23,6 +23,10 @@ On 9a64926, 108 of the 109 scripts passed, four as corrected copies, and [one fa
 Three others tried the fixes that followed, and found 14, of which 9 were regressions. Five of those came from one day's work on `max_input_age`, where each rule that guesses a date from a wrong clock is wrong for another history.
 On a8af9cf, 108 of the 109 scripts passed, and the last as [a corrected copy](bug-epoch_at_plain_device.md). All 109 controls passed on 821a470.
 
+**The last pass ended likewise.** Three model testers found 22 bugs in b722bf3. Four others tried the fixes and found 9, of which 7 were regressions, and a second reader found three more regressions by reading.
+One fix was [undone](bug-degraded_mesh_lists_working_devices_absent.md). Two regressions are only partly repaired: [a refused list in an epoch](bug-refused_list_returns_with_device.md) and [a corrected backward step](bug-corrected_backward_step_expires_inputs.md).
+On d3a33f8, all 109 scripts and their controls passed, five as corrected copies. A model tester's record of 25,813 requests under 171 faults had no lost input or wrong answer, but 4 of 77 recoveries with the default solver took over 30 s.
+
 ## What the fixes cost
 
 Simulated, on seeds 7401 to 7403, with no safety violation. Shares are on time, and seconds are the worst cycle's.
@@ -41,4 +45,4 @@ Simulated, on seeds 7401 to 7403, with no safety violation. Shares are on time, 
 | `hopping`, 4,000 | 133, 128, 82 s | 62, 86, 60 s | 65, 99, 81 s | 78, 82, 69 s |
 | slow radio, 4,000 | 70, 96, 109 s | 62, 65, 56 s | 62, 69, 56 s | 63, 76, 62 s |
 
-**Not done.** Of the last 20,000 seeds of [the fault search](fault-search.md), the 27 that only settled late are not traced. The tables of docs/performance.md were not measured again.
+**Not done.** That table lacks the fixes after ed73462; docs/performance.md has them, on other seeds. Of the last 20,000 seeds of [the fault search](fault-search.md), the 19 that were only late are not traced.
