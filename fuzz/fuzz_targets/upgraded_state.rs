@@ -1,4 +1,4 @@
-//! An edited stored state of format version 2, with a valid checksum. Its device starts from it and begins the succession.
+//! An edited stored state of format version 2, with a valid checksum. Its device starts from it and begins the log migration.
 #![no_main]
 
 #[allow(dead_code)]

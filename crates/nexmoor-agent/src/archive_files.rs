@@ -202,7 +202,7 @@ pub(crate) struct ArchiveWriter {
 }
 
 impl ArchiveWriter {
-    /// Starts reading the archive in `directory`, whose manifests `recovery_key` must vouch for.
+    /// Starts reading the archive in `directory`, whose manifests `recovery_key` must attest.
     pub fn spawn(directory: PathBuf, recovery_key: PublicKey) -> io::Result<Self> {
         let ((writes, write_receiver), (result_sender, results)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());

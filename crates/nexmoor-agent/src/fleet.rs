@@ -112,7 +112,7 @@ pub(crate) enum StoreError {
     NotReady(#[from] ReadinessError),
 }
 
-/// Refuses a `manifest` whose succession would misread `cycle` of `earlier`.
+/// Refuses a `manifest` whose log migration would misread `cycle` of `earlier`.
 fn check_cycle(manifest: &Manifest, earlier: &Manifest, cycle: Option<u64>) -> Result<(), StoreError> {
     let is_misdated = cycle.is_some_and(|cycle| manifest.misdates_cycle(earlier, cycle));
     (!is_misdated).then_some(()).ok_or(StoreError::MisdatedCycle(earlier.version))

@@ -12,7 +12,7 @@ use crate::environment::Environment;
 use crate::manifest::Committee;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::time::Duration;
-use crate::transport::{Audience, Publication, Topic};
+use crate::transport::{Audience, OutboundRequest, Topic};
 use crate::wire::{Proposal, RequestBody};
 use crate::{Instant, Mesh, NodeId, ZoneId};
 
@@ -108,7 +108,7 @@ pub(crate) fn poll_date_check(runtime: &mut Runtime) -> bool {
 }
 
 /// Returns whether the next binding round needs a new input before its date is checked: the mesh time is in the cycle that
-/// the log binds next, or a roll call has polled this device (`is_polled`) and it holds no binding round of that cycle or a later one.
+/// the log binds next, or a full poll has polled this device (`is_polled`) and it holds no binding round of that cycle or a later one.
 pub(crate) fn is_input_due(runtime: &Runtime, is_polled: bool) -> bool {
     let next_cycle = find_latest_binding_cycle(runtime).map(|latest| latest.saturating_add(1));
     let cycle = Some(runtime.environment.get_cycle_position().cycle);
@@ -350,9 +350,9 @@ impl Clock {
             Topic::Clock,
             self.nonce,
             || RequestBody::ReadClock { is_for_site },
-            |item| Publication {
+            |item| OutboundRequest {
                 response_time: if is_for_site { timeout / 2 } else { Duration::ZERO },
-                ..Publication::new(Audience::Each, poll.committee.members.clone(), item)
+                ..OutboundRequest::new(Audience::Each, poll.committee.members.clone(), item)
             },
         );
         let is_final = slot.is_finished() || runtime.environment.poll_deadline(poll.start + timeout * 2);

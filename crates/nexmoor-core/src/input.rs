@@ -243,7 +243,7 @@ impl Order {
     }
 
     /// Returns whether a device may store this order, which a rotation or a change of its parameter may have revoked.
-    /// Until the succession, its value may be in force or have superseded others, and a recovery needs its signature.
+    /// Until the log migration, its value may be in force or have superseded others, and a recovery needs its signature.
     pub(crate) fn is_storable(&self, environment: &Environment) -> bool {
         let Environment { mesh, verifier, .. } = environment;
         match self.validate(mesh, &**verifier) {

@@ -1,4 +1,4 @@
-//! A manifest that the mesh's recovery key vouches for.
+//! A manifest that the mesh's recovery key attests.
 
 use std::sync::{Arc, OnceLock};
 
@@ -71,7 +71,7 @@ impl LedgerManifest {
         if !has_receipts(certificates) && self.mesh.get_manifest().lineage.placement_version > 0 {
             return Err(ReplayError::UnsupportedFormat(certificates[0]).into());
         }
-        // Nothing certifies that a round was replaced. So a copy that omits conclusions must not hide the allocation.
+        // Nothing certifies that a round was replaced. So a copy that omits phase results must not hide the allocation.
         let workflow = &self.mesh.get_manifest().workflow;
         let has_result = |index: usize| !replay.is_stage_unfinished(index);
         let is_sufficient = match find_allocation_stage(workflow) {

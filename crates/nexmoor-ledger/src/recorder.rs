@@ -11,7 +11,7 @@ use std::time::Duration;
 use nexmoor_agent::types::ArchiveReport;
 use nexmoor_core::archive::{
     CertifiedRound, MAX_DOWNLOAD_COUNT, PartStatus, RETENTION_TIME, RoundReplay, read_manifest_version,
-    remove_last_conclusion,
+    remove_last_phase_result,
 };
 use nexmoor_core::stage::Registry;
 use nexmoor_core::wire::{PartKey, UsedCycles};
@@ -69,14 +69,14 @@ struct RegionFetches {
 }
 
 impl RegionFetches {
-    /// Removes the conclusions from the last iteration on, since a region's holders may have stopped before they had its
+    /// Removes the phase results from the last iteration on, since a region's holders may have stopped before they had its
     /// details. Returns `None` if there is no iteration that the round can be stored without.
     fn remove_last_iteration(&mut self, registry: &Registry) -> Option<()> {
         let (cycle, mut certificates) =
             (self.replay.get_round().binding_cycle?, self.evidence.certificates.clone());
         let max_iteration_count = self.replay.count_iterations().checked_sub(1)?;
         let mut replay = loop {
-            certificates = remove_last_conclusion(&certificates)?;
+            certificates = remove_last_phase_result(&certificates)?;
             let replay = self.manifest.start_replay(registry, cycle, &certificates).ok()?;
             if replay.count_iterations() <= max_iteration_count {
                 break replay;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nexmoor_core::agent::harness::{Harness, Stimulus};
 use nexmoor_core::crypto::{Digest, SoftwareVerifier, encode_value};
-use nexmoor_core::wire::{Certificate, Dependency, Derivation, Envelope, Item, Message, SuccessionReply};
+use nexmoor_core::wire::{Certificate, Dependency, Derivation, Envelope, Item, LogMigrationReply, Message};
 use nexmoor_core::{AgentConfig, Instant, NodeId, OutboundFilter};
 use nexmoor_plan::{KeySource, Plan, build_plan};
 use nexmoor_testbed::fault::FaultKind;
@@ -90,15 +90,15 @@ fn a_route_that_repeats_a_device_is_not_relayed() {
     assert_eq!([1, 2, 4000].map(count_copies), [1, 0, 0]);
 }
 
-/// The bytes are those of a succession's table of 58,000 blank entries, as release 0.3.0 encoded it.
+/// The bytes are those of a log migration's table of 58,000 blank entries, as release 0.3.0 encoded it.
 #[test]
 fn a_relay_does_not_expand_a_table() {
     let plan = create_plan();
-    let reply = SuccessionReply::Derivation(Arc::new(Certificate {
+    let reply = LogMigrationReply::Derivation(Arc::new(Certificate {
         content: Derivation { plan: Digest::default(), table: Digest::default() },
         signatures: Vec::new(),
     }));
-    let message = build_message(vec![HAS_CHILD, 1 | IS_TARGET], Item::Succession(reply.clone()));
+    let message = build_message(vec![HAS_CHILD, 1 | IS_TARGET], Item::LogMigration(reply.clone()));
     let mut prefix = message.encode(&plan.mesh);
     prefix.truncate(prefix.len() - encode_value(&reply).len());
     let (variant, no_fields, columns) = (1u8, 0u8, vec![0u8; 19]);
@@ -143,7 +143,7 @@ fn record_messages(scenario: &Scenario) -> Vec<Message> {
             Message::Routed(Envelope { item: Item::Request(signed), .. }) => {
                 format!("{:?}", signed.content.body)
             }
-            Message::Routed(Envelope { item: Item::Succession(reply), .. }) => format!("{reply:?}"),
+            Message::Routed(Envelope { item: Item::LogMigration(reply), .. }) => format!("{reply:?}"),
             Message::Routed(envelope) => format!("{:?}", envelope.item),
             message => format!("{message:?}"),
         };

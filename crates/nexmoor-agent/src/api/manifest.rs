@@ -54,7 +54,7 @@ async fn update_manifest(
     )
 }
 
-/// Buffers `body` while `trusted_key` vouches for it. Otherwise it discards the rest as it arrives, because
+/// Buffers `body` while `trusted_key` attests it. Otherwise it discards the rest as it arrives, because
 /// most clients read the error only after their upload.
 async fn read_body(mut body: Body, trusted_key: &PublicKey) -> Result<Vec<u8>, ManifestError> {
     // glibc maps a block of 32 MiB separately, so only its written pages are resident, and `free` unmaps them.

@@ -86,7 +86,7 @@ impl Agent {
 
     /// Returns whether this device knows a decision under the running manifest.
     pub fn is_manifest_decided(&self) -> bool {
-        !self.protocol.runtime.is_awaiting_succession()
+        !self.protocol.runtime.is_awaiting_log_migration()
     }
 
     /// Returns the signed form of the running manifest.

@@ -82,7 +82,7 @@ impl Agent {
         next.get_epoch_version() > running.version || retired.count() >= council.quorum.into()
     }
 
-    /// Returns whether the succession of `next` could misread what the running log decides until `switch_time`.
+    /// Returns whether the log migration of `next` could misread what the running log decides until `switch_time`.
     fn misreads_log(&self, next: &Manifest, switch_time: Duration) -> bool {
         let (running, proposal) =
             (self.get_mesh().get_manifest(), self.protocol.runtime.get_latest_proposal());
@@ -128,7 +128,7 @@ impl Agent {
             .map(|log| log.index.version)
     }
 
-    /// Returns the latest cycle that an earlier log has bound, at a member of its council that lacks the succession.
+    /// Returns the latest cycle that an earlier log has bound, at a member of its council that lacks the log migration.
     pub fn find_earlier_binding_cycle(&self) -> Option<u64> {
         let ballot = self.protocol.runtime.get_member_state().earlier_ballot.as_ref()?;
         ballot.content.proposal.get_header()?.get_latest_binding_cycle()
@@ -211,7 +211,7 @@ impl Agent {
         let incumbents = neighbors
             .iter()
             .map(|neighbor| neighbor.has_complete_disk && !manifest.lineage.added.contains(neighbor.node));
-        let is_adopted = !runtime.is_awaiting_succession()
+        let is_adopted = !runtime.is_awaiting_log_migration()
             || (runtime.get_member_state().complete_from.is_none()
                 && self.distribution.poll_adoption(incumbents));
         self.slots.links.set_key_notices(manifest.version, manifest.version > 1 && is_adopted);

@@ -22,7 +22,7 @@ pub enum Stimulus {
     /// A client submits a valid parameter.
     Parameter(SignedParameter),
     /// A client publishes a value under this tag.
-    Publication(&'static str, TagValue),
+    OutboundRequest(&'static str, TagValue),
     /// A client subscribes to a tag of this publisher.
     Subscription(NodeId, &'static str),
     /// Only time passes.
@@ -55,7 +55,7 @@ impl Harness {
             }
             Stimulus::Input(values) => _ = protocol.submit_input(Some(values)),
             Stimulus::Parameter(parameter) => _ = store.submit_order(Order::Parameter(parameter)),
-            Stimulus::Publication(tag, value) => {
+            Stimulus::OutboundRequest(tag, value) => {
                 _ = protocol.pubsub.publisher.insert_value(environment, tag, value)
             }
             Stimulus::Subscription(publisher, tag) => {

@@ -52,7 +52,7 @@ pub(crate) struct Chain {
     links: Vec<Link>,
     /// The latest decision, if it is later than those.
     latest: Option<Decision>,
-    /// The latest decision whose basis is a binding round.
+    /// The latest decision whose input snapshot is a binding round.
     binding: Option<Decision>,
 }
 
@@ -196,7 +196,7 @@ impl Chain {
                 || proposal.configuration_round == latest.configuration_round)
     }
 
-    /// Returns whether the configuration of `round` is in force in the basis of a current decision.
+    /// Returns whether the configuration of `round` is in force in the input snapshot of a current decision.
     fn is_in_use(&self, round: Round) -> bool {
         let mut headers =
             self.list_current_decisions().filter_map(|decision| decision.content.proposal.get_header());

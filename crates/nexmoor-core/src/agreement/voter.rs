@@ -51,7 +51,7 @@ impl<V: PartialEq> Voter<V> {
                 .as_ref()
                 .is_none_or(|(own_view, locked)| *locked == value || lock_view > Some(*own_view));
         if is_allowed {
-            // Members that kept superseded locks could leave a succession without an agreeing quorum.
+            // Members that kept superseded locks could leave a log migration without an agreeing quorum.
             self.lock.take_if(|(_, locked)| *locked != value);
             (self.view, self.prepared) = (view, Some((view, value)));
         }

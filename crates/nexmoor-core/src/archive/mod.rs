@@ -19,7 +19,7 @@ use crate::Mesh;
 use crate::manifest::Medium;
 pub use crate::pipeline::{
     CertifiedPhase, CertifiedRound, DeviceResult, RegionContent, RegionReader, ReplayError, RoundReplay,
-    read_manifest_version, remove_last_conclusion, verify_certificates,
+    read_manifest_version, remove_last_phase_result, verify_certificates,
 };
 use crate::time::Duration;
 

@@ -58,7 +58,7 @@ impl Archive {
 
     /// Stores `content`, unless the stored version of that part states at least as much.
     fn insert_part(&mut self, now: Instant, mut content: EncodedPart, is_saved: bool) {
-        let get_rank = |part: &EncodedPart| (part.conclusion_count, part.is_final);
+        let get_rank = |part: &EncodedPart| (part.phase_result_count, part.is_final);
         self.parts.retain(|part| {
             now < part.expiry
                 && (part.content.key != content.key || get_rank(&part.content) >= get_rank(&content))

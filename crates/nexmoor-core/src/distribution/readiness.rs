@@ -4,8 +4,8 @@ use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use crate::log_migration::REQUIRED_SITE_COUNT;
 use crate::manifest::{Committee, Configuration, Sites};
-use crate::succession::REQUIRED_SITE_COUNT;
 use crate::wire::{Membership, NodeSet, Threshold};
 use crate::{Mesh, NodeId};
 
@@ -38,7 +38,7 @@ fn format_names(mesh: &Mesh, nodes: impl Iterator<Item = NodeId>) -> String {
 }
 
 impl Mesh {
-    /// Returns whether the first committees can decide the succession and a round without the `unavailable` devices.
+    /// Returns whether the first committees can decide the log migration and a round without the `unavailable` devices.
     pub fn can_start_without(&self, unavailable: &NodeSet) -> bool {
         let (Configuration { council, roots, regions }, lineage) =
             (&**self.get_first_configuration(), &self.get_manifest().lineage);
@@ -52,9 +52,9 @@ impl Mesh {
         };
         let informed =
             list_available(&council.members).into_iter().filter(|node| !lineage.added.contains(*node));
-        let can_vouch = informed.count() > council.get_fault_tolerance()
+        let can_attest = informed.count() > council.get_fault_tolerance()
             || is_met(Threshold::for_quorum(&Committee::new(lineage.endorsers.clone())));
-        can_vouch
+        can_attest
             && is_met(Threshold::for_quorum(council))
             && roots.iter().any(|root| is_met(Threshold::for_root_value(self, root)))
             && regions.iter().all(can_derive)

@@ -1,5 +1,5 @@
 //! Ends the life of the records, batches and summaries that an undecided round has gathered in an earlier cycle. They
-//! would show devices as present that the next roll call has not heard.
+//! would show devices as present that the next full poll has not heard.
 
 use crate::Instant;
 use crate::environment::Environment;

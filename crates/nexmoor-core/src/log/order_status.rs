@@ -15,7 +15,7 @@ pub(crate) struct OrderView<'a> {
     runtime: &'a Runtime,
     /// The header of the latest outcome.
     header: Option<&'a RoundHeader>,
-    /// The values of the latest decision, which may be earlier or later. A succession has no header of its own.
+    /// The values of the latest decision, which may be earlier or later. A log migration has no header of its own.
     decision: RoundHeader,
 }
 
@@ -84,7 +84,7 @@ impl<'a> OrderView<'a> {
     pub fn find_decided_devices(&self) -> Option<Vec<String>> {
         let (manifest, rank) = (self.runtime.environment.mesh.get_manifest(), self.find_decided_rank(None)?);
         // A version above the floor would also replace the earlier lists that this device has missed.
-        if self.runtime.is_awaiting_succession()
+        if self.runtime.is_awaiting_log_migration()
             && self.header.is_none()
             && rank.0 < manifest.lineage.order_rules.version_floor
         {

@@ -15,7 +15,7 @@ use crate::wire::RoundHeader;
 struct PendingOrder {
     ticket: Ticket,
     order: Order,
-    /// Whether the running manifest accepts the order. If not, only the succession can still hold it.
+    /// Whether the running manifest accepts the order. If not, only the log migration can still hold it.
     is_valid: bool,
     /// The version of the manifest under which it was stored.
     manifest_version: u32,

@@ -42,11 +42,12 @@ impl RecordPool {
 
     /// Stores a verified record unless the held one is provably as new, and returns whether it did.
     pub fn insert_record(&mut self, signed: &Arc<Signed<Record>>, is_for_recipient: bool) -> bool {
-        let Record { node, stamp, .. } = signed.content;
-        let is_new = self.find_record(node).is_none_or(|held| match held.stamp.boot == stamp.boot {
-            true => held.stamp.sequence < stamp.sequence,
-            false => !held.ancestry.has_boot(stamp.boot),
-        });
+        let Record { node, record_version, .. } = signed.content;
+        let is_new =
+            self.find_record(node).is_none_or(|held| match held.record_version.boot == record_version.boot {
+                true => held.record_version.sequence < record_version.sequence,
+                false => !held.ancestry.has_boot(record_version.boot),
+            });
         if is_new {
             self.records.insert(node, PooledRecord { signed: signed.clone(), is_for_recipient, chunk: None });
         }
@@ -132,21 +133,26 @@ impl RecordPool {
 mod tests {
     use super::*;
     use crate::crypto::Signature;
-    use crate::wire::{Ancestry, Boot, RecordStamp};
+    use crate::wire::{Ancestry, Boot, RecordVersion};
 
     fn create_record(node: u32, boot: u8, sequence: u32, predecessor: u8) -> Arc<Signed<Record>> {
-        let create_stamp = |boot, sequence| RecordStamp { boot: Boot([boot; 6]), sequence };
-        let ancestry = Ancestry { boots: Vec::from([create_stamp(predecessor, 0)]), ..Ancestry::default() };
-        let content =
-            Record { node: NodeId(node), stamp: create_stamp(boot, sequence), ancestry, ..Record::default() };
+        let create_record_version = |boot, sequence| RecordVersion { boot: Boot([boot; 6]), sequence };
+        let ancestry =
+            Ancestry { boots: Vec::from([create_record_version(predecessor, 0)]), ..Ancestry::default() };
+        let content = Record {
+            node: NodeId(node),
+            record_version: create_record_version(boot, sequence),
+            ancestry,
+            ..Record::default()
+        };
         Arc::new(Signed { content, signature: Signature::from_bytes(&[0; 64]) })
     }
 
     #[test]
     fn a_delayed_record_does_not_replace_a_later_one() {
         let mut pool = RecordPool::default();
-        let stamps = [(1, 5, 0), (1, 4, 0), (2, 1, 1), (1, 6, 0), (2, 1, 1), (3, 1, 0)];
-        let results = stamps.map(|(boot, sequence, predecessor)| {
+        let record_versions = [(1, 5, 0), (1, 4, 0), (2, 1, 1), (1, 6, 0), (2, 1, 1), (3, 1, 0)];
+        let results = record_versions.map(|(boot, sequence, predecessor)| {
             pool.insert_record(&create_record(7, boot, sequence, predecessor), false)
         });
         assert_eq!(results, [true, false, true, false, false, true]);
@@ -160,7 +166,7 @@ mod tests {
             pool.take_chunk(false);
         }
         let sent = Vec::from_iter(pool.get_chunks().iter().flat_map(|(_, chunk)| chunk.iter()));
-        assert!(sent.len() == 20 && sent.iter().all(|signed| signed.content.stamp.sequence == 50));
+        assert!(sent.len() == 20 && sent.iter().all(|signed| signed.content.record_version.sequence == 50));
         assert!(pool.take_chunk(true).is_none());
     }
 

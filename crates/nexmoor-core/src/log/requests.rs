@@ -4,7 +4,7 @@
 //! acknowledged by then. Without replicas, only the round after that one has polled every device after the call.
 
 use crate::Round;
-use crate::wire::Demand;
+use crate::wire::RoundTrigger;
 
 #[derive(Clone, Default)]
 pub(crate) struct RoundRequests {
@@ -36,7 +36,7 @@ impl RoundRequests {
         (call <= self.answered.0).then_some(self.answered.1)
     }
 
-    /// Handles an outcome on the basis of `round`. `call` preceded the record that it has newly shown.
+    /// Handles an outcome on the input snapshot of `round`. `call` preceded the record that it has newly shown.
     pub fn handle_outcome(&mut self, round: Round, call: Option<u64>, has_replicas: bool) {
         let admitted = call.filter(|call| *call > self.answered.0).map(|call| (call, round));
         let answered = match has_replicas {
@@ -47,13 +47,13 @@ impl RoundRequests {
         self.admitted = self.admitted.or(admitted.filter(|(call, _)| *call > self.answered.0));
     }
 
-    /// Ends the wait of the clients once no submission `is_pending`, and returns the demand for the next record.
-    pub fn update_demand(&mut self, is_pending: bool) -> Demand {
+    /// Ends the wait of the clients once no submission `is_pending`, and returns the trigger for the next record.
+    pub fn update_trigger(&mut self, is_pending: bool) -> RoundTrigger {
         self.is_client_waiting &= is_pending;
         match () {
-            _ if self.call_count > self.answered.0 => Demand::RollCall,
-            _ if self.is_client_waiting => Demand::Client,
-            _ => Demand::None,
+            _ if self.call_count > self.answered.0 => RoundTrigger::FullPoll,
+            _ if self.is_client_waiting => RoundTrigger::Client,
+            _ => RoundTrigger::None,
         }
     }
 }
@@ -69,9 +69,9 @@ mod tests {
         requests.handle_outcome(Round(4), None, true);
         requests.handle_outcome(Round(5), Some(first), true);
         assert_eq!([first, second].map(|call| requests.get_fresh_round(call)), [Some(Round(5)), None]);
-        assert_eq!(requests.update_demand(false), Demand::RollCall);
+        assert_eq!(requests.update_trigger(false), RoundTrigger::FullPoll);
         requests.handle_outcome(Round(6), Some(second), true);
-        assert_eq!(requests.update_demand(false), Demand::None);
+        assert_eq!(requests.update_trigger(false), RoundTrigger::None);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use crate::crypto::Digest;
 use crate::runtime::{Runtime, Verdict};
 use crate::table::Table;
-use crate::transport::{Audience, Publication, Topic};
+use crate::transport::{Audience, OutboundRequest, Topic};
 use crate::wire::{Dependency, Item};
 use crate::{Mesh, Round, ZoneId};
 
@@ -70,7 +70,7 @@ impl TableFetcher {
                 }
                 let request = Item::Fetch(Vec::from([decision, Dependency::Table(*digest)]));
                 let response_time = environment.timing.get_local_timeout();
-                Publication { response_time, ..Publication::new(Audience::Any, holders, request) }
+                OutboundRequest { response_time, ..OutboundRequest::new(Audience::Any, holders, request) }
             });
         }
     }

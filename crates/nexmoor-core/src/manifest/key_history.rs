@@ -123,7 +123,7 @@ impl Manifest {
         }
     }
 
-    /// Checks that what this manifest states about the version of `earlier` is true of `earlier`. A succession reads each
+    /// Checks that what this manifest states about the version of `earlier` is true of `earlier`. A log migration reads each
     /// earlier log by its version alone, for which an older copy of the plan directory may have planned another manifest.
     ///
     /// Every descendant passes. So does a manifest of a later operator key, whose rotation has read the running one.

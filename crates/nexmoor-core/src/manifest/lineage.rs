@@ -26,7 +26,7 @@ pub struct Epoch {
 }
 
 /// Names the logs whose used cycles may lie in the future, because a stolen key or a planner's clock chose them. A
-/// succession counts the cycles up to its own as used instead.
+/// log migration counts the cycles up to its own as used instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CycleReset {
     /// It applies to the logs of the manifests before this version.
@@ -45,7 +45,7 @@ impl CycleReset {
 /// What the planner knows about the earlier manifests.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
-    /// Devices of earlier manifests. They or the first council must vouch for the checkpoint of the first decision.
+    /// Devices of earlier manifests. They or the first council must attest the checkpoint of the first decision.
     pub endorsers: Vec<NodeId>,
     /// Devices whose keys are new in this manifest, so that they have no earlier input.
     pub added: NodeSet,
@@ -57,7 +57,7 @@ pub struct Lineage {
     /// releases use the upper half of its range.
     pub is_format_1: bool,
     /// Whether it was signed in format version 1 or 2. A release with replicas in place of tables may have run rounds
-    /// under it, so this release skips a further quarter of the range, and begins with a succession.
+    /// under it, so this release skips a further quarter of the range, and begins with a log migration.
     #[serde(skip)]
     pub predates_tables: bool,
     /// How the parameters and the suspension list continue.
@@ -107,7 +107,7 @@ impl Lineage {
         !self.lost.contains(node) && !self.avoided.contains(node)
     }
 
-    /// Returns whether a succession discards the used cycles of the manifest with `version` and `digest`.
+    /// Returns whether a log migration discards the used cycles of the manifest with `version` and `digest`.
     pub fn resets_cycles(&self, version: u32, digest: Digest) -> bool {
         self.cycle_reset.is_some_and(|reset| reset.applies_to(version, digest))
             && !self.trusted_digests.contains(&digest)
@@ -160,19 +160,19 @@ impl Manifest {
         Round(u64::from(self.version - 1) * ROUNDS_PER_MANIFEST + quarter_count * ROUNDS_PER_MANIFEST / 4)
     }
 
-    /// Returns whether the log begins with a succession.
+    /// Returns whether the log begins with a log migration.
     pub(crate) fn has_earlier_log(&self) -> bool {
         self.version > 1 || self.lineage.predates_tables
     }
 
-    /// Returns whether the operator vouches that the lost devices are stopped, and that the empty disks may take part.
-    /// An epoch of an earlier release has had its succession.
+    /// Returns whether the operator attests that the lost devices are stopped, and that the empty disks may take part.
+    /// An epoch of an earlier release has had its log migration.
     pub(crate) fn starts_epoch(&self) -> bool {
         !self.lineage.predates_tables
             && self.lineage.epoch.is_some_and(|epoch| epoch.first_version == self.version)
     }
 
-    /// Returns whether the epoch has yet to have its succession, if `next_round` follows the latest decision.
+    /// Returns whether the epoch has yet to have its log migration, if `next_round` follows the latest decision.
     pub(crate) fn is_epoch_pending(&self, next_round: Round) -> bool {
         self.starts_epoch()
             || (!self.lineage.predates_tables
@@ -191,7 +191,7 @@ impl Manifest {
         Digest::compute("operator keys", &(self.operator_key, &self.delegation))
     }
 
-    /// Returns whether a succession would give `cycle` of `earlier` another start or period, and could thus bind its
+    /// Returns whether a log migration would give `cycle` of `earlier` another start or period, and could thus bind its
     /// time again. A later operator key resets those cycles instead, unless it trusts `earlier`.
     pub fn misdates_cycle(&self, earlier: &Self, cycle: u64) -> bool {
         let actual = &earlier.workflow.policy;

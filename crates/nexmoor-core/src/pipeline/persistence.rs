@@ -24,16 +24,16 @@ impl Computation {
             list_iteration_keys(self, *region)
                 .filter_map(|(_, key)| Some((key.0, *region, state.find_details(key)?)))
         }));
-        let count = Some(self.count_conclusions() as usize + self.details.len() + region_details.len());
+        let count = Some(self.count_phase_results() as usize + self.details.len() + region_details.len());
         if self.stored_count == count && runtime.get_member_state().iterations.binding.is_some() {
             return;
         }
         let stored = StoredComputation {
-            conclusions: self
+            phase_results: self
                 .history
                 .iter()
                 .flatten()
-                .map(|(_, conclusion)| conclusion.to_certificate())
+                .map(|(_, phase_result)| phase_result.to_certificate())
                 .collect(),
             upper_details: self.details.values().cloned().collect(),
             region_details: region_details
@@ -50,13 +50,13 @@ impl Computation {
 
 impl Computations {
     /// Applies the stored values to the computation at `index`. They are verified like received ones, so those of another
-    /// basis have no effect.
+    /// input snapshot have no effect.
     fn restore_progress(&mut self, runtime: &Runtime, index: usize) {
         let Some(stored) = &runtime.get_member_state().iterations.binding else { return };
-        for conclusion in &stored.conclusions {
-            self.handle_conclusion(&runtime.environment, conclusion, &[]);
-            if self.0[index].has_concluded(conclusion.content.phase) {
-                self.0[index].insert_details(&conclusion.content, &stored.upper_details);
+        for phase_result in &stored.phase_results {
+            self.handle_phase_result(&runtime.environment, phase_result, &[]);
+            if self.0[index].has_concluded(phase_result.content.phase) {
+                self.0[index].insert_details(&phase_result.content, &stored.upper_details);
             }
         }
         for (phase, region, details) in &stored.region_details {
@@ -68,7 +68,7 @@ impl Computations {
     /// released result hold it durably.
     pub fn persist_binding_round(&mut self, runtime: &mut Runtime) {
         let is_binding = |computation: &Computation| {
-            computation.decision.is_some() && computation.basis.header.binding_cycle.is_some()
+            computation.decision.is_some() && computation.snapshot.header.binding_cycle.is_some()
         };
         let indexes = (0..self.0.len()).filter(|index| is_binding(&self.0[*index]));
         let Some(index) = indexes.max_by_key(|index| self.0[*index].proposal.round) else { return };
@@ -86,12 +86,13 @@ impl Computations {
         }
     }
 
-    /// Returns whether the latest basis binds the current cycle and makes progress, and has an iteration. Before its first one,
+    /// Returns whether the latest input snapshot binds the current cycle and makes progress, and has an iteration. Before its first one,
     /// the previous binding round predicts that.
     pub fn poll_binding_iteration(&mut self, runtime: &mut Runtime) -> bool {
         let Some(computation) = self.find_latest(runtime) else { return false };
         runtime.get_member_state().iterations.binding.is_some()
-            && computation.basis.header.binding_cycle == Some(runtime.environment.get_cycle_position().cycle)
+            && computation.snapshot.header.binding_cycle
+                == Some(runtime.environment.get_cycle_position().cycle)
             && !computation.evaluator.is_complete()
             && !runtime.environment.poll_deadline(computation.get_stall_time(&runtime.environment))
     }

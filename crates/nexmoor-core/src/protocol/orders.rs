@@ -44,9 +44,9 @@ fn request_orders(runtime: &mut Runtime) {
     }
 }
 
-/// Follows the first decision that this device holds of a log with a succession. Only that can have kept the value of a
+/// Follows the first decision that this device holds of a log with a log migration. Only that can have kept the value of a
 /// revoked order in force, so the other revoked orders are dropped, and those that this device lacks are fetched.
-pub(super) fn apply_succession(runtime: &mut Runtime) {
+pub(super) fn apply_log_migration(runtime: &mut Runtime) {
     let mut orders =
         runtime.get_device_state().orders.clone().retain_valid(|held| !is_void(runtime, &held.order));
     let revoked_orders = core::mem::take(&mut runtime.store.modify_state().device.revoked_orders);

@@ -36,7 +36,8 @@ impl SiteMember {
         let (latest, cycle) =
             (runtime.get_latest_proposal().clone(), runtime.environment.get_cycle_position().cycle);
         let current = computations.list_mut().filter(|computation| {
-            computation.proposal.round > latest.round || computation.basis.header.binding_cycle == Some(cycle)
+            computation.proposal.round > latest.round
+                || computation.snapshot.header.binding_cycle == Some(cycle)
         });
         let proposals = current.map(|computation| &computation.proposal).chain([&latest]);
         self.tables.update_needs(runtime, proposals.map(|proposal| (proposal.tables[index], proposal.round)));
@@ -105,18 +106,23 @@ impl SiteMember {
         let (is_from_site, is_from_root) =
             (sites.contains(header.author), configuration.list_proposers().contains(&header.author));
         match body {
-            RequestBody::Advance { basis, task, progress, .. } => {
-                return self.stages.handle_advance(runtime, computations, header, (*basis, *task, *progress));
+            RequestBody::Advance { snapshot, task, progress, .. } => {
+                return self.stages.handle_advance(
+                    runtime,
+                    computations,
+                    header,
+                    (*snapshot, *task, *progress),
+                );
             }
             RequestBody::Reduce { phase, commits, .. } => {
                 return self.stages.handle_reduce(runtime, computations, header, *phase, commits);
             }
-            RequestBody::Release { basis, progress, cells, explicit, .. } => {
+            RequestBody::Release { snapshot, progress, cells, explicit, .. } => {
                 return self.stages.handle_release(
                     runtime,
                     computations,
                     header,
-                    (*basis, *progress),
+                    (*snapshot, *progress),
                     (cells.as_deref(), explicit),
                 );
             }

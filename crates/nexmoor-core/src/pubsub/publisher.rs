@@ -17,7 +17,7 @@ use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::runtime::Runtime;
 use crate::time::Duration;
-use crate::transport::{Audience, Publication};
+use crate::transport::{Audience, OutboundRequest};
 use crate::wire::{Item, PubsubBody, PubsubMessage};
 use crate::{Instant, NodeId, Version};
 
@@ -267,9 +267,9 @@ impl Publisher {
             if let (Some(topic), Some(TagSlot { item: Some(item), last_sent, .. })) =
                 (lease.topic, self.slots.get(&lease.tag))
             {
-                let slot = runtime.transport.publish_topic(topic, Digest::default(), || Publication {
+                let slot = runtime.transport.publish_topic(topic, Digest::default(), || OutboundRequest {
                     response_time,
-                    ..Publication::new(Audience::Each, [lease.subscriber].into(), item.clone())
+                    ..OutboundRequest::new(Audience::Each, [lease.subscriber].into(), item.clone())
                 });
                 slot.replace_repetition(item, if *last_sent == now { now } else { self.value_release });
             }

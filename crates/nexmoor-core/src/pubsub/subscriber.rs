@@ -17,7 +17,7 @@ use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::runtime::{Runtime, Verdict};
 use crate::time::Duration;
-use crate::transport::{Audience, Publication, Topic};
+use crate::transport::{Audience, OutboundRequest, Topic};
 use crate::wire::{PubsubBody, PubsubMessage, Stamp};
 use crate::{Event, Instant, Manifest, NodeId, Version};
 
@@ -117,11 +117,11 @@ impl Subscription {
             let item = sign_message(&runtime.environment, boot, *publisher, tag, body);
             // The publisher paces its replies, so this one waits behind those to other requests.
             let response_time = runtime.environment.timing.get_timeout(0);
-            Publication {
+            OutboundRequest {
                 response_time,
                 // No link report may announce the publisher's return, and this rate is below that of an active lease.
                 max_backoff: RENEWAL_INTERVAL,
-                ..Publication::new(Audience::Each, [*publisher].into(), item)
+                ..OutboundRequest::new(Audience::Each, [*publisher].into(), item)
             }
         });
         if slot.get_timeout_count() > 0 && self.state == SubscriptionState::Active {

@@ -1,4 +1,4 @@
-//! What an algorithm can read: the mesh, the round's basis and settled upstream values.
+//! What an algorithm can read: the mesh, the round's input snapshot and settled upstream values.
 
 use alloc::format;
 use alloc::vec::Vec;

@@ -1,7 +1,7 @@
 //! Reads the stored state of format version 1.
 //!
 //! The device's own input and the parameters come first in it. The rest held the progress of a round, and copies of the
-//! neighbors' inputs. An input was acknowledged before it was copied, so only its device can vouch for it.
+//! neighbors' inputs. An input was acknowledged before it was copied, so only its device can attest it.
 
 use alloc::string::String;
 use alloc::vec::Vec;
@@ -11,7 +11,7 @@ use serde::Deserialize;
 use super::{DeviceState, EarlierLog, MemberState, StoredState};
 use crate::crypto::{Digest, PublicKey};
 use crate::input::{Order, SignedParameter};
-use crate::wire::{self, Boot, Reading, RecordStamp};
+use crate::wire::{self, Boot, Reading, RecordVersion};
 use crate::{Round, Version};
 
 #[derive(Deserialize)]
@@ -37,7 +37,7 @@ pub(super) fn decode_state(bytes: &[u8]) -> Option<StoredState> {
     let StatePrefix { owner, input_fields, input, parameters, .. } = postcard::from_bytes(bytes).ok()?;
     // An incarnation was the Unix time of a boot in milliseconds, so it bounds the time of the submission from below.
     let input = input.map(|input| wire::Input {
-        id: RecordStamp {
+        id: RecordVersion {
             boot: Boot(Digest::compute("format 1 input", &input.version).to_prefix()),
             sequence: 1,
         },

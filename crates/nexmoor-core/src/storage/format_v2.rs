@@ -19,7 +19,7 @@ use crate::table::{Entry, EntryInput, Table};
 use crate::time::Duration;
 use crate::wire::{
     Ancestry, Boot, CarriedTable, Certificate, Checkpoint, CompactValues, Input, NodeSet, OperatorValues,
-    Reading, RecordStamp, Signed, Source, UsedCycles, compute_known_answer, decode_values,
+    Reading, RecordVersion, Signed, Source, UsedCycles, compute_known_answer, decode_values,
 };
 use crate::{NodeId, Round, Version, ZoneId};
 
@@ -40,12 +40,12 @@ struct Configuration {
 #[derive(Deserialize)]
 struct Proposal {
     round: Round,
-    _basis: Option<Digest>,
+    _snapshot: Option<Digest>,
     _binding_cycle: Option<u64>,
     configuration: Option<Configuration>,
     _configuration_round: Round,
-    basis_round: Round,
-    _roll_call_round: Round,
+    snapshot_round: Round,
+    _full_poll_round: Round,
     used_cycles: UsedCycles,
     incomplete: Option<(Round, NodeSet)>,
     operator_values: OperatorValues,
@@ -124,9 +124,12 @@ struct Index {
 
 /// Returns the id and the round that stand for `version`, and that are ordered as versions were. The round counts the
 /// device's starts, and so is far below the rounds of the upgraded log.
-fn convert_version(Version { incarnation, sequence }: Version) -> (RecordStamp, Round) {
+fn convert_version(Version { incarnation, sequence }: Version) -> (RecordVersion, Round) {
     let boot = Boot(core::array::from_fn(|index| incarnation.to_be_bytes()[index + 2]));
-    (RecordStamp { boot, sequence: sequence.try_into().unwrap_or(u32::MAX) }, Round(incarnation >> u32::BITS))
+    (
+        RecordVersion { boot, sequence: sequence.try_into().unwrap_or(u32::MAX) },
+        Round(incarnation >> u32::BITS),
+    )
 }
 
 impl From<Device> for DeviceState {
@@ -135,7 +138,7 @@ impl From<Device> for DeviceState {
     ) -> Self {
         let (seen_id, round) = convert_version(input_version);
         let new_boot = Boot(Digest::compute("format 2 input", &(input_version, &reading)).to_prefix());
-        let id = if is_reading_versioned { seen_id } else { RecordStamp { boot: new_boot, sequence: 1 } };
+        let id = if is_reading_versioned { seen_id } else { RecordVersion { boot: new_boot, sequence: 1 } };
         let ancestry = Ancestry {
             redated_s: 0,
             confirmed_round: Round(round.0.saturating_sub(1)),
@@ -185,7 +188,7 @@ impl Index {
 
     /// Returns the checkpoint after `proposal`, or before the first one, with `configuration` in force.
     fn build_checkpoint(&self, proposal: Option<&Proposal>, configuration: &Configuration) -> Checkpoint {
-        let basis_round = proposal.map_or(Round(0), |proposal| proposal.basis_round);
+        let snapshot_round = proposal.map_or(Round(0), |proposal| proposal.snapshot_round);
         let mut sources = Vec::new();
         for (region, terms) in self.regions.iter().zip(&configuration.regions) {
             for (first_round, committee) in terms {
@@ -195,7 +198,7 @@ impl Index {
                 };
                 sources.push((self.list_devices(*region).map(|(node, _)| node).collect(), source));
                 // A term that a decided round has read holds the inputs of all earlier ones.
-                if (self.base_round.get_next()..=basis_round).contains(first_round) {
+                if (self.base_round.get_next()..=snapshot_round).contains(first_round) {
                     break;
                 }
             }

@@ -13,7 +13,7 @@ use crate::input::Order;
 use crate::manifest::{Committee, Configuration, KeyPrefix};
 use crate::table::TableStore;
 use crate::time::Duration;
-use crate::wire::{Ancestry, CarriedTable, Checkpoint, Input, RecordStamp};
+use crate::wire::{Ancestry, CarriedTable, Checkpoint, Input, RecordVersion};
 use crate::{NodeId, Round, ZoneId};
 
 #[derive(Deserialize)]
@@ -22,7 +22,7 @@ struct Device {
     input_fields: Vec<String>,
     input: Option<Input>,
     confirmed_round: Round,
-    boots: Vec<RecordStamp>,
+    boots: Vec<RecordVersion>,
     orders: Vec<Order>,
     submitted_version: u32,
 }

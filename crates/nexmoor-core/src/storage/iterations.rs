@@ -10,13 +10,13 @@ use serde::{Deserialize, Serialize};
 use crate::ZoneId;
 use crate::crypto::Digest;
 use crate::stage::Payload;
-use crate::wire::{Certificate, Conclusion};
+use crate::wire::{Certificate, PhaseResult};
 
 /// The progress of a binding round that has begun an iteration.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StoredComputation {
     /// Each follows those that its phase depends on.
-    pub conclusions: Vec<Arc<Certificate<Conclusion>>>,
+    pub phase_results: Vec<Arc<Certificate<PhaseResult>>>,
     /// The details of the zones above the regions.
     pub upper_details: Vec<Arc<Payload>>,
     /// The details of each stage's last iteration phase, with the phase's id and the region.
@@ -27,9 +27,9 @@ type ZoneDetails = BTreeMap<ZoneId, Arc<Payload>>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StoredIterations {
-    /// The conclusion that this root member has signed for each iteration phase of its `iteration_round`. It is empty if an
+    /// The phase result that this root member has signed for each iteration phase of its `iteration_round`. It is empty if an
     /// earlier release has signed them.
-    pub signed_conclusions: BTreeMap<Digest, Digest>,
+    pub signed_phase_results: BTreeMap<Digest, Digest>,
     /// It stays until a later binding round iterates, or ends without an iteration.
     pub binding: Option<StoredComputation>,
 }

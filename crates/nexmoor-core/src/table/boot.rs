@@ -7,14 +7,14 @@ use alloc::vec::Vec;
 
 use crate::Round;
 use crate::table::Entry;
-use crate::wire::{Ancestry, Boot, Input, Record, RecordStamp};
+use crate::wire::{Ancestry, Boot, Input, Record, RecordVersion};
 
 /// What one start of an agent holds in memory. The input and the [`Ancestry`] are on the disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct BootState {
-    /// The stamp of the latest record, and the id of the latest submission.
-    stamp: RecordStamp,
-    input_id: RecordStamp,
+    /// The record version of the latest record, and the id of the latest submission.
+    record_version: RecordVersion,
+    input_id: RecordVersion,
     /// The first round whose table was seen to hold this boot.
     confirmed_round: Option<Round>,
     is_input_current: bool,
@@ -23,14 +23,14 @@ pub struct BootState {
 impl BootState {
     /// Starts the newly drawn `boot`, and adds it to the disk's `ancestry`.
     pub fn new(boot: Boot, ancestry: &mut Ancestry) -> Self {
-        let stamp = RecordStamp { boot, sequence: 0 };
-        ancestry.record_stamp(stamp);
-        Self { stamp, input_id: stamp, ..Self::default() }
+        let record_version = RecordVersion { boot, sequence: 0 };
+        ancestry.remember_record_version(record_version);
+        Self { record_version, input_id: record_version, ..Self::default() }
     }
 
-    /// Returns the stamp of the latest record.
-    pub fn get_stamp(&self) -> RecordStamp {
-        self.stamp
+    /// Returns the record version of the latest record.
+    pub fn get_record_version(&self) -> RecordVersion {
+        self.record_version
     }
 
     /// Returns the round that has confirmed this boot.
@@ -39,17 +39,17 @@ impl BootState {
     }
 
     /// Returns whether the input with `id` was submitted in this boot.
-    pub fn is_own_input(&self, id: RecordStamp) -> bool {
+    pub fn is_own_input(&self, id: RecordVersion) -> bool {
         id.boot == self.input_id.boot
     }
 
     /// Returns whether `id` is of this boot, and later than its latest submission.
-    pub fn is_future_input(&self, id: RecordStamp) -> bool {
+    pub fn is_future_input(&self, id: RecordVersion) -> bool {
         self.is_own_input(id) && id.sequence > self.input_id.sequence
     }
 
     /// Returns the id of a new submission.
-    pub fn allocate_input_id(&mut self) -> RecordStamp {
+    pub fn allocate_input_id(&mut self) -> RecordVersion {
         self.input_id.sequence = self.input_id.sequence.saturating_add(1).min(Input::MAX_SEQUENCE);
         self.input_id
     }
@@ -59,20 +59,20 @@ impl BootState {
         self.is_input_current = true;
     }
 
-    /// Moves on to the stamp of the next record.
-    pub fn advance_stamp(&mut self) {
-        self.stamp.sequence = self.stamp.sequence.saturating_add(1);
+    /// Moves on to the record version of the next record.
+    pub fn advance_record_version(&mut self) {
+        self.record_version.sequence = self.record_version.sequence.saturating_add(1);
     }
 
     /// Stamps the following records with the newly drawn `boot`.
     pub fn replace_boot(&mut self, boot: Boot) {
-        self.stamp = RecordStamp { boot, sequence: 0 };
+        self.record_version = RecordVersion { boot, sequence: 0 };
     }
 
     /// Notes in the disk's `ancestry` that the boot `hint` is an earlier one, since its id is known. A reserved id proves nothing.
     pub fn record_hint(&self, ancestry: &mut Ancestry, hint: Boot) {
         if self.confirmed_round.is_none() && ![Boot::default(), Entry::LOST_BOOT].contains(&hint) {
-            ancestry.record_predecessor(hint, self.stamp.boot);
+            ancestry.record_predecessor(hint, self.record_version.boot);
         }
     }
 
@@ -89,16 +89,16 @@ impl BootState {
             Some(_) => Ancestry { redated_s: ancestry.redated_s, ..Ancestry::default() },
         };
         for boot in hints {
-            ancestry.boots.extend((!ancestry.has_boot(boot)).then_some(RecordStamp { boot, sequence: 0 }));
+            ancestry.boots.extend((!ancestry.has_boot(boot)).then_some(RecordVersion { boot, sequence: 0 }));
         }
-        ancestry.boots.retain(|stamp| stamp.boot != self.stamp.boot);
-        let Self { stamp, is_input_current, .. } = *self;
-        Record { stamp, input: input.cloned(), is_input_current, ancestry, ..Record::default() }
+        ancestry.boots.retain(|record_version| record_version.boot != self.record_version.boot);
+        let Self { record_version, is_input_current, .. } = *self;
+        Record { record_version, input: input.cloned(), is_input_current, ancestry, ..Record::default() }
     }
 
-    /// Returns whether an entry with `stamp` shows this boot, or this boot is confirmed already.
-    pub fn is_confirmed_by(&self, stamp: RecordStamp) -> bool {
-        self.confirmed_round.is_some() || stamp.boot == self.stamp.boot
+    /// Returns whether an entry with `record_version` shows this boot, or this boot is confirmed already.
+    pub fn is_confirmed_by(&self, record_version: RecordVersion) -> bool {
+        self.confirmed_round.is_some() || record_version.boot == self.record_version.boot
     }
 
     /// Handles the first table that holds this boot, which is that of `round` and has the input `held`. `held_round` is
@@ -120,7 +120,7 @@ impl BootState {
             ancestry.redated_s = 0;
         }
         ancestry.confirmed_round = round;
-        let own = ancestry.boots.iter().copied().find(|stamp| self.is_own_input(*stamp));
+        let own = ancestry.boots.iter().copied().find(|record_version| self.is_own_input(*record_version));
         // If the table is replaced, a record of this boot can enter that input again in a later round.
         let earlier = held.map(|held| held.id).filter(|id| !self.is_own_input(*id));
         ancestry.boots = earlier.into_iter().chain(own).collect();

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::Round;
 use crate::crypto::{Digest, encode_value};
 use crate::table::{Entry, EntryInput, Table};
-use crate::wire::{Boot, RecordStamp, decode_integers, encode_integers};
+use crate::wire::{Boot, RecordVersion, decode_integers, encode_integers};
 
 /// Sensors report few decimals, so most values are multiples of the reciprocal of this.
 const DECIMAL_SCALE: f64 = 1e6;
@@ -48,10 +48,10 @@ pub(super) fn hash_entries(entries: &[Entry]) -> Digest {
     }
     let fields = entries.iter().map(|entry| {
         let flags = [entry.is_faulty, entry.is_input_refused, entry.is_unknown];
-        (entry.stamp, entry.record_round, &entry.input, entry.accused, flags)
+        (entry.record_version, entry.record_round, &entry.input, entry.accused, flags)
     });
     let mut digest = Digest::compute("table", &Vec::from_iter(fields));
-    let boot = entries.first().map_or(Boot::default(), |entry| entry.stamp.boot);
+    let boot = entries.first().map_or(Boot::default(), |entry| entry.record_version.boot);
     if ![Boot::default(), Entry::LOST_BOOT].contains(&boot)
         && entries.iter().all(|entry| *entry == Entry::create_replacement(boot))
     {
@@ -61,13 +61,18 @@ pub(super) fn hash_entries(entries: &[Entry]) -> Digest {
 }
 
 fn encode_row(entry: &Entry, field_count: usize) -> Vec<u64> {
-    let (input, boot) = (entry.input.as_ref(), encode_boot(entry.stamp.boot));
+    let (input, boot) = (entry.input.as_ref(), encode_boot(entry.record_version.boot));
     let values = input.and_then(|input| input.values.as_ref());
     let flags =
         [entry.is_faulty, entry.is_input_refused, entry.is_unknown, input.is_some(), values.is_some()];
     let flags = flags.iter().rfold(0, |bits, flag| bits << 1 | u64::from(*flag));
-    let mut row =
-        Vec::from([flags, boot, entry.stamp.sequence.into(), entry.record_round.0, entry.accused.into()]);
+    let mut row = Vec::from([
+        flags,
+        boot,
+        entry.record_version.sequence.into(),
+        entry.record_round.0,
+        entry.accused.into(),
+    ]);
     row.extend(input.into_iter().flat_map(|input| {
         [encode_boot(input.id.boot) ^ boot, input.id.sequence.into(), input.round.0, input.submitted_s]
     }));
@@ -85,11 +90,11 @@ fn decode_row(row: &[u64]) -> Option<Entry> {
     let (values, &[polled_s]) = values.split_last_chunk()?;
     let has_flag = |index: u32| flags >> index & 1 == 1;
     Some(Entry {
-        stamp: RecordStamp { boot: decode_boot(boot), sequence: sequence as u32 },
+        record_version: RecordVersion { boot: decode_boot(boot), sequence: sequence as u32 },
         record_round: Round(record_round),
         polled_s,
         input: has_flag(3).then(|| EntryInput {
-            id: RecordStamp { boot: decode_boot(input_boot ^ boot), sequence: input_sequence as u32 },
+            id: RecordVersion { boot: decode_boot(input_boot ^ boot), sequence: input_sequence as u32 },
             round: Round(round),
             values: has_flag(4).then(|| values.as_chunks().0.iter().copied().map(decode_real).collect()),
             submitted_s,
@@ -205,14 +210,18 @@ mod tests {
 
     fn create_table(round: u64, compute_value: impl Fn(u64) -> f64) -> Table {
         let create_entry = |index: u64| {
-            let stamp = RecordStamp {
+            let record_version = RecordVersion {
                 boot: Boot(Digest::compute("boot", &index).to_prefix()),
                 sequence: round as u32,
             };
             let (values, round) = (Some(Vec::from([compute_value(index), 2.5])), Round(round));
-            let input =
-                EntryInput { id: stamp, round, values, submitted_s: 300 * round.0 + index * round.0 % 20 };
-            Entry { stamp, record_round: round, input: Some(input), ..Entry::default() }
+            let input = EntryInput {
+                id: record_version,
+                round,
+                values,
+                submitted_s: 300 * round.0 + index * round.0 % 20,
+            };
+            Entry { record_version, record_round: round, input: Some(input), ..Entry::default() }
         };
         Table::new((0..250).map(create_entry).collect())
     }
@@ -232,7 +241,7 @@ mod tests {
         let mut entries = create_table(1, |index| reals[index as usize % reals.len()]).get_entries().to_vec();
         entries[0] = Entry { is_unknown: true, ..Entry::default() };
         entries[1].input.as_mut().unwrap().values = None;
-        entries[2].input.as_mut().unwrap().id = RecordStamp { boot: Boot([255; 6]), sequence: u32::MAX };
+        entries[2].input.as_mut().unwrap().id = RecordVersion { boot: Boot([255; 6]), sequence: u32::MAX };
         (entries[3].is_faulty, entries[4].is_input_refused, entries[5].accused) = (true, true, u16::MAX);
         entries[7].polled_s = 1_800_000_000;
         let (table, base) = (Table::new(entries), create_table(9, |index| index as f64));

@@ -1,19 +1,19 @@
 //! One device's entry, and the rules by which a record changes it.
 //!
-//! Invariant: neither the stamp nor the input ever goes back in real time (T1 and T2 in `docs/protocol.md`).
+//! Invariant: neither the record version nor the input ever goes back in real time (T1 and T2 in `docs/protocol.md`).
 
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{Boot, ClockSteps, Input, Reading, Record, RecordStamp};
+use crate::wire::{Boot, ClockSteps, Input, Reading, Record, RecordVersion};
 use crate::{Mesh, Round};
 
 /// An input in a table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EntryInput {
     /// The id.
-    pub id: RecordStamp,
+    pub id: RecordVersion,
     /// The round in which it entered the table with this date.
     pub round: Round,
     /// [`Reading::values`].
@@ -32,8 +32,8 @@ impl EntryInput {
 /// What the log holds of one device.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
-    /// The stamp of the latest admitted record.
-    pub stamp: RecordStamp,
+    /// The record version of the latest admitted record.
+    pub record_version: RecordVersion,
     /// The latest round in which a record showed the device to be present.
     pub record_round: Round,
     /// [`Record::polled_s`] of that record.
@@ -53,7 +53,7 @@ pub struct Entry {
 /// Returns the input of `record` if it was submitted in the record's boot. Only that boot knows its age on a monotonic clock,
 /// and so may date it again.
 fn find_own_input(record: &Record) -> Option<&Input> {
-    record.input.as_ref().filter(|input| input.id.boot == record.stamp.boot)
+    record.input.as_ref().filter(|input| input.id.boot == record.record_version.boot)
 }
 
 impl Entry {
@@ -63,18 +63,20 @@ impl Entry {
     /// Returns an entry without a record. `is_unknown` says that it replaces a lost one.
     pub fn create_blank(is_unknown: bool) -> Self {
         let boot = if is_unknown { Self::LOST_BOOT } else { Boot::default() };
-        Self { stamp: RecordStamp { boot, sequence: 0 }, is_unknown, ..Self::default() }
+        Self { record_version: RecordVersion { boot, sequence: 0 }, is_unknown, ..Self::default() }
     }
 
     /// Returns an entry that replaces a lost one, and admits only a record that lists `boot`.
     pub(super) fn create_replacement(boot: Boot) -> Self {
-        Self { stamp: RecordStamp { boot, sequence: 0 }, ..Self::create_blank(true) }
+        Self { record_version: RecordVersion { boot, sequence: 0 }, ..Self::create_blank(true) }
     }
 
     /// Returns whether `record` was provably signed after the entry's.
     pub fn admits_record(&self, record: &Record) -> bool {
-        match self.stamp.boot {
-            boot if boot == record.stamp.boot => record.stamp.sequence > self.stamp.sequence,
+        match self.record_version.boot {
+            boot if boot == record.record_version.boot => {
+                record.record_version.sequence > self.record_version.sequence
+            }
             boot => boot == Boot::default() || record.ancestry.has_boot(boot),
         }
     }
@@ -82,13 +84,14 @@ impl Entry {
     /// Returns whether the input of the admissible `record` is at least as new as the entry's.
     pub fn admits_input(&self, record: &Record) -> bool {
         let Some(held) = &self.input else { return true };
-        // Firmware that was corrupt may have signed an earlier input of its boot under a later stamp.
+        // Firmware that was corrupt may have signed an earlier input of its boot under a later record version.
         let is_older = |input: &Input| input.id.boot == held.id.boot && input.id.sequence < held.id.sequence;
-        let boot_start = RecordStamp { sequence: 0, ..self.stamp };
-        !(record.stamp.boot == self.stamp.boot && record.input.as_ref().is_some_and(is_older))
+        let boot_start = RecordVersion { sequence: 0, ..self.record_version };
+        !(record.record_version.boot == self.record_version.boot
+            && record.input.as_ref().is_some_and(is_older))
             && (record.is_input_current
                 || record.ancestry.covers_input(held.id, held.round)
-                || (held.id.boot != self.stamp.boot && record.ancestry.has_input_after(boot_start)))
+                || (held.id.boot != self.record_version.boot && record.ancestry.has_input_after(boot_start)))
     }
 
     /// Returns whether `record` gives the entry's input another date, with or without `steps`.
@@ -113,8 +116,8 @@ impl Entry {
         let is_input_admitted = self.admits_input(record);
         let (skipped_s, is_redated) =
             (self.compute_skipped_s(record, steps), self.is_redated_by(record, steps));
-        (self.stamp, self.accused, self.is_faulty) =
-            (record.stamp, record.accused, record.proves_fault(mesh));
+        (self.record_version, self.accused, self.is_faulty) =
+            (record.record_version, record.accused, record.proves_fault(mesh));
         // Without replicas, a record from before the round may precede an acknowledged input.
         if mesh.get_policy().input_replicas > 0 || record.polled_round == Some(round) {
             (self.record_round, self.polled_s) = (round, record.polled_s);
@@ -148,13 +151,16 @@ mod tests {
 
     #[test]
     fn only_a_new_boot_can_lower_the_sequence_of_the_input() {
-        let create_stamp = |boot, sequence| RecordStamp { boot: Boot([boot; 6]), sequence };
-        let input = EntryInput { id: create_stamp(1, 5), round: Round(3), values: None, submitted_s: 0 };
-        let entry = Entry { stamp: create_stamp(1, 7), input: Some(input), ..Entry::default() };
+        let create_record_version = |boot, sequence| RecordVersion { boot: Boot([boot; 6]), sequence };
+        let input =
+            EntryInput { id: create_record_version(1, 5), round: Round(3), values: None, submitted_s: 0 };
+        let entry =
+            Entry { record_version: create_record_version(1, 7), input: Some(input), ..Entry::default() };
         let is_admitted = |(boot, sequence)| {
-            let input = Some(Input { id: create_stamp(1, sequence), reading: Reading::new(None, 0) });
+            let input =
+                Some(Input { id: create_record_version(1, sequence), reading: Reading::new(None, 0) });
             entry.admits_input(&Record {
-                stamp: create_stamp(boot, 9),
+                record_version: create_record_version(boot, 9),
                 input,
                 is_input_current: true,
                 ..Record::default()

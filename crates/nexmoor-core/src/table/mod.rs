@@ -95,9 +95,12 @@ impl Table {
     /// the records of one round, so the result does too. Of two new boots it takes this table's.
     pub fn merge_table(&self, other: &Self, base: &Self) -> Self {
         let select_entry = |((own, other), base): ((&Entry, &Entry), &Entry)| {
-            let is_other_later = match own.stamp.boot == other.stamp.boot {
-                true => (other.stamp.sequence, other.record_round) > (own.stamp.sequence, own.record_round),
-                false => own.stamp.boot == base.stamp.boot,
+            let is_other_later = match own.record_version.boot == other.record_version.boot {
+                true => {
+                    (other.record_version.sequence, other.record_round)
+                        > (own.record_version.sequence, own.record_round)
+                }
+                false => own.record_version.boot == base.record_version.boot,
             };
             if is_other_later { other.clone() } else { own.clone() }
         };
@@ -138,7 +141,7 @@ impl Table {
     pub fn count_records(&self, mesh: &Mesh, round: Round, base: &Self) -> u32 {
         let has_record = |(entry, base): &(&Entry, &Entry)| match mesh.get_policy().input_replicas {
             0 => entry.record_round == round,
-            _ => entry.stamp != base.stamp,
+            _ => entry.record_version != base.record_version,
         };
         self.entries.iter().zip(&base.entries).filter(has_record).count() as u32
     }
@@ -147,18 +150,19 @@ impl Table {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::{Boot, RecordStamp};
+    use crate::wire::{Boot, RecordVersion};
 
-    /// Returns a table with one entry for each boot and sequence. Every other field follows from that stamp.
-    fn create_table(stamps: &[(u8, u32)]) -> Table {
+    /// Returns a table with one entry for each boot and sequence. Every other field follows from that record version.
+    fn create_table(record_versions: &[(u8, u32)]) -> Table {
         let create_entry = |&(boot, sequence): &(u8, u32)| {
-            let (stamp, serial) = (RecordStamp { boot: Boot([boot; 6]), sequence }, u64::from(sequence));
+            let (record_version, serial) =
+                (RecordVersion { boot: Boot([boot; 6]), sequence }, u64::from(sequence));
             Entry {
-                stamp,
+                record_version,
                 record_round: Round(serial),
                 polled_s: serial,
                 input: Some(EntryInput {
-                    id: stamp,
+                    id: record_version,
                     round: Round(serial),
                     values: None,
                     submitted_s: serial,
@@ -166,7 +170,7 @@ mod tests {
                 ..Entry::default()
             }
         };
-        Table::new(stamps.iter().map(create_entry).collect())
+        Table::new(record_versions.iter().map(create_entry).collect())
     }
 
     #[test]
@@ -189,7 +193,8 @@ mod tests {
 
     #[test]
     fn a_merge_keeps_the_first_of_two_new_boots_whatever_their_sequences() {
-        let [base, first, second] = [(1, 5), (2, 1), (3, 9)].map(|stamp| create_table(&[stamp]));
+        let [base, first, second] =
+            [(1, 5), (2, 1), (3, 9)].map(|record_version| create_table(&[record_version]));
         assert_eq!(first.merge_table(&second, &base), first);
         assert_eq!(second.merge_table(&first, &base), second);
     }

@@ -48,7 +48,7 @@ pub(crate) fn merge_surveys(
 }
 
 fn classify_devices(mesh: &Mesh, region: ZoneId, table: &Table, query: &SummaryQuery) -> Membership {
-    let is_present = |entry: &Entry| entry.record_round >= query.roll_call_round;
+    let is_present = |entry: &Entry| entry.record_round >= query.full_poll_round;
     let [mut excluded, mut missing, mut absent] = [const { Vec::new() }; 3];
     for (&node, entry) in mesh.get_zone_nodes(region).iter().zip(table.get_entries()) {
         let accuser_count = table.list_accusers(mesh, node).filter(|entry| is_present(entry)).count();
@@ -101,7 +101,7 @@ pub(crate) fn compute_summary(
     membership.contributor_count = members.len() as u32;
     Summary {
         round: query.round,
-        roll_call_round: query.roll_call_round,
+        full_poll_round: query.full_poll_round,
         region,
         batch: batch.map(|(header, _)| header),
         table: table.get_digest(),

@@ -38,12 +38,12 @@ struct Ballot {
     is_commit: bool,
     view: u64,
     round: Round,
-    basis: Option<Digest>,
+    snapshot: Option<Digest>,
     binding_cycle: Option<u64>,
     configuration: Option<Configuration>,
     configuration_round: Round,
-    basis_round: Round,
-    roll_call_round: Round,
+    snapshot_round: Round,
+    full_poll_round: Round,
     used_cycles: UsedCycles,
     incomplete: Option<(Round, NodeSet)>,
     parameters: Vec<Option<(u64, f64)>>,
@@ -51,7 +51,7 @@ struct Ballot {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Basis {
+struct InputSnapshot {
     round: Round,
     binding_cycle: Option<u64>,
     nonce: Option<[u8; 8]>,
@@ -70,7 +70,7 @@ struct Basis {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Conclusion {
+struct PhaseResult {
     phase: Digest,
     step: Result<Step, StageError>,
     details: Vec<(ZoneId, Digest)>,
@@ -87,10 +87,10 @@ struct CertificatePart {
     _manifest_version: u32,
     configurations: Vec<Certificate<Ballot>>,
     decision: Certificate<Ballot>,
-    basis: Basis,
-    /// The digests of the proposal and of the basis.
+    snapshot: InputSnapshot,
+    /// The digests of the proposal and of the input snapshot.
     endorsement: Certificate<(Digest, Option<Digest>)>,
-    conclusions: Vec<Certificate<Conclusion>>,
+    phase_results: Vec<Certificate<PhaseResult>>,
 }
 
 #[derive(Deserialize)]
@@ -145,12 +145,12 @@ impl Signers {
     }
 }
 
-/// Verifies the chain of configurations, the decision, its basis and the conclusions.
+/// Verifies the chain of configurations, the decision, its input snapshot and the phase results.
 pub(crate) fn verify_certificates(
     mesh: &Mesh,
     bytes: &[u8],
 ) -> Result<(CertifiedRound, Box<dyn RegionReader>), ReplayError> {
-    let CertificatePart { configurations: links, decision, basis, endorsement, conclusions, .. } =
+    let CertificatePart { configurations: links, decision, snapshot, endorsement, phase_results, .. } =
         decode_part(bytes)?;
     let is_decision = |configurations: &[Configuration], ballot: &Certificate<Ballot>| {
         let mut councils = configurations.iter().map(|configuration| &configuration.council);
@@ -161,51 +161,51 @@ pub(crate) fn verify_certificates(
     };
     let mut configurations = vec![placement::plan_committees(mesh)];
     for link in links {
-        let is_valid = is_decision(&configurations, &link) && link.content.round < basis.round;
+        let is_valid = is_decision(&configurations, &link) && link.content.round < snapshot.round;
         let configuration = link.content.configuration.filter(|_| is_valid);
         configurations.push(configuration.ok_or(ReplayError::InvalidCertificate("configuration"))?);
     }
-    let basis_digest = hash_statement(mesh, "basis", &basis);
-    if !is_decision(&configurations, &decision) || decision.content.basis != Some(basis_digest) {
+    let snapshot_digest = hash_statement(mesh, "basis", &snapshot);
+    if !is_decision(&configurations, &decision) || decision.content.snapshot != Some(snapshot_digest) {
         return Err(ReplayError::InvalidCertificate("decision"));
     }
     let (roots, signer_count) =
         (&configurations[configurations.len() - 1].roots, mesh.get_policy().witness_count + 1);
     let is_endorser = |root: &&Committee| {
-        endorsement.content.1 == Some(basis_digest)
+        endorsement.content.1 == Some(snapshot_digest)
             && (endorsement.verify_signatures(mesh, "endorsement"))
                 .is_some_and(|(_, signers)| signers.certifies_value(mesh, root, signer_count))
     };
-    let named_root = (roots.get(usize::from(basis.root_index)).filter(is_endorser))
+    let named_root = (roots.get(usize::from(snapshot.root_index)).filter(is_endorser))
         .ok_or(ReplayError::InvalidCertificate("endorsement"))?;
-    let verify_conclusion = |certificate: Certificate<Conclusion>| {
+    let verify_phase_result = |certificate: Certificate<PhaseResult>| {
         let (digest, signers) = certificate.verify_signatures(mesh, "conclusion")?;
         roots.iter().find(|root| signers.certifies_value(mesh, root, signer_count))?;
-        let Conclusion { phase, step, details } = certificate.content;
+        let PhaseResult { phase, step, details } = certificate.content;
         let has_quorum = signers.certifies_value(mesh, named_root, named_root.quorum);
         Some(CertifiedPhase { id: phase, digest, step, details, has_quorum })
     };
-    let phases: Option<_> = conclusions.into_iter().map(verify_conclusion).collect();
+    let phases: Option<_> = phase_results.into_iter().map(verify_phase_result).collect();
     let round = CertifiedRound {
-        round: basis.round,
-        binding_cycle: basis.binding_cycle,
+        round: snapshot.round,
+        binding_cycle: snapshot.binding_cycle,
         previous_binding_cycle: None,
         used_cycles: decision.content.used_cycles,
-        inputs_fixed_s: basis.inputs_fixed_s,
+        inputs_fixed_s: snapshot.inputs_fixed_s,
         holders: BTreeMap::new(),
-        excluded: basis.excluded,
-        suspended: basis.suspended,
-        absent: basis.absent,
-        contributor_count: basis.contributor_count,
-        parameters: basis.parameters,
-        surveys: basis.surveys,
-        basis_digest,
+        excluded: snapshot.excluded,
+        suspended: snapshot.suspended,
+        absent: snapshot.absent,
+        contributor_count: snapshot.contributor_count,
+        parameters: snapshot.parameters,
+        surveys: snapshot.surveys,
+        snapshot_digest,
         phases: phases.ok_or(ReplayError::InvalidCertificate("result"))?,
     };
-    Ok((round, Box::new(TableDigests { inputs_fixed_s: basis.inputs_fixed_s, tables: basis.tables })))
+    Ok((round, Box::new(TableDigests { inputs_fixed_s: snapshot.inputs_fixed_s, tables: snapshot.tables })))
 }
 
-/// The fields of a verified [`Basis`] that cover the regions' tables.
+/// The fields of a verified [`InputSnapshot`] that cover the regions' tables.
 struct TableDigests {
     inputs_fixed_s: u64,
     tables: Vec<([u8; 12], u64)>,

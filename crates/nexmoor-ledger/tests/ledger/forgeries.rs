@@ -7,7 +7,7 @@ use nexmoor_plan::{KeyRole, rotate_operator_key};
 use nexmoor_processors::build_registry;
 use nexmoor_testbed::simulator::Simulation;
 
-use crate::recording::truncate_conclusions;
+use crate::recording::truncate_phase_results;
 use crate::simulated_agent::SimulatedAgent;
 use crate::{TemporaryLedger, build_short_scenario};
 
@@ -111,7 +111,7 @@ fn a_receipt_exposes_the_omission_of_a_later_stage() {
         simulation: &mut simulation,
         node: NodeId(0),
         corrupt_holders,
-        alter_part: truncate_conclusions::<1>,
+        alter_part: truncate_phase_results::<1>,
     }
     .record_until(&mut file.create_recorder(), 19.0);
     assert_eq!(file.verify_against(&simulation).unwrap().truncated_cycles, [simulation.get_first_cycle()]);

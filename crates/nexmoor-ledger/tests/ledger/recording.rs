@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use nexmoor_core::crypto::{decode_value, encode_value};
-use nexmoor_core::wire::{Ballot, Certificate, Conclusion, PartKey};
+use nexmoor_core::wire::{Ballot, Certificate, PartKey, PhaseResult};
 use nexmoor_core::{NodeId, Reason};
 use nexmoor_ledger::{CycleRow, DeviceRow, DeviceState, InputState, LedgerError, RecorderEvent};
 use nexmoor_processors::build_registry;
@@ -210,9 +210,9 @@ fn records_the_allocation_of_a_round_that_is_replaced_during_an_iteration() {
     }
 }
 
-/// Removes all but the first `COUNT` conclusions from a round's certificates.
-pub fn truncate_conclusions<const COUNT: usize>(key: PartKey, bytes: &mut Vec<u8>) {
-    type Part = (u8, u32, Vec<Certificate<Ballot>>, Certificate<Ballot>, Vec<Certificate<Conclusion>>);
+/// Removes all but the first `COUNT` phase results from a round's certificates.
+pub fn truncate_phase_results<const COUNT: usize>(key: PartKey, bytes: &mut Vec<u8>) {
+    type Part = (u8, u32, Vec<Certificate<Ballot>>, Certificate<Ballot>, Vec<Certificate<PhaseResult>>);
     if key.region.is_none() {
         let mut part: Part = decode_value(bytes).unwrap();
         assert!(part.4.len() > COUNT);
@@ -233,9 +233,9 @@ fn holders_that_omit_conclusions_hide_no_allocation_and_lose_to_one_complete_cop
         let verification = file.verify_against(&simulation).unwrap();
         (verification.valid_cycle_count, verification.unfinished_cycles.len())
     };
-    assert_eq!(record_round(0, truncate_conclusions::<0>), (0, 0));
-    assert_eq!(record_round(0, truncate_conclusions::<1>), (1, 1));
-    assert_eq!(record_round(1, truncate_conclusions::<1>), (1, 0));
+    assert_eq!(record_round(0, truncate_phase_results::<0>), (0, 0));
+    assert_eq!(record_round(0, truncate_phase_results::<1>), (1, 1));
+    assert_eq!(record_round(1, truncate_phase_results::<1>), (1, 0));
 }
 
 #[test]

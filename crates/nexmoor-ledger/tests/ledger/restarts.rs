@@ -145,7 +145,7 @@ fn a_provisional_copy_in_the_ledger_is_replaced_once_another_holder_is_reachable
     assert_eq!(read_devices(&file), read_devices(&complete));
 }
 
-/// One region's holders have the iteration's conclusion, and no holder of another region has its details.
+/// One region's holders have the iteration's phase result, and no holder of another region has its details.
 #[test]
 fn a_power_failure_while_the_iteration_concludes_loses_no_delivered_allocation() {
     let overrides = vec![("groundwater.method".into(), "jacobi".into()), ("region_size".into(), "12".into())];

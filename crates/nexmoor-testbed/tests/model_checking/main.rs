@@ -5,8 +5,8 @@
 //! statement. `--nocapture` prints the state counts and the counterexamples.
 
 mod decisions;
+mod log_migration;
 mod records;
-mod succession;
 mod tables;
 
 use std::fmt::Debug;

@@ -6,14 +6,14 @@
 use std::sync::Arc;
 
 use nexmoor_core::table::{BootState, Entry, EntryInput};
-use nexmoor_core::wire::{Ancestry, Boot, Input, Reading, Record, RecordStamp};
+use nexmoor_core::wire::{Ancestry, Boot, Input, Reading, Record, RecordVersion};
 use nexmoor_core::{Mesh, Round};
 use nexmoor_plan::{Deployment, KeySource, build_plan, parse_workflow};
 use stateright::{Model, Property};
 
 use crate::{Hashed, assert_counterexample, assert_invariants};
 
-const STAMPS_ADVANCE: &str = "an entry's stamps only move forward";
+const RECORD_VERSIONS_ADVANCE: &str = "an entry's record versions only move forward";
 const INPUTS_ADVANCE: &str = "an entry's input is never replaced by an older one";
 const STORED_INPUTS_COUNT: &str = "on an intact disk, no stored input is refused or discarded";
 const ROUNDS_ADVANCE: &str = "a boot is confirmed by a later round than any that an earlier boot knew";
@@ -135,7 +135,8 @@ impl Device {
 
     fn offer_outcome(&self, state: &mut State) {
         if state.boot.get_confirmed_round().is_none()
-            && (state.boot.is_confirmed_by(state.entry.0.stamp) || self.is_weakened(Weakening::AnyOutcome))
+            && (state.boot.is_confirmed_by(state.entry.0.record_version)
+                || self.is_weakened(Weakening::AnyOutcome))
         {
             state.outcomes.push((state.round, state.entry.clone()));
         }
@@ -144,16 +145,16 @@ impl Device {
     fn decide_record(&self, state: &mut State, index: usize) -> Option<()> {
         let (previous, mut record) = (state.entry.0.clone(), (*state.records.remove(index).0).clone());
         if self.is_weakened(Weakening::AnyBoot) {
-            record.ancestry.boots.push(RecordStamp { sequence: 0, ..previous.stamp });
+            record.ancestry.boots.push(RecordVersion { sequence: 0, ..previous.record_version });
         }
         let mut entry = (*previous).clone();
         state.round = state.round.get_next();
         entry.apply_record(&self.mesh, state.round, &Default::default(), &record);
         (entry != *previous).then_some(())?;
-        let is_earlier =
-            (entry.stamp.boot, entry.stamp.sequence) <= (previous.stamp.boot, previous.stamp.sequence);
+        let is_earlier = (entry.record_version.boot, entry.record_version.sequence)
+            <= (previous.record_version.boot, previous.record_version.sequence);
         let violations = [
-            (STAMPS_ADVANCE, is_earlier && !previous.is_unknown),
+            (RECORD_VERSIONS_ADVANCE, is_earlier && !previous.is_unknown),
             (INPUTS_ADVANCE, get_serial(&entry) < state.counted_serial),
             (
                 STORED_INPUTS_COUNT,
@@ -248,7 +249,7 @@ impl Model for Device {
                 state.counts[1] += 1;
                 let (id, serial, mut ancestry) =
                     (state.boot.allocate_input_id(), state.counts[1], ancestry.clone());
-                ancestry.record_stamp(id);
+                ancestry.remember_record_version(id);
                 let reading = Reading::new(Some(vec![serial.into()]), 0);
                 state.disk = Hashed::new((Some(Input { id, reading }), ancestry));
                 state.durable_disk = state.disk.clone();
@@ -256,7 +257,7 @@ impl Model for Device {
             }
             Action::SignRecord { has_hints } => {
                 state.counts[2] += 1;
-                state.boot.advance_stamp();
+                state.boot.advance_record_version();
                 let hints = (1..state.counts[0]).map(|number| Boot([number; 6]));
                 let hints = hints.chain(state.is_reset.then_some(Entry::LOST_BOOT)).filter(|_| has_hints);
                 let mut record = state.boot.build_record(input.as_ref(), ancestry, hints);
@@ -298,7 +299,9 @@ impl Model for Device {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always(STAMPS_ADVANCE, |_, state| state.violation != Some(STAMPS_ADVANCE)),
+            Property::<Self>::always(RECORD_VERSIONS_ADVANCE, |_, state| {
+                state.violation != Some(RECORD_VERSIONS_ADVANCE)
+            }),
             Property::<Self>::always(INPUTS_ADVANCE, |_, state| state.violation != Some(INPUTS_ADVANCE)),
             Property::<Self>::always(STORED_INPUTS_COUNT, |_, state| {
                 state.violation != Some(STORED_INPUTS_COUNT)
@@ -350,7 +353,7 @@ fn stored_inputs_count_after_a_table_is_replaced() {
 #[test]
 fn the_checker_finds_a_violation_without_each_rule() {
     for (weakening, invariant) in [
-        (Weakening::AnyBoot, STAMPS_ADVANCE),
+        (Weakening::AnyBoot, RECORD_VERSIONS_ADVANCE),
         (Weakening::TrustedDisk, INPUTS_ADVANCE),
         (Weakening::NoTakeover, INPUTS_ADVANCE),
         (Weakening::AnyOutcome, ROUNDS_ADVANCE),

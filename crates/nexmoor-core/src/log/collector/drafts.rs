@@ -8,21 +8,21 @@ use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::RollCall;
+use super::FullPoll;
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::log::batches::{Batches, build_item};
 use crate::log::find_expired_cycle;
 use crate::log::pool::RecordPool;
-use crate::log::rank::{find_roll_call_cycle, is_current_roll_call};
+use crate::log::rank::{find_full_poll_cycle, is_current_full_poll};
 use crate::manifest::{Committee, Sites};
 use crate::pipeline::has_quorum;
 use crate::runtime::Runtime;
 use crate::table::{Entry, Table, TableStore};
 use crate::time::Duration;
-use crate::transport::{Audience, Publication, Topic};
+use crate::transport::{Audience, OutboundRequest, Topic};
 use crate::wire::{
-    Batch, BatchHeader, ChunkId, Demand, Dependency, Item, NodeSet, Notice, RecordChunk, RequestBody,
+    Batch, BatchHeader, ChunkId, Dependency, Item, NodeSet, Notice, RecordChunk, RequestBody, RoundTrigger,
     Statement, Threshold,
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
@@ -39,11 +39,11 @@ struct Draft {
     close_time: Instant,
 }
 
-/// The records with a demand that the latest batch lacks.
+/// The records with a trigger that the latest batch lacks.
 #[derive(Clone, Copy)]
 struct Pending {
-    /// Their most urgent demand.
-    demand: Demand,
+    /// Their most urgent trigger.
+    trigger: RoundTrigger,
     /// When the first and the latest arrived. Beside more urgent records, those with only a new input do not count.
     times: [Instant; 2],
 }
@@ -52,11 +52,11 @@ struct Pending {
 pub(super) struct Drafts {
     region: ZoneId,
     round: Round,
-    /// The most urgent demand of the round's records.
-    demand: Demand,
+    /// The most urgent trigger of the round's records.
+    trigger: RoundTrigger,
     pending: Option<Pending>,
-    /// The demand that the root has been told of since the latest batch.
-    announced_demand: Demand,
+    /// The trigger that the root has been told of since the latest batch.
+    announced_trigger: RoundTrigger,
     /// Whether the root may wait for a batch of this leader.
     is_awaited: bool,
     /// The best certified batch of each leader, the best of all first.
@@ -73,25 +73,25 @@ pub(super) struct Drafts {
 }
 
 /// Returns whether two tables have the same boots and inputs, and without replicas the same present devices. Each poll
-/// gets a new record, so their stamps often differ.
+/// gets a new record, so their record versions often differ.
 fn has_same_content(mesh: &Mesh, first: &Table, second: &Table) -> bool {
     let get_content = |entry: &Entry| {
         let presence = Some(entry.record_round).filter(|_| mesh.get_policy().input_replicas == 0);
-        (entry.stamp.boot, entry.input.as_ref().map(|input| (input.id, input.submitted_s)), presence)
+        (entry.record_version.boot, entry.input.as_ref().map(|input| (input.id, input.submitted_s)), presence)
     };
     first.get_entries().iter().map(get_content).eq(second.get_entries().iter().map(get_content))
 }
 
-/// Returns how many batches of a round may answer a demand. The roll call keeps the rest of those that the signers allow.
-fn get_batch_limit(has_roll_call: bool) -> usize {
-    TableStore::MAX_TABLES_PER_LEADER - if has_roll_call { 1 } else { 3 }
+/// Returns how many batches of a round may answer a trigger. The full poll keeps the rest of those that the signers allow.
+fn get_batch_limit(has_full_poll: bool) -> usize {
+    TableStore::MAX_TABLES_PER_LEADER - if has_full_poll { 1 } else { 3 }
 }
 
 impl Drafts {
     /// Returns the state for the next round of `region`.
     pub fn start_round(&self, runtime: &Runtime, region: ZoneId) -> Self {
         let is_awaited =
-            self.is_awaited && (self.announced_demand > Demand::None || !self.is_decided(runtime));
+            self.is_awaited && (self.announced_trigger > RoundTrigger::None || !self.is_decided(runtime));
         let round = runtime.get_next_round();
         let count = runtime.get_member_state().tables.count_tables(region, round, runtime.environment.node);
         Self { region, round, is_awaited, count, ..Self::default() }
@@ -116,7 +116,7 @@ impl Drafts {
             .take_if(|draft| find_expired_cycle(environment, draft.close_time).is_some())
             .is_some();
         if is_expired {
-            self.clear_demand();
+            self.clear_trigger();
         }
         is_expired
     }
@@ -125,9 +125,9 @@ impl Drafts {
         self.latest.as_ref().is_some_and(|draft| draft.certified.is_some())
     }
 
-    /// Returns the demand of the records that call for another batch.
-    pub fn get_pending_demand(&self) -> Option<Demand> {
-        self.pending.map(|pending| pending.demand)
+    /// Returns the trigger of the records that call for another batch.
+    pub fn get_pending_trigger(&self) -> Option<RoundTrigger> {
+        self.pending.map(|pending| pending.trigger)
     }
 
     pub fn get_count(&self) -> usize {
@@ -139,12 +139,12 @@ impl Drafts {
         self.count >= TableStore::MAX_TABLES_PER_LEADER
     }
 
-    pub fn get_demand(&self) -> Demand {
-        self.demand
+    pub fn get_trigger(&self) -> RoundTrigger {
+        self.trigger
     }
 
-    /// Returns the tables of the other leaders' roll calls since the latest window, and since that of `cycle`.
-    pub fn list_other_roll_calls<'a>(
+    /// Returns the tables of the other leaders' full polls since the latest window, and since that of `cycle`.
+    pub fn list_other_full_polls<'a>(
         &'a self,
         runtime: &'a Runtime,
         cycle: Option<u64>,
@@ -152,26 +152,27 @@ impl Drafts {
         let environment = &runtime.environment;
         let others = self.rivals.iter().filter(|batch| batch.header.leader != environment.node);
         others
-            .filter(move |batch| is_current_roll_call(environment, &batch.header, cycle))
+            .filter(move |batch| is_current_full_poll(environment, &batch.header, cycle))
             .filter_map(|batch| runtime.find_table(self.region, batch.table))
     }
 
-    /// Notes a record with `demand` that has arrived at `time`.
-    pub fn add_demand(&mut self, time: Instant, demand: Demand) {
-        if demand > Demand::None {
-            self.demand = self.demand.max(demand);
-            self.pending.take_if(|pending| pending.demand == Demand::Input && demand > Demand::Input);
-            let pending = self.pending.get_or_insert(Pending { demand, times: [time; 2] });
-            pending.demand = pending.demand.max(demand);
-            if demand > Demand::Input || pending.demand == Demand::Input {
+    /// Notes a record with `trigger` that has arrived at `time`.
+    pub fn add_trigger(&mut self, time: Instant, trigger: RoundTrigger) {
+        if trigger > RoundTrigger::None {
+            self.trigger = self.trigger.max(trigger);
+            self.pending
+                .take_if(|pending| pending.trigger == RoundTrigger::Input && trigger > RoundTrigger::Input);
+            let pending = self.pending.get_or_insert(Pending { trigger, times: [time; 2] });
+            pending.trigger = pending.trigger.max(trigger);
+            if trigger > RoundTrigger::Input || pending.trigger == RoundTrigger::Input {
                 pending.times[1] = pending.times[1].max(time);
             }
         }
     }
 
     /// Forgets the records, which another member has taken over.
-    pub fn clear_demand(&mut self) {
-        (self.demand, self.pending) = (Demand::None, None);
+    pub fn clear_trigger(&mut self) {
+        (self.trigger, self.pending) = (RoundTrigger::None, None);
     }
 
     pub fn abandon_draft(&mut self) {
@@ -192,19 +193,20 @@ impl Drafts {
         }
     }
 
-    /// Takes over the demands of the certified batches, since the root sees only that of the batch that unites them.
-    fn inherit_demands(&mut self) {
-        self.demand = self.rivals.iter().map(|batch| batch.header.demand).fold(self.demand, Demand::max);
+    /// Takes over the triggers of the certified batches, since the root sees only that of the batch that unites them.
+    fn inherit_triggers(&mut self) {
+        self.trigger =
+            self.rivals.iter().map(|batch| batch.header.trigger).fold(self.trigger, RoundTrigger::max);
     }
 
     fn list_merged(&self) -> Vec<Digest> {
         self.rivals.iter().map(|batch| batch.table).collect()
     }
 
-    fn send_notice(&mut self, runtime: &mut Runtime, demand: Demand) {
-        (self.announced_demand, self.is_awaited) = (demand, demand > Demand::None);
+    fn send_notice(&mut self, runtime: &mut Runtime, trigger: RoundTrigger) {
+        (self.announced_trigger, self.is_awaited) = (trigger, trigger > RoundTrigger::None);
         let time_ms = runtime.environment.get_mesh_time().as_millis() as u64;
-        let body = RequestBody::Notice(Notice { region: self.region, time_ms, demand });
+        let body = RequestBody::Notice(Notice { region: self.region, time_ms, trigger });
         let request = runtime.sign_request(Digest::default(), body);
         runtime.send_item(Audience::Any, &runtime.get_configuration().list_proposers(), &request);
     }
@@ -212,7 +214,7 @@ impl Drafts {
     /// Withdraws the notice of a batch that will not come.
     pub fn withdraw_notice(&mut self, runtime: &mut Runtime) {
         if self.is_awaited && self.pending.is_none() && self.latest.is_none() {
-            self.send_notice(runtime, Demand::None);
+            self.send_notice(runtime, RoundTrigger::None);
         }
     }
 
@@ -228,7 +230,7 @@ impl Drafts {
             core::mem::replace(&mut self.rivals, batches.list_rivals(&runtime.environment)) != self.rivals;
         let best = *self.rivals.first().filter(|_| is_changed && pool.list_records().next().is_some())?;
         let united = batches.build_table(runtime, &self.list_merged(), pool.list_records())?;
-        self.inherit_demands();
+        self.inherit_triggers();
         let own = self.latest.as_ref().map(|draft| draft.batch);
         let is_best = own.is_some_and(|own| own.table == best.table);
         if self.rivals.len() == 1 && is_best {
@@ -236,19 +238,19 @@ impl Drafts {
         }
         if !has_same_content(&runtime.environment.mesh, &united, runtime.find_table(self.region, best.table)?)
             || own.is_some_and(|own| {
-                find_roll_call_cycle(&runtime.environment.mesh, &own.header)
-                    > find_roll_call_cycle(&runtime.environment.mesh, &best.header)
+                find_full_poll_cycle(&runtime.environment.mesh, &own.header)
+                    > find_full_poll_cycle(&runtime.environment.mesh, &best.header)
             })
         {
-            // These records have already waited for others, and the scheduled round waits for those of a roll call.
-            let has_roll_call = own.is_some_and(|own| own.header.is_roll_call);
-            self.add_demand(
+            // These records have already waited for others, and the scheduled round waits for those of a full poll.
+            let has_full_poll = own.is_some_and(|own| own.header.is_full_poll);
+            self.add_trigger(
                 Instant(0),
-                if has_roll_call { Demand::Straggler } else { self.demand.max(Demand::Input) },
+                if has_full_poll { RoundTrigger::Straggler } else { self.trigger.max(RoundTrigger::Input) },
             );
         } else if !is_best && self.pending.is_none() && self.is_awaited {
             // Pending records still get a batch, since the other leader may never offer its own.
-            self.send_notice(runtime, Demand::None);
+            self.send_notice(runtime, RoundTrigger::None);
         }
         Some(())
     }
@@ -259,49 +261,53 @@ impl Drafts {
         &self,
         environment: &mut Environment,
         transit_time: Duration,
-        has_roll_call: bool,
+        has_full_poll: bool,
     ) -> Option<Instant> {
-        let Pending { demand, times: [first, latest] } = self.pending?;
+        let Pending { trigger, times: [first, latest] } = self.pending?;
         let is_carried_over = environment.fits_before_scheduled_round()
-            && environment.precedes_cycle(if demand == Demand::Input { latest } else { first });
+            && environment.precedes_cycle(if trigger == RoundTrigger::Input { latest } else { first });
         (environment.poll_spare_time() || is_carried_over).then_some(())?;
-        let remaining_count = get_batch_limit(has_roll_call).saturating_sub(self.count);
+        let remaining_count = get_batch_limit(has_full_poll).saturating_sub(self.count);
         let quiet_time = transit_time.max(environment.mesh.get_policy().min_round_interval);
-        Some(match demand {
+        Some(match trigger {
             _ if remaining_count == 0 && self.latest.is_some() => return None,
             // The round may be far off, so the last batches are kept for the final records. A pause in a stream of
             // them, as in a crash loop, may use up one.
             _ if (1..=2).contains(&remaining_count) => latest + quiet_time * 2,
-            Demand::None | Demand::Input if environment.get_due_cycle().is_none() && !is_carried_over => {
+            RoundTrigger::None | RoundTrigger::Input
+                if environment.get_due_cycle().is_none() && !is_carried_over =>
+            {
                 return None;
             }
-            Demand::None | Demand::Input => latest + quiet_time,
-            Demand::Straggler | Demand::Recovery => (latest + transit_time / 2).min(first + transit_time * 4),
-            Demand::Client | Demand::RollCall if remaining_count == 0 => first,
-            Demand::Client | Demand::RollCall => {
+            RoundTrigger::None | RoundTrigger::Input => latest + quiet_time,
+            RoundTrigger::Straggler | RoundTrigger::Recovery => {
+                (latest + transit_time / 2).min(first + transit_time * 4)
+            }
+            RoundTrigger::Client | RoundTrigger::FullPoll if remaining_count == 0 => first,
+            RoundTrigger::Client | RoundTrigger::FullPoll => {
                 first + environment.timing.get_batch_interval() / 4 * (1 << self.count.saturating_sub(1))
             }
         })
     }
 
     /// Tells the root of the next batch, and returns whether that is due. `transit_time` is that of the farthest record.
-    pub fn poll_demand(
+    pub fn poll_trigger(
         &mut self,
         runtime: &mut Runtime,
         transit_time: Duration,
-        has_roll_call: bool,
+        has_full_poll: bool,
     ) -> bool {
-        let Some(time) = self.find_close_time(&mut runtime.environment, transit_time, has_roll_call) else {
+        let Some(time) = self.find_close_time(&mut runtime.environment, transit_time, has_full_poll) else {
             return false;
         };
-        let demand = self.pending.map_or(Demand::None, |pending| pending.demand);
-        if self.announced_demand < demand && demand < Demand::Client {
-            self.send_notice(runtime, demand);
+        let trigger = self.pending.map_or(RoundTrigger::None, |pending| pending.trigger);
+        if self.announced_trigger < trigger && trigger < RoundTrigger::Client {
+            self.send_notice(runtime, trigger);
         }
         (self.latest.is_none() || self.is_certified()) && runtime.environment.poll_deadline(time)
     }
 
-    /// Returns the devices that are present in `table`, although neither `is_confirmed` nor a current roll call has heard them.
+    /// Returns the devices that are present in `table`, although neither `is_confirmed` nor a current full poll has heard them.
     /// Without replicas, the time of a device's answer serves that purpose.
     fn list_unheard(
         &self,
@@ -311,33 +317,33 @@ impl Drafts {
     ) -> NodeSet {
         let (environment, mesh) = (&runtime.environment, &runtime.environment.mesh);
         let current =
-            self.rivals.iter().filter(|batch| is_current_roll_call(environment, &batch.header, None));
-        let roll_calls =
+            self.rivals.iter().filter(|batch| is_current_full_poll(environment, &batch.header, None));
+        let full_polls =
             Vec::from_iter(current.filter_map(|batch| runtime.find_table(self.region, batch.table)));
         let is_unheard = |node: &NodeId| {
             let is_present = |table: &Table| table.get_entry(mesh, *node).record_round == self.round;
             mesh.get_policy().input_replicas > 0
                 && is_present(table)
                 && !is_confirmed(*node)
-                && !roll_calls.iter().any(|table| is_present(table))
+                && !full_polls.iter().any(|table| is_present(table))
         };
         mesh.get_zone_nodes(self.region).iter().copied().filter(is_unheard).collect()
     }
 
     /// Closes a batch of `pool`, all of whose records are in chunks. At the limit, the batch only repeats the best stored
-    /// table, so that its demand starts a round, whose decision resets the limit. In a roll call, only the devices that
-    /// `is_confirmed` accepts, and those of the other current roll calls, are present.
+    /// table, so that its trigger starts a round, whose decision resets the limit. In a full poll, only the devices that
+    /// `is_confirmed` accepts, and those of the other current full polls, are present.
     pub fn close_batch(
         &mut self,
         runtime: &mut Runtime,
         batches: &Batches,
         pool: &RecordPool,
-        roll_call: Option<&RollCall>,
+        full_poll: Option<&FullPoll>,
         is_confirmed: impl Fn(NodeId) -> bool,
     ) -> Option<()> {
         let (environment, mut merged) = (&runtime.environment, self.list_merged());
-        let is_repeated = roll_call.is_none_or(|roll_call| roll_call.is_closed)
-            && self.count >= get_batch_limit(roll_call.is_some());
+        let is_repeated = full_poll.is_none_or(|full_poll| full_poll.is_closed)
+            && self.count >= get_batch_limit(full_poll.is_some());
         if is_repeated {
             merged.truncate(1);
         }
@@ -345,11 +351,11 @@ impl Drafts {
         let table = batches.build_table(runtime, &merged, pool.list_records().filter(|_| !is_repeated))?;
         let has_inherited = self.rivals[..merged.len()].iter().any(|batch| {
             (is_repeated || batch.header.leader != environment.node)
-                && is_current_roll_call(environment, &batch.header, None)
+                && is_current_full_poll(environment, &batch.header, None)
         });
-        let is_roll_call = has_inherited
-            || (!is_repeated && roll_call.is_some_and(|roll_call| roll_call.is_current(environment)));
-        let unheard = match is_roll_call && !is_repeated {
+        let is_full_poll = has_inherited
+            || (!is_repeated && full_poll.is_some_and(|full_poll| full_poll.is_current(environment)));
+        let unheard = match is_full_poll && !is_repeated {
             true => self.list_unheard(runtime, &table, is_confirmed),
             false => NodeSet::default(),
         };
@@ -359,13 +365,13 @@ impl Drafts {
             runtime.find_decided_table(self.region)?,
             &unheard,
         );
-        self.inherit_demands();
+        self.inherit_triggers();
         let header = BatchHeader {
             leader: environment.node,
             closed_ms,
             depth: self.rivals.iter().map(|batch| batch.header.depth.saturating_add(1)).max().unwrap_or(0),
-            is_roll_call,
-            demand: self.demand,
+            is_full_poll,
+            trigger: self.trigger,
         };
         let batch = Batch { round: self.round, region: self.region, table: table.get_digest(), header };
         self.tables.insert(batch.table);
@@ -380,7 +386,7 @@ impl Drafts {
             close_time: environment.now,
         });
         (self.pending, self.count) = (None, self.count + usize::from(!is_repeated));
-        (self.announced_demand, self.is_awaited) = (Demand::None, self.demand > Demand::None);
+        (self.announced_trigger, self.is_awaited) = (RoundTrigger::None, self.trigger > RoundTrigger::None);
         let tables = &mut runtime.store.modify_state().member.tables;
         tables.insert_table(Arc::new(table), self.region, self.round, Some(header.leader));
         Some(())
@@ -397,7 +403,7 @@ impl Drafts {
         let has_refusal = self.latest.take_if(is_refused).is_some();
         if has_refusal {
             self.count = self.count.max(TableStore::MAX_TABLES_PER_LEADER);
-            self.add_demand(Instant(0), self.demand);
+            self.add_trigger(Instant(0), self.trigger);
         }
         has_refusal
     }
@@ -411,7 +417,7 @@ impl Drafts {
         };
         let is_dropped = self.latest.take_if(is_unsignable).is_some();
         if is_dropped {
-            self.add_demand(Instant(0), self.demand);
+            self.add_trigger(Instant(0), self.trigger);
         }
         is_dropped
     }
@@ -498,7 +504,9 @@ impl Drafts {
         // A member that is cut off gets it when it returns, which is far cheaper than the decided table.
         runtime
             .transport
-            .publish_topic(Topic::Batch(region), digest, || Publication::new(Audience::Each, members, item))
+            .publish_topic(Topic::Batch(region), digest, || {
+                OutboundRequest::new(Audience::Each, members, item)
+            })
             .cancel_repetitions();
         let slot = runtime.publish_request(
             Topic::Offer(region),
@@ -509,11 +517,11 @@ impl Drafts {
                     Vec::from_iter(sites.list_computing_members().into_iter().filter(is_other_site));
                 members.sort_by_key(|member| *member != previous.unwrap_or(node));
                 let (work_time, failover_time) = (timing.get_phase_timeout(), timing.get_round_timeout());
-                Publication {
+                OutboundRequest {
                     work_time,
                     failover_time,
                     avoids_detours: true,
-                    ..Publication::new(Audience::Any, members, item)
+                    ..OutboundRequest::new(Audience::Any, members, item)
                 }
             },
         );

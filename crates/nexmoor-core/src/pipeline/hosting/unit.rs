@@ -16,7 +16,7 @@ use crate::pipeline::evaluator::Evaluator;
 use crate::runtime::Runtime;
 use crate::stage::{Context, Iteration, IterationPlan, Member, Payload, Sample, StageError, sanitize_result};
 use crate::time::Duration;
-use crate::transport::{Audience, Publication, Topic};
+use crate::transport::{Audience, OutboundRequest, Topic};
 use crate::wire::{Commit, Item, Iterate, Message, Phase};
 use crate::{Instant, NodeId, Round, Version, ZoneId};
 
@@ -283,9 +283,11 @@ impl Unit {
             }
             if let Some((id, item)) = &peer.routed {
                 let response_time = runtime.environment.timing.get_phase_timeout() / 2;
-                runtime.transport.publish_topic(Topic::Iterate(stage_index, units), *id, || Publication {
-                    response_time,
-                    ..Publication::new(Audience::Each, Vec::from([peer.host]), item.clone())
+                runtime.transport.publish_topic(Topic::Iterate(stage_index, units), *id, || {
+                    OutboundRequest {
+                        response_time,
+                        ..OutboundRequest::new(Audience::Each, Vec::from([peer.host]), item.clone())
+                    }
                 });
             }
         }

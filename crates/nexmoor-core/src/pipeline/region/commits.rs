@@ -16,7 +16,7 @@ use crate::pipeline::computation::Computation;
 use crate::pipeline::hosting::{find_host, list_units};
 use crate::runtime::{Runtime, Verdict};
 use crate::stage::{IterationPlan, Payload};
-use crate::transport::{Audience, Publication, Topic};
+use crate::transport::{Audience, OutboundRequest, Topic};
 use crate::wire::{Commit, CommitBatch, Item, Phase, RequestBody, Signed};
 use crate::{Instant, NodeId, ZoneId};
 
@@ -220,7 +220,7 @@ impl CommitCollector {
             Topic::FetchCommits(phase.id, region),
             phase.id,
             || RequestBody::FetchCommits { region, stage_index: stage_index as u16 },
-            |item| Publication::new(Audience::Each, collect_unique_ids(hosts), item),
+            |item| OutboundRequest::new(Audience::Each, collect_unique_ids(hosts), item),
         );
         for host in arrivals.iter().map(|signed| signed.content.host) {
             if self.awaited.range((host, 0)..=(host, u32::MAX)).next().is_none() {

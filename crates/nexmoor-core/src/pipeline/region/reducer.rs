@@ -1,4 +1,4 @@
-//! Leads a site through the phases of one basis, and returns the certified aggregates to the root.
+//! Leads a site through the phases of one input snapshot, and returns the certified aggregates to the root.
 
 use super::commits::CommitCollector;
 use super::state::reduce_region;
@@ -22,7 +22,7 @@ pub(super) struct Reducer {
     region: ZoneId,
     /// The proposer that has asked.
     requester: NodeId,
-    /// The number of conclusions in its latest request.
+    /// The number of phase results in its latest request.
     requested_count: u32,
     /// By phase.
     reductions: BTreeMap<Digest, Reduction>,
@@ -35,7 +35,7 @@ impl Reducer {
 
     /// Sends the aggregates again if the request is a repetition, or comes from another proposer.
     pub fn handle_advance(&mut self, runtime: &mut Runtime, header: &RequestHeader, progress: Progress) {
-        self.requested_count = self.requested_count.max(progress.conclusion_count);
+        self.requested_count = self.requested_count.max(progress.phase_result_count);
         if core::mem::replace(&mut self.requester, header.author) != header.author || header.is_repetition {
             for aggregate in self.reductions.values().filter_map(|reduction| reduction.certified.as_ref()) {
                 runtime.send_reply(header.author, &Item::Aggregate(aggregate.to_certificate()));
@@ -63,7 +63,7 @@ impl Reducer {
         {
             // Only the site that has led an iteration can release its result, so none leads one unasked.
             if phase.query.iteration.is_some()
-                && self.requested_count < computation.count_conclusions()
+                && self.requested_count < computation.count_phase_results()
                 && !self.reductions.contains_key(&phase.id)
             {
                 continue;

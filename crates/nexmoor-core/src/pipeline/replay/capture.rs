@@ -1,8 +1,8 @@
 //! Turns the binding rounds that a site member follows into parts.
 //!
-//! A later decision may keep a round's basis, with other tables, before its stages have finished. So the round's own
+//! A later decision may keep a round's input snapshot, with other tables, before its stages have finished. So the round's own
 //! decision and tables are captured when they arrive, and encoded once the result is complete. A round that is
-//! replaced earlier is encoded with the conclusions that it has, since devices may have acted on its finished stages.
+//! replaced earlier is encoded with the phase results that it has, since devices may have acted on its finished stages.
 //! For the same reason, each finished stage yields provisional parts, which count if the member restarts before the end.
 
 use alloc::collections::BTreeMap;
@@ -27,8 +27,8 @@ use crate::{Instant, Mesh, ZoneId};
 pub(crate) struct EncodedPart {
     pub key: PartKey,
     pub bytes: Vec<u8>,
-    /// The number of the round's conclusions that the member held.
-    pub conclusion_count: u32,
+    /// The number of the round's phase results that the member held.
+    pub phase_result_count: u32,
     /// Whether the round was complete or had been replaced. Otherwise the part is provisional.
     pub is_final: bool,
 }
@@ -41,7 +41,7 @@ struct CapturedRound {
     /// `None` once it has been encoded, as is each region's.
     certificates: Option<CertificatePart>,
     regions: BTreeMap<ZoneId, Option<CapturedRegion>>,
-    conclusion_count: u32,
+    phase_result_count: u32,
     /// The number of finished stages in the latest provisional parts.
     finished_stage_count: usize,
 }
@@ -54,7 +54,7 @@ struct CapturedRegion {
     has_provisional_part: bool,
 }
 
-/// The binding rounds among a member's computations, by the digest of their basis.
+/// The binding rounds among a member's computations, by the digest of their input snapshot.
 #[derive(Default)]
 pub(crate) struct RoundCapture {
     rounds: BTreeMap<Digest, CapturedRound>,
@@ -67,13 +67,13 @@ fn collect_details(mesh: &Mesh, computation: &Computation, region: ZoneId) -> Op
     let (state, mut part) = (computation.regions.get(&region)?, RegionPart::default());
     let last_phases =
         (0..computation.evaluator.stages.len()).filter_map(|index| computation.get_last_phase(index));
-    for (_, conclusion) in last_phases.filter(|(phase, _)| phase.query.iteration.is_some()) {
-        for (zone, digest) in conclusion.details.iter().filter(|(zone, _)| mesh.is_subzone(region, *zone)) {
+    for (_, phase_result) in last_phases.filter(|(phase, _)| phase.query.iteration.is_some()) {
+        for (zone, digest) in phase_result.details.iter().filter(|(zone, _)| mesh.is_subzone(region, *zone)) {
             match *zone == region {
                 true => {
-                    part.region_details.push(state.find_details((conclusion.phase, Some(*digest)))?.clone())
+                    part.region_details.push(state.find_details((phase_result.phase, Some(*digest)))?.clone())
                 }
-                false => part.upper_details.push(computation.find_detail(conclusion, *zone)?.clone()),
+                false => part.upper_details.push(computation.find_detail(phase_result, *zone)?.clone()),
             }
         }
     }
@@ -81,40 +81,41 @@ fn collect_details(mesh: &Mesh, computation: &Computation, region: ZoneId) -> Op
 }
 
 impl CapturedRound {
-    /// Returns `None` unless `computation` holds the decision that first named its basis, and the chain holds its proof.
+    /// Returns `None` unless `computation` holds the decision that first named its input snapshot, and the chain holds its proof.
     fn new(runtime: &Runtime, computation: &Computation) -> Option<Self> {
-        let round = computation.basis.header.round;
+        let round = computation.snapshot.header.round;
         let decision =
             computation.decision.clone().filter(|decision| decision.content.proposal.round == round)?;
-        let configuration_round = computation.basis.header.configuration_round;
+        let configuration_round = computation.snapshot.header.configuration_round;
         let certificates = CertificatePart {
             manifest_version: runtime.environment.mesh.get_manifest().version,
             configurations: runtime.get_chain().list_proof(&runtime.environment.mesh, configuration_round)?,
             decision,
-            conclusions: Vec::new(),
+            phase_results: Vec::new(),
         };
         let digests = certificates.decision.content.proposal.tables.clone();
-        let cycle = computation.basis.header.binding_cycle?;
+        let cycle = computation.snapshot.header.binding_cycle?;
         Some(Self {
             cycle,
             digests,
             certificates: Some(certificates),
             regions: BTreeMap::new(),
-            conclusion_count: 0,
+            phase_result_count: 0,
             finished_stage_count: 0,
         })
     }
 
-    /// Copies the tables, conclusions and details that `computation` has gained.
+    /// Copies the tables, phase results and details that `computation` has gained.
     fn follow_computation(&mut self, mesh: &Mesh, computation: &Computation) {
-        self.conclusion_count = computation.count_conclusions();
-        let is_outdated =
-            |part: &&mut CertificatePart| part.conclusions.len() != computation.count_conclusions() as usize;
+        self.phase_result_count = computation.count_phase_results();
+        let is_outdated = |part: &&mut CertificatePart| {
+            part.phase_results.len() != computation.count_phase_results() as usize
+        };
         let outdated = self.certificates.as_mut().filter(is_outdated);
-        let has_new_conclusion = outdated.is_some();
+        let has_new_phase_result = outdated.is_some();
         if let Some(part) = outdated {
             let phases = computation.history.iter().flatten();
-            part.conclusions = phases.map(|(_, conclusion)| conclusion.to_certificate()).collect();
+            part.phase_results = phases.map(|(_, phase_result)| phase_result.to_certificate()).collect();
         }
         for (region, state) in &computation.regions {
             let digest = mesh.find_region_index(*region).and_then(|index| self.digests.get(index));
@@ -129,7 +130,7 @@ impl CapturedRound {
                 self.regions.entry(*region).or_insert_with(capture_region);
             }
             if let Some(Some(held)) = self.regions.get_mut(region)
-                && (has_new_conclusion || held.part.is_none())
+                && (has_new_phase_result || held.part.is_none())
             {
                 let part = collect_details(mesh, computation, *region);
                 held.has_provisional_part &= part == held.part;
@@ -171,11 +172,11 @@ impl CapturedRound {
     }
 
     fn label_parts(&self, contents: Vec<(Option<ZoneId>, Vec<u8>)>, is_final: bool) -> Vec<EncodedPart> {
-        let (cycle, conclusion_count) = (self.cycle, self.conclusion_count);
+        let (cycle, phase_result_count) = (self.cycle, self.phase_result_count);
         let label_part = |(region, bytes)| EncodedPart {
             key: PartKey { cycle, region },
             bytes,
-            conclusion_count,
+            phase_result_count,
             is_final,
         };
         contents.into_iter().map(label_part).collect()
@@ -210,7 +211,7 @@ impl RoundCapture {
             is_kept
         });
         for computation in computations.0.iter().filter(|computation| !computation.regions.is_empty()) {
-            if computation.basis.header.binding_cycle.is_some()
+            if computation.snapshot.header.binding_cycle.is_some()
                 && !self.rounds.contains_key(&computation.digest)
             {
                 self.rounds.extend(
@@ -221,7 +222,7 @@ impl RoundCapture {
             round.follow_computation(&environment.mesh, computation);
             if computation.evaluator.is_complete() {
                 // After a restart the member may be recomputing a result that the devices have long had.
-                let has_followed_round = start_s <= computation.basis.header.inputs_fixed_s;
+                let has_followed_round = start_s <= computation.snapshot.header.inputs_fixed_s;
                 parts.extend(round.encode_parts(has_followed_round.then_some(time)));
             } else {
                 parts.extend(round.encode_provisional_parts(computation));
@@ -235,7 +236,7 @@ impl Computations {
     /// Returns whether the binding round of `cycle` has made progress here within the phase timeout, and is incomplete.
     pub fn is_cycle_running(&self, environment: &Environment, cycle: u64) -> bool {
         self.0.iter().any(|computation| {
-            computation.basis.header.binding_cycle == Some(cycle)
+            computation.snapshot.header.binding_cycle == Some(cycle)
                 && !computation.evaluator.is_complete()
                 && environment.now < computation.last_progress + environment.timing.get_phase_timeout()
         })

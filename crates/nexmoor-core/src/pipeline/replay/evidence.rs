@@ -56,12 +56,12 @@ pub struct CertifiedRound {
     /// The finished pre-aggregation of each stage.
     pub surveys: Vec<Option<Result<Payload, StageError>>>,
     /// The digest from which the id of each stage's first phase follows.
-    pub basis_digest: Digest,
+    pub snapshot_digest: Digest,
     /// The result of every phase.
     pub phases: Vec<CertifiedPhase>,
 }
 
-/// The conclusion of one phase, with the signatures of a root committee verified.
+/// The phase result of one phase, with the signatures of a root committee verified.
 #[derive(Clone, Debug)]
 pub struct CertifiedPhase {
     /// The id of the phase.

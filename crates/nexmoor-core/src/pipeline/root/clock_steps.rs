@@ -11,9 +11,9 @@ const UNKNOWN_LENGTH_S: u64 = u64::MAX;
 
 /// Returns the latest Unix second that `proposal` states.
 fn find_log_time_s(proposal: &Proposal) -> Option<u64> {
-    let (steps, basis) = (&proposal.extension.clock_steps, proposal.basis.as_ref()?);
-    let read_s = basis.header.inputs_fixed_s.saturating_add(*basis.read_offsets_s.iter().max()?);
-    let has_gone_back = steps.list_backward_steps(basis.header.round).next().is_some();
+    let (steps, snapshot) = (&proposal.extension.clock_steps, proposal.snapshot.as_ref()?);
+    let read_s = snapshot.header.inputs_fixed_s.saturating_add(*snapshot.read_offsets_s.iter().max()?);
+    let has_gone_back = steps.list_backward_steps(snapshot.header.round).next().is_some();
     Some(read_s).filter(|_| !has_gone_back).max(steps.get_latest().map(|step| step.end_s))
 }
 

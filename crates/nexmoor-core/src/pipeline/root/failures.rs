@@ -12,8 +12,10 @@ use super::proposal::repair_configuration;
 use crate::crypto::Digest;
 use crate::manifest::{Committee, Configuration, PathSearch, Repair};
 use crate::runtime::Runtime;
-use crate::transport::{Audience, ProbeTarget, Publication, Topic};
-use crate::wire::{Demand, FailureEvidence, FailureReport, Item, NodeSet, RequestBody, Signed, Threshold};
+use crate::transport::{Audience, OutboundRequest, ProbeTarget, Topic};
+use crate::wire::{
+    FailureEvidence, FailureReport, Item, NodeSet, RequestBody, RoundTrigger, Signed, Threshold,
+};
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
 /// The devices around the candidates of which the absent ones are probed with them.
@@ -75,7 +77,7 @@ struct WitnessTask {
 struct Findings {
     /// The next round.
     round: Round,
-    /// The regions whose roll call is overdue or whose sites cannot store a batch, so that their devices will be absent.
+    /// The regions whose full poll is overdue or whose sites cannot store a batch, so that their devices will be absent.
     stalled_regions: Vec<ZoneId>,
     /// The devices that have missed a probe or are unreachable, and those of them that the root confirms to be unresponsive.
     silent: NodeSet,
@@ -169,13 +171,13 @@ impl FailureDetector {
         stalled_regions.iter().copied().filter(is_disabled).collect()
     }
 
-    /// Returns the demand for a round that replaces failed members. Those of a stalled region count as present until a
-    /// roll call has missed them.
-    pub fn get_demand(&self) -> Demand {
+    /// Returns the trigger for a round that replaces failed members. Those of a stalled region count as present until a
+    /// full poll has missed them.
+    pub fn get_trigger(&self) -> RoundTrigger {
         match self.is_resolved && self.is_replaceable {
-            false => Demand::None,
-            true if self.findings.stalled_regions.is_empty() => Demand::Recovery,
-            true => Demand::RollCall,
+            false => RoundTrigger::None,
+            true if self.findings.stalled_regions.is_empty() => RoundTrigger::Recovery,
+            true => RoundTrigger::FullPoll,
         }
     }
 
@@ -204,9 +206,9 @@ impl FailureDetector {
             Topic::Suspects,
             Digest::compute("suspects", &(round, &suspects)),
             || RequestBody::Suspects { round, nodes: suspects.clone() },
-            |item| Publication {
+            |item| OutboundRequest {
                 response_time,
-                ..Publication::new(Audience::Each, root.members.clone(), item)
+                ..OutboundRequest::new(Audience::Each, root.members.clone(), item)
             },
         );
         let is_answered = |member: &NodeId| {
@@ -256,7 +258,7 @@ impl FailureDetector {
         }
     }
 
-    /// Probes the members that the latest roll call has missed, the site members of the `stalled_regions` and of the reported ones, the absent
+    /// Probes the members that the latest full poll has missed, the site members of the `stalled_regions` and of the reported ones, the absent
     /// devices that would replace them, and the planned members that would return. The first reachable member of each root does so, since either root may be unable to sign.
     pub fn advance_detection(&mut self, runtime: &mut Runtime, stalled_regions: &[ZoneId]) {
         let (mesh, configuration, previous) = (

@@ -1,4 +1,4 @@
-//! Signs the conclusions that this member has computed from certified values.
+//! Signs the phase results that this member has computed from certified values.
 
 use crate::pipeline::Computations;
 use crate::pipeline::computation::{Computation, sanitize_step};
@@ -10,16 +10,16 @@ use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::stage::Step;
-use crate::wire::{Conclusion, ConfirmationStatus, Dependency, Statement};
+use crate::wire::{ConfirmationStatus, Dependency, PhaseResult, Statement};
 use crate::{Round, ZoneId};
 
 /// Concludes the running phase `id` from the aggregates with these digest prefixes, if all are held.
-pub(crate) fn compute_conclusion(
+pub(crate) fn compute_phase_result(
     environment: &Environment,
     computation: &Computation,
     id: Digest,
     prefixes: &[[u8; 4]],
-) -> Option<(Conclusion, Details)> {
+) -> Option<(PhaseResult, Details)> {
     let (mesh, (stage_index, phase)) = (&environment.mesh, computation.find_phase(id)?);
     let find_aggregate = |(index, region): (usize, &ZoneId)| {
         let key = (*prefixes.get(index)?, id, *region);
@@ -44,7 +44,7 @@ pub(crate) fn compute_conclusion(
     let digests = details.iter().map(|(zone, detail)| (*zone, hash_detail(detail)));
     let digests = digests
         .chain(aggregates.iter().filter_map(|(region, aggregate)| Some((*region, aggregate.details?))));
-    Some((Conclusion { phase: id, details: digests.filter(|_| has_reader).collect(), step }, details))
+    Some((PhaseResult { phase: id, details: digests.filter(|_| has_reader).collect(), step }, details))
 }
 
 pub(crate) struct RootMember {
@@ -58,19 +58,19 @@ impl RootMember {
     }
 
     /// Records that this member signs `statement` for an iteration phase, unless it may have signed another.
-    fn reserve_conclusion(
+    fn reserve_phase_result(
         runtime: &mut Runtime,
         computation: &Computation,
         phase: Digest,
         statement: Digest,
     ) -> bool {
         let (round, stored_round) =
-            (computation.basis.header.round, runtime.get_member_state().iteration_round);
+            (computation.snapshot.header.round, runtime.get_member_state().iteration_round);
         // An iteration follows its round's decision, and the earlier disk was gone before the one that confirmed this boot.
         let is_confirmed = runtime.get_member_state().complete_from == Some(round.get_next())
             && !runtime.is_council_abandoned;
         let can_vote =
-            computation.configuration.roots.get(usize::from(computation.basis.root_index)).is_some_and(
+            computation.configuration.roots.get(usize::from(computation.snapshot.root_index)).is_some_and(
                 |root| {
                     runtime.can_vote(root, round) || (is_confirmed && root.contains(runtime.environment.node))
                 },
@@ -78,15 +78,15 @@ impl RootMember {
         if !can_vote || round < stored_round {
             return false;
         }
-        let signed = &runtime.get_member_state().iterations.signed_conclusions;
+        let signed = &runtime.get_member_state().iterations.signed_phase_results;
         if round == stored_round && (signed.is_empty() || signed.contains_key(&phase)) {
             return signed.get(&phase) == Some(&statement);
         }
         let member = &mut runtime.store.modify_state().member;
         if core::mem::replace(&mut member.iteration_round, round) != round {
-            member.iterations.signed_conclusions.clear();
+            member.iterations.signed_phase_results.clear();
         }
-        member.iterations.signed_conclusions.insert(phase, statement);
+        member.iterations.signed_phase_results.insert(phase, statement);
         true
     }
 
@@ -101,7 +101,7 @@ impl RootMember {
         let Some(computation) = computations.find_by_phase(id) else {
             return computations.answer_idle_phase(runtime, header, id);
         };
-        let Some((conclusion, _)) = compute_conclusion(&runtime.environment, computation, id, prefixes)
+        let Some((phase_result, _)) = compute_phase_result(&runtime.environment, computation, id, prefixes)
         else {
             let is_lacking =
                 |prefix: &&[u8; 4]| computation.aggregates.iter().all(|(other, _)| other != *prefix);
@@ -109,14 +109,14 @@ impl RootMember {
                 prefixes.iter().filter(is_lacking).map(|prefix| Dependency::Aggregate(*prefix)).collect(),
             );
         };
-        let statement = conclusion.get_digest(&runtime.environment.mesh);
+        let statement = phase_result.get_digest(&runtime.environment.mesh);
         if computation.find_phase(id).is_some_and(|(_, phase)| phase.query.iteration.is_none()) {
             runtime.send_vote(header.author, statement);
         } else if computation.configuration.list_proposers().contains(&header.author)
-            && Self::reserve_conclusion(runtime, computation, id, statement)
+            && Self::reserve_phase_result(runtime, computation, id, statement)
         {
             runtime.send_durable_vote(header.author, statement);
-        } else if computation.basis.header.round <= self.boot_iteration_round {
+        } else if computation.snapshot.header.round <= self.boot_iteration_round {
             runtime.send_confirmation(header.author, header.statement, ConfirmationStatus::Unable);
         }
         Verdict::Done

@@ -5,7 +5,7 @@
 
 use alloc::collections::BTreeMap;
 
-use crate::wire::{Demand, Notice, Summary};
+use crate::wire::{Notice, RoundTrigger, Summary};
 use crate::{Instant, NodeId, ZoneId};
 
 pub(super) struct HeldNotice {
@@ -36,13 +36,14 @@ impl Notices {
         let key = (notice.region, leader);
         // The scheduled round waits only for a straggler, so the notice of a later batch must not end that wait.
         let is_replaced = |held: &HeldNotice| {
-            let awaits_straggler = !held.is_fulfilled && held.notice.demand == Demand::Straggler;
+            let awaits_straggler = !held.is_fulfilled && held.notice.trigger == RoundTrigger::Straggler;
             held.notice.time_ms <= notice.time_ms
-                && (!awaits_straggler || matches!(notice.demand, Demand::None | Demand::Straggler))
+                && (!awaits_straggler
+                    || matches!(notice.trigger, RoundTrigger::None | RoundTrigger::Straggler))
         };
         if self.0.get(&key).is_none_or(is_replaced) {
-            let is_fulfilled =
-                notice.demand == Demand::None || summaries.any(|summary| fulfills_notice(summary, &notice));
+            let is_fulfilled = notice.trigger == RoundTrigger::None
+                || summaries.any(|summary| fulfills_notice(summary, &notice));
             self.0.insert(key, HeldNotice { notice, leader, start: now, is_fulfilled });
         }
     }
@@ -60,7 +61,7 @@ impl Notices {
     ) {
         self.0.retain(|_, held| {
             let summary = decided.iter().find(|summary| summary.region == held.notice.region);
-            held.notice.demand > Demand::None
+            held.notice.trigger > RoundTrigger::None
                 && is_current(held)
                 && summary.is_some_and(|summary| !fulfills_notice(summary, &held.notice))
         });
@@ -87,12 +88,12 @@ mod tests {
             leader: NodeId(0),
             closed_ms,
             depth: 0,
-            is_roll_call: false,
-            demand: Demand::Input,
+            is_full_poll: false,
+            trigger: RoundTrigger::Input,
         };
         Summary {
             round: Round(1),
-            roll_call_round: Round(1),
+            full_poll_round: Round(1),
             region: ZoneId(region),
             batch: closed_ms.map(create_header),
             table: Digest::default(),
@@ -106,8 +107,8 @@ mod tests {
     }
 
     /// Inserts a notice of region 1.
-    fn add_notice(notices: &mut Notices, leader: u32, time_ms: u64, demand: Demand, held: &[Summary]) {
-        let notice = Notice { region: ZoneId(1), time_ms, demand };
+    fn add_notice(notices: &mut Notices, leader: u32, time_ms: u64, trigger: RoundTrigger, held: &[Summary]) {
+        let notice = Notice { region: ZoneId(1), time_ms, trigger };
         notices.insert_notice(Instant(0), (NodeId(leader), notice), held.iter());
     }
 
@@ -122,9 +123,9 @@ mod tests {
         {
             let (summary, [mut earlier, mut later]) =
                 (create_summary(region, closed_ms), <[Notices; 2]>::default());
-            add_notice(&mut earlier, 3, 10, Demand::Recovery, &[]);
+            add_notice(&mut earlier, 3, 10, RoundTrigger::Recovery, &[]);
             earlier.handle_summary(&summary);
-            add_notice(&mut later, 3, 10, Demand::Recovery, &[summary]);
+            add_notice(&mut later, 3, 10, RoundTrigger::Recovery, &[summary]);
             assert_eq!(
                 [earlier, later].map(|notices| list_awaited_leaders(&notices).is_empty()),
                 [expected; 2]
@@ -135,10 +136,13 @@ mod tests {
     #[test]
     fn a_leader_withdraws_only_its_own_notice_and_a_delayed_one_does_not_return() {
         let mut notices = Notices::default();
-        for (leader, time_ms, demand) in
-            [(3, 10, Demand::Input), (4, 10, Demand::Input), (3, 11, Demand::None), (3, 10, Demand::Input)]
-        {
-            add_notice(&mut notices, leader, time_ms, demand, &[]);
+        for (leader, time_ms, trigger) in [
+            (3, 10, RoundTrigger::Input),
+            (4, 10, RoundTrigger::Input),
+            (3, 11, RoundTrigger::None),
+            (3, 10, RoundTrigger::Input),
+        ] {
+            add_notice(&mut notices, leader, time_ms, trigger, &[]);
         }
         assert_eq!((list_awaited_leaders(&notices), notices.list_notices().count()), ([4].into(), 2));
     }
@@ -146,22 +150,25 @@ mod tests {
     #[test]
     fn the_notice_of_a_straggler_stays_until_its_summary_arrives() {
         let mut notices = Notices::default();
-        let get_demand = |notices: &Notices| notices.list_notices().next().unwrap().notice.demand;
-        add_notice(&mut notices, 3, 10, Demand::Straggler, &[]);
-        add_notice(&mut notices, 3, 20, Demand::Recovery, &[]);
-        assert_eq!(get_demand(&notices), Demand::Straggler);
+        let get_trigger = |notices: &Notices| notices.list_notices().next().unwrap().notice.trigger;
+        add_notice(&mut notices, 3, 10, RoundTrigger::Straggler, &[]);
+        add_notice(&mut notices, 3, 20, RoundTrigger::Recovery, &[]);
+        assert_eq!(get_trigger(&notices), RoundTrigger::Straggler);
         notices.handle_summary(&create_summary(1, Some(15)));
-        add_notice(&mut notices, 3, 30, Demand::Recovery, &[]);
-        assert_eq!(get_demand(&notices), Demand::Recovery);
+        add_notice(&mut notices, 3, 30, RoundTrigger::Recovery, &[]);
+        assert_eq!(get_trigger(&notices), RoundTrigger::Recovery);
     }
 
     #[test]
     fn a_decision_keeps_only_the_current_notices_that_it_leaves_open() {
         let mut notices = Notices::default();
-        for (leader, time_ms, demand) in
-            [(3, 10, Demand::Input), (4, 20, Demand::Input), (5, 20, Demand::None), (6, 20, Demand::Input)]
-        {
-            add_notice(&mut notices, leader, time_ms, demand, &[create_summary(1, Some(20))]);
+        for (leader, time_ms, trigger) in [
+            (3, 10, RoundTrigger::Input),
+            (4, 20, RoundTrigger::Input),
+            (5, 20, RoundTrigger::None),
+            (6, 20, RoundTrigger::Input),
+        ] {
+            add_notice(&mut notices, leader, time_ms, trigger, &[create_summary(1, Some(20))]);
         }
         notices.handle_decision(Instant(7), &[&create_summary(1, Some(10))], |held| held.leader != NodeId(6));
         let kept = notices.list_notices().map(|held| (held.leader, held.start, held.is_fulfilled));

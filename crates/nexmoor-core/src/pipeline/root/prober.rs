@@ -19,7 +19,7 @@ pub(super) struct Prober {
     /// The unanswered probes of each device. The count outlives rounds and cycles, which may be shorter than a timeout.
     pending: BTreeMap<NodeId, u32>,
     responsive: BTreeSet<NodeId>,
-    /// The roll call and the cycle in which `responsive` was last cleared, and the time.
+    /// The full poll and the cycle in which `responsive` was last cleared, and the time.
     last_reset: ((Round, u64), Instant),
 }
 
@@ -62,7 +62,7 @@ impl Prober {
         let environment = &runtime.environment;
         let (now, interval) = (
             environment.now,
-            (runtime.get_latest_proposal().roll_call_round, environment.get_cycle_position().cycle),
+            (runtime.get_latest_proposal().full_poll_round, environment.get_cycle_position().cycle),
         );
         if self.last_reset.0 != interval && now >= self.last_reset.1 + environment.timing.get_round_timeout()
         {

@@ -10,17 +10,17 @@ use crate::crypto::Digest;
 use crate::pipeline::computation::Computation;
 use crate::runtime::Runtime;
 
-/// The driver, with the digest of its basis.
+/// The driver, with the digest of its input snapshot.
 #[derive(Default)]
 pub(super) struct Rerun(Option<(Digest, Driver)>);
 
 impl Rerun {
     /// Drives `computation` once it has been fetched and has then stalled. The proposers of its configuration start one
-    /// after another. None drives an iteration, since two drivers would split the votes on its conclusion.
+    /// after another. None drives an iteration, since two drivers would split the votes on its phase result.
     pub fn advance_rerun(&mut self, runtime: &mut Runtime, computation: &mut Computation) -> Option<()> {
         let (environment, fetch_time) = (&runtime.environment, computation.fetch_time?);
         let is_needed = computation.proposal.round < runtime.get_latest_proposal().round
-            && computation.basis.header.binding_cycle == Some(environment.get_cycle_position().cycle)
+            && computation.snapshot.header.binding_cycle == Some(environment.get_cycle_position().cycle)
             && computation.get_iteration_time(environment).is_zero();
         is_needed.then_some(())?;
         if self.0.as_ref().is_none_or(|(digest, _)| *digest != computation.digest) {

@@ -1,6 +1,6 @@
 //! Decides when the next round runs, and of which kind it is.
 //!
-//! The scheduled round depends only on the clock. Every other one has a demand, fits an airtime budget, and leaves the
+//! The scheduled round depends only on the clock. Every other one has a trigger, fits an airtime budget, and leaves the
 //! radio to the scheduled one.
 
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -12,7 +12,7 @@ use crate::environment::Environment;
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::timing::MAX_BUDGET_WAIT;
-use crate::wire::Demand;
+use crate::wire::RoundTrigger;
 use crate::{Instant, ZoneId};
 
 /// Rounds may keep the leader's radio busy for the reciprocal of this as a share of the time. The airtime is measured,
@@ -29,18 +29,18 @@ const MANY_DEVICES_DIVISOR: usize = 100;
 /// The kind of the next round.
 #[derive(Clone)]
 pub(super) struct Plan {
-    pub is_roll_call: bool,
+    pub is_full_poll: bool,
     /// The cycle that it is to bind.
     pub cycle: Option<u64>,
     /// The time from which its summaries can arrive.
     pub start: Instant,
     /// `None` for the scheduled round.
-    pub demand: Option<Demand>,
+    pub trigger: Option<RoundTrigger>,
     /// The regions whose first leader it skips, since that may have withheld the records of the missing devices.
     pub retried_regions: BTreeSet<ZoneId>,
 }
 
-/// The roll call under other leaders that follows a round with missing devices.
+/// The full poll under other leaders that follows a round with missing devices.
 #[derive(Default)]
 struct Retry {
     due_time: Option<Instant>,
@@ -89,8 +89,8 @@ pub(super) struct Schedule {
     spread_end: Instant,
     /// The device's airtime when a round was last seen to be running.
     airtime: Option<Duration>,
-    /// When the latest order or summary with a demand arrived.
-    last_demand: Instant,
+    /// When the latest order or summary with a trigger arrived.
+    last_trigger: Instant,
     /// The digest of the operator's values, and when they last changed.
     last_order: (Digest, Instant),
 }
@@ -102,12 +102,12 @@ impl Schedule {
         self.retry.handle_decision(runtime, self.plan.as_ref());
         let Some(plan) = self.plan.take() else { return };
         self.spread_end = environment.now + environment.timing.get_local_timeout();
-        // Only a roll call without a result shows that the cycle cannot be bound, and whatever changes that demands a round.
+        // Only a full poll without a result shows that the cycle cannot be bound, and whatever changes that triggers a round.
         // Another proposer may have left out readable regions, but cannot have hidden all inputs. A round that was
         // proposed for an earlier cycle is no attempt at this one.
         if plan.cycle.is_some()
             && decided.get_header().is_some_and(|header| !header.membership.has_result())
-            && decided.roll_call_round == decided.round
+            && decided.full_poll_round == decided.round
             && own_cycle.map_or(decided.unreadable_regions.is_empty(), |cycle| cycle == plan.cycle)
         {
             self.attempted_cycle = plan.cycle.filter(|_| environment.now >= plan.start);
@@ -135,7 +135,7 @@ impl Schedule {
     }
 
     /// Returns the most urgent reason for a round, apart from failed members.
-    fn poll_demand(&mut self, runtime: &mut Runtime, summaries: &Summaries) -> Demand {
+    fn poll_trigger(&mut self, runtime: &mut Runtime, summaries: &Summaries) -> RoundTrigger {
         let (previous, values) = (runtime.get_latest_proposal().clone(), runtime.merge_operator_values());
         let (mesh, environment) = (runtime.environment.mesh.clone(), &mut runtime.environment);
         if self.last_order.0 != values.get_digest() {
@@ -143,15 +143,15 @@ impl Schedule {
         }
         // Stand-ins summarize the same table again.
         let mut tables = BTreeSet::new();
-        let demanding = summaries
-            .list_summaries()
-            .filter(|held| held.summary.get_demand() > Demand::None && tables.insert(held.summary.table));
+        let triggering = summaries.list_summaries().filter(|held| {
+            held.summary.get_trigger() > RoundTrigger::None && tables.insert(held.summary.table)
+        });
         let find_time = |held: &HeldSummary| {
             let notices = summaries.list_notices().filter(|other| other.notice.region == held.summary.region);
             notices.map(|notice| notice.start).max().unwrap_or(held.arrival)
         };
-        self.last_demand = demanding.map(find_time).fold(self.last_order.1, Instant::max);
-        let has_order = previous.basis.is_some()
+        self.last_trigger = triggering.map(find_time).fold(self.last_order.1, Instant::max);
+        let has_order = previous.snapshot.is_some()
             && values != previous.operator_values
             && environment.poll_deadline(self.last_order.1 + mesh.get_policy().min_round_interval);
         let (timeout, time) =
@@ -164,26 +164,26 @@ impl Schedule {
                     && !nodes.iter().all(|node| header.membership.suspended.contains(node))
             }) && environment.poll_deadline(environment.now + end.saturating_sub(time))
         });
-        let follows_succession = previous.basis.is_none() && mesh.get_manifest().has_earlier_log();
-        let demands = summaries.list_summaries().map(|held| {
+        let follows_log_migration = previous.snapshot.is_none() && mesh.get_manifest().has_earlier_log();
+        let triggers = summaries.list_summaries().map(|held| {
             match previous.unreadable_regions.contains(&held.summary.region) {
-                true => held.summary.get_demand().max(Demand::Recovery),
-                false => held.summary.get_demand(),
+                true => held.summary.get_trigger().max(RoundTrigger::Recovery),
+                false => held.summary.get_trigger(),
             }
         });
-        demands
-            .chain(has_order.then_some(Demand::Input))
-            .chain((has_expired || follows_succession).then_some(Demand::Recovery))
+        triggers
+            .chain(has_order.then_some(RoundTrigger::Input))
+            .chain((has_expired || follows_log_migration).then_some(RoundTrigger::Recovery))
             .max()
             .unwrap_or_default()
     }
 
-    /// Returns whether a round with `demand` may start now. `earliest` is when the previous one leaves it the radio.
+    /// Returns whether a round with `trigger` may start now. `earliest` is when the previous one leaves it the radio.
     fn poll_admission(
         &mut self,
         environment: &mut Environment,
         summaries: &Summaries,
-        (demand, has_missing): (Demand, bool),
+        (trigger, has_missing): (RoundTrigger, bool),
         earliest: Instant,
     ) -> bool {
         let (position, timing) = (environment.get_cycle_position(), environment.timing);
@@ -196,12 +196,12 @@ impl Schedule {
         let is_recovery =
             record_count > 1 && record_count * MANY_DEVICES_DIVISOR >= environment.mesh.get_node_count();
         // Every device needs the round that finds the missing ones.
-        let index = usize::from(is_recovery || has_missing || demand >= Demand::Client);
+        let index = usize::from(is_recovery || has_missing || trigger >= RoundTrigger::Client);
         let budget_time = environment.now
             + (self.budget_ends[index] - environment.now).saturating_sub(BUDGET_HORIZONS[index]);
-        // The budget rations demands that never stop. A round soon follows the last of them, and the first one beyond
+        // The budget rations triggers that never stop. A round soon follows the last of them, and the first one beyond
         // the budget may be for the last devices of a recovery.
-        let is_rationed = index == 0 && (self.overdraft_count > 0 || demand != Demand::Recovery);
+        let is_rationed = index == 0 && (self.overdraft_count > 0 || trigger != RoundTrigger::Recovery);
         let interval = if is_rationed { timing.get_round_airtime() * BUDGET_DIVISOR } else { Duration::ZERO };
         let deadline = environment.mesh.get_policy().deadline;
         let base_time = (deadline / 5).max(timing.get_round_time() / 2);
@@ -210,36 +210,41 @@ impl Schedule {
         let quiet_time = (base_time * (1 << self.overdraft_count.min(8))).max(interval).min(limit);
         // A record that has just missed a round needs two. So the wait counts from that one while the duty cycle allows it.
         let quiet_end = match limit < Duration::MAX && environment.budget_refill_time < MAX_DUTY_REFILL_TIME {
-            true => (earliest + quiet_time).max(self.last_demand + base_time),
-            false => self.last_demand.max(earliest) + quiet_time,
+            true => (earliest + quiet_time).max(self.last_trigger + base_time),
+            false => self.last_trigger.max(earliest) + quiet_time,
         };
         let start = budget_time.min(quiet_end).max(earliest);
-        // A demand from before a window does not wait for its end. Only such a one, or an urgent one, closes a batch in it.
-        let is_carried_over = summaries.list_summaries().any(|held| held.summary.get_demand() > Demand::None)
-            || (demand == Demand::Input && environment.precedes_cycle(self.last_order.1));
-        let has_time = (position.is_in_window && demand > Demand::Straggler && environment.poll_spare_time())
-            || ((!position.is_in_window || is_carried_over) && environment.fits_before_scheduled_round());
-        let is_admitted = demand > Demand::None && has_time && environment.poll_deadline(start);
+        // A trigger from before a window does not wait for its end. Only such a one, or an urgent one, closes a batch in it.
+        let is_carried_over =
+            summaries.list_summaries().any(|held| held.summary.get_trigger() > RoundTrigger::None)
+                || (trigger == RoundTrigger::Input && environment.precedes_cycle(self.last_order.1));
+        let has_time =
+            (position.is_in_window && trigger > RoundTrigger::Straggler && environment.poll_spare_time())
+                || ((!position.is_in_window || is_carried_over) && environment.fits_before_scheduled_round());
+        let is_admitted = trigger > RoundTrigger::None && has_time && environment.poll_deadline(start);
         if is_admitted {
             self.overdraft_count = if budget_time > environment.now { self.overdraft_count + 1 } else { 0 };
         }
         is_admitted
     }
 
-    /// Returns the plan of the next round, once that round is needed. `member_demand` is that of failed members.
+    /// Returns the plan of the next round, once that round is needed. `member_trigger` is that of failed members.
     pub fn poll_plan(
         &mut self,
         runtime: &mut Runtime,
         summaries: &Summaries,
-        member_demand: Demand,
+        member_trigger: RoundTrigger,
         earliest_starts: [Instant; 2],
     ) -> Option<Plan> {
         let is_retry = self.retry.due_time.is_some_and(|time| runtime.environment.poll_deadline(time));
-        let demand =
-            self.poll_demand(runtime, summaries).max(if is_retry { Demand::Recovery } else { member_demand });
+        let trigger = self.poll_trigger(runtime, summaries).max(if is_retry {
+            RoundTrigger::Recovery
+        } else {
+            member_trigger
+        });
         let (position, previous) =
             (runtime.environment.get_cycle_position(), runtime.get_latest_proposal().clone());
-        let needs_roll_call = runtime.needs_roll_call() || demand == Demand::RollCall;
+        let needs_full_poll = runtime.needs_full_poll() || trigger == RoundTrigger::FullPoll;
         let (environment, cycle) = (
             &mut runtime.environment,
             Some(position.cycle).filter(|cycle| !previous.used_cycles.contains(*cycle)),
@@ -257,39 +262,39 @@ impl Schedule {
 
         let is_scheduled =
             cycle.is_some() && cycle != self.attempted_cycle && environment.poll_scheduled_lead();
-        let earliest = earliest_starts[usize::from(demand >= Demand::Recovery)];
+        let earliest = earliest_starts[usize::from(trigger >= RoundTrigger::Recovery)];
         let has_missing = previous.get_header().is_some_and(|header| !header.membership.missing.is_empty());
         let is_admitted = self.plan.is_none()
             && !is_scheduled
-            && self.poll_admission(environment, summaries, (demand, has_missing), earliest);
+            && self.poll_admission(environment, summaries, (trigger, has_missing), earliest);
         // Any round may outlast `absence_timeout`, and one leader alone must not have a device suspended.
         let may_suspend = environment.mesh.get_manifest().get_absence_timeout().is_some();
         let list_retried =
             |is_due| if is_due || may_suspend { self.retry.regions.clone() } else { BTreeSet::new() };
         match &mut self.plan {
             Some(plan) if plan.cycle.is_some() || !is_scheduled => {
-                plan.demand = plan.demand.map(|planned| planned.max(demand));
-                if needs_roll_call && !core::mem::replace(&mut plan.is_roll_call, true) {
+                plan.trigger = plan.trigger.map(|planned| planned.max(trigger));
+                if needs_full_poll && !core::mem::replace(&mut plan.is_full_poll, true) {
                     plan.start = now;
                 }
             }
             _ if is_scheduled => {
                 self.overdraft_count = 0;
                 self.plan = Some(Plan {
-                    is_roll_call: true,
+                    is_full_poll: true,
                     cycle,
                     start: now + remaining,
-                    demand: None,
+                    trigger: None,
                     retried_regions: list_retried(false),
                 })
             }
             _ if is_admitted => {
                 let cycle = cycle.and(due_cycle);
                 self.plan = Some(Plan {
-                    is_roll_call: needs_roll_call || cycle.is_some(),
+                    is_full_poll: needs_full_poll || cycle.is_some(),
                     cycle,
                     start: now,
-                    demand: Some(demand),
+                    trigger: Some(trigger),
                     retried_regions: list_retried(is_retry),
                 });
             }

@@ -63,7 +63,7 @@ impl Summaries {
         let (decided, missed): (Vec<&Summary>, Vec<_>) =
             past.iter().map(|held| &*held.summary).partition(|summary| tables.contains(&summary.table));
         for (region, header) in missed.iter().filter_map(|summary| Some((summary.region, summary.batch?))) {
-            let notice = Notice { region, time_ms: header.closed_ms, demand: header.demand };
+            let notice = Notice { region, time_ms: header.closed_ms, trigger: header.trigger };
             self.notices.insert_notice(environment.now, (header.leader, notice), [].into_iter());
         }
         let is_current =
@@ -100,8 +100,8 @@ impl Summaries {
             return Verdict::Garbled;
         };
         // A site member can have any number certified, and must not displace those that a proposal would use.
-        let best = [false, true].map(|is_roll_call| {
-            Some(self.find_best(environment, region, &runtime.build_query(region, is_roll_call))?.prefix)
+        let best = [false, true].map(|is_full_poll| {
+            Some(self.find_best(environment, region, &runtime.build_query(region, is_full_poll))?.prefix)
         });
         let is_spare =
             |held: &HeldSummary| held.summary.region == region && !best.contains(&Some(held.prefix));

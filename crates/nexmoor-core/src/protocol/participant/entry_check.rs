@@ -1,8 +1,8 @@
 //! Reads this device's entry before its boot is confirmed, to learn whether its first-start token counts.
 
 use crate::runtime::Runtime;
-use crate::transport::{Audience, Publication, Topic};
-use crate::wire::{Certificate, Certified, Item, Outcome, OutcomePart, RecordStamp};
+use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::wire::{Certificate, Certified, Item, Outcome, OutcomePart, RecordVersion};
 use alloc::sync::Arc;
 
 #[derive(Default)]
@@ -29,7 +29,8 @@ impl EntryCheck {
             self.outcome.as_ref().filter(|outcome| outcome.parts.contains(&Outcome::hash_part(part)))?;
         let mut entries = part.iter().flat_map(|cell| &cell.entries);
         let (_, entry) = entries.find(|(node, _)| *node == runtime.environment.node)?;
-        let is_blank = entry.stamp == RecordStamp::default() && entry.input.is_none() && !entry.is_unknown;
+        let is_blank =
+            entry.record_version == RecordVersion::default() && entry.input.is_none() && !entry.is_unknown;
         runtime.entry_check = Some((outcome.progress.round, is_blank));
         Some(())
     }
@@ -43,9 +44,9 @@ impl EntryCheck {
         let region = environment.mesh.get_node_region(environment.node);
         let members = runtime.get_configuration().get_sites(&environment.mesh, region).list_members();
         runtime.transport.publish_topic(Topic::FetchOutcome, Item::compute_fetch_id(&held, &members), || {
-            Publication {
+            OutboundRequest {
                 response_time: environment.timing.get_local_timeout(),
-                ..Publication::new(Audience::Any, members, Item::FetchOutcome { held })
+                ..OutboundRequest::new(Audience::Any, members, Item::FetchOutcome { held })
             }
         });
     }

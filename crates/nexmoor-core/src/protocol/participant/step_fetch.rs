@@ -7,7 +7,7 @@ use crate::crypto::Digest;
 use crate::log::Client;
 use crate::runtime::Runtime;
 use crate::time::Duration;
-use crate::transport::{Audience, Publication, Topic};
+use crate::transport::{Audience, OutboundRequest, Topic};
 use crate::wire::{Item, RoundHeader};
 
 #[derive(Default)]
@@ -44,9 +44,9 @@ impl StepFetch {
         let members = runtime.get_configuration().get_sites(&environment.mesh, region).list_members();
         let item = Item::Fetch(Vec::from([runtime.describe_lacking_decision()]));
         let id = Digest::compute("step fetch", &(&item, &members));
-        runtime.transport.publish_topic(Topic::FetchSteps, id, || Publication {
+        runtime.transport.publish_topic(Topic::FetchSteps, id, || OutboundRequest {
             response_time: environment.timing.get_local_timeout(),
-            ..Publication::new(Audience::Any, members, item)
+            ..OutboundRequest::new(Audience::Any, members, item)
         });
         Some(())
     }

@@ -160,7 +160,7 @@ fn a_site_signs_no_summary_with_a_false_time() {
     };
     let latest = items.lock().unwrap().iter().rev().find_map(find_summary).unwrap();
     let (region, round) = (latest.region, latest.round.get_next());
-    let query = SummaryQuery { round, roll_call_round: latest.roll_call_round, ..SummaryQuery::default() };
+    let query = SummaryQuery { round, full_poll_round: latest.full_poll_round, ..SummaryQuery::default() };
     for (offset_s, is_signed) in [(0, true), (100, false), (-100, false)] {
         let read_s = simulation.get_unix_time().as_secs().saturating_add_signed(offset_s);
         let summary = Summary { round, batch: None, record_count: 0, read_s, ..latest.clone() };
@@ -333,7 +333,7 @@ fn known_issue_a_step_during_a_restart_of_all_devices_keeps_their_inputs() {
 fn a_date_check_without_a_result_keeps_no_reading_out_of_the_binding_round() {
     let mut scenario = limit_input_age(create_ring(40));
     scenario.deployment.workflow.policy.input_window = Duration::from_secs(10);
-    // The second device has also missed a roll call.
+    // The second device has also missed a full poll.
     for crash_s in [2.0 * PERIOD_S, PERIOD_S / 2.0] {
         let mut simulation = start_settled_mesh(&scenario);
         let configuration = simulation.get_mesh().get_first_configuration();

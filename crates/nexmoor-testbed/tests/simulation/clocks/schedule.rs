@@ -17,9 +17,9 @@ use crate::schedules::{drop_items, inject_fault};
 
 const WINDOW_S: f64 = 30.0;
 
-/// Returns a mesh just after its second window, whose council has prepared a roll call and not committed it. A client asks for
+/// Returns a mesh just after its second window, whose council has prepared a full poll and not committed it. A client asks for
 /// that round `lead_s` before the window's end.
-fn prepare_roll_call_in_window(lead_s: f64) -> Simulation {
+fn prepare_full_poll_in_window(lead_s: f64) -> Simulation {
     let mut scenario = create_grid(4);
     scenario.deployment.workflow.policy.input_window = Duration::from_secs_f64(WINDOW_S);
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
@@ -47,7 +47,7 @@ fn prepare_roll_call_in_window(lead_s: f64) -> Simulation {
 #[test]
 fn a_roll_call_that_is_decided_after_the_window_leaves_the_scheduled_round_due() {
     for (lead_s, is_proposer_lost) in [(11.0, false), (10.0, true), (11.0, true), (12.0, true)] {
-        let mut simulation = prepare_roll_call_in_window(lead_s);
+        let mut simulation = prepare_full_poll_in_window(lead_s);
         let proposers = simulation.get_mesh().get_first_configuration().list_proposers();
         let get_round = |mesh: &Simulation| mesh.get_status(proposers[1]).unwrap().round;
         let round = get_round(&simulation);

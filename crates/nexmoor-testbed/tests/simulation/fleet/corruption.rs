@@ -1,4 +1,4 @@
-//! A corrupt device during a succession. Another device is off, so only the old table has its input.
+//! A corrupt device during a log migration. Another device is off, so only the old table has its input.
 
 use std::sync::Mutex;
 
@@ -6,8 +6,8 @@ use nexmoor_core::crypto::SigningKey;
 use nexmoor_core::manifest::WeakNodePolicy;
 use nexmoor_core::table::{Entry, Table};
 use nexmoor_core::wire::{
-    Ballot, CarriedTable, Checkpoint, EncodedCarriedTable, Envelope, Item, Justification, Proposal, Report,
-    Request, RequestBody, Signed, Statement, Succession, SuccessionReply,
+    Ballot, CarriedTable, Checkpoint, EncodedCarriedTable, Envelope, Item, Justification, LogMigration,
+    LogMigrationReply, Proposal, Report, Request, RequestBody, Signed, Statement,
 };
 use nexmoor_core::{Mesh, Round};
 use nexmoor_testbed::fault::FirmwareMode;
@@ -24,7 +24,7 @@ struct Transcript {
     voted_statements: Vec<[u8; 4]>,
 }
 
-struct SuccessionFirmware {
+struct LogMigrationFirmware {
     mesh: Arc<Mesh>,
     key: SigningKey,
     /// `None` at an honest device.
@@ -32,7 +32,7 @@ struct SuccessionFirmware {
     transcript: Arc<Mutex<Transcript>>,
 }
 
-impl OutboundFilter for SuccessionFirmware {
+impl OutboundFilter for LogMigrationFirmware {
     fn filter_message(&mut self, _: Instant, _: NodeId, mut message: Message) -> Vec<Message> {
         if let Message::Routed(Envelope { item, trail, .. }) = &mut message
             && trail.is_empty()
@@ -63,7 +63,7 @@ fn check_firmware(rank: usize, rewrite_item: Rewrite) {
     proposers.retain(|proposer| proposer.0 < 6);
     let transcript = Arc::<Mutex<Transcript>>::default();
     for device in &proposers {
-        let firmware = SuccessionFirmware {
+        let firmware = LogMigrationFirmware {
             mesh: plan.mesh.clone(),
             key: plan.device_keys[device.to_index()].to_signing_key(),
             rewrite_item: (*device == proposers[rank]).then_some(rewrite_item),
@@ -86,16 +86,18 @@ fn check_firmware(rank: usize, rewrite_item: Rewrite) {
 fn a_leader_cannot_propose_an_empty_table() {
     check_firmware(0, |mesh, key, item| {
         let Item::Request(signed) = item else { return None };
-        let RequestBody::Prepare { view, justification: Justification::Succession(succession) } =
+        let RequestBody::Prepare { view, justification: Justification::LogMigration(log_migration) } =
             &signed.content.body
         else {
             return None;
         };
         let tables = Proposal::create_initial(mesh).tables;
-        let proposal = Arc::new(Proposal { tables, ..Proposal::clone(&succession.proposal) });
+        let proposal = Arc::new(Proposal { tables, ..Proposal::clone(&log_migration.proposal) });
         let statement = Ballot { is_commit: false, view: *view, proposal: proposal.clone() }.get_digest(mesh);
-        let justification =
-            Justification::Succession(Arc::new(Succession { proposal, ..Succession::clone(succession) }));
+        let justification = Justification::LogMigration(Arc::new(LogMigration {
+            proposal,
+            ..LogMigration::clone(log_migration)
+        }));
         let request = Request {
             body: RequestBody::Prepare { view: *view, justification },
             statement,
@@ -108,11 +110,11 @@ fn a_leader_cannot_propose_an_empty_table() {
 #[test]
 fn a_member_cannot_report_a_later_checkpoint_without_inputs() {
     check_firmware(1, |mesh, key, item| {
-        let Item::Succession(SuccessionReply::Report(signed, ..)) = item else { return None };
+        let Item::LogMigration(LogMigrationReply::Report(signed, ..)) = item else { return None };
         let checkpoint = Arc::new(Checkpoint { round: Round(1000), ..Checkpoint::default() });
         let id = checkpoint.compute_id();
         let report = Report { latest: Some(id), checkpoints: vec![id], ..signed.content.clone() };
-        Some(Item::Succession(SuccessionReply::Report(
+        Some(Item::LogMigration(LogMigrationReply::Report(
             Arc::new(Signed::sign(mesh, key, report)),
             vec![checkpoint],
             None,
@@ -124,13 +126,12 @@ fn a_member_cannot_report_a_later_checkpoint_without_inputs() {
 #[test]
 fn a_site_member_cannot_serve_another_table() {
     check_firmware(0, |_, _, item| {
-        let Item::Succession(SuccessionReply::Table(encoded)) = item else { return None };
+        let Item::LogMigration(LogMigrationReply::Table(encoded)) = item else { return None };
         let carried = encoded.decode_table().unwrap();
         let table = Arc::new(Table::new(vec![Entry::default(); carried.keys.len()]));
-        Some(Item::Succession(SuccessionReply::Table(Arc::new(EncodedCarriedTable::new(&CarriedTable {
-            table,
-            ..carried
-        })))))
+        Some(Item::LogMigration(LogMigrationReply::Table(Arc::new(EncodedCarriedTable::new(
+            &CarriedTable { table, ..carried },
+        )))))
     });
 }
 

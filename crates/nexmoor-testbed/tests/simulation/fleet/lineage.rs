@@ -113,7 +113,7 @@ fn a_change_that_supersedes_an_epoch_before_its_switch_starts_that_epoch() {
     submit_update(&mut simulation, &scenario.deployment, 0);
     wait_for_value(&mut simulation, 3, 2.5, 120.0);
 
-    // The epoch has had its succession, so the same loss needs another one.
+    // The epoch has had its log migration, so the same loss needs another one.
     wipe_disks(&mut simulation, 3..6);
     submit_update(&mut simulation, &scenario.deployment, 5);
     simulation.run_for(150.0);

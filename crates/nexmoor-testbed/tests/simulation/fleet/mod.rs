@@ -5,10 +5,10 @@ mod corruption;
 mod epochs;
 mod faults;
 mod lineage;
+mod log_migration;
 mod order_histories;
 mod orders;
 mod schedule;
-mod succession;
 mod upgrade;
 mod votes;
 

@@ -3,7 +3,7 @@
 use nexmoor_core::agent::Receipt;
 use nexmoor_core::crypto::SigningKey;
 use nexmoor_core::input::{Order, SignedParameter};
-use nexmoor_core::wire::{Envelope, Item, Report, Signed, SuccessionReply};
+use nexmoor_core::wire::{Envelope, Item, LogMigrationReply, Report, Signed};
 use nexmoor_core::{Event, Mesh};
 use nexmoor_plan::NewEpoch;
 
@@ -295,7 +295,7 @@ struct OrderForger {
 impl OutboundFilter for OrderForger {
     fn filter_message(&mut self, _: Instant, _: NodeId, mut message: Message) -> Vec<Message> {
         if let Message::Routed(Envelope {
-            item: Item::Succession(SuccessionReply::Report(signed, .., orders)),
+            item: Item::LogMigration(LogMigrationReply::Report(signed, .., orders)),
             ..
         }) = &mut message
         {

@@ -97,7 +97,7 @@ fn a_restarted_device_does_not_settle_on_a_replayed_outcome() {
     assert_total(&mut simulation, 0..10, 16.0);
 }
 
-/// A record is signed for no round, so only its stamp shows that it is old.
+/// A record is signed for no round, so only its record version shows that it is old.
 #[test]
 fn a_site_refuses_a_record_older_than_the_one_in_its_table() {
     let mut simulation = start_settled_mesh(&create_ring(20));
@@ -224,7 +224,7 @@ fn a_cell_result_that_the_outcome_does_not_name_is_not_used() {
 #[test]
 fn a_detail_that_the_conclusion_does_not_name_is_not_used() {
     assert_forgery_is_not_used(|item| {
-        let Item::Conclusion(_, details) = item else { return false };
+        let Item::PhaseResult(_, details) = item else { return false };
         details.iter_mut().map(|(_, detail)| Arc::make_mut(detail).bytes.push(0)).count() > 0
     });
 }

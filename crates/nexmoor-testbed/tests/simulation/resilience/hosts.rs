@@ -197,7 +197,7 @@ fn a_late_outcome_does_not_restart_the_unit_of_an_earlier_round() {
 }
 
 /// The publisher routes its later values around the failed link. After its restart, the host runs its unit again until
-/// it has the last conclusion. The simulator fails the run if it then uses an older value.
+/// it has the last phase result. The simulator fails the run if it then uses an older value.
 #[test]
 fn a_restarted_host_uses_no_value_that_waited_on_a_failed_link() {
     let options = GenerateOptions {

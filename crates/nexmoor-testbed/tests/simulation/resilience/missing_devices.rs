@@ -69,11 +69,11 @@ fn a_device_whose_record_arrives_just_after_the_roll_call_is_not_suspended() {
     acknowledge_input(&mut simulation, NodeId((node.0 + 1) % 10), 2.0);
     simulation.run_for(35.0);
     assert_eq!(get_answer(&simulation, (node.0 + 1) % 10, MEAN).missing, [node]);
-    // The next roll call is the one at the end of `absence_timeout`.
+    // The next full poll is the one at the end of `absence_timeout`.
     let is_closed = AtomicBool::new(false);
     drop_items(&mut simulation, move |item| {
         let is_closing = matches!(item, Item::Request(signed)
-            if matches!(signed.content.body, RequestBody::SignBatch { header, .. } if header.is_roll_call));
+            if matches!(signed.content.body, RequestBody::SignBatch { header, .. } if header.is_full_poll));
         !is_closed.fetch_or(is_closing, Ordering::Relaxed) && is_own_record(item)
     });
     assert_total(&mut simulation, 0..10, 11.0);

@@ -178,7 +178,7 @@ fn a_backlogged_leader_answers_the_fetches_of_a_batch_together() {
 #[test]
 fn the_only_site_of_a_region_gets_conclusions_for_its_signers_alone() {
     let scenario = create_irrigation(Topology::Uneven, 16, "wisun_fsk_150", "direct");
-    let count = count_transmissions(&scenario, |item| matches!(item, Item::Conclusion(..)), |_| true);
+    let count = count_transmissions(&scenario, |item| matches!(item, Item::PhaseResult(..)), |_| true);
     assert!(count <= 130, "{count} transmissions");
 }
 
@@ -207,8 +207,8 @@ impl OutboundFilter for PhaseDelay {
         let mut is_withheld = false;
         if let Message::Routed(Envelope { item, .. }) = &message {
             match item {
-                Item::Conclusion(conclusion, _) if neighbor == self.host => {
-                    log.concluded_phases.insert(conclusion.content.phase);
+                Item::PhaseResult(phase_result, _) if neighbor == self.host => {
+                    log.concluded_phases.insert(phase_result.content.phase);
                     log.first_delay.get_or_insert(now);
                     is_withheld = true;
                 }

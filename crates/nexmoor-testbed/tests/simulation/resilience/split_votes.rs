@@ -1,4 +1,4 @@
-//! An iteration has many valid conclusions, and each root member signs only the first that it is asked for.
+//! An iteration has many valid phase results, and each root member signs only the first that it is asked for.
 
 use std::sync::{Arc, Mutex};
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use nexmoor_core::wire::{Demand, Envelope, Item, Message, Notice, RequestBody, Signed};
+use nexmoor_core::wire::{Envelope, Item, Message, Notice, RequestBody, RoundTrigger, Signed};
 use nexmoor_core::{NodeId, ZoneId};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::Simulation;
@@ -84,8 +84,19 @@ fn a_notice_alone_starts_no_round() {
     let injector = Injector::install_filter(&mut simulation, members[4]);
     let round = get_next_round(&simulation, members[0]);
     for region in [simulation.get_mesh().get_regions()[0], ZoneId(u32::MAX)] {
-        for demand in [Demand::Input, Demand::Straggler, Demand::Recovery, Demand::Client, Demand::RollCall] {
-            send_notice(&mut simulation, &injector, members[0], Notice { region, time_ms: u64::MAX, demand });
+        for trigger in [
+            RoundTrigger::Input,
+            RoundTrigger::Straggler,
+            RoundTrigger::Recovery,
+            RoundTrigger::Client,
+            RoundTrigger::FullPoll,
+        ] {
+            send_notice(
+                &mut simulation,
+                &injector,
+                members[0],
+                Notice { region, time_ms: u64::MAX, trigger },
+            );
         }
     }
     simulation.run_until(55.0);
@@ -94,18 +105,24 @@ fn a_notice_alone_starts_no_round() {
 
 #[test]
 fn endless_notices_delay_a_round_by_at_most_three_quarters_of_a_round_timeout() {
-    let measure_time_s = |demand| {
+    let measure_time_s = |trigger| {
         let (mut simulation, members) = start_settled_mesh(&create_scenario());
         let injector = Injector::install_filter(&mut simulation, members[4]);
         let (region, start_s) = (simulation.get_mesh().get_regions()[0], simulation.get_time_s());
         simulation.submit_input(members[6], &[5.0]).unwrap();
         while get_total(&simulation, members[0]) != Some(11.0) {
             assert!(simulation.get_time_s() < start_s + SETTLE_S);
-            send_notice(&mut simulation, &injector, members[0], Notice { region, time_ms: u64::MAX, demand });
+            send_notice(
+                &mut simulation,
+                &injector,
+                members[0],
+                Notice { region, time_ms: u64::MAX, trigger },
+            );
         }
         (simulation.get_time_s() - start_s, simulation.get_mesh().get_round_timeout().as_secs_f64())
     };
-    let [(usual_s, timeout_s), (delayed_s, _)] = [Demand::None, Demand::Straggler].map(measure_time_s);
+    let [(usual_s, timeout_s), (delayed_s, _)] =
+        [RoundTrigger::None, RoundTrigger::Straggler].map(measure_time_s);
     assert!(
         usual_s < delayed_s && delayed_s < usual_s + 0.75 * timeout_s + NOTICE_INTERVAL_S,
         "{delayed_s} s instead of {usual_s} s"
@@ -117,7 +134,7 @@ fn an_input_counts_after_faulty_firmware_has_signed_a_later_input_id_of_its_boot
     let (mut simulation, members) = start_settled_mesh(&create_scenario());
     let (device, mesh) = (members[6], simulation.get_mesh().clone());
     let key = simulation.get_plan().device_keys[device.to_index()].to_signing_key();
-    // The record keeps its stamp, so only the id of its input shows the fault.
+    // The record keeps its record version, so only the id of its input shows the fault.
     edit_messages(&mut simulation, [device], move |message| {
         if let Message::Routed(Envelope { item: Item::Record { record, .. }, .. }) = message {
             let mut content = record.content.clone();

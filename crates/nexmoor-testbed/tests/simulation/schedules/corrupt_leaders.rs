@@ -4,8 +4,8 @@ use std::sync::{Arc, Mutex};
 
 use nexmoor_core::crypto::Digest;
 use nexmoor_core::wire::{
-    Ballot, Basis, Batch, BatchHeader, Boot, Certificate, Dependency, Endorsement, FailureEvidence, Item,
-    Justification, Membership, NodeSet, Proposal, ProposalChoice, RecordStamp, Request, RequestBody,
+    Ballot, Batch, BatchHeader, Boot, Certificate, Dependency, Endorsement, FailureEvidence, InputSnapshot,
+    Item, Justification, Membership, NodeSet, Proposal, ProposalChoice, RecordVersion, Request, RequestBody,
     RoundHeader, Statement, Summary, SummaryQuery,
 };
 use nexmoor_core::{NodeId, Reason, Round};
@@ -110,7 +110,7 @@ impl Fixture {
         Summary {
             polled_s: None,
             round: previous.round.get_next(),
-            roll_call_round: previous.roll_call_round,
+            full_poll_round: previous.full_poll_round,
             region: self.simulation.get_mesh().get_regions()[0],
             batch: None,
             table: previous.tables[0],
@@ -141,8 +141,14 @@ impl Fixture {
             },
             ..RoundHeader::clone(previous.get_header().unwrap())
         };
-        let basis = Basis { header: Arc::new(header), read_offsets_s, surveys: vec![None], root_index: 0 };
-        Proposal { round, basis: Some(Arc::new(basis)), unreadable_regions, ..Proposal::clone(&previous) }
+        let snapshot =
+            InputSnapshot { header: Arc::new(header), read_offsets_s, surveys: vec![None], root_index: 0 };
+        Proposal {
+            round,
+            snapshot: Some(Arc::new(snapshot)),
+            unreadable_regions,
+            ..Proposal::clone(&previous)
+        }
     }
 
     fn send_summary(&mut self, summary: &Summary) {
@@ -156,9 +162,9 @@ impl Fixture {
         let proposal = Arc::new(self.build_proposal(summary));
         let choice = ProposalChoice {
             root_index: 0,
-            is_roll_call: false,
+            is_full_poll: false,
             cycle: None,
-            may_keep_basis: false,
+            may_keep_snapshot: false,
             evidence: Some(FailureEvidence { unresponsive, ..FailureEvidence::default() }),
             time_s: summary.map_or(0, |summary| summary.read_s),
         };
@@ -194,11 +200,13 @@ fn false_hints_keep_no_device_out_of_the_log() {
     fixture.simulation.submit_input(device, &[5.0]).unwrap();
     fixture.assert_total_despite(12.0, |fixture, index| {
         let select = |item: &Item| match item {
-            Item::Record { record, .. } if record.content.node == device => Some(record.content.stamp.boot),
+            Item::Record { record, .. } if record.content.node == device => {
+                Some(record.content.record_version.boot)
+            }
             _ => None,
         };
         let boot = fixture.find_latest(select).filter(|_| index % 2 == 0).unwrap_or(Boot([index; 6]));
-        let hints = vec![(device, RecordStamp { boot, sequence: u32::MAX })];
+        let hints = vec![(device, RecordVersion { boot, sequence: u32::MAX })];
         fixture.send_request(RequestBody::Received { sequences: Vec::new(), hints });
     });
 }
@@ -272,14 +280,14 @@ fn known_issue_a_corrupt_proposer_makes_the_answers_of_a_connected_mesh_partial(
     assert_no_device_is_missing(fixture, is_endorsed.then_some(endorsement));
 }
 
-/// The site itself certifies the summary of a roll call that it has not run, as it does for a region that is carried.
+/// The site itself certifies the summary of a full poll that it has not run, as it does for a region that is carried.
 #[test]
 #[should_panic(expected = "connected devices are missing")]
 fn known_issue_a_corrupt_proposer_carries_every_region_of_a_connected_mesh() {
     let mut fixture = Fixture::new(7, |proposers| proposers[6]);
     let (previous, mesh) = (fixture.get_decided_proposal(), fixture.simulation.get_mesh().clone());
     let round = previous.round.get_next();
-    let query = SummaryQuery { round, roll_call_round: round, suspended: NodeSet::default() };
+    let query = SummaryQuery { round, full_poll_round: round, suspended: NodeSet::default() };
     fixture.send_request(RequestBody::Summarize { region: mesh.get_regions()[0], query });
     fixture.simulation.run_for(1.0);
     let summary = fixture.find_latest(|item| match item {
@@ -290,16 +298,16 @@ fn known_issue_a_corrupt_proposer_carries_every_region_of_a_connected_mesh() {
     fixture.send_summary(&summary);
     fixture.simulation.take_history();
 
-    let mut proposal = Proposal { roll_call_round: round, ..fixture.build_proposal(Some(&summary)) };
-    let basis = Arc::make_mut(proposal.basis.as_mut().unwrap());
-    basis.surveys = previous.basis.as_ref().unwrap().surveys.clone();
-    let membership = &mut Arc::make_mut(&mut basis.header).membership;
+    let mut proposal = Proposal { full_poll_round: round, ..fixture.build_proposal(Some(&summary)) };
+    let snapshot = Arc::make_mut(proposal.snapshot.as_mut().unwrap());
+    snapshot.surveys = previous.snapshot.as_ref().unwrap().surveys.clone();
+    let membership = &mut Arc::make_mut(&mut snapshot.header).membership;
     membership.missing = std::mem::take(&mut membership.absent);
     let choice = ProposalChoice {
         root_index: 0,
-        is_roll_call: true,
+        is_full_poll: true,
         cycle: None,
-        may_keep_basis: false,
+        may_keep_snapshot: false,
         evidence: None,
         time_s: summary.read_s,
     };
@@ -333,7 +341,7 @@ fn a_proposer_that_keeps_changing_the_query_stops_no_summary() {
         // No member signs a summary for the unknown device 7.
         let (round, suspended) = (get_next_round(&fixture.simulation, device), NodeId(u32::from(index) % 8));
         let query =
-            SummaryQuery { round, roll_call_round: round, suspended: NodeSet::from_iter([suspended]) };
+            SummaryQuery { round, full_poll_round: round, suspended: NodeSet::from_iter([suspended]) };
         fixture.send_request(RequestBody::Summarize { region, query });
     });
 }
@@ -354,7 +362,7 @@ fn summaries_for_other_queries_do_not_displace_the_usable_one() {
     fixture.send_summary(&summary);
     for offset in 1..12 {
         fixture
-            .send_summary(&Summary { roll_call_round: Round(summary.round.0 + offset), ..summary.clone() });
+            .send_summary(&Summary { full_poll_round: Round(summary.round.0 + offset), ..summary.clone() });
     }
     assert!(fixture.request_endorsement(Some(&summary), NodeSet::default()));
 }
@@ -365,7 +373,7 @@ fn a_past_cycle_is_not_bound_after_the_current_one() {
     let current = fixture.get_decided_proposal().get_header().unwrap().get_latest_binding_cycle().unwrap();
     let results = [Some(current - 1), None].map(|binding_cycle| {
         let mut proposal = fixture.build_proposal(Some(&fixture.build_summary(&[])));
-        Arc::make_mut(&mut Arc::make_mut(proposal.basis.as_mut().unwrap()).header).binding_cycle =
+        Arc::make_mut(&mut Arc::make_mut(proposal.snapshot.as_mut().unwrap()).header).binding_cycle =
             binding_cycle;
         proposal.used_cycles = proposal.used_cycles.add_cycle(binding_cycle);
         let proposal = Arc::new(proposal);
@@ -421,7 +429,7 @@ fn a_roll_call_without_a_round_does_not_block_a_waiting_client() {
     let (round, region) =
         (get_next_round(&fixture.simulation, leader), fixture.simulation.get_mesh().get_regions()[0]);
     let request = RequestBody::Collect { round, region, cycle: None };
-    // Any member without a roll call would stand in.
+    // Any member without a full poll would stand in.
     let members = fixture.list_honest_nodes();
     fixture.injector.send_request(&mut fixture.simulation, &members, request);
     fixture.simulation.run_for(3.0);

@@ -3,8 +3,8 @@
 use std::sync::{Arc, OnceLock};
 
 use nexmoor_core::wire::{
-    Abridged, AbridgedContent, Demand, Item, Justification, LinkReport, Message, Record, RecordStamp,
-    RequestBody, Signed,
+    Abridged, AbridgedContent, Item, Justification, LinkReport, Message, Record, RecordVersion, RequestBody,
+    RoundTrigger, Signed,
 };
 use nexmoor_core::{NodeId, Round};
 use nexmoor_testbed::fault::FaultKind;
@@ -134,8 +134,12 @@ fn a_device_that_keeps_sending_each_member_another_record_stops_no_round() {
             simulation.submit_input(members[1], &[5.0]).unwrap();
         }
         let sign_record = |target: &NodeId| {
-            let stamp = RecordStamp { sequence: (index as u32 + 1) * 100 + target.0, ..injector.get_stamp() };
-            let record = Record { node: corrupt, stamp, demand: Demand::Client, ..Record::default() };
+            let record_version = RecordVersion {
+                sequence: (index as u32 + 1) * 100 + target.0,
+                ..injector.get_record_version()
+            };
+            let record =
+                Record { node: corrupt, record_version, trigger: RoundTrigger::Client, ..Record::default() };
             let record = injector.sign_value(simulation, record);
             (*target, Item::Record { record, needs_reply: true, is_for_recipient: true })
         };
@@ -187,12 +191,13 @@ fn assert_polls_are_limited(advance_round: fn(Round) -> Round) {
     let device = members[5];
     let [observer, injector] =
         [device, members[6]].map(|node| Injector::install_filter(&mut simulation, node));
-    let (mut round, first_sequence) = (get_next_round(&simulation, device), observer.get_stamp().sequence);
+    let (mut round, first_sequence) =
+        (get_next_round(&simulation, device), observer.get_record_version().sequence);
     for _ in 0..POLL_COUNT {
         injector.send_request(&mut simulation, &[device], RequestBody::Poll { round });
         simulation.run_for(0.1);
         round = advance_round(round);
     }
-    let record_count = observer.get_stamp().sequence - first_sequence;
+    let record_count = observer.get_record_version().sequence - first_sequence;
     assert!(record_count < POLL_COUNT / 4, "{POLL_COUNT} polls made the device sign {record_count} records");
 }

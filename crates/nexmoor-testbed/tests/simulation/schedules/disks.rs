@@ -156,7 +156,7 @@ fn an_input_that_is_stored_on_an_empty_disk_survives_a_restart_once_the_site_has
         simulation.run_for(1.001);
         drop_items(
             &mut simulation,
-            |item| matches!(item, Item::Record { record, .. } if record.content.stamp.sequence > 1),
+            |item| matches!(item, Item::Record { record, .. } if record.content.record_version.sequence > 1),
         );
         simulation.run_for(5.0);
         assert!(!simulation.is_settled(members[6]));
@@ -180,7 +180,7 @@ fn an_input_that_is_stored_on_an_old_disk_survives_a_restart_once_the_site_has_r
     simulation.run_until(41.001);
     drop_items(
         &mut simulation,
-        |item| matches!(item, Item::Record { record, .. } if record.content.stamp.sequence > 1),
+        |item| matches!(item, Item::Record { record, .. } if record.content.record_version.sequence > 1),
     );
     simulation.run_until(46.0);
     assert!(!simulation.is_settled(device));

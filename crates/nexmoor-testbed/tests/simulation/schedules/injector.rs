@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use nexmoor_core::crypto::{Digest, sign_digest};
 use nexmoor_core::wire::{
-    Certificate, Envelope, Item, Message, RecordStamp, Request, RequestBody, Signable, Signed, Statement,
+    Certificate, Envelope, Item, Message, RecordVersion, Request, RequestBody, Signable, Signed, Statement,
 };
 use nexmoor_core::{Instant, NodeId, OutboundFilter};
 use nexmoor_testbed::simulator::Simulation;
@@ -33,7 +33,7 @@ pub fn certify_statement<T: Statement>(
 pub struct Injector {
     node: NodeId,
     queue: Arc<Mutex<Vec<(NodeId, Item)>>>,
-    stamp: Arc<Mutex<Option<RecordStamp>>>,
+    record_version: Arc<Mutex<Option<RecordVersion>>>,
 }
 
 impl OutboundFilter for Injector {
@@ -41,7 +41,7 @@ impl OutboundFilter for Injector {
         if let Message::Routed(Envelope { item: Item::Record { record, .. }, .. }) = &message
             && record.content.node == self.node
         {
-            *self.stamp.lock().unwrap() = Some(record.content.stamp);
+            *self.record_version.lock().unwrap() = Some(record.content.record_version);
         }
         let (Message::Order(_) | Message::DecidedOrder(_)) = message else { return vec![message] };
         let wrap_item = |(_, item)| {
@@ -56,7 +56,7 @@ impl OutboundFilter for Injector {
 impl Injector {
     /// It sends nothing until [`Self::restore_filter`], and needs a parameter that has been set.
     pub fn new(node: NodeId) -> Self {
-        Self { node, queue: Arc::default(), stamp: Arc::default() }
+        Self { node, queue: Arc::default(), record_version: Arc::default() }
     }
 
     /// Sets a parameter, repeats the input 1, and waits for their round. A filter runs only for an outgoing message, so the injector then
@@ -71,9 +71,9 @@ impl Injector {
         injector
     }
 
-    /// Returns the stamp of the latest record that the device's agent has sent.
-    pub fn get_stamp(&self) -> RecordStamp {
-        self.stamp.lock().unwrap().expect("the device has sent no record")
+    /// Returns the record version of the latest record that the device's agent has sent.
+    pub fn get_record_version(&self) -> RecordVersion {
+        self.record_version.lock().unwrap().expect("the device has sent no record")
     }
 
     /// Replaces any other filter of the device.

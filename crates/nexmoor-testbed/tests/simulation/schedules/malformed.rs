@@ -6,7 +6,7 @@ use nexmoor_core::ZoneId;
 use nexmoor_core::crypto::{Digest, encode_value};
 use nexmoor_core::link::MAX_MESSAGE_BYTES;
 use nexmoor_core::table::Table;
-use nexmoor_core::wire::{Input, Item, Reading, Record, RecordStamp};
+use nexmoor_core::wire::{Input, Item, Reading, Record, RecordVersion};
 use nexmoor_testbed::fault::FaultKind;
 
 use super::injector::Injector;
@@ -19,10 +19,14 @@ use super::{
 fn a_record_that_fills_a_message_stops_no_round() {
     let (mut simulation, members) = start_settled_mesh(&create_scenario());
     let injector = Injector::install_filter(&mut simulation, members[6]);
-    let stamp = RecordStamp { sequence: 1000, ..injector.get_stamp() };
+    let record_version = RecordVersion { sequence: 1000, ..injector.get_record_version() };
     // Each value takes one byte. The record fits in a message by itself, but not inside a leader's signed request.
-    let input = Some(Input { id: stamp, reading: Reading::new(Some(vec![0.0; MAX_MESSAGE_BYTES - 150]), 0) });
-    let record = Record { node: members[6], stamp, input, is_input_current: true, ..Record::default() };
+    let input = Some(Input {
+        id: record_version,
+        reading: Reading::new(Some(vec![0.0; MAX_MESSAGE_BYTES - 150]), 0),
+    });
+    let record =
+        Record { node: members[6], record_version, input, is_input_current: true, ..Record::default() };
     let item = Item::Record {
         record: injector.sign_value(&simulation, record),
         needs_reply: true,

@@ -103,7 +103,7 @@ fn the_first_restart_beyond_the_airtime_budget_waits_only_for_others() {
         assert!(simulation.wait_until(200.0, |simulation| get_total(simulation, node).is_some()));
         simulation.get_time_s() - start_s
     });
-    // The wait for other demands is a fifth of the deadline, and the wait for the budget several deadlines.
+    // The wait for other triggers is a fifth of the deadline, and the wait for the budget several deadlines.
     let first_postponed_s = times_s.iter().find(|time_s| **time_s > times_s[0] + 1.0);
     assert!(first_postponed_s.is_some_and(|time_s| *time_s < 10.0), "{times_s:?}");
 }

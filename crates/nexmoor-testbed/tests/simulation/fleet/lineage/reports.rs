@@ -3,7 +3,9 @@
 use std::sync::Mutex;
 
 use nexmoor_core::crypto::Digest;
-use nexmoor_core::wire::{Envelope, Item, Request, RequestBody, Signed, SuccessionReply, SuccessionRequest};
+use nexmoor_core::wire::{
+    Envelope, Item, LogMigrationReply, LogMigrationRequest, Request, RequestBody, Signed,
+};
 use nexmoor_core::{Mesh, ZoneId};
 
 use super::*;
@@ -37,9 +39,9 @@ fn a_wiped_member_does_not_vote_for_a_replayed_succession_of_an_epoch() {
     let (base_round, recorded) =
         (nexmoor_core::Round(ROUNDS_PER_MANIFEST), Arc::<Mutex<Vec<Item>>>::default());
     // Device 0 has sent its invitation as it started, before any firmware could record it, and need not repeat it.
-    let invitation = SuccessionRequest::Report { is_invitation: true, ballots: Vec::new() };
+    let invitation = LogMigrationRequest::Report { is_invitation: true, ballots: Vec::new() };
     let statement = Digest::compute("report request", &invitation);
-    let request = Request { author: NodeId(0), statement, body: RequestBody::Succession(invitation) };
+    let request = Request { author: NodeId(0), statement, body: RequestBody::LogMigration(invitation) };
     let (mesh, keys) =
         (simulation.get_agent(NodeId(0)).unwrap().get_mesh(), &simulation.get_plan().device_keys[0]);
     recorded.lock().unwrap().push(Item::Request(Arc::new(Signed::sign(
@@ -52,7 +54,7 @@ fn a_wiped_member_does_not_vote_for_a_replayed_succession_of_an_epoch() {
         install_firmware(&mut simulation, device, move |_, message| {
             if let Message::Routed(Envelope { item: item @ Item::Request(signed), .. }) = &message {
                 let is_replayed = match &signed.content.body {
-                    RequestBody::Succession(SuccessionRequest::Report { is_invitation, .. }) => {
+                    RequestBody::LogMigration(LogMigrationRequest::Report { is_invitation, .. }) => {
                         *is_invitation
                     }
                     RequestBody::Commit(lock) => lock.content.proposal.round == base_round,
@@ -99,7 +101,7 @@ fn a_wiped_member_does_not_vote_for_a_replayed_succession_of_an_epoch() {
     });
     simulation.run_for(60.0);
     let items = Vec::from_iter(sent_items.try_iter());
-    assert!(items.iter().any(|item| matches!(item, Item::Succession(_))), "the invitation did not arrive");
+    assert!(items.iter().any(|item| matches!(item, Item::LogMigration(_))), "the invitation did not arrive");
     assert!(!items.iter().any(|item| matches!(item, Item::Vote(_))), "the wiped member has voted");
 }
 
@@ -116,7 +118,8 @@ fn withhold_table(simulation: &mut Simulation, device: u32) {
             return Vec::new();
         }
         if let Message::Routed(Envelope {
-            item: Item::Succession(SuccessionReply::Report(signed, ..)), ..
+            item: Item::LogMigration(LogMigrationReply::Report(signed, ..)),
+            ..
         }) = &mut message
             && signed.content.node == NodeId(device)
         {

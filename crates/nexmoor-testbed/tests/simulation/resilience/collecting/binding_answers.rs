@@ -249,7 +249,7 @@ fn the_binding_iteration_resumes_after_a_power_failure() {
     assert_binding_answers(&mut simulation, &nodes);
 }
 
-/// The boot of device 0 needs a new basis, and hosts iterate only for the latest one.
+/// The boot of device 0 needs a new input snapshot, and hosts iterate only for the latest one.
 #[test]
 #[should_panic(expected = "the binding heads are in progress")]
 fn known_issue_a_new_input_during_a_power_failure_ends_the_binding_iteration() {
@@ -324,7 +324,7 @@ fn the_other_root_concludes_an_iteration_if_the_endorsing_one_lacks_its_quorum()
     assert_binding_answers(&mut simulation, &live_nodes);
 }
 
-/// The decided basis names that root, and no other committee may conclude its iteration.
+/// The decided input snapshot names that root, and no other committee may conclude its iteration.
 #[test]
 #[should_panic(expected = "the binding heads are in progress")]
 fn known_issue_a_root_that_loses_its_quorum_ends_the_binding_iteration() {
@@ -336,7 +336,7 @@ fn known_issue_a_root_that_loses_its_quorum_ends_the_binding_iteration() {
     assert!(has_binding_answers(&simulation, proposer), "the binding heads are in progress");
 }
 
-/// A new basis waits until the binding iteration has stalled.
+/// A new input snapshot waits until the binding iteration has stalled.
 #[test]
 #[should_panic(expected = "the latest heads are partial")]
 fn known_issue_a_root_that_loses_its_quorum_delays_the_latest_heads() {

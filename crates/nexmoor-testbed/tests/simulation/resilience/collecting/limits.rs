@@ -36,8 +36,8 @@ fn a_replaced_table_admits_no_record_for_an_earlier_replacement() {
     let mut records = Vec::new();
     for round in 1..=3 {
         let entry = table.get_entry(&mesh, NodeId(0));
-        boot.advance_stamp();
-        let record = boot.build_record(None, &ancestry, [entry.stamp.boot, Entry::LOST_BOOT]);
+        boot.advance_record_version();
+        let record = boot.build_record(None, &ancestry, [entry.record_version.boot, Entry::LOST_BOOT]);
         assert!(entry.admits_record(&record));
         let lost = table.apply_records(&mesh, Round(round), &Default::default(), [&record]);
         records.push(record);

@@ -3,14 +3,14 @@
 mod binding_answers;
 mod disk_faults;
 mod failover;
+mod full_polls;
 mod limits;
-mod lost_demands;
 mod lost_sites;
+mod lost_triggers;
 mod records;
 mod reruns;
 mod restarted_leaders;
 mod returns;
-mod roll_calls;
 mod second_readings;
 mod summary_size;
 mod table_limit;

@@ -28,7 +28,7 @@ fn assert_binding_answers_return(replaced: &[(usize, usize)], lost: &[(usize, us
     simulation
         .inject_fault(&Fault::new(FaultKind::Crash, replaced.iter().map(|node| node.0), 50.0, 178.0))
         .unwrap();
-    // This boot's round keeps the binding basis.
+    // This boot's round keeps the binding input snapshot.
     simulation.inject_fault(&Fault::new(FaultKind::Crash, [client.0], 35.0, 36.0)).unwrap();
     for time_s in [60.0, 100.0, 140.0] {
         simulation.run_until(time_s);

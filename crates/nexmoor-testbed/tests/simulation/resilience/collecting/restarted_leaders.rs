@@ -147,7 +147,7 @@ fn a_stand_in_commits_its_lock_despite_one_refusal() {
     assert_within(&mut simulation, 15.0, |mesh| has_new_total(mesh, client));
 }
 
-/// The other root members hold the conclusions, and sign none of them again.
+/// The other root members hold the phase results, and sign none of them again.
 #[test]
 fn a_restarted_proposer_gets_the_conclusions_from_its_signers() {
     let (mut simulation, _) = start_mesh();
@@ -164,27 +164,27 @@ fn repeated_requests_for_a_concluded_phase_get_the_conclusions_once_per_timeout(
     simulation.run_until(30.0);
     let members = list_proposers(&simulation);
     let injector = Injector::install_filter(&mut simulation, members[6]);
-    let (body, conclusion_count) = (Arc::new(OnceLock::new()), Arc::new(AtomicUsize::new(0)));
-    let (captured, counter) = (body.clone(), conclusion_count.clone());
+    let (body, phase_result_count) = (Arc::new(OnceLock::new()), Arc::new(AtomicUsize::new(0)));
+    let (captured, counter) = (body.clone(), phase_result_count.clone());
     drop_items(&mut simulation, move |item| {
         if let Item::Request(signed) = item
             && matches!(signed.content.body, RequestBody::Conclude { .. })
         {
             captured.get_or_init(|| signed.content.body.clone());
         }
-        counter.fetch_add(usize::from(matches!(item, Item::Conclusion(..))), Ordering::Relaxed);
+        counter.fetch_add(usize::from(matches!(item, Item::PhaseResult(..))), Ordering::Relaxed);
         false
     });
     injector.restore_filter(&mut simulation);
     acknowledge_input(&mut simulation, members[0], 5.0);
     simulation.run_for(15.0);
-    conclusion_count.store(0, Ordering::Relaxed);
+    phase_result_count.store(0, Ordering::Relaxed);
     for _ in 0..3 {
         injector.send_request(&mut simulation, &members[1..2], body.get().unwrap().clone());
         simulation.run_for(0.3);
     }
     simulation.run_for(2.0);
-    assert_eq!(conclusion_count.load(Ordering::Relaxed), 1);
+    assert_eq!(phase_result_count.load(Ordering::Relaxed), 1);
 }
 
 /// The restarted proposer releases the binding round to all, with no entry that the client could recognize.

@@ -86,7 +86,7 @@ fn a_reading_after_the_poll_of_another_member_reaches_the_holder_of_the_first() 
     let round = simulation.get_status(device).unwrap().round.get_next();
     injector.send_request(&mut simulation, &[device], RequestBody::Poll { round });
     simulation.run_for(0.5);
-    // A member that leads a roll call of its own passes no record on.
+    // A member that leads a full poll of its own passes no record on.
     edit_messages(
         &mut simulation,
         [poller],

@@ -72,7 +72,7 @@ fn a_reading_that_is_stored_during_a_partition_counts_or_its_device_is_absent() 
     assert_eq!(list_stale_nodes(0, (12.0, 4.0), false), [], "a present device has its earlier reading");
 }
 
-/// A single device may be present with a record from before its reading, if the later one is delayed past the roll call.
+/// A single device may be present with a record from before its reading, if the later one is delayed past the full poll.
 #[test]
 fn no_region_is_counted_on_a_batch_from_before_the_end_of_the_window() {
     let cases = [(10, 12.0, true), (25, 11.0, true), (5, 11.0, true), (15, 11.0, true), (5, 13.5, false)];

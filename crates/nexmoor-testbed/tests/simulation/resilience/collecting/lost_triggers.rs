@@ -1,4 +1,4 @@
-//! A stored input gets its round, whatever roll call its region has had meanwhile.
+//! A stored input gets its round, whatever full poll its region has had meanwhile.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -30,7 +30,7 @@ fn a_roll_call_ends_although_the_clocks_step_back_while_it_polls() {
     }
 }
 
-/// The binding round carries the region, and one member after another then leads a roll call of it. The later ones get no
+/// The binding round carries the region, and one member after another then leads a full poll of it. The later ones get no
 /// record, since an earlier one has heard all devices.
 #[test]
 fn a_batch_without_records_keeps_the_demand_of_those_that_it_unites() {

@@ -1,4 +1,4 @@
-//! Builds the proposal of a succession, for its leader and again for each council member that checks it.
+//! Builds the proposal of a log migration, for its leader and again for each council member that checks it.
 //!
 //! Invariant: a proposal names only tables that two sites have stored, or a quorum of a region's only site (T3).
 
@@ -12,7 +12,7 @@ use crate::manifest::{Sites, get_log_version};
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::wire::{
-    DerivationCertificate, OperatorValues, Proposal, ProposalExtension, Report, Signed, Succession,
+    DerivationCertificate, LogMigration, OperatorValues, Proposal, ProposalExtension, Report, Signed,
     Threshold, UsedCycles,
 };
 
@@ -20,7 +20,7 @@ use crate::wire::{
 pub(crate) const REQUIRED_SITE_COUNT: usize = 2;
 /// The most councils, and the most checkpoints, in one report. It bounds the work that a corrupt device can cause.
 const MAX_LIST_LENGTH: usize = 32;
-/// A succession holds the reports, so larger ones could make it too large to send.
+/// A log migration holds the reports, so larger ones could make it too large to send.
 const MAX_REPORT_BYTES: usize = 16_000;
 
 /// Returns the index of the one of `sites` that has signed `certificate`, without verifying the signatures.
@@ -165,9 +165,9 @@ pub(super) fn build_proposal(
     }
 }
 
-fn recompute_proposal(runtime: &Runtime, succession: &Succession) -> Option<Proposal> {
-    let (mesh, Succession { reports, checkpoint, revoked_orders, derivations, .. }) =
-        (&*runtime.environment.mesh, succession);
+fn recompute_proposal(runtime: &Runtime, log_migration: &LogMigration) -> Option<Proposal> {
+    let (mesh, LogMigration { reports, checkpoint, revoked_orders, derivations, .. }) =
+        (&*runtime.environment.mesh, log_migration);
     reports.is_sorted_by(|first, second| first.content.node < second.content.node).then_some(())?;
     let find_checkpoint = |id| checkpoint.clone().filter(|checkpoint| checkpoint.compute_id() == id);
     let inheritance = ReportSet::new(mesh, reports).select_inheritance(find_checkpoint)?;
@@ -185,9 +185,10 @@ fn recompute_proposal(runtime: &Runtime, succession: &Succession) -> Option<Prop
     Some(build_proposal(runtime, &inheritance, revoked_orders, tables))
 }
 
-/// Returns whether this device computes the proposal of `succession` from its signed parts.
-pub(crate) fn verify_succession(runtime: &Runtime, succession: &Succession) -> bool {
-    runtime.is_awaiting_succession()
-        && succession.reports.iter().all(|signed| verify_report(&runtime.environment, signed))
-        && recompute_proposal(runtime, succession).is_some_and(|proposal| proposal == *succession.proposal)
+/// Returns whether this device computes the proposal of `log_migration` from its signed parts.
+pub(crate) fn verify_log_migration(runtime: &Runtime, log_migration: &LogMigration) -> bool {
+    runtime.is_awaiting_log_migration()
+        && log_migration.reports.iter().all(|signed| verify_report(&runtime.environment, signed))
+        && recompute_proposal(runtime, log_migration)
+            .is_some_and(|proposal| proposal == *log_migration.proposal)
 }

@@ -14,7 +14,7 @@ use crate::manifest::{Committee, Device, Epoch, Lineage, Link, Radio, Zone};
 use crate::table::{Entry, EntryInput, Table};
 use crate::time::Duration;
 use crate::wire::{
-    CarriedTable, Checkpoint, Copies, DerivationPlan, FormerCommittee, NodeSet, RecordStamp, Report, Source,
+    CarriedTable, Checkpoint, Copies, DerivationPlan, FormerCommittee, NodeSet, RecordVersion, Report, Source,
 };
 use crate::{Manifest, Mesh, NodeId, Round, ZoneId};
 
@@ -65,7 +65,7 @@ fn create_checkpoint(round: u64) -> Arc<Checkpoint> {
     Arc::new(Checkpoint { round: Round(round), ..Checkpoint::default() })
 }
 
-/// Returns the reports of intact `nodes` that vouch for `rounds`, and have locked or decided `latest_round`.
+/// Returns the reports of intact `nodes` that attest `rounds`, and have locked or decided `latest_round`.
 fn create_reports(nodes: Range<u32>, rounds: &[u64], latest_round: u64) -> Vec<Report> {
     let create_report = |index| Report {
         node: NodeId(index),
@@ -218,7 +218,7 @@ fn one_report_alone_adds_no_device_to_those_asked_first() {
 
 /// Returns a table in which the input of device 0 has `sequence`.
 fn create_table(sequence: u32) -> Arc<CarriedTable> {
-    let id = RecordStamp { sequence, ..RecordStamp::default() };
+    let id = RecordVersion { sequence, ..RecordVersion::default() };
     let input = Some(EntryInput { id, round: Round(1), values: None, submitted_s: 0 });
     let table = Arc::new(Table::new(vec![Entry { input, ..Entry::default() }]));
     Arc::new(CarriedTable { fields: Vec::new(), keys: vec![[0; 8]], table })

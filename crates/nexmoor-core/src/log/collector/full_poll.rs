@@ -1,6 +1,6 @@
-//! Decides whom a collecting leader polls, and when its roll call has heard enough.
+//! Decides whom a collecting leader polls, and when its full poll has heard enough.
 
-use super::{Collector, RollCall};
+use super::{Collector, FullPoll};
 use crate::crypto::Digest;
 
 use crate::log::rank::find_ended_cycle;
@@ -8,22 +8,22 @@ use crate::manifest::Sites;
 use crate::runtime::Runtime;
 use crate::table::{Entry, TableStore};
 use crate::time::Duration;
-use crate::transport::{Audience, ProbeTarget, Publication, Topic};
+use crate::transport::{Audience, OutboundRequest, ProbeTarget, Topic};
 use crate::wire::RequestBody;
 use crate::{Mesh, NodeId};
 use alloc::collections::BTreeSet;
 
-/// A roll call that started late ends after this many unanswered polls.
+/// A full poll that started late ends after this many unanswered polls.
 const POLL_TIMEOUT_COUNT: u32 = 2;
 /// A mesh with more absent devices than this, and than 2%, is degraded.
 const MIN_DEGRADED_COUNT: usize = 10;
 
-/// Returns the share of the workflow's deadline that a roll call may spend on late records.
+/// Returns the share of the workflow's deadline that a full poll may spend on late records.
 pub(crate) fn get_grace_limit(mesh: &Mesh) -> Duration {
     mesh.get_policy().deadline / 7
 }
 
-/// Returns how long after its end a roll call waits at most, if its poll has had a `lead` that gave every device its
+/// Returns how long after its end a full poll waits at most, if its poll has had a `lead` that gave every device its
 /// chance. `absent_count` is that of the previous round.
 fn compute_grace_time(
     mesh: &Mesh,
@@ -50,15 +50,15 @@ pub(super) fn polls_provisional(mesh: &Mesh) -> bool {
 }
 
 impl Collector {
-    /// Returns the devices that another leader's current roll call has heard.
+    /// Returns the devices that another leader's current full poll has heard.
     fn list_heard_elsewhere(&self, runtime: &Runtime) -> BTreeSet<NodeId> {
         let nodes = runtime.environment.mesh.get_zone_nodes(self.region);
         let entries = self
             .attempt
             .drafts
-            .list_other_roll_calls(
+            .list_other_full_polls(
                 runtime,
-                self.attempt.roll_call.as_ref().and_then(|roll_call| roll_call.cycle),
+                self.attempt.full_poll.as_ref().and_then(|full_poll| full_poll.cycle),
             )
             .flat_map(|table| nodes.iter().zip(table.get_entries()));
         entries.filter(|(_, entry)| entry.record_round == self.attempt.round).map(|(node, _)| *node).collect()
@@ -71,19 +71,19 @@ impl Collector {
         })
     }
 
-    /// Starts a roll call, which ends once the inputs from the last moment of the window of `cycle` have arrived.
+    /// Starts a full poll, which ends once the inputs from the last moment of the window of `cycle` have arrived.
     /// Returns whether there is one, which takes a batch that the signers allow.
     pub fn handle_collect(&mut self, runtime: &mut Runtime, cycle: Option<u64>) -> bool {
         let (transit_time, environment) = (self.get_transit_time(runtime), &runtime.environment);
         let is_first = self.find_other_leader(runtime).is_none();
         let policy = environment.mesh.get_policy();
         let remaining = cycle.map_or(Duration::ZERO, |cycle| {
-            // The margin leaves most of a short cycle to its round. The next cycle would postpone an open roll call.
+            // The margin leaves most of a short cycle to its round. The next cycle would postpone an open full poll.
             let (window, period) = policy.get_cycle_lengths(cycle);
             let margin = (environment.timing.get_timeout(0) / 2).min(period.saturating_sub(window) / 8);
             (policy.get_window_end(cycle) + margin).saturating_sub(environment.get_mesh_time())
         });
-        // No proposer with a right clock asks this early, and an open roll call holds back every batch.
+        // No proposer with a right clock asks this early, and an open full poll holds back every batch.
         let remaining = Some(remaining)
             .filter(|time| *time <= environment.timing.get_round_timeout())
             .unwrap_or_default();
@@ -96,24 +96,24 @@ impl Collector {
             environment.now + remaining.max(delay),
         );
         self.called_cycle = self.called_cycle.max(cycle);
-        // A roll call that closed before this window ended has missed some of its inputs.
+        // A full poll that closed before this window ended has missed some of its inputs.
         let ended_cycle =
             find_ended_cycle(&environment.mesh, environment.get_mesh_time() + (end - environment.now));
-        let replaced = self.attempt.roll_call.take_if(|current| {
+        let replaced = self.attempt.full_poll.take_if(|current| {
             (!remaining.is_zero() && end > current.end + transit_time)
                 || !current.is_current(environment)
                 || (current.is_closed && current.cycle < cycle.min(ended_cycle))
         });
-        // An overdue roll call keeps its poll, or a period shorter than the poll's timeouts would restart it for ever.
+        // An overdue full poll keeps its poll, or a period shorter than the poll's timeouts would restart it for ever.
         let overdue =
             replaced.as_ref().filter(|replaced| !replaced.is_closed && replaced.end <= environment.now);
         let poll_time = overdue.map_or(poll_time, |replaced| replaced.poll_time);
-        // Under a period that is shorter than a roll call, none would end if each started without records.
+        // Under a period that is shorter than a full poll, none would end if each started without records.
         let first_cycle = replaced
             .filter(|replaced| !replaced.is_closed && !polls_provisional(&environment.mesh))
             .map_or(environment.get_cycle_position().cycle, |replaced| replaced.first_cycle);
         if !self.attempt.drafts.is_exhausted() {
-            self.attempt.roll_call.get_or_insert(RollCall {
+            self.attempt.full_poll.get_or_insert(FullPoll {
                 poll_time,
                 end,
                 cycle: ended_cycle,
@@ -122,23 +122,23 @@ impl Collector {
                 was_first: false,
             });
         }
-        self.attempt.roll_call.is_some()
+        self.attempt.full_poll.is_some()
     }
 
-    /// Polls the devices that the latest roll call lacks. The poll outlives its round, so that a device whose record an
+    /// Polls the devices that the latest full poll lacks. The poll outlives its round, so that a device whose record an
     /// outage has dropped sends it again as soon as that ends.
     pub(super) fn poll_devices(&self, runtime: &mut Runtime, is_first_member: bool) {
         let (mesh, round, previous) =
             (runtime.environment.mesh.clone(), self.attempt.round, runtime.get_latest_proposal().clone());
         let is_open = self
             .attempt
-            .roll_call
+            .full_poll
             .as_ref()
-            .is_some_and(|roll_call| runtime.environment.poll_deadline(roll_call.poll_time));
+            .is_some_and(|full_poll| runtime.environment.poll_deadline(full_poll.poll_time));
         let membership = previous
             .get_header()
             .map(|header| &header.membership)
-            .filter(|_| is_first_member && self.attempt.roll_call.is_none());
+            .filter(|_| is_first_member && self.attempt.full_poll.is_none());
         if is_open || membership.is_some() {
             let is_lacking = |node: NodeId| {
                 membership.is_none_or(|membership| {
@@ -166,15 +166,15 @@ impl Collector {
                     .collect()
             };
             let quiet_end = self.attempt.last_arrival + self.attempt.transit_time.unwrap_or_default() / 2;
-            let roll_call = self.attempt.roll_call.as_ref().filter(|_| is_open);
+            let full_poll = self.attempt.full_poll.as_ref().filter(|_| is_open);
             // A table that arrives after the poll may refuse records, whose devices are then polled again.
-            let get_key = |roll_call: &RollCall| (roll_call.first_cycle, self.attempt.is_checked);
-            let id = Digest::compute("poll", &(round, roll_call.map(get_key)));
+            let get_key = |full_poll: &FullPoll| (full_poll.first_cycle, self.attempt.is_checked);
+            let id = Digest::compute("poll", &(round, full_poll.map(get_key)));
             let slot = runtime.publish_request(
                 Topic::Poll(self.region),
                 id,
                 || RequestBody::Poll { round },
-                |item| Publication::new(Audience::Each, list_awaited(), item),
+                |item| OutboundRequest::new(Audience::Each, list_awaited(), item),
             );
             // While records arrive, the others may be in a queue.
             if is_open {
@@ -189,10 +189,10 @@ impl Collector {
         }
     }
 
-    /// Returns whether the roll call has heard every device that was present in the previous one, or hears no more.
-    pub(super) fn poll_roll_call(&mut self, runtime: &mut Runtime) -> Option<bool> {
-        let RollCall { poll_time, end, .. } =
-            *self.attempt.roll_call.as_ref().filter(|roll_call| !roll_call.is_closed)?;
+    /// Returns whether the full poll has heard every device that was present in the previous one, or hears no more.
+    pub(super) fn poll_full_poll(&mut self, runtime: &mut Runtime) -> Option<bool> {
+        let FullPoll { poll_time, end, .. } =
+            *self.attempt.full_poll.as_ref().filter(|full_poll| !full_poll.is_closed)?;
         if !runtime.environment.poll_deadline(end) {
             return Some(false);
         }
@@ -203,7 +203,7 @@ impl Collector {
         let (heard, cycle) =
             (self.list_heard_elsewhere(runtime), runtime.environment.get_cycle_position().cycle);
         let is_awaited = |(node, entry): (&NodeId, &Entry)| {
-            let was_present = entry.record_round >= previous.roll_call_round && !entry.is_faulty;
+            let was_present = entry.record_round >= previous.full_poll_round && !entry.is_faulty;
             !self.is_heard(*node, cycle)
                 && !heard.contains(node)
                 && (was_present
@@ -241,16 +241,16 @@ impl Collector {
         Some(!has_awaited || (runtime.environment.poll_deadline(deadline) && is_repeated))
     }
 
-    /// Starts the scheduled roll call at the first reachable member, so that it does not depend on the path from the
+    /// Starts the scheduled full poll at the first reachable member, so that it does not depend on the path from the
     /// root. The others of the collecting site probe for that member, and one that has kept records stands in.
-    pub(super) fn start_scheduled_roll_call(
+    pub(super) fn start_scheduled_full_poll(
         &mut self,
         runtime: &mut Runtime,
         sites: &Sites,
         is_first_member: bool,
     ) {
         let (position, node) = (runtime.environment.get_cycle_position(), runtime.environment.node);
-        // Each roll call of an undecided round uses up one of its batches, so only the root asks for the last ones.
+        // Each full poll of an undecided round uses up one of its batches, so only the root asks for the last ones.
         if runtime.get_latest_proposal().used_cycles.contains(position.cycle)
             || self.attempt.drafts.get_count() >= TableStore::MAX_TABLES_PER_LEADER / 2
             || position.elapsed > position.window + runtime.environment.timing.get_round_time()

@@ -1,4 +1,4 @@
-//! Asks for the reports that a succession needs, and keeps what they select.
+//! Asks for the reports that a log migration needs, and keeps what they select.
 //!
 //! A corrupt device can name any number of others in its report. So devices that only one report names are asked last,
 //! and their reports are used only if the others select nothing.
@@ -17,7 +17,8 @@ use crate::input::Order;
 use crate::runtime::{Runtime, Verdict};
 use crate::transport::{Audience, Slot, Topic};
 use crate::wire::{
-    Ballot, Certificate, Checkpoint, CheckpointId, DerivationPlan, NodeSet, Report, Signed, SuccessionRequest,
+    Ballot, Certificate, Checkpoint, CheckpointId, DerivationPlan, LogMigrationRequest, NodeSet, Report,
+    Signed,
 };
 use crate::{Mesh, NodeId};
 
@@ -162,7 +163,7 @@ impl ReportCollector {
 }
 
 fn request_report(runtime: &mut Runtime, node: NodeId, ballots: Vec<Arc<Certificate<Ballot>>>) -> &mut Slot {
-    let request = SuccessionRequest::Report { is_invitation: is_inviting(runtime), ballots };
+    let request = LogMigrationRequest::Report { is_invitation: is_inviting(runtime), ballots };
     let id = Digest::compute("report request", &request);
     publish_request(runtime, Topic::Report(node), id, Audience::Each, request, Vec::from([node]))
 }

@@ -18,7 +18,7 @@ pub(crate) enum ProbeTarget {
     FirstSite(ZoneId),
     /// The members that the next round needs, so that its routes are known before it starts.
     Routes(Option<ZoneId>),
-    /// The members that the roll call has missed.
+    /// The members that the full poll has missed.
     AbsentMembers,
     /// The devices that this other root member has not heard.
     Suspects(NodeId),
@@ -51,17 +51,17 @@ pub(crate) enum Topic {
     Endorse,
     Prepare,
     Commit,
-    /// Of the succession: by the recipient, by the region and the index of the site, and by the plan.
+    /// Of the log migration: by the recipient, by the region and the index of the site, and by the plan.
     Report(NodeId),
     Derive(ZoneId, usize),
     SignDerivation(Digest),
-    /// By the basis, and by whether the collecting site is asked first.
+    /// By the input snapshot, and by whether the collecting site is asked first.
     Advance(Digest, ZoneId, Task, bool),
     /// By the phase.
     Reduce(Digest, ZoneId),
     FetchCommits(Digest, ZoneId),
     Conclude(Digest),
-    /// By the basis.
+    /// By the input snapshot.
     Release(Digest, ZoneId),
     /// By the index of the stage, and the publishing and receiving units.
     Iterate(usize, [u32; 2]),
@@ -82,7 +82,7 @@ pub(crate) enum Audience {
 }
 
 /// The value of a topic.
-pub(crate) struct Publication {
+pub(crate) struct OutboundRequest {
     pub audience: Audience,
     pub recipients: Vec<NodeId>,
     /// Sent once to each recipient, even across the topic's values. One that lacks some later fetches them.
@@ -103,7 +103,7 @@ pub(crate) struct Publication {
     pub avoids_detours: bool,
 }
 
-impl Publication {
+impl OutboundRequest {
     pub fn new(audience: Audience, recipients: Vec<NodeId>, request: Item) -> Self {
         Self {
             avoids_detours: false,

@@ -1,4 +1,4 @@
-//! Has the sites derive their tables, and proposes the succession. No safety property rests on it.
+//! Has the sites derive their tables, and proposes the log migration. No safety property rests on it.
 
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
@@ -15,14 +15,14 @@ use crate::runtime::{Runtime, Verdict};
 use crate::time::Duration;
 use crate::transport::{Audience, Topic};
 use crate::wire::{
-    DerivationCertificate, DerivationPlan, DerivationRequest, Item, Justification, Signed, Succession,
-    SuccessionRequest,
+    DerivationCertificate, DerivationPlan, DerivationRequest, Item, Justification, LogMigration,
+    LogMigrationRequest, Signed,
 };
 
 /// The table of each region, and the certificates for all of them.
 type DerivedTables = (Vec<Digest>, Vec<DerivationCertificate>);
 
-pub(super) struct SuccessionLeader {
+pub(super) struct LogMigrationLeader {
     pub proposer: Proposer,
     start_time: Instant,
     /// When the derivations are next taken to have stalled, and the time that they have had.
@@ -33,7 +33,7 @@ pub(super) struct SuccessionLeader {
     derivations: BTreeMap<(usize, usize), DerivationCertificate>,
 }
 
-impl SuccessionLeader {
+impl LogMigrationLeader {
     pub fn new(start_time: Instant) -> Self {
         let (proposer, stall, requests, derivations) = Default::default();
         Self { proposer, start_time, stall, requests, derivations }
@@ -83,7 +83,7 @@ impl SuccessionLeader {
                     .get(&(region_index, site_index))
                     .is_none_or(|held| held.content.plan != id)
                 {
-                    let request = SuccessionRequest::Derive(self.requests[&region_index].clone());
+                    let request = LogMigrationRequest::Derive(self.requests[&region_index].clone());
                     publish_request(
                         runtime,
                         Topic::Derive(plan.region, site_index),
@@ -110,7 +110,7 @@ impl SuccessionLeader {
         is_stalled
     }
 
-    /// Makes the succession the candidate, once it is complete and whenever its proposal changes.
+    /// Makes the log migration the candidate, once it is complete and whenever its proposal changes.
     fn update_candidate(&mut self, runtime: &mut Runtime, collector: &mut ReportCollector) -> Option<()> {
         collector.request_reports(runtime);
         let (inheritance, reports) = collector.selection.as_ref()?;
@@ -126,7 +126,7 @@ impl SuccessionLeader {
         let proposal = Arc::new(build_proposal(runtime, inheritance, &revoked_orders, tables));
         if self.proposer.get_candidate().is_none_or(|candidate| *candidate.get_proposal() != proposal) {
             let (reports, checkpoint) = (reports.clone(), inheritance.checkpoint.clone());
-            self.proposer.set_candidate(Justification::Succession(Arc::new(Succession {
+            self.proposer.set_candidate(Justification::LogMigration(Arc::new(LogMigration {
                 proposal,
                 reports,
                 checkpoint,
@@ -138,7 +138,7 @@ impl SuccessionLeader {
     }
 
     /// The first reachable proposer leads, and the others take turns beside it.
-    pub fn advance_succession(&mut self, runtime: &mut Runtime, collector: &mut ReportCollector) {
+    pub fn advance_log_migration(&mut self, runtime: &mut Runtime, collector: &mut ReportCollector) {
         let configuration = runtime.get_configuration();
         let proposers = configuration.list_proposers();
         let Some(rank) = runtime.find_rank(&proposers) else { return };

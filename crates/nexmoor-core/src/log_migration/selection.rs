@@ -1,4 +1,4 @@
-//! Selects from the devices' reports what a succession takes over. It is a pure function, so every council member
+//! Selects from the devices' reports what a log migration takes over. It is a pure function, so every council member
 //! repeats it.
 //!
 //! Invariant: a selected checkpoint is that of the last decision of the earlier logs, or of a valid proposal for the
@@ -20,20 +20,20 @@ use crate::{Mesh, NodeId, Round, ZoneId};
 /// The council members that must show that no epoch has continued their log. One alone may be corrupt or on an old disk.
 const MIN_EPOCH_WITNESS_COUNT: usize = 2;
 
-/// What a succession takes over.
+/// What a log migration takes over.
 #[derive(Debug, PartialEq)]
 pub struct Inheritance {
     /// `None` if the earlier logs are empty, or `is_complete` is false.
     pub checkpoint: Option<Arc<Checkpoint>>,
     /// Whether `checkpoint` provably covers every earlier decision.
     pub is_complete: bool,
-    /// Whether the succession starts an epoch.
+    /// Whether the log migration starts an epoch.
     pub starts_epoch: bool,
     /// The empty disks of the first council that may vote for it.
     pub empty_disks: Vec<u64>,
     /// Without a checkpoint: the id of each revoked order that may be in force.
     pub revoked_orders: BTreeMap<Digest, OrderSupport>,
-    /// [`Report::missing_for`] of the checkpoint. It is empty unless the councils vouch for it.
+    /// [`Report::missing_for`] of the checkpoint. It is empty unless the councils attest it.
     pub missing_for: Vec<(u64, NodeSet)>,
     /// [`Report::clock_steps`] of the checkpoint, under the same condition.
     pub clock_steps: ClockSteps,
@@ -128,7 +128,7 @@ impl<'a> ReportSet<'a> {
         self.starts_epoch()
             || 2 * dissolved.count() > informed.count()
             || (founders.as_ref().is_some_and(FormerCommittee::is_dissolved)
-                && self.clone().retain_consistent(None).is_vouched_by(&self.get_endorsers(), None))
+                && self.clone().retain_consistent(None).is_attested_by(&self.get_endorsers(), None))
     }
 
     /// Returns the endorsers, the first council and the devices that `mention_count` reports name, except lost ones. In a
@@ -187,7 +187,7 @@ impl<'a> ReportSet<'a> {
 
     /// Returns the members of the reported `council` whose reports count for `candidate`.
     ///
-    /// An earlier epoch may have continued that log without its lost members, or may never have run. Its succession took
+    /// An earlier epoch may have continued that log without its lost members, or may never have run. Its log migration took
     /// the reports of a whole quorum, or of all other members. So where those others are too few, the formerly lost members
     /// count together with all of them.
     fn select_counted_members(
@@ -208,33 +208,33 @@ impl<'a> ReportSet<'a> {
     }
 
     /// Returns whether an overlap's worth of the members of `committee`, which includes an honest one, name `candidate`
-    /// or one of the `vouching` councils. They need not name the same, since each may have left the log at another time.
+    /// or one of the `attesting` councils. They need not name the same, since each may have left the log at another time.
     fn has_supporters(
         &self,
         committee: &FormerCommittee,
         candidate: Option<CheckpointId>,
-        vouching: &BTreeSet<&FormerCommittee>,
+        attesting: &BTreeSet<&FormerCommittee>,
     ) -> bool {
         let is_supporter = |report: &&Report| {
             candidate.is_none_or(|candidate| report.checkpoints.contains(&candidate))
-                || report.councils.iter().any(|council| vouching.contains(council))
+                || report.councils.iter().any(|council| attesting.contains(council))
         };
         self.count_council_overlap(committee, candidate).is_some_and(|overlap| {
             self.list_reports(&committee.members).filter(is_supporter).count() >= overlap
         })
     }
 
-    /// Returns the reported councils that vouch for `candidate`, directly or through other ones.
-    fn list_vouching_councils(&self, candidate: Option<CheckpointId>) -> BTreeSet<&'a FormerCommittee> {
-        let (mut others, mut vouching) = (self.list_councils(), BTreeSet::new());
+    /// Returns the reported councils that attest `candidate`, directly or through other ones.
+    fn list_attesting_councils(&self, candidate: Option<CheckpointId>) -> BTreeSet<&'a FormerCommittee> {
+        let (mut others, mut attesting) = (self.list_councils(), BTreeSet::new());
         loop {
-            let vouching_count = vouching.len();
+            let attesting_count = attesting.len();
             others.retain(|council| {
                 let counted = self.select_counted_members(council, candidate);
-                !(self.has_supporters(&counted, candidate, &vouching) && vouching.insert(*council))
+                !(self.has_supporters(&counted, candidate, &attesting) && attesting.insert(*council))
             });
-            if vouching.len() == vouching_count {
-                return vouching;
+            if attesting.len() == attesting_count {
+                return attesting;
             }
         }
     }
@@ -243,8 +243,8 @@ impl<'a> ReportSet<'a> {
         self.reports.iter().flat_map(|report| &report.councils).collect()
     }
 
-    fn is_vouched_by(&self, root: &FormerCommittee, candidate: Option<CheckpointId>) -> bool {
-        self.has_supporters(root, candidate, &self.list_vouching_councils(candidate))
+    fn is_attested_by(&self, root: &FormerCommittee, candidate: Option<CheckpointId>) -> bool {
+        self.has_supporters(root, candidate, &self.list_attesting_councils(candidate))
     }
 
     /// Keeps the reports that know nothing later than `candidate`, and whose councils show that they have decided
@@ -254,9 +254,9 @@ impl<'a> ReportSet<'a> {
             report.latest.is_none_or(|latest| Some(latest) == candidate || latest.0 < get_round(candidate))
         });
         // A report counts only with a quorum of each council that it names, which may have decided more. If it knows a
-        // decision, one of them must vouch too, since a mesh that has grown may have fewer endorsers than that.
+        // decision, one of them must attest too, since a mesh that has grown may have fewer endorsers than that.
         loop {
-            let (mut closed, vouching) = (self.list_councils(), self.list_vouching_councils(candidate));
+            let (mut closed, attesting) = (self.list_councils(), self.list_attesting_councils(candidate));
             closed.retain(|council| {
                 self.count_council_overlap(&self.select_counted_members(council, candidate), candidate)
                     .is_some()
@@ -265,7 +265,7 @@ impl<'a> ReportSet<'a> {
             self.reports.retain(|report| {
                 report.councils.iter().all(|council| closed.contains(council))
                     && (report.next_round == Round(0)
-                        || report.councils.iter().any(|council| vouching.contains(council)))
+                        || report.councils.iter().any(|council| attesting.contains(council)))
             });
             if self.reports.len() == report_count {
                 return self;
@@ -276,11 +276,11 @@ impl<'a> ReportSet<'a> {
     /// Returns whether the reports prove that nobody knows anything later than `candidate`, and that it is no forgery.
     fn proves_checkpoint(self, candidate: Option<CheckpointId>) -> bool {
         let (mesh, reports) = (self.mesh, self.retain_consistent(candidate));
-        let is_vouched_by = |root: &FormerCommittee| reports.is_vouched_by(root, candidate);
-        let is_endorsed = is_vouched_by(&reports.get_endorsers());
+        let is_attested_by = |root: &FormerCommittee| reports.is_attested_by(root, candidate);
+        let is_endorsed = is_attested_by(&reports.get_endorsers());
         match candidate {
-            Some(_) => is_endorsed || is_vouched_by(&(&mesh.get_first_configuration().council).into()),
-            None => is_endorsed && mesh.get_manifest().lineage.founders.iter().all(is_vouched_by),
+            Some(_) => is_endorsed || is_attested_by(&(&mesh.get_first_configuration().council).into()),
+            None => is_endorsed && mesh.get_manifest().lineage.founders.iter().all(is_attested_by),
         }
     }
 
@@ -292,7 +292,7 @@ impl<'a> ReportSet<'a> {
             || (checkpoint.is_none() && self.reports.iter().any(|report| report.has_unlogged_state))
     }
 
-    /// Returns the revoked orders of the reporters that know the latest log. Only its succession can have ended their
+    /// Returns the revoked orders of the reporters that know the latest log. Only its log migration can have ended their
     /// values, and a device that holds that decision drops them.
     fn list_revoked_orders(&self) -> BTreeMap<Digest, OrderSupport> {
         let get_version = |report: &Report| get_log_version(report.next_round);
@@ -316,7 +316,7 @@ impl<'a> ReportSet<'a> {
         mentions.into_iter().map(|(id, marks)| (id, build_support(marks))).collect()
     }
 
-    /// Returns the value of `get_field` for `checkpoint` if its reporters alone would vouch for `checkpoint`, or else the default.
+    /// Returns the value of `get_field` for `checkpoint` if its reporters alone would attest `checkpoint`, or else the default.
     fn select_claim<T: Clone + Default + PartialEq + 'a>(
         &self,
         checkpoint: Option<CheckpointId>,
@@ -327,7 +327,7 @@ impl<'a> ReportSet<'a> {
             Some(get_field(report))
                 .filter(|claim| report.latest == Some(checkpoint) && **claim != T::default())
         };
-        let is_vouched = |claim: &&T| {
+        let is_attested = |claim: &&T| {
             let restrict_report = |report: &&'a Report| Report {
                 checkpoints: Vec::from_iter((find_claim(report) == Some(*claim)).then_some(checkpoint)),
                 ..Report::clone(report)
@@ -336,7 +336,7 @@ impl<'a> ReportSet<'a> {
             ReportSet { mesh: self.mesh, reports: reports.iter().collect() }
                 .proves_checkpoint(Some(checkpoint))
         };
-        self.reports.iter().copied().filter_map(find_claim).find(is_vouched).cloned().unwrap_or_default()
+        self.reports.iter().copied().filter_map(find_claim).find(is_attested).cloned().unwrap_or_default()
     }
 
     /// Returns the tables of `region` that each of `members` holds. Nothing proves them complete.

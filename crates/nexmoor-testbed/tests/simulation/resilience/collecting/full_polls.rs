@@ -1,4 +1,4 @@
-//! The scheduled roll call of a region has one leader, and the root waits for it.
+//! The scheduled full poll of a region has one leader, and the root waits for it.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
@@ -34,7 +34,7 @@ fn an_input_that_has_waited_for_the_next_cycle_recruits_no_second_leader() {
     let mut simulation = start_mesh(create_dense_ring(40));
     let members = list_site_members(&simulation, 0);
     let devices = Vec::from_iter(simulation.get_mesh().get_nodes().filter(|node| !members.contains(node)));
-    let is_extra_batch = |item: &Item| matches!(get_request_body(item), Some(RequestBody::SignBatch { header, .. }) if !header.is_roll_call);
+    let is_extra_batch = |item: &Item| matches!(get_request_body(item), Some(RequestBody::SignBatch { header, .. }) if !header.is_full_poll);
     drop_items(&mut simulation, is_extra_batch);
     for (device, lead_s) in devices.iter().zip([200.0, 80.0, 60.0, 40.0]) {
         simulation.run_until(PERIOD_S - lead_s);

@@ -79,7 +79,7 @@ impl<'a> Translation<'a> {
         }
     }
 
-    /// Returns [`Report::missing_for`]. A succession has no header, and holds those durations already.
+    /// Returns [`Report::missing_for`]. A log migration has no header, and holds those durations already.
     fn convert_missing_devices(&self, proposal: &Proposal) -> Vec<(u64, NodeSet)> {
         let convert_group = |(since_s, devices): &(u64, NodeSet)| {
             let elapsed_s = proposal

@@ -1,4 +1,4 @@
-//! A site member's part in a succession: fetches earlier tables, derives its region's table, and signs for it.
+//! A site member's part in a log migration: fetches earlier tables, derives its region's table, and signs for it.
 //!
 //! Invariant: a member signs a derivation only once its table is durable. It need not trust the plan, which the council
 //! checks.
@@ -13,8 +13,8 @@ use crate::crypto::Digest;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::{Audience, Topic};
 use crate::wire::{
-    CarriedTable, ConfirmationStatus, Derivation, DerivationRequest, EncodedCarriedTable, Item, RequestBody,
-    Signed, Statement, SuccessionReply, SuccessionRequest, Threshold,
+    CarriedTable, ConfirmationStatus, Derivation, DerivationRequest, EncodedCarriedTable, Item,
+    LogMigrationReply, LogMigrationRequest, RequestBody, Signed, Statement, Threshold,
 };
 use crate::{NodeId, ZoneId};
 
@@ -58,8 +58,8 @@ impl Deriver {
     pub fn handle_fetch(&self, runtime: &mut Runtime, header: &RequestHeader, id: Digest) {
         match self.tables.get(&id) {
             Some(table) => {
-                let reply = SuccessionReply::Table(Arc::new(EncodedCarriedTable::new(table)));
-                runtime.send_reply(header.author, &Item::Succession(reply))
+                let reply = LogMigrationReply::Table(Arc::new(EncodedCarriedTable::new(table)));
+                runtime.send_reply(header.author, &Item::LogMigration(reply))
             }
             None => runtime.send_confirmation(header.author, id, ConfirmationStatus::Unable),
         }
@@ -133,7 +133,7 @@ impl Job {
             // The member that leads the site is adjacent, and has every table.
             let holders = (!key.is_leading).then_some(key.requester).into_iter().chain(holders.iter());
             let (request, holders) =
-                (SuccessionRequest::FetchTable(*id), holders.filter(|holder| *holder != node).collect());
+                (LogMigrationRequest::FetchTable(*id), holders.filter(|holder| *holder != node).collect());
             publish_request(runtime, Topic::FetchTable(*id), *id, Audience::Any, request, holders);
         }
         let Some(table) = derive_table(&mesh, plan, tables) else { return };
@@ -151,7 +151,7 @@ impl Job {
             let sites = mesh.get_first_configuration().get_sites(&mesh, key.region);
             let threshold = Threshold::for_batch(&mesh, sites, sites.find_site(runtime.environment.node)?);
             let build_body =
-                || RequestBody::Succession(SuccessionRequest::SignDerivation(self.request.clone()));
+                || RequestBody::LogMigration(LogMigrationRequest::SignDerivation(self.request.clone()));
             let certified = runtime.poll_certificate(
                 Topic::SignDerivation(derivation.plan),
                 threshold,
@@ -160,7 +160,7 @@ impl Job {
             )?;
             runtime.send_reply(
                 key.requester,
-                &Item::Succession(SuccessionReply::Derivation(certified.to_certificate())),
+                &Item::LogMigration(LogMigrationReply::Derivation(certified.to_certificate())),
             );
         } else {
             runtime.send_durable_vote(key.requester, derivation.get_digest(&mesh));

@@ -240,22 +240,22 @@ pub type DerivationCertificate = Arc<Certificate<Derivation>>;
 
 /// The first proposal under a manifest, with all from which a council member computes it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Succession {
+pub struct LogMigration {
     /// The proposal.
     pub proposal: Arc<Proposal>,
     /// The reports, ascending by device.
     pub reports: Vec<Arc<Signed<Report>>>,
     /// The checkpoint that the reports select.
     pub checkpoint: Option<Arc<Checkpoint>>,
-    /// The orders of [`Inheritance::revoked_orders`](crate::succession::Inheritance::revoked_orders), in that order.
+    /// The orders of [`Inheritance::revoked_orders`](crate::log migration::Inheritance::revoked_orders), in that order.
     pub revoked_orders: Vec<Order>,
     /// The certificates of the sites that store the proposal's tables.
     pub derivations: Vec<DerivationCertificate>,
 }
 
-/// The requests of a succession.
+/// The requests of a log migration.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum SuccessionRequest {
+pub enum LogMigrationRequest {
     /// Asks any device for its [`Report`].
     Report {
         /// Whether the operator has handed the running manifest to the author.
@@ -271,10 +271,10 @@ pub enum SuccessionRequest {
     SignDerivation(Arc<Signed<DerivationRequest>>),
 }
 
-/// The replies to a [`SuccessionRequest`], apart from votes.
+/// The replies to a [`LogMigrationRequest`], apart from votes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub enum SuccessionReply {
+pub enum LogMigrationReply {
     /// A report, the checkpoints that it names, the lock or decision of [`Report::latest`], and its revoked orders.
     Report(Arc<Signed<Report>>, Vec<Arc<Checkpoint>>, Option<Arc<Certificate<Ballot>>>, Vec<Order>),
     Table(Arc<EncodedCarriedTable>),

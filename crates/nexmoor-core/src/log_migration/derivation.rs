@@ -1,6 +1,6 @@
 //! Derives the first table of a region from earlier tables. It is a pure function, so every signer gets the same bits.
 //!
-//! Invariant: an entry keeps its stamp, and its input keeps its id and its round, so T1 and T2 hold across manifests.
+//! Invariant: an entry keeps its record version, and its input keeps its id and its round, so T1 and T2 hold across manifests.
 
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;

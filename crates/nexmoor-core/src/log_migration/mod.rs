@@ -19,16 +19,16 @@ use alloc::vec::Vec;
 
 use self::collector::ReportCollector;
 use self::deriver::Deriver;
-use self::leader::SuccessionLeader;
+use self::leader::LogMigrationLeader;
 use self::locks::is_lock_void;
-pub(crate) use self::proposal::{REQUIRED_SITE_COUNT, verify_succession};
+pub(crate) use self::proposal::{REQUIRED_SITE_COUNT, verify_log_migration};
 use self::report::{build_report, get_next_round};
 pub use self::selection::{Inheritance, ReportSet};
 use crate::NodeId;
 use crate::crypto::Digest;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
-use crate::transport::{Audience, Publication, Slot, Topic};
-use crate::wire::{Ballot, Certificate, Item, RequestBody, SuccessionReply, SuccessionRequest};
+use crate::transport::{Audience, OutboundRequest, Slot, Topic};
+use crate::wire::{Ballot, Certificate, Item, LogMigrationReply, LogMigrationRequest, RequestBody};
 
 /// Keeps `request` published under `topic` in this pass.
 fn publish_request(
@@ -36,23 +36,23 @@ fn publish_request(
     topic: Topic,
     id: Digest,
     audience: Audience,
-    request: SuccessionRequest,
+    request: LogMigrationRequest,
     recipients: Vec<NodeId>,
 ) -> &mut Slot {
     let timing = runtime.environment.timing;
     // A whole table may have to cross the mesh.
     let response_time =
-        timing.get_local_timeout() * matches!(request, SuccessionRequest::FetchTable(_)).into();
+        timing.get_local_timeout() * matches!(request, LogMigrationRequest::FetchTable(_)).into();
     let (work_time, failover_time) = (timing.get_phase_timeout(), timing.get_round_timeout());
     runtime.publish_request(
         topic,
         id,
-        || RequestBody::Succession(request),
-        |item| Publication {
+        || RequestBody::LogMigration(request),
+        |item| OutboundRequest {
             response_time,
             work_time,
             failover_time,
-            ..Publication::new(audience, recipients, item)
+            ..OutboundRequest::new(audience, recipients, item)
         },
     )
 }
@@ -72,22 +72,22 @@ fn is_inviting(runtime: &Runtime) -> bool {
             .is_epoch_pending(get_next_round(runtime.get_member_state()))
 }
 
-/// A device's parts in the succession, for as long as it lacks the decision.
-pub(crate) struct SuccessionRoles {
+/// A device's parts in the log migration, for as long as it lacks the decision.
+pub(crate) struct LogMigrationRoles {
     /// The revision of the store that first had the running manifest, and the invitation if there is one.
     switch_revision: u64,
     collector: ReportCollector,
-    leader: SuccessionLeader,
+    leader: LogMigrationLeader,
     deriver: Deriver,
 }
 
-impl SuccessionRoles {
+impl LogMigrationRoles {
     pub fn new(runtime: &mut Runtime) -> Self {
         let switch_revision = runtime.store.request_durability();
         Self {
             switch_revision,
             collector: ReportCollector::new(&runtime.environment.mesh),
-            leader: SuccessionLeader::new(runtime.environment.now),
+            leader: LogMigrationLeader::new(runtime.environment.now),
             deriver: Deriver::new(runtime),
         }
     }
@@ -135,12 +135,12 @@ impl SuccessionRoles {
             orders.iter().map(|held| (held.order.compute_id(), held.is_decided)).collect();
         let orders = orders.into_iter().map(|held| held.order).collect();
         let signed = Arc::new(runtime.environment.sign_value(report));
-        let reply = SuccessionReply::Report(signed, checkpoints, ballot, orders);
-        runtime.send_reply(recipient, &Item::Succession(reply));
+        let reply = LogMigrationReply::Report(signed, checkpoints, ballot, orders);
+        runtime.send_reply(recipient, &Item::LogMigration(reply));
         Verdict::Done
     }
 
-    /// Defers every request that is not part of the succession.
+    /// Defers every request that is not part of the log migration.
     pub fn handle_request(
         &mut self,
         runtime: &mut Runtime,
@@ -148,7 +148,7 @@ impl SuccessionRoles {
         body: &RequestBody,
     ) -> Verdict {
         let request = match body {
-            RequestBody::Succession(request) => request,
+            RequestBody::LogMigration(request) => request,
             RequestBody::Refusal { view, lock, .. } => {
                 self.leader.proposer.handle_refusal(runtime, header.author, *view, lock.as_ref());
                 return Verdict::Done;
@@ -156,33 +156,35 @@ impl SuccessionRoles {
             _ => return Verdict::Deferred,
         };
         match request {
-            SuccessionRequest::Report { is_invitation, ballots } => {
+            LogMigrationRequest::Report { is_invitation, ballots } => {
                 return self.send_report(runtime, header.author, *is_invitation, ballots);
             }
-            SuccessionRequest::FetchTable(id) => self.deriver.handle_fetch(runtime, header, *id),
-            SuccessionRequest::Derive(plan) => self.deriver.handle_plan(runtime, header, plan, true),
-            SuccessionRequest::SignDerivation(plan) => self.deriver.handle_plan(runtime, header, plan, false),
+            LogMigrationRequest::FetchTable(id) => self.deriver.handle_fetch(runtime, header, *id),
+            LogMigrationRequest::Derive(plan) => self.deriver.handle_plan(runtime, header, plan, true),
+            LogMigrationRequest::SignDerivation(plan) => {
+                self.deriver.handle_plan(runtime, header, plan, false)
+            }
         }
         Verdict::Done
     }
 
-    pub fn handle_reply(&mut self, runtime: &Runtime, reply: &SuccessionReply) -> Verdict {
+    pub fn handle_reply(&mut self, runtime: &Runtime, reply: &LogMigrationReply) -> Verdict {
         match reply {
-            SuccessionReply::Report(report, checkpoints, ballot, orders) => self.collector.handle_report(
+            LogMigrationReply::Report(report, checkpoints, ballot, orders) => self.collector.handle_report(
                 &runtime.environment,
                 report,
                 checkpoints,
                 ballot.as_ref(),
                 orders,
             ),
-            SuccessionReply::Table(table) => self.deriver.handle_table(table),
-            SuccessionReply::Derivation(certificate) => self.leader.handle_derivation(runtime, certificate),
+            LogMigrationReply::Table(table) => self.deriver.handle_table(table),
+            LogMigrationReply::Derivation(certificate) => self.leader.handle_derivation(runtime, certificate),
         }
     }
 
     pub fn advance_roles(&mut self, runtime: &mut Runtime) {
         self.deriver.advance_jobs(runtime);
-        self.leader.advance_succession(runtime, &mut self.collector);
+        self.leader.advance_log_migration(runtime, &mut self.collector);
         // The operator's agent collects the reports too, which invites the empty disks and names the missing devices.
         if is_operator_agent(runtime) {
             self.collector.request_reports(runtime);

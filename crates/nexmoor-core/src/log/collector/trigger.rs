@@ -6,10 +6,10 @@ use crate::environment::Environment;
 use crate::runtime::Runtime;
 use crate::table::Entry;
 use crate::time::Duration;
-use crate::wire::{Demand, Record};
+use crate::wire::{Record, RoundTrigger};
 use crate::{NodeId, Round};
 
-/// The shortest period in which a device that asks for roll calls gets all of its `rounds_per_device`.
+/// The shortest period in which a device that asks for full polls gets all of its `rounds_per_device`.
 const FULL_BUDGET_PERIOD: Duration = Duration::from_secs(300);
 
 /// The rounds that one device has asked for in a cycle.
@@ -17,7 +17,7 @@ const FULL_BUDGET_PERIOD: Duration = Duration::from_secs(300);
 struct DeviceBudget {
     round_count: u16,
     last_round: Round,
-    has_roll_call: bool,
+    has_full_poll: bool,
 }
 
 /// The cycle, and each device's budget in it.
@@ -51,36 +51,36 @@ impl DeviceBudget {
         self.round_count <= environment.mesh.get_policy().rounds_per_device
     }
 
-    /// Returns whether the device has asked for a roll call in this cycle, and either has used its share of a period
-    /// below [`FULL_BUDGET_PERIOD`] or only repeats a demand that `is_pending`. A roll call is the most expensive round.
+    /// Returns whether the device has asked for a full poll in this cycle, and either has used its share of a period
+    /// below [`FULL_BUDGET_PERIOD`] or only repeats a trigger that `is_pending`. A full poll is the most expensive round.
     fn is_limited(&self, environment: &Environment, round: Round, is_pending: bool) -> bool {
         let policy = environment.mesh.get_policy();
         // The rounds, with the scheduled one, keep the rate that they have in the full period.
         let round_count = (u128::from(policy.rounds_per_device) + 1) * policy.period.as_micros()
             / FULL_BUDGET_PERIOD.as_micros();
         let is_spent = u128::from(self.round_count) + 1 >= round_count.max(2);
-        self.has_roll_call
+        self.has_full_poll
             && policy.period < FULL_BUDGET_PERIOD
             && if self.last_round == round { is_pending } else { is_spent }
     }
 }
 
 impl DeviceBudgets {
-    /// Returns the demand of `record`, which `entry` admits. `pending` is the demand of the other records, and
-    /// `was_unreachable` says that the roll call has not waited for this one.
+    /// Returns the trigger of `record`, which `entry` admits. `pending` is the trigger of the other records, and
+    /// `was_unreachable` says that the full poll has not waited for this one.
     pub fn charge_record(
         &mut self,
         runtime: &Runtime,
         (entry, record): (&Entry, &Record),
-        pending: Demand,
+        pending: RoundTrigger,
         was_unreachable: bool,
-    ) -> Demand {
+    ) -> RoundTrigger {
         let (environment, round) = (&runtime.environment, runtime.get_next_round());
         if self.0 != environment.get_cycle_position().cycle {
             *self = Self(environment.get_cycle_position().cycle, BTreeMap::new());
         }
         let (mesh, header) = (&environment.mesh, runtime.get_latest_proposal().get_header());
-        let is_recovery = entry.stamp.boot != record.stamp.boot
+        let is_recovery = entry.record_version.boot != record.record_version.boot
             || runtime.get_latest_proposal().is_timed_out(record.node)
             || header.is_some_and(|header| header.membership.missing.contains(record.node));
         // An accused device's records pass only now and then, and each would cost a round. One accuser may be lying, so the
@@ -94,28 +94,29 @@ impl DeviceBudgets {
         let has_input = has_new_input(runtime, entry, record) && !is_accused();
         let has_change = is_recovery || has_input || entry.is_faulty || entry.accused & !record.accused != 0;
         // The client of a device that has restarted or returned waits for the other such devices too.
-        let demand = match () {
-            _ if record.proves_fault(mesh) => return Demand::None,
-            _ if record.demand == Demand::RollCall => Demand::RollCall,
-            _ if is_recovery => Demand::Recovery,
-            _ if has_input && is_straggler(environment, record) && was_unreachable => Demand::Recovery,
-            _ if has_input && is_straggler(environment, record) => Demand::Straggler,
-            _ => record.demand.max(if has_change { Demand::Input } else { Demand::None }),
+        let trigger = match () {
+            _ if record.proves_fault(mesh) => return RoundTrigger::None,
+            _ if record.trigger == RoundTrigger::FullPoll => RoundTrigger::FullPoll,
+            _ if is_recovery => RoundTrigger::Recovery,
+            _ if has_input && is_straggler(environment, record) && was_unreachable => RoundTrigger::Recovery,
+            _ if has_input && is_straggler(environment, record) => RoundTrigger::Straggler,
+            _ => record.trigger.max(if has_change { RoundTrigger::Input } else { RoundTrigger::None }),
         };
         let budget = self.1.entry(record.node).or_default();
-        let is_limited = budget.is_limited(environment, round, pending >= demand.max(Demand::Recovery));
-        budget.has_roll_call |= demand == Demand::RollCall;
+        let is_limited =
+            budget.is_limited(environment, round, pending >= trigger.max(RoundTrigger::Recovery));
+        budget.has_full_poll |= trigger == RoundTrigger::FullPoll;
         match () {
             _ if is_limited => {
                 if has_input || (is_recovery && !record.is_input_current) {
-                    Demand::Input
+                    RoundTrigger::Input
                 } else {
-                    Demand::None
+                    RoundTrigger::None
                 }
             }
-            _ if demand < Demand::Recovery || budget.charge_round(environment, round) => demand,
-            _ if has_change => Demand::Input,
-            _ => Demand::None,
+            _ if trigger < RoundTrigger::Recovery || budget.charge_round(environment, round) => trigger,
+            _ if has_change => RoundTrigger::Input,
+            _ => RoundTrigger::None,
         }
     }
 }
