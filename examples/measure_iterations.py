@@ -1,4 +1,4 @@
-"""Simulates each neighbor iteration on a scenario's mesh, and prints the figures of journal/neighbor-iterations.md."""
+"""Simulates each neighbor iteration on a scenario's mesh, and prints the figures of journal/decisions/neighbor-iterations.md."""
 
 import argparse
 import csv

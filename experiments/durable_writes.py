@@ -1,4 +1,4 @@
-"""Times the ways to replace a small state durably that journal/storage.md compares.
+"""Times the ways to replace a small state durably that journal/decisions/storage.md compares.
 
 Usage: python3 experiments/durable_writes.py DIRECTORY_ON_THE_DISK_TO_MEASURE
 """

@@ -4,7 +4,7 @@
 
 The model has per-hop delay, airtime, retransmissions and stalls, but no queues. It stops when an
 observer that sees all values finds the residual check satisfied, so it excludes the cost of
-detecting convergence. journal/block-jacobi.md discusses the results.
+detecting convergence. journal/decisions/block-jacobi.md discusses the results.
 """
 
 import argparse

@@ -75,7 +75,7 @@ class OutageSchedule:
     """Delivers `volume_m3` in each cycle once there has been no binding round for `after_s`.
 
     It keeps a crop alive through a long outage. It is off by default because that water is outside the quota:
-    turn it on only with a volume that the cooperative has set aside. See journal/client-contract.md.
+    turn it on only with a volume that the cooperative has set aside. See journal/decisions/client-contract.md.
     """
 
     volume_m3: float = 0.0

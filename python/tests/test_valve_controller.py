@@ -341,7 +341,7 @@ def test_a_stale_checkpoint_permits_no_second_delivery_of_the_next_cycle(site, t
     assert site.deliveries == [(1001, 1.0), (1002, 1.0)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-checkpoint_skips_billed_cycle.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/valve/checkpoint_skips_billed_cycle.md")
 def test_a_reboot_during_the_catch_up_skips_no_billed_cycle(site, tmp_path):
     site.checkpoint_path, site.true_s, site.catch_up_round = tmp_path / "checkpoint", 100_101.0, 1001
     site.run_until(100_115)
@@ -477,7 +477,7 @@ def test_all_spellings_of_an_address_share_one_checkpoint(site, run_main):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-valve_stays_open_after_agent_failure.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/valve/valve_stays_open_after_agent_failure.md"
 )
 def test_a_failure_of_the_agent_ends_a_delivery(site):
     close_times_s = []
@@ -505,7 +505,7 @@ def test_a_run_with_another_directory_causes_no_second_delivery(site, run_main):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-valve_stale_checkpoint_delivers_twice.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/valve/valve_stale_checkpoint_delivers_twice.md"
 )
 def test_a_run_with_another_state_directory_causes_no_second_delivery(site, run_main, tmp_path, monkeypatch):
     for directory_name, end_s in ("service", 100_110), ("manual", 100_130), ("service", 100_190):

@@ -1,7 +1,7 @@
 //! Puts the event loop's thread to sleep until a datagram, a message from another thread or a deadline.
 //!
 //! Most of an agent's CPU time goes to waking up with cold caches, so this path is one system call and does not
-//! enter the async runtime. See `journal/footprint.md`.
+//! enter the async runtime. See `journal/decisions/footprint.md`.
 
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::AsFd;

@@ -1,6 +1,6 @@
 //! Remembers valid signatures, since one record or certificate arrives from several neighbors.
 //!
-//! The result always equals that of the wrapped verifier. See `journal/footprint.md` for the hit rates.
+//! The result always equals that of the wrapped verifier. See `journal/decisions/footprint.md` for the hit rates.
 
 use std::sync::{Mutex, PoisonError};
 

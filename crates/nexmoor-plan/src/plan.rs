@@ -16,7 +16,7 @@ use crate::layout::build_zones;
 use crate::lineage::{build_lineage, check_committees};
 use crate::{Deployment, DeviceSpec, GroupNames, KeySource, PlanError};
 
-/// The sizes of a manifest's chunks. `journal/fleet-changes.md` compares others.
+/// The sizes of a manifest's chunks. `journal/decisions/fleet-changes.md` compares others.
 const MIN_CHUNK_BYTES: usize = 256;
 const MEAN_CHUNK_BYTES: usize = 512;
 

@@ -71,7 +71,7 @@ fn known_issue_jacobi_on_a_stiff_aquifer_misses_the_deadline() {
     });
 }
 
-/// With one reading in each window, this mesh meets the deadline. See `journal/bug-streaming_regression.md`.
+/// With one reading in each window, this mesh meets the deadline. See `journal/bugs/rounds/streaming_regression.md`.
 #[test]
 #[should_panic(expected = "the deadline is missed with Streaming")]
 fn known_issue_streaming_sensors_on_a_slow_radio_miss_the_deadline() {

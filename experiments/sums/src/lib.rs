@@ -1,4 +1,4 @@
-//! Computes the mean of a scenario's first input field in five ways. See `journal/mesh-wide-sums.md`.
+//! Computes the mean of a scenario's first input field in five ways. See `journal/decisions/mesh-wide-sums.md`.
 //!
 //! [`MethodName::RoutedZones`] is the product in its simulator. The others are models that share its link layer,
 //! radio model and faults, except for outages, which they ignore. All start at the end of the first input window.

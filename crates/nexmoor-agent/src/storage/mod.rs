@@ -2,7 +2,7 @@
 //!
 //! A slot is overwritten only while the other holds a durable state, so a torn or failed write cannot lose it. A write
 //! ends after both, so neither can the loss of a slot.
-//! journal/storage.md compares the alternatives.
+//! journal/decisions/storage.md compares the alternatives.
 
 mod slot;
 #[cfg(test)]

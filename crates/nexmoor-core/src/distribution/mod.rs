@@ -29,7 +29,7 @@ use crate::{Instant, Mesh};
 const PROGRESS_INTERVAL_HOPS: u32 = 4;
 /// How many times slower than an idle radio a neighbor may answer, since it also serves its other neighbors.
 const REQUEST_AIRTIME_FACTOR: u32 = 6;
-/// The activation delay, in phase times and in airtimes of the changed chunks. `journal/fleet-changes.md`
+/// The activation delay, in phase times and in airtimes of the changed chunks. `journal/decisions/fleet-changes.md`
 /// compares it with measured transfers.
 const DELAY_SWEEP_COUNT: u32 = 6;
 const DELAY_AIRTIME_FACTOR: u32 = 18;

@@ -1,7 +1,7 @@
 //! Whether the device competes for its medium, and how busy its radio is.
 //!
 //! Random loss drops a frame but never delays one. Carrier sense delays frames whenever others are on the air. So
-//! the share of late acknowledgments separates the two, whatever the loss rate. See `journal/link-congestion.md`.
+//! the share of late acknowledgments separates the two, whatever the loss rate. See `journal/decisions/link-congestion.md`.
 
 use crate::manifest::Medium;
 use crate::time::{Duration, Instant};

@@ -9,7 +9,7 @@ use super::pacer::Pacer;
 use crate::time::{Duration, Instant};
 
 /// Probes in this first part of a silence do not count, as stalls of both ends and some of a third explain
-/// it. See `journal/link-sessions-and-slots.md`.
+/// it. See `journal/decisions/link-sessions-and-slots.md`.
 const STALL_ALLOWANCE: Duration = Duration::from_millis(750);
 /// The range of the random part of a probe interval on a quiet radio, and its relative growth at a load of 1.
 const PROBE_PAUSE_RANGE: Duration = Duration::from_millis(100);

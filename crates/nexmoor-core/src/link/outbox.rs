@@ -28,7 +28,7 @@ const MIN_THROTTLE_INTERVAL: Duration = Duration::from_millis(1);
 const BACKGROUND_LANE_END: usize = 12;
 /// An urgent message of more bytes ends its frame, except that under contention only a critical one does.
 /// Messages that share a frame wait for each other's airtime at every hop, which then costs more than a frame's
-/// overhead. See `journal/way-down.md`.
+/// overhead. See `journal/decisions/way-down.md`.
 const MAX_PACKED_BYTES: usize = 280;
 
 pub(super) struct FragmentId {

@@ -2,7 +2,7 @@
 //!
 //! A device trusts one key, the recovery key, which no manifest can change. That key certifies an operator key for
 //! one range of manifest versions. So a manifest of the next operator key is newer than every manifest that the
-//! previous one can sign, and the highest version still wins. See `journal/keys.md`.
+//! previous one can sign, and the highest version still wins. See `journal/decisions/keys.md`.
 
 use alloc::vec::Vec;
 

@@ -74,7 +74,7 @@ impl Radio {
     }
 
     /// Returns the time in which a device with a backlog receives and sends `byte_count` bytes of messages in all. The
-    /// utilizations are fitted at 20% loss; see `journal/link-prediction.md`.
+    /// utilizations are fitted at 20% loss; see `journal/decisions/link-prediction.md`.
     pub fn estimate_relay_time(&self, byte_count: u32) -> Duration {
         let mac_efficiency = if self.mac_retry_count > 0 { MAC_RETRY_EFFICIENCY } else { 1.0 };
         let utilization = match self.medium {

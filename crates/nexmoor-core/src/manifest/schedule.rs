@@ -1,7 +1,7 @@
 //! Converts between Unix time and cycle numbers.
 //!
 //! Consecutive cycles have consecutive numbers, also across a change of `period`, and no cycle is shorter than its
-//! period. See `journal/cycle-numbers.md`.
+//! period. See `journal/decisions/cycle-numbers.md`.
 
 use alloc::vec::Vec;
 

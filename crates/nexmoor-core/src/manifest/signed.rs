@@ -2,7 +2,7 @@
 //!
 //! The header's signature covers the digest of chunk 0, and each index chunk lists the digests of its children, so
 //! every chunk verifies as soon as the chunks before it have. Boundaries depend on the content alone, so two
-//! versions share the chunks that did not change. See `journal/fleet-changes.md`.
+//! versions share the chunks that did not change. See `journal/decisions/fleet-changes.md`.
 
 use alloc::vec;
 use alloc::vec::Vec;

@@ -184,7 +184,7 @@ pub struct Policy {
     pub region_size: u32,
     /// Lets stages settle that cannot be verified against corrupt devices. It is off because one corrupt device can
     /// then make a settled answer wrong. Turn it on only for a custom processor without a check, on a mesh whose
-    /// devices are all trusted. See `journal/processor-trait.md`.
+    /// devices are all trusted. See `journal/decisions/processor-trait.md`.
     pub assume_no_corrupt_devices: bool,
     /// The largest relative error bound of a settled answer. At most 1e-6.
     pub tolerance: f64,

@@ -212,7 +212,7 @@ fn an_absent_device_counts_for_the_round_in_which_it_catches_up() {
     assert!(catch_up_count > 0);
 }
 
-/// See `journal/bug-restarted_absent_device_unbilled.md`.
+/// See `journal/bugs/ledger/restarted_absent_device_unbilled.md`.
 #[test]
 #[should_panic(expected = "a settled binding allocation is not billed")]
 fn known_issue_an_absent_device_counts_for_a_round_that_it_offers_after_a_restart() {
@@ -332,7 +332,7 @@ fn neighbors_confirm_each_device_that_fails_after_a_cycle_with_a_fleet_change() 
     }
 }
 
-/// See `journal/bug-retired_device_unbilled.md`.
+/// See `journal/bugs/ledger/retired_device_unbilled.md`.
 #[test]
 #[should_panic(expected = "the retired device is unbilled")]
 fn known_issue_an_absent_device_that_gets_the_result_and_is_retired_is_unbilled() {

@@ -7,7 +7,7 @@ use serde::Serialize;
 /// The headers and the acknowledgment that go with one message.
 const MESSAGE_OVERHEAD_BYTES: u32 = 40;
 /// An iteration takes this many times the mean link delay plus a device's airtime. It is fitted to simulations; see
-/// `journal/iteration-forecast.md`.
+/// `journal/decisions/iteration-forecast.md`.
 const ITERATION_TIME_FACTOR: f64 = 2.2;
 /// A device sends to each neighbor this many times in one iteration, since it does not wait for replies. Also fitted.
 const SENDS_PER_ITERATION: f64 = 2.2;

@@ -3,7 +3,7 @@
 //! It assumes that one phase serves all stages, messages of typical size, and no failed device. Iterative stages
 //! without an upstream stage run side by side, so the slowest adds its time and all add their bytes. An iterative solve
 //! adds its own predicted cost, and that of a direct one is a lower limit. The constants are
-//! fitted to simulations; see `journal/link-prediction.md`.
+//! fitted to simulations; see `journal/decisions/link-prediction.md`.
 
 use nexmoor_core::link::{compute_airtime_budget, estimate_occupancy};
 use nexmoor_core::manifest::Medium;

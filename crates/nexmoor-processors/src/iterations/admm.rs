@@ -21,7 +21,7 @@ use super::{add_scaled, compute_distance, scale_vector};
 pub(super) fn build_admm(mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn Algorithm>, SettingError> {
     let mut settings = Settings::new(mesh, spec);
     let problem = Regression::from_settings(&mut settings)?;
-    // The best penalty grows slowly with the mesh; see journal/neighbor-iterations.md.
+    // The best penalty grows slowly with the mesh; see journal/decisions/neighbor-iterations.md.
     let default_penalty = 0.15 * libm::cbrt(mesh.get_node_count() as f64) * problem.get_curvature_limit();
     let penalty = settings.get_positive_number("penalty")?.unwrap_or(default_penalty);
     let relaxation = settings.get_number_in("relaxation", 0.01..=0.99)?.unwrap_or(0.9);

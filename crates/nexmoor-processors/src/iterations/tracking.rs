@@ -31,7 +31,7 @@ enum Method {
     TrackedGradient,
     /// Plain decentralized gradient descent on the local gradient. Its messages are under a third as long, but its bias
     /// falls only with the step size, so it settles only if the devices' own optimums nearly agree. Use it for a
-    /// rough partial answer or for comparison; see journal/neighbor-iterations.md.
+    /// rough partial answer or for comparison; see journal/decisions/neighbor-iterations.md.
     GradientDescent,
 }
 
@@ -41,14 +41,14 @@ const METHODS: [(&str, Method); 3] = [
     ("gradient_descent", Method::GradientDescent),
 ];
 
-/// The planner tries these multiples of the default step size. journal/iteration-forecast.md has the gain.
+/// The planner tries these multiples of the default step size. journal/decisions/iteration-forecast.md has the gain.
 const STEP_SIZE_FACTORS: [f64; 6] = [1.0, 0.5, 0.7, 1.4, 2.0, 2.8];
 /// No step size settles a larger mesh within minutes, so trying them would only slow the planner.
 const MAX_TUNED_NODE_COUNT: usize = 64;
 /// The largest step size that is chosen, as a multiple of the inverse curvature limit.
 const MAX_RELATIVE_STEP_SIZE: f64 = 0.3;
 
-/// The best step size falls with the mesh's spectral gap, about 1 / n; see journal/neighbor-iterations.md.
+/// The best step size falls with the mesh's spectral gap, about 1 / n; see journal/decisions/neighbor-iterations.md.
 fn compute_step_size(mesh: &Mesh, problem: &Regression, factor: f64) -> f64 {
     (factor * 4.0 / mesh.get_node_count() as f64).min(MAX_RELATIVE_STEP_SIZE) / problem.get_curvature_limit()
 }

@@ -1,7 +1,7 @@
 //! The encoding of one cell's final values, which is as short as the tolerance allows.
 //!
 //! Values are rounded to multiples of a power of two. That is exact but for the rounding itself, so the error is
-//! at most half a step. Every byte here is on a round's critical path; see `journal/way-down.md`.
+//! at most half a step. Every byte here is on a round's critical path; see `journal/decisions/way-down.md`.
 
 use alloc::vec::Vec;
 

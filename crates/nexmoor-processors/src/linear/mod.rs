@@ -72,14 +72,14 @@ struct Options {
     method: Method,
     overlap: Option<u32>,
     value_bytes: Option<u8>,
-    /// False gives textbook Jacobi, for comparison; see `journal/jacobi.md`.
+    /// False gives textbook Jacobi, for comparison; see `journal/decisions/jacobi.md`.
     cancels_echo: bool,
     /// Whether a device answers with all rows of its cell. That exposes the rows of failed devices, but gives
     /// downstream stages the wrong shape, so it is off unless the whole solution is read from outside the mesh.
     is_cell_answer: bool,
     /// Whether the matrix's entries are exact however few digits they have. That admits ill-conditioned matrices with
     /// exact decimal entries. It is off because a rounded singular matrix then gives a meaningless solution; see
-    /// `journal/singular-within-precision.md`.
+    /// `journal/decisions/singular-within-precision.md`.
     is_matrix_exact: bool,
     valid_ranges: Option<ValidRanges>,
     well_ranges: Option<WellRanges>,

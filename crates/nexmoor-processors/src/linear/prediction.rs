@@ -2,7 +2,7 @@
 //!
 //! A phase goes from the root's leader to each region's computing site and back, or to its collecting site if it has
 //! an iteration. A round ends with the way down through the collecting sites to the devices. The model follows the
-//! slowest such path. journal/linear-auto.md compares it with measurements.
+//! slowest such path. journal/decisions/linear-auto.md compares it with measurements.
 
 use alloc::vec;
 use alloc::vec::Vec;

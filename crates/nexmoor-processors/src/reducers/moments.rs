@@ -40,7 +40,7 @@ pub(super) fn build_mean(mesh: &Mesh, spec: &StageSpec) -> BuildResult {
     let mut settings = Settings::new(mesh, spec);
     // Gossip computes the candidate between neighbors only. It is off because it takes minutes where a
     // pre-aggregation takes no extra phase. Turn it on to compare methods on a small mesh. See
-    // journal/mesh-wide-sums.md.
+    // journal/decisions/mesh-wide-sums.md.
     let methods = [("certified", false), ("push_sum", true), ("push_flow", true)];
     if settings.get_choice("method", &methods)?.unwrap_or(false) {
         return crate::iterations::build_mean(mesh, spec);

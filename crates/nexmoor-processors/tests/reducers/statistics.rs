@@ -196,7 +196,7 @@ fn dependent_features_are_refused_unless_ridge_is_set() {
     );
 }
 
-/// See `journal/bug-small_ridge_called_infeasible.md`.
+/// See `journal/bugs/solvers/small_ridge_called_infeasible.md`.
 #[test]
 #[should_panic(expected = "a ridge regression is infeasible")]
 fn known_issue_a_ridge_below_the_rounding_error_is_infeasible() {

@@ -1,7 +1,7 @@
 //! The fault search: each seed is a random mesh under a random schedule of faults.
 //!
 //! A run is judged by the history checker, by the simulator's monitors, and by whether the mesh settles in time
-//! both when the faults have stopped and in a later cycle. See `journal/fault-search.md`.
+//! both when the faults have stopped and in a later cycle. See `journal/decisions/fault-search.md`.
 
 mod assumptions;
 mod case;

@@ -175,7 +175,7 @@ impl<'a> Recovery<'a> {
         };
         let is_bound = find_cycle(self.simulation.get_time_s()) == find_cycle(self.start_s)
             && members.iter().any(|node| !list_reasons(node).is_empty());
-        // A new basis can end an unfinished iteration: see `journal/bug-binding_iteration_lost.md`.
+        // A new basis can end an unfinished iteration: see `journal/bugs/solvers/binding_iteration_lost.md`.
         let is_finished = self.simulation.get_history().iter().any(|event| {
             let HistoryEvent::Answer(answer) = event else { return false };
             answer.is_settled()

@@ -2,7 +2,7 @@
 //!
 //! A window holds about as much work as it takes to wake a sleeping thread, so idle workers poll for a while before
 //! they park. The calling thread works too, and waits only for devices that a worker has started. See
-//! `journal/simulator.md` for the comparison with a general thread pool.
+//! `journal/decisions/simulator.md` for the comparison with a general thread pool.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;

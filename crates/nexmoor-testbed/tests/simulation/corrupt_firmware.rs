@@ -167,7 +167,7 @@ fn a_device_that_stops_flooding_at_the_end_of_a_cycle_is_in_the_next_one() {
     }
 }
 
-/// See `journal/bug-interest_flood_seeds.md`. Any change of the protocol shifts the seeds that fail.
+/// See `journal/bugs/links/interest_flood_seeds.md`. Any change of the protocol shifts the seeds that fail.
 #[test]
 #[should_panic(expected = "an honest device has sent")]
 fn known_issue_the_start_of_four_interest_floods_exceeds_the_traffic_limit_of_jacobi() {
@@ -177,7 +177,7 @@ fn known_issue_the_start_of_four_interest_floods_exceeds_the_traffic_limit_of_ja
     }
 }
 
-/// See `journal/bug-K-D5.md`.
+/// See `journal/bugs/solvers/K-D5.md`.
 #[test]
 #[should_panic(expected = "the first cycle is late or missed")]
 fn known_issue_a_device_that_turns_corrupt_during_per_device_jacobi_delays_the_cycle() {

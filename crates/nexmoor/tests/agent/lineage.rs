@@ -539,7 +539,7 @@ async fn a_copied_rotation_that_lacks_the_running_epoch_is_refused() {
     assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
 }
 
-/// See `journal/bug-backup_rotation_forgets_epoch.md`.
+/// See `journal/bugs/fleet/backup_rotation_forgets_epoch.md`.
 #[tokio::test]
 #[should_panic(expected = "the mesh has dropped its epoch")]
 async fn known_issue_an_empty_disk_spreads_a_rotation_that_lacks_the_running_epoch() {

@@ -107,7 +107,7 @@ async fn a_wiped_device_acknowledges_locally_once_a_round_has_confirmed_it() {
     assert_eq!(post_input(&mesh.start_agent(0)), 200);
 }
 
-/// See `journal/bug-wiped_device_acknowledges_locally.md`.
+/// See `journal/bugs/rounds/wiped_device_acknowledges_locally.md`.
 #[tokio::test]
 #[should_panic(expected = "the installed manifest acknowledged the input")]
 async fn known_issue_a_restored_device_acknowledges_under_its_installed_plan_without_replicas() {

@@ -1,4 +1,4 @@
-"""The heads between which a cell's linearized equation is valid. See journal/modflow-import.md.
+"""The heads between which a cell's linearized equation is valid. See journal/decisions/modflow-import.md.
 
 A range is a row of two heads in the model's units, and no limit is infinite.
 """

@@ -16,7 +16,7 @@ use crate::wire::RoundTrigger;
 use crate::{Instant, ZoneId};
 
 /// Rounds may keep the leader's radio busy for the reciprocal of this as a share of the time. The airtime is measured,
-/// so rounds become rarer when losses and repetitions make them dearer. See `journal/overload.md`.
+/// so rounds become rarer when losses and repetitions make them dearer. See `journal/decisions/overload.md`.
 const BUDGET_DIVISOR: u32 = 12;
 /// How much of that time the budget saves up: for a round that few devices need, and for one that many need. So single
 /// restarts share the one round that may follow the scheduled one at once, while a recovery gets several in a row.

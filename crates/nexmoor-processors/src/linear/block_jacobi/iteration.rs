@@ -3,7 +3,7 @@
 //! Values that stop changing do not show convergence, since a peer may be late. So each publication carries its
 //! `contraction`: a bound on its error as a fraction of the mesh's largest initial error, propagated through the
 //! subdomain's influences. A host publishes to a peer when that bound has improved enough and the peer still needs
-//! it, and commits when it meets the strictest `target` that any peer has reported. See journal/block-jacobi.md.
+//! it, and commits when it meets the strictest `target` that any peer has reported. See journal/decisions/block-jacobi.md.
 
 use alloc::sync::Arc;
 use alloc::vec;

@@ -3,7 +3,7 @@
 //! Row i sends `x_i - gain(i, j) * x_j` to row j. With the exact gains that does not depend on what j sent, so an error
 //! never bounces back along a coupling. Any gains leave the solution the fixed point, and gains of 0 are textbook Jacobi.
 //! These gains approach the exact ones from below, so for an H-matrix the iteration stays a contraction in a weighted
-//! maximum norm, and converges under any delay. `journal/jacobi.md` has the proof.
+//! maximum norm, and converges under any delay. `journal/decisions/jacobi.md` has the proof.
 
 use alloc::vec;
 use alloc::vec::Vec;

@@ -13,7 +13,7 @@ use crate::linear::jacobi::JacobiPlan;
 use crate::linear::prediction::{Cost, MAX_EXCHANGE_COUNT, Model};
 use crate::linear::system::{System, get_level_count};
 
-/// The deepest overlap. See journal/block-jacobi.md for this and the limits below.
+/// The deepest overlap. See journal/decisions/block-jacobi.md for this and the limits below.
 pub(in crate::linear) const MAX_OVERLAP: u32 = 32;
 /// The most rows of a unit that is not a cell, since its commit goes to the other site members in one piece.
 const MAX_UNIT_ROW_COUNT: usize = 500;

@@ -32,7 +32,7 @@ use super::singularity::RoundedMatrix;
 use super::system::System;
 use super::{Method, Options};
 
-/// The slowest rounds take about this many times the predicted time. See `journal/linear-auto.md`.
+/// The slowest rounds take about this many times the predicted time. See `journal/decisions/linear-auto.md`.
 const ROUND_MARGIN: f64 = 1.5;
 /// After an outage the deadline must hold too, and the earlier phases then take about this many times as long.
 const RECOVERY_FACTOR: f64 = 3.0;

@@ -2,7 +2,7 @@
 //!
 //! The solvers would solve such a matrix accurately, but its solution is decided by the rounding. With U the bounds on
 //! the entries' errors, both tests look for an x with |A x| <= U |x|, which some matrix within U maps to 0 (Oettli
-//! and Prager). See `journal/singular-within-precision.md`.
+//! and Prager). See `journal/decisions/singular-within-precision.md`.
 
 mod precision;
 

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 
 use nexmoor_core::stage::{Payload, PayloadReader, PayloadValue, StageError};
 
-/// See journal/allocation-in-one-sweep.md for the trade-off between this size and the size of the exact phase.
+/// See journal/decisions/allocation-in-one-sweep.md for the trade-off between this size and the size of the exact phase.
 const MAX_GRID_BYTES: usize = 160;
 /// The finest spacing of each axis, as a power of 2.
 const FINEST_EXPONENTS: [i32; 2] = [-9, -7];

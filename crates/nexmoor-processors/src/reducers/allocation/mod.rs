@@ -53,7 +53,7 @@ fn build_allocation(mesh: &Mesh, spec: &StageSpec) -> Result<Arc<dyn Algorithm>,
         [("quadratic", BuiltInCost::Quadratic), ("proportional_fairness", BuiltInCost::ProportionalFairness)];
     let cost = settings.get_choice("cost", &costs)?.unwrap_or(BuiltInCost::Quadratic);
     // Bisection needs no closed form of the cost. It is off because it takes 3 to 6 phases instead of 1 or 2. Turn it
-    // on to compare with a custom cost, which always uses it. See journal/allocation-in-one-sweep.md.
+    // on to compare with a custom cost, which always uses it. See journal/decisions/allocation-in-one-sweep.md.
     if settings.get_choice("method", &[("breakpoints", false), ("bisection", true)])?.unwrap_or(false) {
         return build_allocation_with_cost(settings, cost);
     }

@@ -22,7 +22,7 @@ const BIAS_MARGIN: f64 = 0.005;
 /// This factor of h^2 / sqrt(n) covers its noise.
 const NOISE_MARGIN: f64 = 0.8;
 /// This factor of h / n gives any window a few dozen breakpoints, which cost little to send.
-/// journal/allocation-in-one-sweep.md has the measurements behind all three.
+/// journal/decisions/allocation-in-one-sweep.md has the measurements behind all three.
 const MIN_MARGIN: f64 = 60.0;
 const HALVING_COUNT: usize = 30;
 

@@ -316,7 +316,7 @@ fn a_step_is_discounted_only_once_from_an_input_that_its_device_dates_again() {
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 5.0);
 }
 
-/// See `journal/bug-boot_in_1970_expires_fresh_input.md`.
+/// See `journal/bugs/clocks/boot_in_1970_expires_fresh_input.md`.
 #[test]
 #[should_panic(expected = "the inputs have expired")]
 fn known_issue_a_step_during_a_restart_of_all_devices_keeps_their_inputs() {
@@ -376,7 +376,7 @@ fn a_proposer_that_pauses_across_a_backward_step_and_its_correction_expires_no_i
     assert_inputs_after_missed_correction(FaultKind::Pause);
 }
 
-/// See `journal/bug-corrected_backward_step_expires_inputs.md`.
+/// See `journal/bugs/clocks/corrected_backward_step_expires_inputs.md`.
 #[test]
 #[should_panic(expected = "a recent input has expired")]
 fn known_issue_a_proposer_that_restarts_across_the_correction_of_a_backward_step_expires_inputs() {
@@ -432,7 +432,7 @@ fn a_step_adds_nothing_to_the_input_age_in_the_status_of_a_restarted_device() {
     assert!((age_s - simulation.get_time_s()).abs() < 10.0, "age_s {age_s}");
 }
 
-/// See `journal/bug-clock_correction_revives_expired_input.md`.
+/// See `journal/bugs/clocks/clock_correction_revives_expired_input.md`.
 #[test]
 #[should_panic(expected = "the expired inputs count")]
 fn known_issue_inputs_expire_when_saved_clocks_are_corrected_after_an_outage() {
@@ -552,7 +552,7 @@ fn a_step_after_a_short_restart_of_all_devices_keeps_their_inputs() {
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 11.0);
 }
 
-/// See `journal/bug-restart_freezes_wrong_input_date.md`.
+/// See `journal/bugs/clocks/restart_freezes_wrong_input_date.md`.
 #[test]
 #[should_panic(expected = "the input has expired early")]
 fn known_issue_an_input_with_a_possible_wrong_date_counts_for_its_true_age() {
@@ -767,7 +767,7 @@ fn the_input_of_an_absent_device_expires_by_its_true_age_after_backward_steps() 
     }
 }
 
-/// See `journal/bug-undone_clock_step_extends_input.md`.
+/// See `journal/bugs/clocks/undone_clock_step_extends_input.md`.
 #[test]
 #[should_panic(expected = "the expired inputs count")]
 fn known_issue_inputs_expire_after_a_backward_step_during_a_restart_of_all_devices() {
@@ -780,7 +780,7 @@ fn known_issue_inputs_expire_after_a_backward_step_during_a_restart_of_all_devic
     assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 5.0, "the expired inputs count");
 }
 
-/// See `journal/bug-restart_revives_expired_input.md`.
+/// See `journal/bugs/clocks/restart_revives_expired_input.md`.
 #[test]
 #[should_panic(expected = "the recent input has expired")]
 fn known_issue_an_input_from_a_reset_clock_counts_if_the_clock_is_set_before_the_next_boot() {

@@ -61,7 +61,7 @@ fn copied_tokens_do_not_vote_once_the_log_has_seen_their_devices() {
     }
 }
 
-/// See `journal/bug-K-A3.md`.
+/// See `journal/bugs/rounds/K-A3.md`.
 #[test]
 #[should_panic(expected = "the copies have founded a second log")]
 fn known_issue_copied_tokens_found_no_log_while_every_intact_device_is_off() {
@@ -87,7 +87,7 @@ fn two_empty_disks_of_two_decide_no_round() {
     assert_eq!(simulation.get_status(NodeId(0)).unwrap().round, round);
 }
 
-/// See `journal/bug-K-B2.md`.
+/// See `journal/bugs/rounds/K-B2.md`.
 #[test]
 #[should_panic(expected = "a round was decided again")]
 fn known_issue_an_empty_disk_and_an_old_one_of_two_decide_no_round_again() {

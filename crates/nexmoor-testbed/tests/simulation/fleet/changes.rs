@@ -364,7 +364,7 @@ fn a_refused_list_does_not_return_with_a_device_at_a_later_switch() {
     wait_for_value(&mut simulation, 3, 4.0, 60.0);
 }
 
-/// See `journal/bug-suspension_undone_across_floor.md`.
+/// See `journal/bugs/fleet/suspension_undone_across_floor.md`.
 #[test]
 #[should_panic(expected = "the refused list is in force")]
 fn known_issue_a_refused_list_returns_with_a_device_in_an_epoch_without_the_council() {

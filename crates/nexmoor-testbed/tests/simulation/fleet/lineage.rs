@@ -288,7 +288,7 @@ fn an_unsubmitted_epoch_does_not_discard_the_checkpoint_of_its_lost_devices() {
     check_settled_values(&simulation, 3, 5.5);
 }
 
-/// See `journal/bug-unsubmitted_epoch_discards_checkpoint.md`.
+/// See `journal/bugs/fleet/unsubmitted_epoch_discards_checkpoint.md`.
 #[test]
 #[should_panic(expected = "MissingDevices")]
 fn known_issue_an_unsubmitted_epoch_that_lost_every_remaining_member_makes_silent_devices_missing() {
@@ -402,7 +402,7 @@ fn an_epoch_settles_with_too_few_remaining_devices_for_two_roots() {
     }
 }
 
-/// The driver probes the addresses in the former manifests. See `journal/bug-address_change_strands_device.md`.
+/// The driver probes the addresses in the former manifests. See `journal/bugs/fleet/address_change_strands_device.md`.
 #[test]
 #[should_panic(expected = "no former manifest has the address of the device that is off")]
 fn known_issue_four_fleet_changes_drop_the_address_of_a_device_that_is_off() {

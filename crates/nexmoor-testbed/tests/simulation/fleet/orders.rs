@@ -129,7 +129,7 @@ fn an_order_that_only_lost_devices_hold_returns_with_them() {
     }
 }
 
-/// See `journal/bug-high_version_escapes_revocation.md`.
+/// See `journal/bugs/fleet/high_version_escapes_revocation.md`.
 #[test]
 #[should_panic(expected = "the superseded limit is in force")]
 fn known_issue_a_lost_order_with_a_version_far_above_the_floor_outranks_one_of_the_epoch() {
@@ -220,7 +220,7 @@ fn a_narrowing_revokes_a_version_far_above_the_floor() {
     assert_narrowing_revives_no_limit(1 << 50);
 }
 
-/// See `journal/bug-high_version_escapes_revocation.md`.
+/// See `journal/bugs/fleet/high_version_escapes_revocation.md`.
 #[test]
 #[should_panic(expected = "the superseded limit is in force")]
 fn known_issue_a_replayed_order_with_a_version_far_above_the_floor_returns_after_a_narrowing() {

@@ -1,4 +1,4 @@
-//! The faults that the fault search has found, each as a script. See `journal/fault-search.md`.
+//! The faults that the fault search has found, each as a script. See `journal/decisions/fault-search.md`.
 
 use std::time::Duration;
 

@@ -141,7 +141,7 @@ fn a_leader_of_any_role_that_withholds_its_work_is_demoted_under_a_short_period(
     }
 }
 
-/// See `journal/bug-stealth_firmware_stops_rounds.md`.
+/// See `journal/bugs/rounds/stealth_firmware_stops_rounds.md`.
 #[test]
 #[should_panic(expected = "cycles are lost")]
 fn known_issue_a_leader_that_withholds_its_work_costs_short_cycles_until_its_demotion() {

@@ -1,4 +1,4 @@
-//! Scripted faults against the contract. See `journal/defences.md`. Every input starts at 1.
+//! Scripted faults against the contract. See `journal/decisions/defences.md`. Every input starts at 1.
 
 mod cell_results;
 mod certificates;

@@ -1,4 +1,4 @@
-//! Causes of late recoveries that the fault search has found, each as a script. See `journal/fault-search.md`.
+//! Causes of late recoveries that the fault search has found, each as a script. See `journal/decisions/fault-search.md`.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};

@@ -28,7 +28,7 @@ fn a_mesh_that_cannot_settle_fails_and_its_schedule_is_minimized() {
     assert_eq!(case.minimize_schedule(FailureKind::Recovery).scenario.faults, [silence]);
 }
 
-/// See `journal/bug-iterations_on_slow_radio.md`.
+/// See `journal/bugs/solvers/iterations_on_slow_radio.md`.
 #[test]
 #[should_panic(expected = "the mesh does not recover")]
 fn known_issue_three_wiped_disks_during_jacobi_on_a_slow_radio_delay_the_heads() {
@@ -87,7 +87,7 @@ fn an_overdue_record_goes_to_a_member_that_may_stand_in() {
     assert!(time_s < 60.0, "device 1 caught up after {time_s} s");
 }
 
-/// `journal/fault-search.md` describes each seed.
+/// `journal/decisions/fault-search.md` describes each seed.
 #[test]
 #[should_panic(expected = "settles late")]
 fn known_issue_some_seeds_with_corrupt_firmware_settle_late() {
@@ -99,7 +99,7 @@ fn known_issue_some_seeds_with_corrupt_firmware_settle_late() {
     }
 }
 
-/// See `journal/bug-burst_loss_suspends_reachable_device.md`.
+/// See `journal/bugs/fleet/burst_loss_suspends_reachable_device.md`.
 #[test]
 fn burst_loss_does_not_let_a_short_absence_timeout_suspend_a_reachable_device() {
     if let Err(failure) = check_seed(4_014_340, MeshSize::Small) {
@@ -107,7 +107,7 @@ fn burst_loss_does_not_let_a_short_absence_timeout_suspend_a_reachable_device() 
     }
 }
 
-/// Every certificate of one collecting site needs device 14. See `journal/bug-site_needs_corrupt_member.md`.
+/// Every certificate of one collecting site needs device 14. See `journal/bugs/rounds/site_needs_corrupt_member.md`.
 #[test]
 #[should_panic(expected = "device 0 caught up after")]
 fn known_issue_a_corrupt_member_that_its_site_needs_delays_a_restarted_device() {

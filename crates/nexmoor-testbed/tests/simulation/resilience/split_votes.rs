@@ -74,7 +74,7 @@ fn settles_despite_rival(edit: fn(&mut Aggregate)) -> bool {
     mesh.get_nodes().all(|node| node == corrupt_node || has_binding_answers(&simulation, node))
 }
 
-/// Other details stand for a second commit of the corrupt device's own unit. See `journal/bug-K-D8.md`.
+/// Other details stand for a second commit of the corrupt device's own unit. See `journal/bugs/rounds/K-D8.md`.
 #[test]
 #[should_panic(expected = "the binding heads stay partial")]
 fn known_issue_a_corrupt_root_member_splits_the_votes_on_an_iteration() {

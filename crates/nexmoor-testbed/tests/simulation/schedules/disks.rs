@@ -71,7 +71,7 @@ fn assert_final_total(simulation: &mut Simulation, device: NodeId, expected: f64
     assert_eq!(run_fresh_round(simulation, device), expected);
 }
 
-/// See `journal/bug-K-A1.md`.
+/// See `journal/bugs/rounds/K-A1.md`.
 #[test]
 #[should_panic(expected = "left: Some(9.0)\n right: Some(11.0)")]
 fn known_issue_an_input_that_is_stored_on_an_old_disk_in_isolation_survives_a_restart() {

@@ -1,4 +1,4 @@
-//! Scripted schedules against the protocol's invariants. See `journal/protocol-review.md`.
+//! Scripted schedules against the protocol's invariants. See `journal/decisions/protocol-review.md`.
 //!
 //! Every device is a neighbor of every other and a member of every committee. Every input starts at 1.
 

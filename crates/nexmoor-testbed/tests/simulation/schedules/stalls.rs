@@ -79,7 +79,7 @@ fn an_outcome_arrives_while_every_write_exceeds_the_round_timeout() {
     }
 }
 
-/// See `journal/bug-slow_writes_interrupt_views.md`.
+/// See `journal/bugs/rounds/slow_writes_interrupt_views.md`.
 #[test]
 #[should_panic(expected = "no outcome arrives")]
 fn known_issue_no_outcome_arrives_while_a_proposer_with_a_fast_disk_needs_slow_ones() {

@@ -21,7 +21,7 @@ use super::{Context, Outcome};
 
 /// Fewer devices than this for each thread leave the threads waiting for each other.
 const DEVICES_PER_THREAD: usize = 500;
-/// See `journal/simulator.md`.
+/// See `journal/decisions/simulator.md`.
 const MAX_DEFAULT_THREAD_COUNT: usize = 16;
 const MAX_PRINTED_VIOLATION_COUNT: usize = 20;
 

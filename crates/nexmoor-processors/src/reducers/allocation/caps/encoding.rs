@@ -13,7 +13,7 @@ use nexmoor_core::stage::{Bounded, Payload, PayloadValue, StageError};
 use super::curve::{Curve, Hinge};
 use crate::reducers::Ball;
 
-/// The grid drops this many of a significand's 52 bits. journal/nested-caps.md compares other values.
+/// The grid drops this many of a significand's 52 bits. journal/decisions/nested-caps.md compares other values.
 const DROPPED_BIT_COUNT: u32 = 14;
 /// A code stands for all reals within this many grid steps. The part above 1/2 leaves room for a ball's radius.
 const CODE_RADIUS: f64 = 0.625;

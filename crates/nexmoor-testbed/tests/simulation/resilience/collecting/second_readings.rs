@@ -122,14 +122,14 @@ fn a_device_that_has_just_started_is_absent_if_its_first_reading_is_lost() {
     assert_absent_without_first_reading(Some(4.0));
 }
 
-/// See `journal/bug-first_reading_lost.md`.
+/// See `journal/bugs/rounds/first_reading_lost.md`.
 #[test]
 #[should_panic(expected = "the device is present without its reading")]
 fn known_issue_an_idle_device_is_present_although_its_first_reading_is_lost() {
     assert_absent_without_first_reading(None);
 }
 
-/// See `journal/bug-second_reading_lost.md`.
+/// See `journal/bugs/rounds/second_reading_lost.md`.
 #[test]
 #[should_panic(expected = "the device is present with its first reading")]
 fn known_issue_a_second_reading_that_misses_the_roll_call_counts_or_its_device_is_absent() {
@@ -144,7 +144,7 @@ fn known_issue_a_second_reading_that_misses_the_roll_call_counts_or_its_device_i
     assert!(reading == 3.0 || absent.contains(&device), "the device is present with its first reading");
 }
 
-/// See `journal/bug-second_reading_lost.md`.
+/// See `journal/bugs/rounds/second_reading_lost.md`.
 #[test]
 #[should_panic(expected = "the device is present without its last reading")]
 fn known_issue_a_device_that_takes_several_readings_is_absent_if_its_last_one_is_lost() {

@@ -1,7 +1,0 @@
-# Open: some seeds of the fault search are late or never settle
-
-Found by the [fault search](fault-search.md): 10 seeds in 2,766. Those seeds were not traced, and hold only for their commit.
-
-**Wait or airtime?** Mostly waits, by the [traces of later seeds](fault-search.md#the-last-runs-before-040): a postponed failover, proposers that interrupt each other, and corrupt leaders. One of those seeds saturates the radio.
-
-**Test.** `known_issue_some_seeds_with_corrupt_firmware_settle_late`.

@@ -1,0 +1,25 @@
+# After one fault, a slow radio stayed saturated for good (rarer now)
+
+The [fault search](../../decisions/fault-search.md) found it in 14 of 23,500 seeds, and in the earlier seeds 811296 and 820330. The traced ones have 9 to 59 devices on 50 or 90 kbit/s, and a period of 45 to 120 s. Of the 12 that ran for 12 more quiet cycles, none bound one of those.
+
+**Cause.** On a medium without collisions, the timeouts assumed empty queues. At 50 kbit/s a leader's own burst takes seconds. So signers fetched what was still queued, devices turned to further leaders, and each of those polled and asked for signatures.
+The hubs then used up their airtime budget and fell to 10 kbit/s, with up to 400 kB of outdated messages waiting, which is five minutes.
+
+**The report on absence.** In seed 811296 that happened to device 12. Its records did not reach its neighbor for a minute, three rounds listed it as `missing`, and the `absence_timeout` of 10 s suspended it 81 s after the first.
+The contract allows that, but the checker calls a device reachable by the scenario's faults alone. The checker is unchanged. The seed passes now, though its mesh, with `jacobi` every 45 s, still saturates afterwards.
+
+**Fix.** The fixed second in every timeout is now at least the time in which the radio sends 16 kB. Nothing changes at 150 kbit/s with frames of 1,200 bytes, or on the other media, which had such a term.
+
+| variant | of 16 seeds that had saturated, those with a binding round in all 12 further cycles |
+| --- | --- |
+| a term of 40 bytes, which only shifts the random streams | 2 |
+| **16 kB** | 11 |
+| the same, and a link drops what has waited for a round timeout, and a backlogged device repeats nothing | 11 |
+
+Alone, the dropping and the pause rescued 4 of 11. Of 48 new scripted runs with wiped and full disks, 9 stayed saturated without the fix, and 1 with it.
+
+**Test.** `repetitions_do_not_keep_a_slow_radio_saturated_after_faults`, which failed before.
+
+**Cost.** Each timeout is 2.3 s longer on `wisun_fsk_50`, 0.7 s on `digimesh_900` and 0.1 s on `ieee802154_250`, so failover is slower there.
+
+**Open.** Where the rounds alone take most of the airtime budget, a fault can still start it, and nothing ends it. `known_issue_a_slow_radio_stays_saturated_under_a_short_period` shows that. A cure needs timeouts that grow at all devices when any hub is backlogged.
