@@ -84,6 +84,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         device: DeviceName::from_node(mesh, driver.get_node()),
         release: env!("CARGO_PKG_VERSION").into(),
         manifest_version: mesh.get_manifest().version,
+        log_id: driver.agent.get_log_id().map(|log_id| log_id.to_string()),
         update: driver.report_update(),
         uptime_s: (now - Instant(0)).as_secs_f64(),
         mesh_time_unix_s: driver.agent.get_mesh_time(now).as_secs_f64(),

@@ -15,6 +15,9 @@ pub struct StatusReport {
     pub release: String,
     /// The version of the manifest in use.
     pub manifest_version: u32,
+    /// The id of the mesh's log, as 40 hexadecimal digits, or null until this device has learned of its start.
+    #[serde(default)]
+    pub log_id: Option<String>,
     /// The fleet change that is under way, if any.
     pub update: Option<UpdateReport>,
     /// The seconds since the agent started.

@@ -1,0 +1,5 @@
+//! The identity of a mesh's log.
+
+mod log_id;
+
+pub use self::log_id::LogId;
