@@ -22,7 +22,7 @@ const NOISE_PROTOCOL: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
 /// The Diffie-Hellman operations to write or read either message of that pattern.
 const AGREEMENTS_PER_MESSAGE: usize = 2;
 /// Ends with different versions of the link's formats fail the handshake.
-const PROLOGUE: &[u8] = b"nexmoor link version 4";
+const PROLOGUE: &[u8] = b"nexmoor link version 5";
 pub(super) const INITIATION_TAG: u8 = 0x80;
 pub(super) const RESPONSE_TAG: u8 = 0x81;
 const KEY_NOTICE_TAG: u8 = 0x82;
@@ -306,8 +306,7 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "the initiation of commit b809432 is accepted")]
-    fn known_issue_a_build_with_other_wire_formats_passes_the_handshake() {
+    fn a_build_with_other_wire_formats_fails_the_handshake() {
         let (earlier_secret, mut identity) = ([1; 32], Identity::new([2; 32], [0; 32], Instant::default()));
         let resolver = Box::new(SeededResolver(blake3::Hasher::new().finalize_xof()));
         let mut state = Builder::with_resolver(NOISE_PROTOCOL.parse().unwrap(), resolver)

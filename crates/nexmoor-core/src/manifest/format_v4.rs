@@ -97,8 +97,7 @@ impl FieldsV4 {
 }
 
 impl Manifest {
-    /// Returns the digest to which stored states and certificates are bound.
-    pub fn compute_digest(&self) -> Digest {
+    pub(super) fn compute_digest_v4(&self) -> Digest {
         match FieldsV4::from_manifest(self) {
             fields if fields == FieldsV4::default() => self.compute_digest_v3(),
             fields => Digest::compute("mesh of format 4", &(self, FieldsV3::from_manifest(self), fields)),

@@ -6,6 +6,7 @@ mod extent;
 mod format_v1;
 mod format_v3;
 mod format_v4;
+mod format_v5;
 mod key_history;
 mod lineage;
 mod mesh;
@@ -45,7 +46,7 @@ use crate::crypto::PublicKey;
 use crate::{NodeId, ZoneId};
 
 /// The format in which manifests are written. Every earlier format is still read.
-pub const MANIFEST_FORMAT_VERSION: u8 = 4;
+pub const MANIFEST_FORMAT_VERSION: u8 = 5;
 /// The largest number of radio neighbors of one device.
 pub const MAX_NEIGHBOR_COUNT: usize = 16;
 /// The largest length of [`Zone::site`], and the largest [`Policy::witness_count`].

@@ -149,11 +149,6 @@ impl OrderRules {
         self.removed_parameters.values().any(|floor| version <= *floor)
     }
 
-    /// Returns whether the next revocation may end below `version`.
-    pub(crate) fn exceeds_next_floor(&self, version: u64) -> bool {
-        version > self.compute_raised_floor(&[])
-    }
-
     /// Returns whether the orders of `name` have been revoked since a manifest whose floor was `earlier_floor`.
     pub(crate) fn has_revoked_since(&self, name: Option<&str>, earlier_floor: u64) -> bool {
         self.find_revoked_version(name) > Some(earlier_floor)

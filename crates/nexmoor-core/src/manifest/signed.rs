@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::format_v1::ManifestV1;
 use super::format_v3::FieldsV3;
 use super::format_v4::FieldsV4;
+use super::format_v5::FieldsV5;
 use super::{Link, MANIFEST_FORMAT_VERSION, Manifest, ManifestError, OperatorCertificate};
 use crate::NodeId;
 use crate::crypto::{
@@ -86,7 +87,7 @@ impl ManifestHeader {
                         epoch_version: 0,
                     },
                 ),
-                MANIFEST_FORMAT_VERSION => postcard::from_bytes(bytes),
+                4 | MANIFEST_FORMAT_VERSION => postcard::from_bytes(bytes),
                 format_version => return Err(ManifestError::UnsupportedFormat(format_version)),
             };
         let header = header.map_err(|_| ManifestError::Malformed)?;
@@ -211,8 +212,12 @@ impl SignedManifest {
         let (ends, qualities) =
             manifest.links.iter().map(|link| (link.nodes, [link.loss, link.delay_ms])).unzip();
         let content: Content = (Manifest { links: Vec::new(), ..manifest.clone() }, ends, qualities);
-        let content =
-            encode_value(&(content, FieldsV3::from_manifest(manifest), FieldsV4::from_manifest(manifest)));
+        let content = encode_value(&(
+            content,
+            FieldsV3::from_manifest(manifest),
+            FieldsV4::from_manifest(manifest),
+            FieldsV5::from_manifest(manifest),
+        ));
         let (mut rest, mut level) = (&content[..], Vec::new());
         while !rest.is_empty() {
             let length = find_boundary(rest).clamp(1, MAX_CHUNK_BYTES.min(rest.len()));
@@ -284,11 +289,18 @@ impl SignedManifest {
             3 => decode_value::<(Content, FieldsV3)>(&parts.concat()).map(
                 |((manifest, ends, qualities), fields)| (fields.apply_fields(manifest), ends, qualities),
             ),
-            MANIFEST_FORMAT_VERSION => decode_value::<(Content, FieldsV3, FieldsV4)>(&parts.concat()).map(
+            4 => decode_value::<(Content, FieldsV3, FieldsV4)>(&parts.concat()).map(
                 |((manifest, ends, qualities), fields_v3, fields_v4)| {
                     (fields_v4.apply_fields(fields_v3.apply_fields(manifest)), ends, qualities)
                 },
             ),
+            MANIFEST_FORMAT_VERSION => decode_value::<(Content, FieldsV3, FieldsV4, FieldsV5)>(
+                &parts.concat(),
+            )
+            .map(|((manifest, ends, qualities), fields_v3, fields_v4, fields_v5)| {
+                let manifest = fields_v4.apply_fields(fields_v3.apply_fields(manifest));
+                (fields_v5.apply_fields(manifest), ends, qualities)
+            }),
             format_version => return Err(ManifestError::UnsupportedFormat(format_version)),
         };
         let (mut manifest, ends, qualities) = content

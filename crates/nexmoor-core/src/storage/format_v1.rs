@@ -8,10 +8,9 @@ use alloc::vec::Vec;
 
 use serde::Deserialize;
 
-use super::{DeviceState, EarlierLog, MemberState, StoredState};
+use super::format_v4::{self, Device, Log, Member, Order, Reading, SignedParameter, State};
 use crate::crypto::{Digest, PublicKey};
-use crate::input::{Order, SignedParameter};
-use crate::wire::{self, Boot, Reading, RecordVersion};
+use crate::wire::{Boot, ExtendedOption, RecordVersion};
 use crate::{Round, Version};
 
 #[derive(Deserialize)]
@@ -33,19 +32,24 @@ struct StatePrefix {
     parameters: Vec<(SignedParameter, bool)>,
 }
 
-pub(super) fn decode_state(bytes: &[u8]) -> Option<StoredState> {
+pub(super) fn decode_state(bytes: &[u8]) -> Option<State> {
     let StatePrefix { owner, input_fields, input, parameters, .. } = postcard::from_bytes(bytes).ok()?;
     // An incarnation was the Unix time of a boot in milliseconds, so it bounds the time of the submission from below.
-    let input = input.map(|input| wire::Input {
+    let input = input.map(|input| format_v4::Input {
         id: RecordVersion {
             boot: Boot(Digest::compute("format 1 input", &input.version).to_prefix()),
             sequence: 1,
         },
-        reading: Reading::new(Some(input.values), input.version.incarnation / 1000),
+        reading: Reading {
+            checksum: Reading::compute_checksum(&Some(input.values.clone())),
+            values: Some(input.values),
+            submitted_s: input.version.incarnation / 1000,
+        },
     });
-    let orders = parameters.into_iter().map(|(parameter, _)| Order::Parameter(parameter)).collect();
-    let device = DeviceState { owner, input_fields, input, orders, ..DeviceState::default() };
-    let earlier_logs = Vec::from([EarlierLog { has_unlogged_state: true, ..EarlierLog::default() }]);
-    let member = MemberState { earlier_logs, complete_from: Some(Round(0)), ..MemberState::default() };
-    Some(StoredState { device, member, later_state: None })
+    let orders = parameters.into_iter().map(|(parameter, _)| Order::Parameter(parameter).into()).collect();
+    let input = ExtendedOption::new(input, None);
+    let device = Device { owner, input_fields, input, orders, ..Device::default() };
+    let earlier_logs = Vec::from([Log { has_unlogged_state: true, ..Log::default() }]);
+    let member = Member { earlier_logs, complete_from: Some(Round(0)), ..Member::default() };
+    Some(State { device, member, ..State::default() })
 }

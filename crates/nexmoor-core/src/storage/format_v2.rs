@@ -10,16 +10,15 @@ use alloc::vec::Vec;
 
 use serde::Deserialize;
 
-use super::{DeviceState, EarlierLog, ManifestIndex, MemberState, StoredState};
+use super::format_v4::{self, Ancestry, Input, Log, Order, Reading, State};
 use crate::crypto::{Digest, PublicKey, decode_value};
 use crate::ids::collect_unique_ids;
-use crate::input::Order;
 use crate::manifest::{Committee, KeyPrefix};
 use crate::table::{Entry, EntryInput, Table};
 use crate::time::Duration;
 use crate::wire::{
-    Ancestry, Boot, CarriedTable, Certificate, Checkpoint, CompactValues, Input, NodeSet, OperatorValues,
-    Reading, RecordVersion, Signed, Source, UsedCycles, compute_known_answer, decode_values,
+    Boot, CarriedTable, Certificate, Checkpoint, CompactValues, ExtendedOption, NodeSet, OperatorValues,
+    RecordVersion, Signed, Source, UsedCycles, compute_known_answer, decode_values,
 };
 use crate::{NodeId, Round, Version, ZoneId};
 
@@ -132,7 +131,7 @@ fn convert_version(Version { incarnation, sequence }: Version) -> (RecordVersion
     )
 }
 
-impl From<Device> for DeviceState {
+impl From<Device> for format_v4::Device {
     fn from(
         Device { owner, input_fields, reading, is_reading_versioned, input_version, orders, .. }: Device,
     ) -> Self {
@@ -147,12 +146,10 @@ impl From<Device> for DeviceState {
         Self {
             owner,
             input_fields,
-            input: reading.map(|reading| Input { id, reading }),
-            earliest_date_s: None,
+            input: ExtendedOption::new(reading.map(|reading| Input { id, reading }), None),
             ancestry,
-            orders: orders.into_iter().collect(),
+            orders: orders.into_iter().map(Into::into).collect(),
             submitted_version: 0,
-            ..Self::default()
         }
     }
 }
@@ -166,13 +163,13 @@ fn convert_records(records: Vec<(Signed<Record>, Digest)>) -> Entry {
             known_answer.is_some_and(|answer| answer != compute_known_answer(version.sequence as u8) as f32);
         let Some((relative, values, submitted_s, checksum)) = input else { continue };
         let input_version = Version { incarnation: relative.incarnation ^ version.incarnation, ..relative };
-        let reading = Reading { values: decode_values(values), submitted_s, checksum };
-        if input_version.incarnation > version.incarnation || !reading.is_intact() {
+        let values = decode_values(values);
+        if input_version.incarnation > version.incarnation || checksum != Reading::compute_checksum(&values) {
             entry.is_faulty = true;
         } else if newest_version <= Some(input_version) {
             let (id, round) = convert_version(input_version);
             (newest_version, entry.input) =
-                (Some(input_version), Some(EntryInput { id, round, values: reading.values, submitted_s }));
+                (Some(input_version), Some(EntryInput { id, round, values, submitted_s }));
         }
     }
     entry
@@ -237,9 +234,9 @@ impl Index {
         self.regions.iter().filter_map(convert_region).collect()
     }
 
-    fn to_manifest_index(&self) -> ManifestIndex {
+    fn to_manifest_index(&self) -> format_v4::Index {
         let regions = collect_unique_ids(self.devices.values().map(|(_, region)| *region));
-        ManifestIndex {
+        format_v4::Index {
             version: self.version,
             operator_keys: self.operator_keys,
             schedule: self.schedule,
@@ -248,12 +245,12 @@ impl Index {
                 .into_iter()
                 .map(|region| (region, self.list_devices(region).collect()))
                 .collect(),
-            ..ManifestIndex::default()
+            ..Default::default()
         }
     }
 }
 
-fn convert_member(member: Member, index: &Index, fields: &[String]) -> Option<MemberState> {
+fn convert_member(member: Member, index: &Index, fields: &[String]) -> Option<format_v4::Member> {
     let changed = member.configuration_decisions.last().map(|(decision, _)| &decision.content.2);
     let decided = member.latest_decision.as_ref().map(|decision| &decision.content.2).or(changed);
     let locked = member.lock.as_ref().map(|lock| &lock.content.2);
@@ -269,7 +266,7 @@ fn convert_member(member: Member, index: &Index, fields: &[String]) -> Option<Me
         locked.map(|locked| (Some(locked), next.unwrap_or(current))),
     ];
     let checkpoints = checkpoints.into_iter().flatten().filter(|_| index.has_all_devices);
-    let log = EarlierLog {
+    let log = Log {
         index: index.to_manifest_index(),
         decided_round: decided.map(|decided| decided.round),
         councils: [current]
@@ -284,24 +281,23 @@ fn convert_member(member: Member, index: &Index, fields: &[String]) -> Option<Me
         has_unlogged_state: !has_started,
         tables: index.convert_table(member.table, fields),
     };
-    Some(MemberState {
+    Some(format_v4::Member {
         earlier_logs: Vec::from([log]),
         is_founder: is_first_round && member.complete_from.is_none(),
         // The checkpoint before the first decision has the base round, in which nothing was signed.
         complete_from: (member.complete_from).map(|round| {
             if is_first_round && round == index.base_round.get_next() { index.base_round } else { round }
         }),
-        ..MemberState::default()
+        ..Default::default()
     })
 }
 
 /// Returns the state, already migrated, and an index that holds only the version of its manifest.
-pub(super) fn decode_state(bytes: &[u8]) -> Option<(StoredState, ManifestIndex)> {
+pub(super) fn decode_state(bytes: &[u8]) -> Option<State> {
     let (device, member, later_state, index): (Device, Member, _, Index) = decode_value(bytes)?;
     let member =
         convert_member(member, &index, &device.input_fields).filter(|_| index.schedule.0.as_secs() > 0)?;
-    Some((
-        StoredState { device: device.into(), member, later_state },
-        ManifestIndex { version: index.version, ..ManifestIndex::default() },
-    ))
+    let index = format_v4::Index { version: index.version, ..Default::default() };
+    let later_state = ExtendedOption::new(later_state, Default::default());
+    Some(State { device: device.into(), member, later_state, index, order_extension: None })
 }

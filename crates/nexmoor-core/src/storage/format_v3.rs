@@ -6,14 +6,13 @@ use alloc::vec::Vec;
 
 use serde::Deserialize;
 
-use super::{DeviceState, EarlierLog, ManifestIndex, MemberState, StoredState};
+use super::format_v4::{self, Ancestry, Input, Order, State};
 use crate::agreement::{AcceptorState, Chain};
 use crate::crypto::{Digest, PublicKey, decode_value};
-use crate::input::Order;
 use crate::manifest::{Committee, Configuration, KeyPrefix};
 use crate::table::TableStore;
 use crate::time::Duration;
-use crate::wire::{Ancestry, CarriedTable, Checkpoint, Input, RecordVersion};
+use crate::wire::{CarriedTable, Checkpoint, ExtendedOption, RecordVersion};
 use crate::{NodeId, Round, ZoneId};
 
 #[derive(Deserialize)]
@@ -63,26 +62,24 @@ struct Member {
     iteration_round: Round,
 }
 
-impl From<Device> for DeviceState {
+impl From<Device> for format_v4::Device {
     fn from(device: Device) -> Self {
         Self {
             owner: device.owner,
             input_fields: device.input_fields,
-            input: device.input,
-            earliest_date_s: None,
+            input: ExtendedOption::new(device.input, None),
             ancestry: Ancestry {
                 confirmed_round: device.confirmed_round,
                 boots: device.boots,
                 ..Ancestry::default()
             },
-            orders: device.orders.into_iter().collect(),
+            orders: device.orders.into_iter().map(Into::into).collect(),
             submitted_version: device.submitted_version,
-            ..Self::default()
         }
     }
 }
 
-impl From<Index> for ManifestIndex {
+impl From<Index> for format_v4::Index {
     fn from(index: Index) -> Self {
         Self {
             digest: index.digest,
@@ -99,7 +96,7 @@ impl From<Index> for ManifestIndex {
     }
 }
 
-impl From<Log> for EarlierLog {
+impl From<Log> for format_v4::Log {
     fn from(log: Log) -> Self {
         Self {
             index: log.index.into(),
@@ -113,10 +110,10 @@ impl From<Log> for EarlierLog {
     }
 }
 
-impl From<Member> for MemberState {
+impl From<Member> for format_v4::Member {
     fn from(member: Member) -> Self {
         Self {
-            earlier_logs: member.earlier_logs.into_iter().map(EarlierLog::from).collect(),
+            earlier_logs: member.earlier_logs.into_iter().map(Into::into).collect(),
             chain: member.chain,
             is_founder: member.is_founder,
             complete_from: member.complete_from,
@@ -129,7 +126,14 @@ impl From<Member> for MemberState {
 }
 
 /// Decodes what lies between the version byte and the checksum.
-pub(super) fn decode_state(content: &[u8]) -> Option<(StoredState, ManifestIndex)> {
+pub(super) fn decode_state(content: &[u8]) -> Option<State> {
     let (device, member, later_state, index) = decode_value::<(Device, Member, _, Index)>(content)?;
-    Some((StoredState { device: device.into(), member: member.into(), later_state }, index.into()))
+    let later_state = ExtendedOption::new(later_state, Default::default());
+    Some(State {
+        device: device.into(),
+        member: member.into(),
+        later_state,
+        index: index.into(),
+        order_extension: None,
+    })
 }

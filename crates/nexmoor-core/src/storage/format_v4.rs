@@ -1,0 +1,237 @@
+//! Reads the stored state of format version 4. The readers of the earlier versions produce these types too, so the
+//! conversions at the end of this file are the only ones to the current types.
+//!
+//! The encoding is positional, so these types never change. The imported ones still encode as in version 4: signed
+//! values always will, and any other must be copied here before it changes.
+
+use alloc::string::String;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::{DeviceState, EarlierLog, ManifestIndex, MemberState, StoredIterations, StoredState};
+use crate::agreement::{AcceptorState, Chain};
+use crate::crypto::{Digest, PublicKey, Signature, decode_value};
+use crate::manifest::{Committee, Configuration, KeyPrefix};
+use crate::table::TableStore;
+use crate::time::Duration;
+use crate::wire::{self, Ballot, CarriedTable, Certificate, Checkpoint, ExtendedOption, RecordVersion};
+use crate::{NodeId, Round, ZoneId, input};
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Reading {
+    pub values: Option<Vec<f64>>,
+    pub submitted_s: u64,
+    pub checksum: [u8; 4],
+}
+
+impl Reading {
+    pub fn compute_checksum(values: &Option<Vec<f64>>) -> [u8; 4] {
+        Digest::compute("reading", values).to_prefix()
+    }
+}
+
+#[derive(Deserialize)]
+pub(super) struct Input {
+    pub id: RecordVersion,
+    pub reading: Reading,
+}
+
+#[derive(Default, Deserialize)]
+pub(super) struct Ancestry {
+    pub redated_s: u64,
+    pub confirmed_round: Round,
+    pub boots: Vec<RecordVersion>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct SignedParameter {
+    name: String,
+    version: u64,
+    value: f64,
+    signature: Signature,
+}
+
+#[derive(Deserialize)]
+pub(super) enum Order {
+    Parameter(SignedParameter),
+    Suspension { version: u64, devices: Vec<String>, signature: Signature },
+}
+
+#[derive(Deserialize)]
+pub(super) struct StoredOrder {
+    order: Order,
+    is_decided: bool,
+}
+
+impl From<Order> for StoredOrder {
+    fn from(order: Order) -> Self {
+        Self { order, is_decided: false }
+    }
+}
+
+#[derive(Default, Deserialize)]
+pub(super) struct Device {
+    pub owner: PublicKey,
+    pub input_fields: Vec<String>,
+    /// The extension is the earliest date of an input whose date rests on an unchecked clock.
+    pub input: ExtendedOption<Input, Option<u64>>,
+    pub ancestry: Ancestry,
+    pub orders: Vec<StoredOrder>,
+    pub submitted_version: u32,
+}
+
+#[derive(Default, Deserialize)]
+pub(super) struct Index {
+    pub digest: Digest,
+    pub version: u32,
+    pub operator_keys: Digest,
+    pub schedule: (Duration, Duration),
+    pub parameter_names: Vec<String>,
+    pub first_configuration: Option<Configuration>,
+    pub council: Vec<(NodeId, KeyPrefix)>,
+    pub regions: Vec<(ZoneId, Vec<(NodeId, KeyPrefix)>)>,
+    pub has_all_regions: bool,
+    pub site_members: Vec<(NodeId, KeyPrefix)>,
+}
+
+#[derive(Default, Deserialize)]
+pub(super) struct Log {
+    pub index: Index,
+    pub decided_round: Option<Round>,
+    pub councils: Vec<Committee>,
+    pub held_checkpoints: Vec<Checkpoint>,
+    pub prepared_checkpoints: Vec<Checkpoint>,
+    pub tables: Vec<Arc<CarriedTable>>,
+    pub has_unlogged_state: bool,
+}
+
+#[derive(Default, Deserialize)]
+pub(super) struct Member {
+    pub earlier_logs: Vec<Log>,
+    pub chain: Chain,
+    pub is_founder: bool,
+    pub complete_from: Option<Round>,
+    pub is_invited: bool,
+    pub disk_nonce: Option<u64>,
+    pub earlier_ballot: Option<Arc<Certificate<Ballot>>>,
+    pub council_keys: Vec<PublicKey>,
+    pub acceptor: AcceptorState,
+    pub tables: TableStore,
+    pub iteration_round: Round,
+}
+
+/// Follows the index, while the device holds an order that a revocation by version can miss.
+#[derive(Deserialize)]
+pub(super) struct OrderExtension {
+    /// The floor of the manifest under which the state was stored.
+    version_floor: u64,
+    revoked_orders: Vec<StoredOrder>,
+}
+
+#[derive(Default, Deserialize)]
+pub(super) struct State {
+    pub device: Device,
+    pub member: Member,
+    pub later_state: ExtendedOption<Vec<u8>, StoredIterations>,
+    pub index: Index,
+    #[serde(skip)]
+    pub order_extension: Option<OrderExtension>,
+}
+
+/// Decodes what lies between the version byte and the checksum.
+pub(super) fn decode_state(content: &[u8]) -> Option<State> {
+    let (state, rest): (State, _) = postcard::take_from_bytes(content).ok()?;
+    let order_extension = if rest.is_empty() { None } else { Some(decode_value(rest)?) };
+    Some(State { order_extension, ..state })
+}
+
+fn convert_input(Input { id, reading: Reading { values, submitted_s, checksum } }: Input) -> wire::Input {
+    wire::Input { id, reading: wire::Reading { values, submitted_s, checksum } }
+}
+
+fn convert_orders(orders: Vec<StoredOrder>) -> super::StoredOrders {
+    let mut converted = super::StoredOrders::default();
+    for StoredOrder { order, is_decided } in orders {
+        let order = match order {
+            Order::Parameter(SignedParameter { name, version, value, signature }) => {
+                input::Order::Parameter(input::SignedParameter { name, version, value, signature })
+            }
+            Order::Suspension { version, devices, signature } => {
+                input::Order::Suspension(input::SignedSuspension { version, devices, signature })
+            }
+        };
+        converted.insert_order(super::StoredOrder { order, is_decided });
+    }
+    converted
+}
+
+fn convert_device(device: Device, order_extension: Option<OrderExtension>) -> DeviceState {
+    let (input, earliest_date_s) = device.input.into_parts();
+    let Ancestry { redated_s, confirmed_round, boots } = device.ancestry;
+    DeviceState {
+        owner: device.owner,
+        input_fields: device.input_fields,
+        input: input.map(convert_input),
+        earliest_date_s,
+        ancestry: wire::Ancestry { redated_s, confirmed_round, boots },
+        orders: convert_orders(device.orders),
+        submitted_version: device.submitted_version,
+        order_floor: order_extension.as_ref().map(|extension| extension.version_floor),
+        revoked_orders: convert_orders(
+            order_extension.map_or_else(Vec::new, |extension| extension.revoked_orders),
+        ),
+    }
+}
+
+fn convert_index(index: Index) -> ManifestIndex {
+    ManifestIndex {
+        digest: index.digest,
+        version: index.version,
+        operator_keys: index.operator_keys,
+        schedule: index.schedule,
+        parameter_names: index.parameter_names,
+        first_configuration: index.first_configuration,
+        council: index.council,
+        regions: index.regions,
+        has_all_regions: index.has_all_regions,
+        site_members: index.site_members,
+    }
+}
+
+fn convert_log(log: Log) -> EarlierLog {
+    EarlierLog {
+        index: convert_index(log.index),
+        decided_round: log.decided_round,
+        councils: log.councils,
+        held_checkpoints: log.held_checkpoints,
+        prepared_checkpoints: log.prepared_checkpoints,
+        tables: log.tables,
+        has_unlogged_state: log.has_unlogged_state,
+    }
+}
+
+fn convert_member(member: Member, iterations: StoredIterations) -> MemberState {
+    MemberState {
+        earlier_logs: member.earlier_logs.into_iter().map(convert_log).collect(),
+        chain: member.chain,
+        is_founder: member.is_founder,
+        complete_from: member.complete_from,
+        is_invited: member.is_invited,
+        disk_nonce: member.disk_nonce,
+        earlier_ballot: member.earlier_ballot,
+        council_keys: member.council_keys,
+        acceptor: member.acceptor,
+        tables: member.tables,
+        iteration_round: member.iteration_round,
+        iterations,
+    }
+}
+
+pub(super) fn convert_state(state: State) -> (StoredState, ManifestIndex) {
+    let (later_state, iterations) = state.later_state.into_parts();
+    let device = convert_device(state.device, state.order_extension);
+    let member = convert_member(state.member, iterations);
+    (StoredState { device, member, later_state }, convert_index(state.index))
+}
