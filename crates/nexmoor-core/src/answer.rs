@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
 use crate::time::Duration;
+use crate::wire::RecordVersion;
 use crate::{NodeId, Round};
 
 /// Whether an answer may be acted on.
@@ -59,7 +60,8 @@ pub enum Reason {
     OutOfRange,
 }
 
-/// One stage's answer at one device. Its encoding is part of the archive's format.
+/// One stage's answer at one device. Its encoding is part of the archive's format, which stores the skipped fields once
+/// for all stages.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Answer {
     /// The stage's index in the workflow.
@@ -94,6 +96,15 @@ pub struct Answer {
     pub parameters: Vec<Option<f64>>,
     /// The hash of the records that the answer rests on.
     pub records_digest: Option<Digest>,
+    /// The values of this device that the round counts, in the order of the workflow's fields.
+    #[serde(skip)]
+    pub counted_input: Option<Vec<f64>>,
+    /// The id of this device's latest submission that the round holds. It may be a withdrawal, or may not count.
+    #[serde(skip)]
+    pub input_id: Option<RecordVersion>,
+    /// Whether this device stores another submission than `input_id`, such as a later reading or a withdrawal.
+    #[serde(skip)]
+    pub is_input_outdated: bool,
 }
 
 impl Answer {
@@ -116,7 +127,17 @@ impl Answer {
             suspended: Vec::new(),
             parameters: Vec::new(),
             records_digest: None,
+            counted_input: None,
+            input_id: None,
+            is_input_outdated: false,
         }
+    }
+
+    /// Sets [`Self::is_input_outdated`], given the id of the stored input. Versions cannot replace the ids, since the
+    /// inputs of all earlier boots share one.
+    pub(crate) fn compare_input(&mut self, stored_id: Option<RecordVersion>) {
+        self.is_input_outdated =
+            self.records_digest.is_some() && stored_id.is_some_and(|id| Some(id) != self.input_id);
     }
 
     /// Returns the label.

@@ -42,6 +42,10 @@ class Answer:
     binding_cycle: int | None
     inputs_fixed_unix_s: int | None
     contributor_count: int
+    counted_input: dict[str, float] | None
+    """The input of this device that the round counts."""
+    is_input_outdated: bool
+    """Whether this device stores a submission that the round lacks. A binding answer then stays settled."""
     method: str | None
     excluded: list[DeviceName]
     missing: list[DeviceName]

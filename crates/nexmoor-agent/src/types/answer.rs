@@ -79,6 +79,13 @@ pub struct AnswerReport {
     pub inputs_fixed_unix_s: Option<u64>,
     /// The number of devices whose inputs count.
     pub contributor_count: u32,
+    /// The input of this device that the round counts, or null if it counts none.
+    #[serde(default)]
+    pub counted_input: Option<IndexMap<String, f64>>,
+    /// Whether this device stores a submission that the round lacks, such as a later reading or a withdrawal. A binding
+    /// answer then stays settled.
+    #[serde(default)]
+    pub is_input_outdated: bool,
     /// The method that computed `value`.
     pub method: Option<String>,
     /// The devices that were caught sending garbage.
@@ -122,6 +129,10 @@ impl AnswerReport {
             binding_cycle: answer.binding_cycle,
             inputs_fixed_unix_s: answer.inputs_fixed_at.map(|time| time.as_secs()),
             contributor_count: answer.contributor_count,
+            counted_input: answer.counted_input.as_ref().map(|values| {
+                workflow.inputs.iter().map(|field| field.name.clone()).zip(values.iter().copied()).collect()
+            }),
+            is_input_outdated: answer.is_input_outdated,
             method: answer.method.map(Into::into),
             excluded: DeviceName::from_nodes(mesh, &answer.excluded),
             missing: DeviceName::from_nodes(mesh, &answer.missing),

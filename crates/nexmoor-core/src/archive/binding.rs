@@ -4,7 +4,8 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::crypto::{Digest, encode_value};
+use crate::crypto::{Digest, decode_value, encode_value};
+use crate::wire::RecordVersion;
 use crate::{Answer, Mesh, Round};
 
 /// The answers of one binding round at this device.
@@ -13,14 +14,39 @@ pub(super) struct StoredBinding {
     pub cycle: u64,
     pub manifest_version: u32,
     mesh_digest: Digest,
-    /// The encoded [`Answer`] of each stage.
+    /// The result of [`encode_answers`].
     answers: Vec<u8>,
+}
+
+/// The fields that [`Answer`] does not encode. They are the same for all stages.
+#[derive(Default, Serialize, Deserialize)]
+struct InputFields {
+    counted_input: Option<Vec<f64>>,
+    input_id: Option<RecordVersion>,
+}
+
+/// Encodes the answer of each stage, and then their [`InputFields`].
+fn encode_answers(answers: &[Answer]) -> Vec<u8> {
+    let fields = answers
+        .first()
+        .cloned()
+        .map(|Answer { counted_input, input_id, .. }| InputFields { counted_input, input_id });
+    encode_value(&(answers, fields.unwrap_or_default()))
+}
+
+/// Release 0.4.0 stored no [`InputFields`], so any stored input outdates its answers.
+fn decode_answers(bytes: &'static [u8]) -> Option<Vec<Answer>> {
+    let (answers, rest): (Vec<Answer>, _) = postcard::take_from_bytes(bytes).ok()?;
+    let InputFields { counted_input, input_id } =
+        if rest.is_empty() { InputFields::default() } else { decode_value(rest)? };
+    let complete_answer = |answer| Answer { counted_input: counted_input.clone(), input_id, ..answer };
+    Some(answers.into_iter().map(complete_answer).collect())
 }
 
 impl StoredBinding {
     /// Returns the answers if they belong to `mesh`. It leaks their bytes, since [`Answer::method`] is static.
     pub fn into_answers(self, mesh: &Mesh) -> Option<Vec<Answer>> {
-        (self.mesh_digest == mesh.get_digest()).then(|| postcard::from_bytes(self.answers.leak()).ok())?
+        (self.mesh_digest == mesh.get_digest()).then(|| decode_answers(self.answers.leak()))?
     }
 }
 
@@ -47,8 +73,25 @@ impl BindingLog {
                 cycle,
                 manifest_version: mesh.get_manifest().version,
                 mesh_digest: mesh.get_digest(),
-                answers: encode_value(&answers),
+                answers: encode_answers(answers),
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_answers_keep_their_input_fields_and_decode_without_them() {
+        let plain = [0, 1].map(|stage_index| Answer::new(stage_index, Round(7), None));
+        let answers = plain.clone().map(|answer| Answer {
+            counted_input: Some(Vec::from([0.5])),
+            input_id: Some(RecordVersion { sequence: 3, ..RecordVersion::default() }),
+            ..answer
+        });
+        assert_eq!(decode_answers(encode_answers(&answers).leak()).unwrap(), answers);
+        assert_eq!(decode_answers(encode_value(&answers[..]).leak()).unwrap(), plain);
     }
 }

@@ -120,6 +120,13 @@ pub(super) fn format_answer(answer: &AnswerReport) -> String {
     }
     let mut details: Vec<_> =
         [&answer.explanation, &answer.detail, &answer.remedy].into_iter().flatten().cloned().collect();
+    if let Some(input) = &answer.counted_input {
+        let fields = Vec::from_iter(input.iter().map(|(name, value)| format!("{name}={value}")));
+        details.push(format!("counted input: {}", fields.join(" ")));
+    }
+    if answer.is_input_outdated {
+        details.push("input outdated: this round lacks the latest submission at this device".into());
+    }
     for (name, devices) in [
         ("missing", &answer.missing),
         ("absent", &answer.absent),

@@ -96,10 +96,22 @@ fn a_reading_after_the_poll_of_another_member_reaches_the_holder_of_the_first() 
     assert_eq!(wait_for_bound_reading(&mut simulation, device), 3.0);
 }
 
-/// Starts a new mesh at `start_s`, or else in the previous cycle.
+/// Asserts that the binding answers of `device` are settled on `counted_input`, and state that it is outdated.
+#[track_caller]
+fn assert_outdated(simulation: &mut Simulation, device: NodeId, counted_input: Option<&[f64]>) {
+    assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, device)));
+    for answer in simulation.get_agent(device).unwrap().get_binding_answers() {
+        assert_eq!(
+            (answer.reason, answer.counted_input.as_deref(), answer.is_input_outdated),
+            (None, counted_input, true)
+        );
+    }
+}
+
+/// Starts a new mesh at `start_s`, or else in the previous cycle. Returns the devices that are absent in the binding round, and the one whose reading it lacks.
 /// The first readings come just before the window's end at 5 s, and one of them is lost.
 #[track_caller]
-fn assert_absent_without_first_reading(start_s: Option<f64>) {
+fn lose_first_reading(start_s: Option<f64>) -> (Vec<NodeId>, NodeId) {
     let mut simulation = Simulation::new(&crate::support::create_ring(7), 1).unwrap();
     let members = list_site_members(&simulation, 0);
     let device = members[6];
@@ -112,42 +124,47 @@ fn assert_absent_without_first_reading(start_s: Option<f64>) {
     assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, members[0])));
     let answer = &simulation.get_agent(members[0]).unwrap().get_binding_answers()[0];
     assert_eq!(answer.contributor_count, 6);
-    assert_eq!(answer.absent, [device], "the device is present without its reading");
+    assert_eq!((answer.counted_input.as_deref(), answer.is_input_outdated), (Some(&[1.0][..]), false));
+    let absent = answer.absent.clone();
+    if start_s.is_none() {
+        assert_outdated(&mut simulation, device, None);
+    }
     drop_items(&mut simulation, |_| false);
     assert_total(&mut simulation, 0..7, 7.0);
+    (absent, device)
 }
 
 #[test]
 fn a_device_that_has_just_started_is_absent_if_its_first_reading_is_lost() {
-    assert_absent_without_first_reading(Some(4.0));
+    let (absent, device) = lose_first_reading(Some(4.0));
+    assert_eq!(absent, [device], "the device is present without its reading");
 }
 
-/// See `journal/bugs/rounds/first_reading_lost.md`.
 #[test]
-#[should_panic(expected = "the device is present without its reading")]
-fn known_issue_an_idle_device_is_present_although_its_first_reading_is_lost() {
-    assert_absent_without_first_reading(None);
+fn an_idle_device_is_present_and_reports_that_its_first_reading_is_lost() {
+    assert_eq!(lose_first_reading(None).0, []);
 }
 
-/// See `journal/bugs/rounds/second_reading_lost.md`.
 #[test]
-#[should_panic(expected = "the device is present with its first reading")]
-fn known_issue_a_second_reading_that_misses_the_roll_call_counts_or_its_device_is_absent() {
-    let (mut simulation, members) = start_mesh();
-    let device = members[6];
-    submit_reading(&mut simulation, PERIOD_S + 1.0, device, 2.0);
-    simulation.run_for(1.0);
-    drop_records(&mut simulation, device);
-    submit_reading(&mut simulation, WINDOW_END_S - 1.0, device, 3.0);
-    let reading = wait_for_bound_reading(&mut simulation, device);
-    let absent = &simulation.get_agent(device).unwrap().get_binding_answers()[SHARE].absent;
-    assert!(reading == 3.0 || absent.contains(&device), "the device is present with its first reading");
+fn a_second_reading_or_a_withdrawal_that_misses_the_roll_call_outdates_the_binding_answer() {
+    for is_withdrawal in [false, true] {
+        let (mut simulation, members) = start_mesh();
+        let device = members[6];
+        submit_reading(&mut simulation, PERIOD_S + 1.0, device, 2.0);
+        simulation.run_for(1.0);
+        drop_records(&mut simulation, device);
+        simulation.run_until(WINDOW_END_S - 1.0);
+        match is_withdrawal {
+            true => _ = simulation.update_agent(device, |agent, now| agent.delete_input(now)).unwrap(),
+            false => simulation.submit_input(device, &[3.0]).unwrap(),
+        }
+        assert_eq!(wait_for_bound_reading(&mut simulation, device), 2.0);
+        assert_outdated(&mut simulation, device, Some(&[2.0]));
+    }
 }
 
-/// See `journal/bugs/rounds/second_reading_lost.md`.
 #[test]
-#[should_panic(expected = "the device is present without its last reading")]
-fn known_issue_a_device_that_takes_several_readings_is_absent_if_its_last_one_is_lost() {
+fn a_device_that_takes_several_readings_reports_that_its_last_one_is_lost() {
     // The lost reading is the third of its window, or the second of the next window.
     for times_s in [&[1.0, 8.0][..], &[1.0, 8.0, PERIOD_S + 8.0]] {
         let (mut simulation, members) = start_mesh();
@@ -157,7 +174,24 @@ fn known_issue_a_device_that_takes_several_readings_is_absent_if_its_last_one_is
         drop_records(&mut simulation, device);
         simulation.submit_input(device, &[3.0]).unwrap();
         assert_eq!(wait_for_bound_reading(&mut simulation, device), 2.0);
-        let absent = &simulation.get_agent(device).unwrap().get_binding_answers()[SHARE].absent;
-        assert_eq!(*absent, [device], "the device is present without its last reading, times_s {times_s:?}");
+        assert_outdated(&mut simulation, device, Some(&[2.0]));
     }
+}
+
+/// After the restart, the counted input and the stored one have the same version.
+#[test]
+fn a_reading_after_the_binding_round_outdates_it_across_a_restart() {
+    let (mut simulation, members) = start_mesh();
+    let device = members[6];
+    submit_reading(&mut simulation, PERIOD_S + 1.0, device, 2.0);
+    assert_eq!(wait_for_bound_reading(&mut simulation, device), 2.0);
+    assert!(!simulation.get_agent(device).unwrap().get_binding_answers()[SHARE].is_input_outdated);
+    simulation.submit_input(device, &[3.0]).unwrap();
+    simulation.run_for(0.1);
+    assert_outdated(&mut simulation, device, Some(&[2.0]));
+    inject_fault(&mut simulation, FaultKind::Crash, &[device], 0.5);
+    simulation.run_for(1.0);
+    assert_outdated(&mut simulation, device, Some(&[2.0]));
+    let latest = &simulation.get_agent(device).unwrap().get_answers()[SHARE];
+    assert_eq!((latest.counted_input.as_deref(), latest.is_input_outdated), (Some(&[3.0][..]), false));
 }
