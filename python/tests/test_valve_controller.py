@@ -341,7 +341,9 @@ def test_a_stale_checkpoint_permits_no_second_delivery_of_the_next_cycle(site, t
     assert site.deliveries == [(1001, 1.0), (1002, 1.0)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/valve/checkpoint_skips_billed_cycle.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/valve/checkpoint_skips_billed_cycle.md"
+)
 def test_a_reboot_during_the_catch_up_skips_no_billed_cycle(site, tmp_path):
     site.checkpoint_path, site.true_s, site.catch_up_round = tmp_path / "checkpoint", 100_101.0, 1001
     site.run_until(100_115)
