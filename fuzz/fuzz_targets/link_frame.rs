@@ -20,7 +20,7 @@ fn open_session(links: &mut Links, now: &mut Instant) -> snow::StatelessTranspor
     links.handle_timeout(*now);
     let (_, mut frame) = links.poll_frame(*now).unwrap();
     handshake.read_message(&frame[1..], &mut []).unwrap();
-    frame[0] += 1;
+    frame[0] = 0x81;
     handshake.write_message(&[], &mut frame[1..]).unwrap();
     links.handle_frame(*now, 0, &frame);
     assert_eq!(links.poll_event(), Some(LinkEvent::Connected(0)));

@@ -1,5 +1,6 @@
 //! The faults that an agent's status shows, each with its remedy.
 
+use nexmoor_core::link::LINK_VERSION;
 use nexmoor_core::manifest::Workflow;
 
 use crate::DeviceName;
@@ -129,7 +130,9 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
             "out_of_contact",
             "The device is catching up or cannot reach a quorum of the council, so submissions are stored but not acknowledged."
                 .into(),
-            if has_mismatch {
+            if status.neighbors.iter().any(|neighbor| neighbor.other_link_version.is_some()) {
+                "Install the same release on all devices. Stored values count once contact returns."
+            } else if has_mismatch {
                 "Give it the same plan as its neighbors. Stored values count once contact returns."
             } else {
                 "Check its radio and its neighbors. Stored values count once contact returns."
@@ -171,14 +174,27 @@ fn find_neighbor_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
                 format!("Neighbor {name} has no UDP address that this device can use."),
                 "Check its address in nodes.csv, its IP version and name resolution on this device.",
             );
+        } else if let Some(version) = neighbor.other_link_version {
+            let (age, target) = if version < LINK_VERSION {
+                ("an earlier", "that neighbor")
+            } else {
+                ("a later", "this device")
+            };
+            add_problem(
+                "version_mismatch",
+                format!(
+                    "Neighbor {name} runs {age} release, whose links cannot connect to link version {LINK_VERSION}."
+                ),
+                &format!("Upgrade {target}, and keep its directory and its data."),
+            );
         } else if neighbor.has_key_mismatch {
             add_problem(
                 "neighbor_key_mismatch",
                 format!(
                     "Frames from neighbor {name} arrive and fail authentication: its keys differ from those in \
-                     this manifest, it lists another key for this device, or its release has another link format."
+                     this manifest, or it lists another key for this device."
                 ),
-                "Install both devices from the same plan directory, with the same release.",
+                "Install both devices from the same plan directory.",
             );
         } else if !neighbor.is_responsive {
             add_problem(

@@ -11,3 +11,5 @@ Found by a model tester on running agents, with a constant upstream feature, an 
 **Cost.** One provided method in `Algorithm` and `Reducer`. With `ridge` above 0, an intercept that is undetermined because all weights are 0 is `not_converged` too.
 
 **Still open.** A ledger's row keeps the certified reason, so that recorded rows still equal the recomputed ones. `known_issue_a_ridge_below_the_rounding_error_is_infeasible` reads that reason, and is expected to fail.
+
+**Closed.** From `numerics_version` 2 on, the certified reason is `not_converged` too (`a_ridge_below_the_rounding_error_is_not_converged`).

@@ -9,3 +9,5 @@ The cause is from reading the code. The prologue stays, since each format has [o
 **Measured.** A model upgraded nine agents to 4f0df1f, one at a time. From b809432, up to three honest devices were `excluded`, and both observed devices were partial after each of the nine steps. From 821a470, every step settled on all nine inputs.
 
 **Test.** `known_issue_a_build_with_other_wire_formats_passes_the_handshake` shows that the builds connect. What follows from that needs the earlier build, and has no test.
+
+**Closed.** The link version is 5, and a neighbor of another one is a `version_mismatch`. See [Format versions](../../decisions/format-versions.md).

@@ -81,6 +81,7 @@ class Neighbor:
     address: str | None
     is_responsive: bool
     is_caught: bool
+    other_link_version: int | None
     round_trip_ms: float
     loss: float
     bits_per_second: int | None

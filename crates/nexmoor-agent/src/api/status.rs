@@ -64,6 +64,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         is_responsive: neighbor.is_responsive,
         is_caught: neighbor.has_sent_corrupt_data,
         has_key_mismatch: !neighbor.is_responsive && driver.agent.has_rejected_handshake(neighbor.node),
+        other_link_version: neighbor.link.other_link_version.filter(|_| !neighbor.is_responsive),
         manifest_conflicts: driver
             .agent
             .list_manifest_conflicts(neighbor.node)

@@ -172,6 +172,8 @@ pub struct NeighborReport {
     /// Whether the link is down and the neighbor's latest handshake failed authentication.
     #[serde(default)]
     pub has_key_mismatch: bool,
+    /// The neighbor's link version, if the link is down because that differs from this release's. 4 stands for 4 or earlier.
+    pub other_link_version: Option<u8>,
     /// The parts that differ, such as `links`, if the neighbor runs another manifest with the same version.
     #[serde(default)]
     pub manifest_conflicts: Vec<String>,

@@ -21,9 +21,17 @@ use crate::time::{Duration, Instant};
 const NOISE_PROTOCOL: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
 /// The Diffie-Hellman operations to write or read either message of that pattern.
 const AGREEMENTS_PER_MESSAGE: usize = 2;
-/// Ends with different versions of the link's formats fail the handshake.
+/// The version of the link's frames and of every message. It must rise with any change of their encodings.
+pub const LINK_VERSION: u8 = 5;
+/// Ends with different link versions fail the handshake.
 const PROLOGUE: &[u8] = b"nexmoor link version 5";
-pub(super) const INITIATION_TAG: u8 = 0x80;
+/// An initiation's tag is this plus its link version, so that the other end can name the cause of that failure.
+const INITIATION_TAG_BASE: u8 = 0xc0;
+pub(super) const INITIATION_TAG: u8 = INITIATION_TAG_BASE + LINK_VERSION;
+/// The tag of the initiations up to link version 4.
+const UNVERSIONED_INITIATION_TAG: u8 = 0x80;
+/// A single initiation of another version may be a bit error.
+const MIN_MISMATCH_COUNT: u8 = 3;
 pub(super) const RESPONSE_TAG: u8 = 0x81;
 const KEY_NOTICE_TAG: u8 = 0x82;
 const MAX_CANDIDATES: usize = 3;
@@ -43,6 +51,11 @@ pub fn derive_link_public_key(secret: &[u8; 32]) -> [u8; 32] {
         DefaultResolver.resolve_dh(&DHChoice::Curve25519).expect("feature use-curve25519 is on");
     key_pair.set(secret);
     key_pair.pubkey().try_into().expect("an X25519 public key has 32 bytes")
+}
+
+/// Returns the link version that `frame` states, if it is an initiation. 4 stands for every earlier one too.
+pub(super) fn read_link_version(frame: &HandshakeFrame) -> Option<u8> {
+    if frame[0] == UNVERSIONED_INITIATION_TAG { Some(4) } else { frame[0].checked_sub(INITIATION_TAG_BASE) }
 }
 
 /// Supplies snow's default primitives, with a BLAKE3 output stream as the random number generator.
@@ -160,6 +173,8 @@ pub(super) struct Handshake {
     pub has_smaller_key: bool,
     /// The number of initiations that have failed authentication since the last handshake frame that passed it.
     pub rejected_initiation_count: u8,
+    /// The other link version that the latest initiations have stated, and their number.
+    version_mismatch: (u8, u8),
     /// The unsent answer to an initiation that has failed authentication.
     key_notice: Option<HandshakeFrame>,
     next_notice_time: Instant,
@@ -177,6 +192,7 @@ impl Handshake {
             remote_key,
             has_smaller_key: identity.public_key < remote_key,
             rejected_initiation_count: 0,
+            version_mismatch: (0, 0),
             key_notice: None,
             next_notice_time: Instant::default(),
             initiator: None,
@@ -231,8 +247,9 @@ impl Handshake {
         } else if let Some(candidate) = self.create_candidate(frame, identity) {
             self.candidates.truncate(MAX_CANDIDATES - 1);
             self.candidates.push_front(candidate);
-            self.rejected_initiation_count = 0;
+            (self.rejected_initiation_count, self.version_mismatch) = Default::default();
         } else {
+            self.version_mismatch = Default::default();
             self.rejected_initiation_count = self.rejected_initiation_count.saturating_add(1);
             if identity.sends_key_notices && now >= self.next_notice_time {
                 self.next_notice_time = now + KEY_NOTICE_INTERVAL;
@@ -242,6 +259,17 @@ impl Handshake {
             return;
         }
         self.bucket_full_time = self.bucket_full_time.max(now) + RESPONSE_INTERVAL;
+    }
+
+    /// Counts an initiation with the link `version`, which is not this end's.
+    pub fn record_other_version(&mut self, version: u8) {
+        let count = if self.version_mismatch.0 == version { self.version_mismatch.1 } else { 0 };
+        (self.version_mismatch, self.rejected_initiation_count) = ((version, count.saturating_add(1)), 0);
+    }
+
+    /// Returns the link version of the peer's latest initiations, if it is not this end's. Nothing authenticates it.
+    pub fn get_other_version(&self) -> Option<u8> {
+        Some(self.version_mismatch.0).filter(|_| self.version_mismatch.1 >= MIN_MISMATCH_COUNT)
     }
 
     /// Returns whether the peer's key has authenticated `initiation`.
@@ -280,7 +308,7 @@ impl Handshake {
     /// Returns the new session if `frame` answers the outstanding initiation.
     pub fn handle_response(&mut self, frame: &HandshakeFrame) -> Option<Session> {
         read_frame(&mut self.initiator.as_mut()?.state, frame)?;
-        self.rejected_initiation_count = 0;
+        (self.rejected_initiation_count, self.version_mismatch) = Default::default();
         if !self.has_smaller_key {
             self.discard_candidates();
         }
@@ -321,5 +349,10 @@ mod tests {
             !handshake.verify_initiation(&initiation, &mut identity),
             "the initiation of commit b809432 is accepted"
         );
+    }
+
+    #[test]
+    fn the_prologue_names_the_link_version() {
+        assert_eq!(PROLOGUE, alloc::format!("nexmoor link version {LINK_VERSION}").as_bytes());
     }
 }

@@ -32,7 +32,7 @@ use alloc::vec::Vec;
 
 pub use budget::compute_airtime_budget;
 use handshake::Identity;
-pub use handshake::derive_link_public_key;
+pub use handshake::{LINK_VERSION, derive_link_public_key};
 use pacer::Pacer;
 pub use pacer::estimate_occupancy;
 use peer::Peer;
@@ -109,6 +109,8 @@ pub struct LinkStatistics {
     pub round_trip_time: Duration,
     /// Whether the peer's latest 3 handshakes failed authentication. A single failure may be a bit error.
     pub has_rejected_handshake: bool,
+    /// The link version of the peer's latest 3 handshakes, if it is not [`LINK_VERSION`]. 4 stands for 4 or earlier.
+    pub other_link_version: Option<u8>,
 }
 
 /// All links of one device, which share one transmitter. Calls with an unknown peer index have no effect.

@@ -195,13 +195,16 @@ pub struct Policy {
     /// current cycle, so use [`Self::get_cycle_lengths`].
     #[serde(skip)]
     pub segments: Vec<ScheduleSegment>,
-    /// Selects how stages compute. It is 0 in a manifest of a release before 0.4.0, whose recorded rounds a ledger must
-    /// recompute bit for bit, and 1 in every new plan.
+    /// Selects how stages compute. A ledger must recompute the recorded rounds of a manifest bit for bit, so every change
+    /// of a result raises it. It is 0 before release 0.4.0, 1 in that release, and [`Self::NUMERICS_VERSION`] in a new plan.
     #[serde(skip)]
     pub numerics_version: u8,
 }
 
 impl Policy {
+    /// The [`Self::numerics_version`] of every new plan.
+    pub const NUMERICS_VERSION: u8 = 2;
+
     /// Returns whether stages compute as in the releases before 0.4.0. See [`Self::numerics_version`].
     pub fn has_legacy_numerics(&self) -> bool {
         self.numerics_version == 0
@@ -235,7 +238,7 @@ impl Default for Policy {
             tolerance: 1e-6,
             deadline: Duration::from_secs(30),
             segments: Vec::new(),
-            numerics_version: 1,
+            numerics_version: Self::NUMERICS_VERSION,
         }
     }
 }

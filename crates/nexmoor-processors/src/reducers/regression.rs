@@ -29,6 +29,8 @@ struct LeastSquares {
     ridge: f64,
     has_intercept: bool,
     has_legacy_numerics: bool,
+    /// Whether a failure is certified with the reason that answers state, as from `numerics_version` 2 on.
+    certifies_answer_reason: bool,
 }
 
 pub(super) fn build_least_squares(mesh: &Mesh, spec: &StageSpec) -> BuildResult {
@@ -40,6 +42,7 @@ pub(super) fn build_least_squares(mesh: &Mesh, spec: &StageSpec) -> BuildResult 
         ridge: settings.get_number_in("ridge", 0.0..=f64::INFINITY)?.unwrap_or(0.0),
         has_intercept: settings.get_flag("intercept")?.unwrap_or(false),
         has_legacy_numerics: mesh.get_policy().has_legacy_numerics(),
+        certifies_answer_reason: mesh.get_policy().numerics_version >= 2,
     }
     .into_algorithm(settings)
 }
@@ -176,7 +179,12 @@ impl Statistic for LeastSquares {
         }
         // Elimination on balls names the dependent column. It overestimates the radius of the inverse, which barely
         // counts when applied to a residual.
-        let inverse = invert_matrix(matrix.clone(), |entry| entry)?;
+        let inverse = invert_matrix(matrix.clone(), |entry| entry).map_err(|mut error| {
+            if self.certifies_answer_reason {
+                error.reason = self.get_answer_reason(error.reason);
+            }
+            error
+        })?;
         let [guess, correction] = compute_correction(&matrix, &inverse, &right_side)?;
         merge_elements(guess, correction, Add::add)
     }

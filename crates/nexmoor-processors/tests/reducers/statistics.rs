@@ -196,16 +196,11 @@ fn dependent_features_are_refused_unless_ridge_is_set() {
     );
 }
 
-/// See `journal/bugs/solvers/small_ridge_called_infeasible.md`.
 #[test]
-#[should_panic(expected = "a ridge regression is infeasible")]
-fn known_issue_a_ridge_below_the_rounding_error_is_infeasible() {
+fn a_ridge_below_the_rounding_error_is_not_converged() {
     let inputs: Vec<_> = (1..=20).map(|index| Some(vec![0.1 * f64::from(index), 1.0, 1.0])).collect();
     let result = run_stage("least_squares", "features = ['x', 'x']\ntarget = 'y'\nridge = 1e-40", &inputs);
-    assert!(
-        !result.is_err_and(|error| error.reason == Reason::Infeasible),
-        "a ridge regression is infeasible"
-    );
+    assert_eq!(result.unwrap_err().reason, Reason::NotConverged);
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod directory;
 mod durability;
 mod first_start;
 mod fleet;
+mod formats;
 mod harness;
 mod input_health;
 mod keys;

@@ -3,6 +3,7 @@
 use std::vec::Vec;
 
 use super::network::{HEADLINE_RADIO, Network, Random};
+use crate::link::handshake::{INITIATION_TAG, RESPONSE_TAG};
 use crate::link::inbox::Inbox;
 use crate::link::wire::{AckDelay, Data, FragmentHeader};
 use crate::link::{LinkEvent, Links, PeerConfig, Priority};
@@ -24,7 +25,7 @@ fn random_frames_cause_no_event_and_no_reply() {
         let length = if count % 4 == 0 { 49 } else { network.random.draw_index(100) };
         let mut frame = network.random.draw_bytes(length);
         if count % 8 == 0 {
-            frame[0] = 0x80 | frame[0] & 1;
+            frame[0] = [INITIATION_TAG, RESPONSE_TAG][usize::from(frame[0] & 1)];
         }
         network.inject_frame(network.now, count % 3 % 2, count % 5 / 4, frame);
     }
