@@ -5,7 +5,14 @@ use nexmoor_core::Mesh;
 
 #[test]
 fn earlier_formats_verify_and_keep_the_digest_to_which_stored_states_are_bound() {
-    for (release, format_version) in [("0.1.0", 1), ("7fad743", 2), ("4e73ac9", 3)] {
+    for (release, format_version) in [
+        ("0.1.0", 1),
+        ("7fad743", 2),
+        ("4e73ac9", 3),
+        ("8b27465", 4),
+        ("8b27465/changed", 4),
+        ("8b27465/rotated", 4),
+    ] {
         let path = format!("{}/tests/fixtures/{release}", env!("CARGO_MANIFEST_DIR"));
         let directory = DeviceDirectory::new(format!("{path}/plan/devices/V-1"));
         let signed =

@@ -1,4 +1,5 @@
-//! Runs this release on the files that release 0.1.0 and commits 7fad743 and 4e73ac9 stored. The scripts in `tests/fixtures` wrote them.
+//! Runs this release on the files that release 0.1.0 and commits 7fad743, 4e73ac9 and 8b27465 stored.
+//! The scripts in `tests/fixtures` wrote them.
 
 use std::fs;
 use std::net::TcpListener;
@@ -6,9 +7,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use nexmoor::agent::Client;
 use nexmoor::agent::types::WaitOptions;
+use nexmoor_core::archive::PartStatus;
+use nexmoor_core::wire::PartKey;
 use serde_json::{Value, json};
 
-use crate::harness::{BINARY, TIMEOUT, TestAgent, TestDirectory, TestProcess};
+use crate::harness::{BINARY, TIMEOUT, TestAgent, TestDirectory, TestProcess, assert_settled};
 
 const DEVICE_COUNT: usize = 8;
 /// The stored manifests fix the ports above this one, so a listener on it serves as the lock for them.
@@ -143,7 +146,7 @@ async fn the_stored_operator_key_becomes_the_recovery_key() {
 
 #[tokio::test]
 async fn a_cluster_resumes_in_the_stored_work_directory() {
-    for release in ["0.1.0", "7fad743", "4e73ac9"] {
+    for release in ["0.1.0", "7fad743", "4e73ac9", "8b27465"] {
         check_stored_cluster(release).await;
     }
 }
@@ -171,4 +174,54 @@ async fn check_stored_cluster(release: &str) {
     let build_client = |device: &Value| Client::new(device["api_address"].as_str().unwrap()).unwrap();
     assert_stored_values(&directory, devices.iter().map(build_client).collect()).await;
     assert!(launcher.terminate_process().success());
+}
+
+#[tokio::test]
+async fn agents_of_8b27465_keep_their_values_under_the_stored_manifest_and_the_next() {
+    let (_lock, directory) = copy_fixture("8b27465");
+    let agents = start_agents(&directory);
+    assert_stored_values(&directory, list_clients(&agents)).await;
+    directory.run_checked("plan district --out plan", 0, "Manifest version 2");
+    directory.update_manifest("plan", &agents, 2).await;
+    assert_stored_values(&directory, list_clients(&agents)).await;
+}
+
+/// That mesh has replaced a device, lost V-8 in an epoch, and rotated its operator key.
+#[tokio::test]
+async fn a_rotated_mesh_of_8b27465_keeps_its_pending_values_its_archive_and_its_keys() {
+    let (_lock, directory) = copy_fixture("8b27465/rotated");
+    let start_agent =
+        |number| directory.start_device(&format!("field/V-{number} --data-directory data/V-{number}"));
+    let agents: Vec<_> = (1..DEVICE_COUNT).map(start_agent).collect();
+    let assert_values = async |quota_m3: f64| {
+        let options = WaitOptions { fresh: true, timeout_s: TIMEOUT.as_secs_f64(), ..Default::default() };
+        let (client, start) = (&agents[0].client, Instant::now());
+        // V-1 has stored 0.8 in place of 0.1, and the acknowledged 0.8 of V-8 still counts.
+        loop {
+            let answer = client.wait_for_answer("mean_moisture", options).await.unwrap();
+            if answer.parameters["quota_m3"] == Some(quota_m3) {
+                return assert_settled(&answer, 4.3 / 8.0, 8);
+            }
+            assert!(start.elapsed() < TIMEOUT, "{answer:#?}");
+        }
+    };
+    assert_values(25.0).await;
+
+    // The last cycle of each manifest, by the fixture's export_by_cycle.csv.
+    for cycle in [359_904_081, 359_904_085, 359_904_090, 359_904_093] {
+        let mut is_held = false;
+        for (number, agent) in (1..).zip(&agents) {
+            let key = PartKey { cycle, region: None };
+            let status = agent.client.poll_archive_part(&format!("V-{number}"), key).await.unwrap();
+            is_held |= matches!(status, PartStatus::Complete(_));
+        }
+        assert!(is_held, "no archive has cycle {cycle}");
+    }
+
+    directory.run_checked("plan district --out plan", 0, "Manifest version 100002");
+    directory.update_manifest("plan", &agents, 100_002).await;
+    assert_values(25.0).await;
+    let submission = format!("set-parameter quota_m3=20 --key plan/daily.key --agent {}", agents[0].address);
+    directory.run_checked(&submission, 0, "saved");
+    assert_values(20.0).await;
 }

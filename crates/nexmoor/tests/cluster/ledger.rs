@@ -74,6 +74,21 @@ fn the_ledgers_of_commit_4e73ac9_verify_and_export_the_same_figures() {
     );
 }
 
+#[test]
+fn the_ledgers_of_commit_8b27465_verify_and_export_the_same_figures() {
+    check_stored_ledgers(
+        "8b27465",
+        &[
+            (".", "plan/manifest.bin", 12, &["device", "farm", "cycle"]),
+            ("jacobi", "manifest.bin", 6, &["device"]),
+            ("ranges", "manifest.bin", 5, &["device"]),
+            ("regions", "manifest.bin", 7, &["device"]),
+            ("changed", "plan/manifest.bin", 13, &["device", "farm", "cycle"]),
+            ("rotated", "plan/manifest.bin", 14, &["device", "farm", "cycle"]),
+        ],
+    );
+}
+
 /// Its cycles have one receipt for each of two regions, which stands for all their devices.
 #[test]
 fn the_ledger_of_commit_b809432_verifies_and_exports_the_same_figures() {
@@ -89,7 +104,9 @@ fn check_stored_ledgers(release: &str, ledgers: &[(&str, &str, u64, &[&str])]) {
         fs::copy(stored.join("ledger.sqlite"), ledger).unwrap();
         let output =
             run_command(&["--json", "verify", ledger, "--manifest", stored.join(manifest).to_str().unwrap()]);
-        assert!(output.status.success(), "{output:?}");
+        let has_gap =
+            fs::read_to_string(stored.join("export_by_device.csv")).unwrap().contains("not_recorded");
+        assert_eq!(output.status.code(), Some(if has_gap { 3 } else { 0 }), "{output:?}");
         assert_eq!(
             serde_json::from_slice::<Value>(&output.stdout).unwrap()["valid_cycle_count"],
             json!(cycle_count)

@@ -21,11 +21,10 @@ fn get_fixture_path(release: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../nexmoor/tests/fixtures").join(release)
 }
 
-/// Returns the state in the newer slot file of `device`.
-fn read_state(release: &str, device: u32) -> Vec<u8> {
+/// Returns the state in the newer slot file of the device `name`.
+fn read_named_state(release: &str, name: &str) -> Vec<u8> {
     let read_slot = |slot| {
-        let bytes =
-            fs::read(get_fixture_path(release).join(format!("data/V-{}/state.{slot}", device + 1))).unwrap();
+        let bytes = fs::read(get_fixture_path(release).join(format!("data/{name}/state.{slot}"))).unwrap();
         let (sequence, rest) = bytes[SLOT_PREFIX_BYTES..].split_first_chunk().unwrap();
         let (length, rest) = rest.split_first_chunk().unwrap();
         (u64::from_le_bytes(*sequence), rest[..u32::from_le_bytes(*length) as usize].to_vec())
@@ -33,13 +32,21 @@ fn read_state(release: &str, device: u32) -> Vec<u8> {
     read_slot(0).max(read_slot(1)).1
 }
 
+fn read_state(release: &str, device: u32) -> Vec<u8> {
+    read_named_state(release, &format!("V-{}", device + 1))
+}
+
 /// Returns the stored plan with unused disks. Its agents start at 1 s, in the first of [`BOUND_CYCLES`].
 fn create_simulation(release: &str) -> (Simulation, Deployment) {
+    create_simulation_at(release, 5 * BOUND_CYCLES.start)
+}
+
+fn create_simulation_at(release: &str, unix_s: u64) -> (Simulation, Deployment) {
     let (path, options) = (get_fixture_path(release), SimulationOptions::new(1));
     let deployment = Deployment::read_directory(&path.join("district"), &[]).unwrap();
     let device_count = deployment.devices.len() as u32;
-    let directories = (1..=device_count)
-        .map(|number| DeviceDirectory::from_plan(&path.join("plan"), &format!("V-{number}")));
+    let directories =
+        deployment.devices.iter().map(|device| DeviceDirectory::from_plan(&path.join("plan"), &device.name));
     let identities: Vec<_> = directories.map(|directory| directory.read_identity().unwrap()).collect();
     let signed =
         DeviceDirectory::new(path.join("plan")).read_signed_manifest(&identities[0].recovery_key).unwrap();
@@ -56,15 +63,19 @@ fn create_simulation(release: &str) -> (Simulation, Deployment) {
         ..build_plan(&deployment, &options.registry, KeySource::Seeded(1)).unwrap()
     };
     let scenario = Scenario::new(deployment.clone()).add_fault(FaultKind::Crash, 0..device_count, 0.0, 1.0);
-    let options =
-        SimulationOptions { earliest_epoch: Duration::from_secs(5 * BOUND_CYCLES.start), ..options };
+    let options = SimulationOptions { earliest_epoch: Duration::from_secs(unix_s), ..options };
     (Simulation::with_plan(&scenario, plan, options).unwrap(), deployment)
 }
 
 pub(super) fn start_upgrade(release: &str) -> (Simulation, Deployment) {
-    let (mut simulation, deployment) = create_simulation(release);
-    (0..deployment.devices.len() as u32)
-        .for_each(|device| simulation.install_state(NodeId(device), Some(read_state(release, device))));
+    start_upgrade_at(release, 5 * BOUND_CYCLES.start)
+}
+
+fn start_upgrade_at(release: &str, unix_s: u64) -> (Simulation, Deployment) {
+    let (mut simulation, deployment) = create_simulation_at(release, unix_s);
+    for (node, device) in (0..).map(NodeId).zip(&deployment.devices) {
+        simulation.install_state(node, Some(read_named_state(release, &device.name)));
+    }
     (simulation, deployment)
 }
 
@@ -235,4 +246,39 @@ fn copied_tokens_do_not_restore_the_quorum_after_an_upgrade() {
     simulation.submit_input(NodeId(0), &[0.9, 1.0, 1.0, 9.0]).unwrap();
     simulation.run_for(60.0);
     assert!(!is_acknowledged(&simulation, 0));
+}
+
+/// In this fixture device `k` has the moisture (k + 1) / 100, and devices 22 and 24 are off.
+#[test]
+fn several_regions_of_8b27465_continue_and_take_a_plan() {
+    let (mut simulation, deployment) = start_upgrade_at("8b27465/regions", 15 * 119_968_035);
+    [22, 24].into_iter().for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 1e6));
+    simulation.install_state(NodeId(1), None);
+    simulation.run_until(1.1);
+    wait_for_value(&mut simulation, 1, 0.205, 30.0);
+    check_settled_values(&simulation, 1, 0.205);
+    let version = submit_update(&mut simulation, &deployment, 0);
+    wait_for_value(&mut simulation, version, 0.205, 120.0);
+    check_settled_values(&simulation, version, 0.205);
+    assert!(list_answers(&simulation).all(|answer| answer.parameters[0] == Some(200.0)));
+}
+
+/// A Unix time just after the last round of the fixture `8b27465/changed`, whose inputs are under 80 s old.
+const CHANGED_END_S: u64 = 5 * 359_904_079;
+
+/// Device 0 has stored 0.8, device 1 has stored a quota of 25, device 6 is suspended, and device 7 has 0.9.
+#[test]
+fn a_changed_fleet_of_8b27465_keeps_its_suspension_its_pending_values_and_the_ages_of_its_inputs() {
+    let (mut simulation, _) = start_upgrade_at("8b27465/changed", CHANGED_END_S);
+    add_fault(&mut simulation, FaultKind::Crash, 7, 1e6);
+    simulation.run_until(3000.0);
+    wait_for_value(&mut simulation, 2, 3.7 / 7.0, 30.0);
+    let answer = list_answers(&simulation).last().unwrap();
+    assert_eq!((answer.parameters[0], &answer.suspended[..]), (Some(25.0), &[NodeId(6)][..]));
+    assert!(list_answers(&simulation).all(|answer| answer.contributor_count == 7));
+
+    // `max_input_age` is 1 h.
+    simulation.submit_input(NodeId(1), &[0.25, 1.0, 1.0, 9.0]).unwrap();
+    simulation.run_until(3610.0);
+    wait_for_value(&mut simulation, 2, 0.25, 1.0);
 }
