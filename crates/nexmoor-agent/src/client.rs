@@ -19,10 +19,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::types::{
-    AnswerList, AnswerReport, ArchiveReport, BindingWaitOptions, DeliveryReport, ErrorReport,
-    ManifestOptions, ManifestReport, MeshReport, ParameterRequest, PartReport, PublicationReport,
-    ReadOptions, StatusReport, SubmissionOptions, SubmissionReport, SuspensionRequest, TagList, WaitOptions,
-    WorkflowReport,
+    AnswerList, AnswerReport, ArchiveReport, BindingWaitOptions, ClaimOptions, ClaimRequest, DeliveryReceipt,
+    DeliveryReport, DeliveryRequest, ErrorReport, GrantReport, ManifestOptions, ManifestReport, MeshReport,
+    ParameterRequest, PartReport, PublicationReport, ReadOptions, StatusReport, SubmissionOptions,
+    SubmissionReport, SuspensionRequest, TagList, WaitOptions, WorkflowReport,
 };
 
 /// Longer than the agent's write timeout, so that the agent's own error arrives first.
@@ -239,6 +239,23 @@ impl Client {
     ) -> Result<AnswerReport, ClientError> {
         let path = format!("{}/wait", format_binding_path(stage));
         self.send_wait(Method::POST, &path, &options, options.timeout_s, Vec::new()).await
+    }
+
+    /// Waits up to `timeout` for the binding allocation of a cycle, and claims it. Each cycle is granted to one `claim_id`.
+    /// After [`ClientError::NoReply`] or a 5xx status, repeat the call with the same `request`.
+    pub async fn claim_cycle(
+        &self,
+        request: &ClaimRequest,
+        timeout: Duration,
+    ) -> Result<GrantReport, ClientError> {
+        let options = ClaimOptions { timeout_s: timeout.as_secs_f64() };
+        self.send_wait(Method::POST, "/v1/claims", &options, options.timeout_s, self.encode_body(request)?)
+            .await
+    }
+
+    /// Reports the final volume of a delivery, and returns once that is durable. Repeating the call is safe.
+    pub async fn report_delivery(&self, request: &DeliveryRequest) -> Result<DeliveryReceipt, ClientError> {
+        self.post_json("/v1/deliveries", request).await
     }
 
     /// Sends a request with the query `options`, which the agent may hold for `timeout_s`.

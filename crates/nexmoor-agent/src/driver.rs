@@ -143,6 +143,7 @@ impl Driver {
             }
             let timeout = self.drain_outputs();
             self.archive_writer.start_write(&mut self.agent);
+            let timeout = timeout.min(self.agent.poll_timeout());
             let now = self.get_now();
             let is_activation_due = self.agent.is_activation_due(now);
             if is_activation_due && self.agent.is_quiescent() {
@@ -296,6 +297,9 @@ impl Driver {
         self.counters.writes += 1;
         self.counters.failed_writes += u64::from(result.is_err());
         self.counters.write_time += duration;
+        if self.agent.is_delivery_write_pending() {
+            self.changes.send_replace(());
+        }
         self.agent.handle_write_result(self.get_now(), result.is_ok());
         let write_error = result.err().map(|error| error.to_string());
         if write_error != self.storage.write_error {

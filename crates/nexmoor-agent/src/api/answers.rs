@@ -50,7 +50,7 @@ pub(super) fn report_answers(driver: &Driver, report: Reporter) -> Vec<AnswerRep
 }
 
 /// Reports the stage of `current` in this cycle's binding round. Until that is known, the report has no value.
-fn report_binding_answer(driver: &Driver, current: &Answer) -> AnswerReport {
+pub(super) fn report_binding_answer(driver: &Driver, current: &Answer) -> AnswerReport {
     let stage = &driver.get_mesh().get_manifest().workflow.stages[current.stage_index];
     if let Some(answer) = driver.agent.find_binding_answer(&stage.name) {
         return AnswerReport::from_answer(driver.agent.get_binding_mesh(), answer);

@@ -5,6 +5,7 @@
 mod access;
 mod answers;
 mod archive;
+mod claims;
 mod connections;
 mod error;
 mod extract;
@@ -50,6 +51,7 @@ fn collect_routes() -> Routes {
     Routes::with_openapi(DocumentHeader::openapi())
         .merge(submissions::build_routes())
         .merge(answers::build_routes())
+        .merge(claims::build_routes())
         .merge(pubsub::build_routes())
         .merge(manifest::build_routes())
         .merge(archive::build_routes())

@@ -25,7 +25,7 @@ use crate::types::{
     ErrorReport, ParameterRequest, SubmissionOptions, SubmissionReceipt, SubmissionReport, SuspensionRequest,
 };
 
-const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Caps the default `timeout_s`, so that a plain HTTP client with a timeout of 30 s gets a reply.
 const MAX_DEFAULT_TIMEOUT: Duration = Duration::from_secs(25);
 

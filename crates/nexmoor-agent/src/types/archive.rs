@@ -34,6 +34,9 @@ pub struct ArchiveReport {
     /// The current and the recent site members of this device's region. Earlier releases do not send them.
     #[serde(default)]
     pub holders: Vec<DeviceName>,
+    /// The devices that hold delivery reports, in all regions. Earlier releases do not send them.
+    #[serde(default)]
+    pub report_holders: Vec<DeviceName>,
 }
 
 impl ArchiveReport {
@@ -51,6 +54,7 @@ impl ArchiveReport {
             mesh_unix_s: agent.get_mesh_time(now).as_secs_f64(),
             finished_cycle: agent.get_finished_cycle(now),
             latest_binding_cycle: agent.get_latest_binding_cycle(),
+            report_holders: DeviceName::from_nodes(agent.get_mesh(), &agent.list_report_holders()),
             holders: holders.into_iter().map(|node| DeviceName::from_node(agent.get_mesh(), node)).collect(),
         }
     }

@@ -2,6 +2,7 @@
 
 mod answer;
 mod archive;
+mod claim;
 mod device_name;
 mod mesh;
 mod pubsub;
@@ -15,6 +16,7 @@ use utoipa::ToSchema;
 
 pub use self::answer::{AnswerList, AnswerReport, AnswerValue, BindingWaitOptions, WaitOptions};
 pub use self::archive::{ArchiveReport, PartReport};
+pub use self::claim::{ClaimOptions, ClaimRequest, DeliveryReceipt, DeliveryRequest, GrantReport};
 pub use self::device_name::DeviceName;
 pub use self::mesh::{
     DeviceReport, FieldReport, LinkReport, MeshReport, SegmentReport, StageReport, WorkflowReport,

@@ -26,8 +26,13 @@ impl Agent {
     }
 
     /// Returns the next change of the archive. Changes merge until they are polled, so a driver with a slow disk may wait.
+    /// A call states that the previous [`ArchiveWrite::Log`] is durable, and may advance [`Self::poll_timeout`].
     pub fn poll_archive_write(&mut self) -> Option<ArchiveWrite> {
-        self.protocol.archive.poll_write(&self.protocol.runtime.environment)
+        let write = self.protocol.archive.poll_write(&self.protocol.runtime.environment);
+        if self.protocol.archive.replica.has_due_acknowledgments() {
+            self.protocol.runtime.environment.request_pass();
+        }
+        write
     }
 
     /// Returns the site members of this device's region in the latest configurations, newest first and with repetitions.

@@ -60,7 +60,8 @@ impl Agent {
                 .as_ref()
                 .is_some_and(|next| agent.abandons_council(next) || agent.misreads_log(next, switch_time));
             agent.distribution.set_council_abandoned(&header, is_abandoned);
-            agent.is_retiring = next.is_some_and(|next| {
+            agent.protocol.runtime.environment.request_pass();
+            agent.protocol.deliveries.is_retiring = next.is_some_and(|next| {
                 agent.get_mesh().get_manifest().map_nodes(&next)[agent.get_node().to_index()].is_none()
             });
             Ok(())
@@ -291,6 +292,8 @@ impl Agent {
             .archive
             .offers
             .add_announcers(&self.protocol.runtime, &self.protocol.participant.outcomes);
+        let Protocol { deliveries, runtime, .. } = &mut successor.protocol;
+        deliveries.inherit_state(&mut self.protocol.deliveries, &mut runtime.store);
         successor.protocol.archive = core::mem::take(&mut self.protocol.archive);
         successor.protocol.archive.set_running_manifest(now, successor.distribution.get_running_manifest());
         let binding = (self.get_binding_mesh().clone(), self.get_binding_answers().to_vec());

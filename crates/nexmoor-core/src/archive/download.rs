@@ -22,6 +22,7 @@ const MAX_OUTSTANDING_COUNT: usize = 96;
 /// Generous estimates of the sizes of parts. A request past the end of a part costs only its turn.
 const CERTIFICATE_BYTES: usize = 3600;
 const RECORD_BYTES: usize = 20;
+const REPORT_BYTES: usize = 135;
 /// The receipts, each with its route, that take the airtime of one chunk.
 pub(super) const RECEIPTS_PER_CHUNK: u32 = 6;
 const MAX_REQUEST_COUNT: u32 = 3;
@@ -53,6 +54,9 @@ pub(crate) struct Downloads {
 
 /// Returns how many chunks are requested before any has arrived, which saves a round trip.
 fn estimate_chunk_count(mesh: &Mesh, key: PartKey) -> u16 {
+    if key.region == Some(PartKey::REPORT_REGION) {
+        return ((key.cycle as u32).count_ones() as usize * REPORT_BYTES).div_ceil(CHUNK_BYTES).max(1) as u16;
+    }
     if key.is_volatile() {
         return 1;
     }
@@ -63,7 +67,7 @@ fn estimate_chunk_count(mesh: &Mesh, key: PartKey) -> u16 {
 }
 
 /// Returns whether inputs or the binding round need the radio. The last third of a cycle is always free.
-pub(super) fn poll_pause(runtime: &mut Runtime, is_binding_round_complete: bool) -> bool {
+pub(crate) fn poll_pause(runtime: &mut Runtime, is_binding_round_complete: bool) -> bool {
     let environment = &mut runtime.environment;
     let (policy, elapsed) = (environment.mesh.get_policy(), environment.get_cycle_position().elapsed);
     let end = (policy.input_window + environment.timing.get_round_timeout()).min(policy.period * 2 / 3);
@@ -151,15 +155,19 @@ impl Downloads {
             self.downloads.iter_mut().filter_map(|(key, Download { chunks, chunk_count, .. })| {
                 Some((*key, (0..*chunk_count).find(|index| chunks.needs_request(*index))?, chunks))
             });
-        if let Some(((key, holder), index, chunks)) =
-            unrequested.min_by_key(|((key, _), index, _)| (Reverse(key.cycle), *index))
+        if let Some(((key, holder), index, chunks)) = unrequested
+            .min_by_key(|((key, _), index, _)| (Reverse((!key.has_reports()).then_some(key.cycle)), *index))
             && self.next_request_time.is_none_or(|time| runtime.environment.poll_deadline(time))
         {
             let Runtime { environment, transport, .. } = runtime;
             let timeout = transport.estimate_transit_time(environment, &[holder]) * 4
                 + environment.timing.get_local_timeout();
             chunks.record_request(index, environment.now + timeout, ());
-            let divisor = if key.is_volatile() { RECEIPTS_PER_CHUNK } else { 1 };
+            let divisor = if key.is_volatile() && key.region != Some(PartKey::REPORT_REGION) {
+                RECEIPTS_PER_CHUNK
+            } else {
+                1
+            };
             self.next_request_time = Some(environment.now + get_chunk_interval(&environment.mesh) / divisor);
             environment.request_pass();
             runtime.send_reply(holder, &Item::FetchChunk(key, index));

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Offer;
 use super::binding::StoredBinding;
 use crate::crypto::{Digest, decode_value, encode_value};
+use crate::delivery::ReplicaChange;
 use crate::environment::Environment;
 use crate::manifest::SignedManifest;
 use crate::pipeline::EncodedPart;
@@ -40,6 +41,7 @@ pub(super) enum LogEntry {
     Part(EncodedPart),
     Offer(Offer),
     Binding(StoredBinding),
+    Replica(ReplicaChange),
 }
 
 /// The checksum covers the device's key, so the log of another device restores nothing.

@@ -9,8 +9,8 @@ mod offers;
 mod store;
 mod summaries;
 
-pub(crate) use self::download::Downloads;
 pub use self::download::PartStatus;
+pub(crate) use self::download::{Downloads, poll_pause};
 pub use self::log::{ArchiveWrite, StoredArchive};
 pub use self::offers::{Coverage, Offer, OfferReceipt};
 pub(crate) use self::store::Archive;
@@ -34,10 +34,10 @@ pub const MAX_MANIFEST_COUNT: usize = 4;
 /// The most parts that one agent fetches at a time.
 pub const MAX_DOWNLOAD_COUNT: usize = 64;
 /// A chunk fits in one frame together with its route.
-const CHUNK_BYTES: usize = 900;
+pub(crate) const CHUNK_BYTES: usize = 900;
 
 /// Returns the time between two chunks at one device, which keeps below what a relay can forward on the medium.
-fn get_chunk_interval(mesh: &Mesh) -> Duration {
+pub(crate) fn get_chunk_interval(mesh: &Mesh) -> Duration {
     let radio = &mesh.get_manifest().radio;
     let airtime_factor = match radio.medium {
         Medium::Ideal => 3,

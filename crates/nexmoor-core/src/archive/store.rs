@@ -15,6 +15,8 @@ use super::{
     ArchiveWrite, CHUNK_BYTES, MAX_ARCHIVE_BYTES, MAX_FORMER_MANIFEST_BYTES, MAX_MANIFEST_COUNT,
     RETENTION_TIME, StoredArchive, get_chunk_interval,
 };
+use crate::crypto::encode_value;
+use crate::delivery::Replica;
 use crate::environment::Environment;
 use crate::manifest::SignedManifest;
 use crate::pipeline::{Computations, EncodedPart, RoundCapture};
@@ -42,6 +44,7 @@ pub(crate) struct Archive {
     pub offers: OfferLog,
     pub binding: BindingLog,
     pub summaries: Summaries,
+    pub replica: Replica,
     /// The running manifest, and whether the driver has taken it.
     running_manifest: Option<(Arc<SignedManifest>, bool)>,
     /// Oldest first, each with its expiry.
@@ -51,6 +54,11 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
+    /// Returns the empty archive of the boot with the random id `boot`.
+    pub fn new(boot: [u8; 6]) -> Self {
+        Self { replica: Replica::new(boot), ..Self::default() }
+    }
+
     pub fn count_bytes(&self) -> usize {
         self.parts.iter().map(|part| size_of::<Part>() + part.content.bytes.len()).sum::<usize>()
             + self.offers.count_bytes()
@@ -121,14 +129,16 @@ impl Archive {
 
     /// Adds what earlier boots have written. It expires [`RETENTION_TIME`] from now, since the clock may have been reset.
     pub fn restore_archive(&mut self, environment: &Environment, mut stored: StoredArchive) {
-        let mut offers = Vec::new();
+        let (mut offers, mut changes) = (Vec::new(), Vec::new());
         for entry in decode_entries(environment, &mut stored.log) {
             match entry {
                 LogEntry::Part(part) => self.insert_part(environment.now, part, true),
                 LogEntry::Offer(offer) => offers.push(offer),
                 LogEntry::Binding(binding) => self.binding.restored = Some(binding),
+                LogEntry::Replica(change) => changes.push(change),
             }
         }
+        self.replica.restore_changes(environment.now, changes);
         self.offers.restore_offers(environment.now, offers);
         stored
             .manifests
@@ -153,7 +163,7 @@ impl Archive {
         Some((Arc::new(mesh), answers))
     }
 
-    /// Returns what has changed since the previous call.
+    /// Returns what has changed since the previous call, whose write must have ended.
     pub fn poll_write(&mut self, environment: &Environment) -> Option<ArchiveWrite> {
         let mut entries = Vec::from_iter(self.offers.take_unsaved_offers().into_iter().map(LogEntry::Offer));
         entries.extend(self.binding.unsaved.take().map(LogEntry::Binding));
@@ -164,10 +174,12 @@ impl Archive {
                 entries.push(LogEntry::Part(part.content.clone()));
             }
         }
+        entries.extend(self.replica.take_changes().into_iter().map(LogEntry::Replica));
         if !entries.is_empty() {
-            return Some(ArchiveWrite::Log(
-                entries.iter().flat_map(|entry| encode_entry(environment, entry)).collect(),
-            ));
+            let mut bytes = Vec::from_iter(entries.iter().flat_map(|entry| encode_entry(environment, entry)));
+            let rewrites = self.replica.list_rewrites(environment.now, bytes.len()).into_iter();
+            bytes.extend(rewrites.flat_map(|change| encode_entry(environment, &LogEntry::Replica(change))));
+            return Some(ArchiveWrite::Log(bytes));
         }
         let (manifest, is_saved) = self.running_manifest.as_mut()?;
         (!core::mem::replace(is_saved, true)).then(|| ArchiveWrite::Manifest(manifest.clone()))
@@ -188,6 +200,12 @@ impl Archive {
     fn find_part(&self, environment: &Environment, key: PartKey) -> Option<Cow<'_, [u8]>> {
         if key.region == Some(PartKey::RECEIPT_REGION) {
             return Some(self.offers.build_receipt(environment, key.cycle).into());
+        }
+        if key.region == Some(PartKey::REPORT_INDEX_REGION) {
+            return Some(encode_value(&self.replica.build_index_page(key.cycle)).into());
+        }
+        if key.region == Some(PartKey::REPORT_REGION) {
+            return Some(encode_value(&self.replica.select_reports(key.cycle)).into());
         }
         let part = &self.parts.iter().find(|part| part.content.key == key)?.content;
         // Within its cycle, a round may still finish after a restart.

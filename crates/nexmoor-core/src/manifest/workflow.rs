@@ -30,6 +30,12 @@ impl Workflow {
         upstream.any(|index| self.stages[index].name == spec.name)
     }
 
+    /// Returns the index of the first stage that shares out a quota. One with a custom cost has its own processor's name.
+    pub fn find_allocation_stage(&self) -> Option<usize> {
+        (self.stages.iter().position(|stage| stage.processor == "allocation"))
+            .or_else(|| self.stages.iter().position(|stage| stage.settings.contains_key("quota")))
+    }
+
     /// Returns the most devices in a region: [`Policy::region_size`], scaled down for large inputs.
     pub fn get_region_limit(&self) -> usize {
         self.policy.region_size as usize * 4 / self.inputs.len().max(4)

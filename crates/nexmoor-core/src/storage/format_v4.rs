@@ -176,6 +176,7 @@ fn convert_device(device: Device, order_extension: Option<OrderExtension>) -> De
         input: input.map(convert_input),
         earliest_date_s,
         ancestry: wire::Ancestry { redated_s, confirmed_round, boots },
+        accounts: Default::default(),
         orders: convert_orders(device.orders),
         submitted_version: device.submitted_version,
         order_floor: order_extension.as_ref().map(|extension| extension.version_floor),

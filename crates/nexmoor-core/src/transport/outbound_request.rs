@@ -68,6 +68,9 @@ pub(crate) enum Topic {
     /// Of application pubsub, each by a serial number.
     LeaseRequest(u64),
     TagValue(u64),
+    /// Of delivery reports, each by the index of the copy.
+    OwnReports(usize),
+    HeldReports(usize),
 }
 
 /// Who should get an item.

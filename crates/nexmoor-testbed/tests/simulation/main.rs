@@ -2,6 +2,7 @@
 
 mod clocks;
 mod corrupt_firmware;
+mod deliveries;
 mod fleet;
 mod formats;
 mod medium;

@@ -6,8 +6,8 @@ use clap::{Parser, Subcommand};
 use nexmoor_core::stage::Registry;
 
 use super::{
-    Cli, Context, Outcome, agent, answer, init, publish, report_outcome, status, submit, subscribe,
-    update_manifest,
+    Cli, Context, Outcome, agent, answer, claim, init, publish, report, report_outcome, status, submit,
+    subscribe, update_manifest,
 };
 
 #[derive(Subcommand)]
@@ -20,6 +20,10 @@ pub(super) enum DeviceCommand {
     Submit(submit::Arguments),
     /// Print an agent's answers, or wait for settled ones
     Answer(answer::Arguments),
+    /// Claim a device's allocation in the current cycle, which its agent grants once
+    Claim(claim::Arguments),
+    /// Report the volume that a device has delivered, for the ledger to bill
+    Report(report::Arguments),
     /// Print an agent's state and diagnosis
     Status(status::Arguments),
     /// Publish a value under one of a device's tags
@@ -37,6 +41,8 @@ impl DeviceCommand {
             Self::Init(arguments) => init::run_command(arguments, context),
             Self::Submit(arguments) => submit::run_command(arguments, context),
             Self::Answer(arguments) => answer::run_command(arguments, context),
+            Self::Claim(arguments) => claim::run_command(arguments, context),
+            Self::Report(arguments) => report::run_command(arguments, context),
             Self::Status(arguments) => status::run_command(arguments, context),
             Self::Publish(arguments) => publish::run_command(arguments, context),
             Self::Subscribe(arguments) => subscribe::run_command(arguments, context),

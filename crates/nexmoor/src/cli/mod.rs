@@ -5,10 +5,12 @@
 
 mod agent;
 mod answer;
+mod claim;
 mod connection;
 mod device;
 mod init;
 mod publish;
+mod report;
 mod status;
 mod submit;
 mod subscribe;

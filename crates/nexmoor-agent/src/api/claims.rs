@@ -1,0 +1,191 @@
+//! Grants a cycle's allocation once, and stores the volumes that clients report.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use nexmoor_core::delivery::{ClaimError, DeliveryTime, ReportError};
+use tokio::time::{Instant, timeout_at};
+use utoipa_axum::routes;
+
+use super::answers::report_binding_answer;
+use super::extract::{JsonBody, compute_deadline};
+use super::submissions::WRITE_TIMEOUT;
+use super::{ApiError, Routes};
+use crate::driver::Driver;
+use crate::handle::AgentHandle;
+use crate::types::{ClaimOptions, ClaimRequest, DeliveryReceipt, DeliveryRequest, ErrorReport, GrantReport};
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new().routes(routes!(claim_cycle)).routes(routes!(report_delivery))
+}
+
+/// The state of a request that has not been refused.
+enum Progress<T> {
+    Done(T),
+    AwaitsWrite,
+    /// With the reply if the wait ends now.
+    AwaitsRound(ApiError),
+}
+
+impl<T> From<Poll<T>> for Progress<T> {
+    fn from(poll: Poll<T>) -> Self {
+        if let Poll::Ready(reply) = poll { Self::Done(reply) } else { Self::AwaitsWrite }
+    }
+}
+
+/// Calls the idempotent `poll_request` after each change. It waits for a round until `round_deadline`.
+async fn wait_for_reply<T: Send + 'static>(
+    mut handle: AgentHandle,
+    round_deadline: Instant,
+    poll_request: impl Fn(&mut Driver) -> Result<Progress<T>, ApiError> + Clone + Send + 'static,
+) -> Result<Json<T>, ApiError> {
+    let mut write_deadline = None;
+    loop {
+        let (deadline, timeout_error) = match handle.call_driver(poll_request.clone()).await?? {
+            Progress::Done(reply) => return Ok(Json(reply)),
+            Progress::AwaitsRound(error) => (round_deadline, error),
+            Progress::AwaitsWrite => {
+                let message = format!(
+                    "the write did not finish within {WRITE_TIMEOUT:?}; repeat the request with the same claim_id"
+                );
+                let error = ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "write_timeout", message);
+                (*write_deadline.get_or_insert(Instant::now() + WRITE_TIMEOUT), error)
+            }
+        };
+        if deadline <= Instant::now() {
+            return Err(timeout_error);
+        }
+        timeout_at(deadline, handle.wait_for_change()).await.unwrap_or(Ok(()))?;
+    }
+}
+
+fn build_write_error(driver: &Driver, message: String) -> ApiError {
+    let cause = driver.storage.write_error.as_deref().unwrap_or("transient error");
+    ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "write_failed", format!("{message} ({cause})"))
+}
+
+/// Returns the reply to a claim that has waited `timeout_s` in vain.
+fn build_timeout_error(driver: &Driver, error: ClaimError, timeout_s: f64) -> ApiError {
+    let stage_index = driver.get_mesh().get_manifest().workflow.find_allocation_stage();
+    let current = stage_index.and_then(|index| driver.agent.get_answers().get(index));
+    let answer = current.map(|current| report_binding_answer(driver, current));
+    let cause = answer.as_ref().and_then(|answer| answer.explanation.as_deref());
+    let message = format!("{error} within {timeout_s} s. {}", cause.unwrap_or("That cycle has not begun."));
+    let error = ApiError::new(StatusCode::GATEWAY_TIMEOUT, "wait_timeout", message);
+    answer.into_iter().fold(error, ApiError::with_answer)
+}
+
+fn poll_claim(
+    driver: &mut Driver,
+    request: &ClaimRequest,
+    timeout_s: f64,
+) -> Result<Progress<GrantReport>, ApiError> {
+    let error = match driver.agent.claim_cycle(driver.get_now(), &request.claim_id, request.cycle) {
+        Ok(poll) => {
+            let workflow = &driver.agent.get_binding_mesh().get_manifest().workflow;
+            let stage = workflow.find_allocation_stage().map(|index| workflow.stages[index].name.clone());
+            return Ok(Progress::from(poll.map(|grant| GrantReport {
+                claim_id: request.claim_id.clone(),
+                stage: stage.unwrap_or_default(),
+                cycle: grant.cycle,
+                round: grant.round.0,
+                allocated: grant.allocated,
+                granted: grant.granted,
+                valid_until_unix_s: grant.valid_until.as_secs_f64(),
+                valid_for_s: grant.valid_for.as_secs_f64(),
+            })));
+        }
+        Err(error) => error,
+    };
+    let (status, code) = match error {
+        ClaimError::NotSettled(_) => {
+            return Ok(Progress::AwaitsRound(build_timeout_error(driver, error, timeout_s)));
+        }
+        ClaimError::WriteFailed => return Err(build_write_error(driver, error.to_string())),
+        ClaimError::InvalidClaimId(_) => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_claim_id"),
+        ClaimError::NoAllocationStage => (StatusCode::NOT_FOUND, "no_allocation_stage"),
+        ClaimError::CycleEnded(_) => (StatusCode::CONFLICT, "cycle_ended"),
+        ClaimError::AlreadyClaimed(_) => (StatusCode::CONFLICT, "already_claimed"),
+        ClaimError::AlreadyReported(_) => (StatusCode::CONFLICT, "already_reported"),
+        ClaimError::HistoryUnknown(_) => (StatusCode::CONFLICT, "claim_history_unknown"),
+    };
+    Err(ApiError::new(status, code, error.to_string()))
+}
+
+/// Wait for the binding allocation of a cycle, and claim it. The agent grants each cycle to one `claim_id`.
+#[utoipa::path(post, path = "/v1/claims", params(ClaimOptions), request_body = ClaimRequest, responses(
+    (status = 200, description = "The grant, which is durable", body = GrantReport),
+    (status = 409, description = "The cycle has been granted, may have been, or has ended", body = ErrorReport),
+    (status = "4XX", description = "Invalid request, or no allocation stage", body = ErrorReport),
+    (status = 504, description = "Timed out; `answer` is the current binding answer", body = ErrorReport),
+    (status = "5XX", description = "Not known to be stored; repeat it with the same `claim_id`", body = ErrorReport),
+))]
+async fn claim_cycle(
+    State(handle): State<AgentHandle>,
+    options: Result<Query<ClaimOptions>, QueryRejection>,
+    JsonBody(request): JsonBody<ClaimRequest>,
+) -> Result<Json<GrantReport>, ApiError> {
+    let timeout_s = options?.timeout_s;
+    wait_for_reply(handle, compute_deadline(timeout_s)?, move |driver| {
+        poll_claim(driver, &request, timeout_s)
+    })
+    .await
+}
+
+fn read_delivery_time(request: &DeliveryRequest) -> Result<DeliveryTime, String> {
+    match (request.cycle, request.age_s) {
+        (Some(_), Some(_)) => Err("set cycle or age_s, not both".into()),
+        (Some(cycle), None) => Ok(DeliveryTime::Cycle(cycle)),
+        (None, age_s) => {
+            let age_s = age_s.unwrap_or(0.0);
+            let age = Duration::try_from_secs_f64(age_s);
+            age.map(DeliveryTime::Age)
+                .map_err(|_| format!("age_s is {age_s}; it must be a duration of at least 0"))
+        }
+    }
+}
+
+fn poll_delivery(
+    driver: &mut Driver,
+    request: &DeliveryRequest,
+) -> Result<Progress<DeliveryReceipt>, ApiError> {
+    let time = read_delivery_time(request)
+        .map_err(|message| ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_report", message))?;
+    let result = driver.agent.report_delivery(driver.get_now(), &request.claim_id, request.delivered, time);
+    let poll = result.map_err(|error| {
+        let (status, code) = match error {
+            ReportError::WriteFailed => return build_write_error(driver, error.to_string()),
+            ReportError::InvalidClaimId(_) => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_claim_id"),
+            ReportError::InvalidVolume(_) | ReportError::FutureCycle { .. } => {
+                (StatusCode::UNPROCESSABLE_ENTITY, "invalid_report")
+            }
+            ReportError::Conflict { .. } => (StatusCode::CONFLICT, "conflicting_report"),
+            ReportError::BacklogFull => (StatusCode::SERVICE_UNAVAILABLE, "report_backlog_full"),
+        };
+        ApiError::new(status, code, error.to_string())
+    })?;
+    Ok(Progress::from(poll.map(|delivery| DeliveryReceipt {
+        claim_id: request.claim_id.clone(),
+        cycle: delivery.cycle,
+        delivered: delivery.delivered,
+        granted: delivery.granted,
+    })))
+}
+
+/// Report the final volume of a claim, or of a delivery without one. The ledger bills it.
+#[utoipa::path(post, path = "/v1/deliveries", request_body = DeliveryRequest, responses(
+    (status = 200, description = "The report is durable", body = DeliveryReceipt),
+    (status = 409, description = "The `claim_id` has been reported with another volume", body = ErrorReport),
+    (status = "4XX", description = "Invalid request", body = ErrorReport),
+    (status = "5XX", description = "Not known to be stored; repeat it with the same `claim_id`", body = ErrorReport),
+))]
+async fn report_delivery(
+    State(handle): State<AgentHandle>,
+    JsonBody(request): JsonBody<DeliveryRequest>,
+) -> Result<Json<DeliveryReceipt>, ApiError> {
+    wait_for_reply(handle, Instant::now(), move |driver| poll_delivery(driver, &request)).await
+}

@@ -1,0 +1,116 @@
+//! The agent's calls for a client that acts on the allocation: claims and delivery reports.
+
+use alloc::vec::Vec;
+use core::task::Poll;
+
+use super::Agent;
+use crate::delivery::{
+    Allocation, ClaimError, CycleView, Delivery, DeliveryTime, Grant, ReportError, compute_share_limit,
+    list_holders,
+};
+use crate::protocol::Protocol;
+use crate::{Answer, Instant, NodeId};
+
+impl Agent {
+    /// Returns the settled binding answer of the allocation stage, or of any stage if the workflow has no allocation.
+    fn find_offered_answer(&self) -> Option<&Answer> {
+        let answers = self.get_binding_answers();
+        let mut settled = answers.iter().filter(|answer| answer.reason.is_none()).peekable();
+        settled.peek()?;
+        let stage_index = self.get_binding_mesh().get_manifest().workflow.find_allocation_stage();
+        settled.find(|answer| stage_index.is_none_or(|index| index == answer.stage_index))
+    }
+
+    fn build_cycle_view(&self) -> CycleView {
+        let Protocol { runtime, participant, .. } = &self.protocol;
+        let cycle = runtime.environment.get_cycle_position().cycle;
+        let answer = self.find_offered_answer().filter(|answer| answer.binding_cycle == Some(cycle));
+        let neighbors = runtime.transport.forwarder.neighbors.as_slice();
+        CycleView {
+            cycle,
+            confirmed_round: participant.client.get_confirmed_round(),
+            allocation: answer.map(|answer| Allocation {
+                round: answer.round,
+                share: answer.value.iter().flatten().next().copied().unwrap_or(0.0),
+                is_absent: self.find_previous_binding().is_none()
+                    && answer.absent.binary_search(&self.get_node()).is_ok(),
+            }),
+            is_accusing: neighbors.iter().any(|neighbor| neighbor.has_sent_corrupt_data()),
+            is_unallocated: answer.is_none()
+                && participant.outcomes.find_complete_cycle(runtime).is_some()
+                && !participant.labels.is_binding_withheld(runtime),
+        }
+    }
+
+    /// Lets the delivery layer follow what the clients can read now.
+    pub(super) fn observe_cycle(&mut self) -> CycleView {
+        let view = self.build_cycle_view();
+        let Protocol { runtime, deliveries, .. } = &mut self.protocol;
+        if deliveries.observe_cycle(&mut runtime.store, &view) && deliveries.has_backlog(&runtime.store) {
+            runtime.environment.request_pass();
+        }
+        view
+    }
+
+    /// Returns the most that the latest stored input allows. If the workflow states no limit for an input, only the
+    /// counted one allows anything.
+    fn compute_claim_limit(&self) -> f64 {
+        let (mesh, input) = (self.get_mesh(), self.protocol.runtime.get_device_state().input.as_ref());
+        let Some(values) = input.and_then(|input| input.reading.values.as_deref()) else { return 0.0 };
+        let workflow = &mesh.get_manifest().workflow;
+        let spec = workflow.find_allocation_stage().map(|index| &workflow.stages[index]);
+        let is_counted = self.find_offered_answer().is_some_and(|answer| {
+            !answer.is_input_outdated || answer.counted_input.as_deref() == Some(values)
+        });
+        let limit = spec.and_then(|spec| compute_share_limit(mesh, spec, self.get_node(), values));
+        limit.unwrap_or(if is_counted { f64::INFINITY } else { 0.0 }).max(0.0)
+    }
+
+    /// Claims this device's binding allocation in the current cycle, which must be `cycle` if that is given. The agent
+    /// grants each cycle to one `claim_id`. Repeat the call after each write until it is ready.
+    pub fn claim_cycle(
+        &mut self,
+        now: Instant,
+        claim_id: &str,
+        cycle: Option<u64>,
+    ) -> Result<Poll<Grant>, ClaimError> {
+        self.run_protocol(now, |_| ());
+        let workflow = &self.get_binding_mesh().get_manifest().workflow;
+        workflow.find_allocation_stage().ok_or(ClaimError::NoAllocationStage)?;
+        let (view, limit) = (self.observe_cycle(), self.compute_claim_limit());
+        let Protocol { runtime, deliveries, .. } = &mut self.protocol;
+        let (environment, store) = (&runtime.environment, &mut runtime.store);
+        let context = (&view, environment.mesh.get_policy(), environment.get_mesh_time());
+        deliveries.claim_cycle(store, context, (claim_id, cycle), limit)
+    }
+
+    /// Reports the final `volume` of the claim `claim_id`, or of a delivery without a claim under a new id. Repeat the call
+    /// after each write until it is ready.
+    pub fn report_delivery(
+        &mut self,
+        now: Instant,
+        claim_id: &str,
+        volume: f64,
+        time: DeliveryTime,
+    ) -> Result<Poll<Delivery>, ReportError> {
+        let Protocol { runtime, deliveries, .. } = &mut self.protocol;
+        runtime.environment.now = now;
+        let context = (runtime.environment.mesh.get_policy(), runtime.environment.get_mesh_time());
+        deliveries.report_delivery(&mut runtime.store, context, (claim_id, volume), time)
+    }
+
+    /// Returns whether a claim or a delivery report waits for a write.
+    pub fn is_delivery_write_pending(&self) -> bool {
+        self.protocol.deliveries.is_write_pending(&self.protocol.runtime.store)
+    }
+
+    /// Returns the devices that a recorder asks for delivery reports.
+    pub fn list_report_holders(&self) -> Vec<NodeId> {
+        list_holders(&self.protocol.runtime.get_configuration())
+    }
+
+    /// Returns the memory that the delivery reports of other devices take here.
+    pub fn count_replica_bytes(&self) -> usize {
+        self.protocol.archive.replica.count_bytes()
+    }
+}

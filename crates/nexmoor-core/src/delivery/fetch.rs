@@ -1,0 +1,188 @@
+//! A recorder's side: lists the reports of every holder, and downloads each report once.
+//!
+//! Invariant: a holder's cursor passes a report only once its content has arrived, so a holder that omits or garbles one
+//! hides no other holder's copy.
+
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use super::replica::{INDEX_PAGE_LENGTH, IndexPage, encode_selection};
+use super::{ReportId, SignedReport};
+use crate::archive::PartStatus;
+use crate::crypto::decode_value;
+use crate::wire::PartKey;
+
+/// The most holders that are asked at a time.
+const MAX_ACTIVE_COUNT: usize = 16;
+/// The most ids that are remembered. A report with an older one is downloaded again if a holder lists it.
+const MAX_KNOWN_COUNT: usize = 1 << 18;
+
+#[derive(Default)]
+enum Step {
+    #[default]
+    Idle,
+    ReadIndex,
+    /// Downloads the reports of `page`, of which `requested` are on their way.
+    ReadReports {
+        page: Vec<(u32, ReportId)>,
+        requested: Vec<(u32, ReportId)>,
+    },
+}
+
+#[derive(Default)]
+struct Holder {
+    generation: Option<[u8; 6]>,
+    /// The first serial number whose report may be unknown.
+    cursor: u64,
+    step: Step,
+    /// When the latest page was requested.
+    request_s: Option<f64>,
+    /// The `request_s` of the latest page that was the last one, or has failed.
+    checked_s: Option<f64>,
+}
+
+impl Holder {
+    fn finish_page(&mut self, is_last: bool) {
+        self.step = Step::Idle;
+        self.checked_s = if is_last { self.request_s } else { self.checked_s };
+    }
+
+    fn handle_index(&mut self, page: Option<IndexPage>) {
+        let is_valid = |page: &IndexPage| page.entries.is_sorted_by(|first, second| first.0 < second.0);
+        let Some(page) = page.filter(is_valid) else { return self.finish_page(true) };
+        if self.generation.replace(page.generation) != Some(page.generation) && self.cursor > 0 {
+            self.cursor = 0;
+        } else {
+            self.step = Step::ReadReports { page: page.entries, requested: Vec::new() };
+        }
+    }
+}
+
+/// The progress of fetching the reports of a mesh.
+#[derive(Default)]
+pub struct ReportFetch {
+    holders: BTreeMap<String, Holder>,
+    known_ids: BTreeSet<ReportId>,
+    /// `known_ids`, oldest first.
+    known_order: VecDeque<ReportId>,
+}
+
+/// Returns `None` while the part is pending, and then its content if that has arrived and decodes.
+fn decode_part<T: serde::de::DeserializeOwned>(status: PartStatus) -> Option<Option<T>> {
+    match status {
+        PartStatus::Pending => None,
+        PartStatus::Unavailable => Some(None),
+        PartStatus::Complete(bytes) => Some(decode_value(&bytes)),
+    }
+}
+
+impl ReportFetch {
+    /// Notes that the report `id` need not be downloaded, and returns whether that is new.
+    pub fn mark_known(&mut self, id: ReportId) -> bool {
+        let is_new = self.known_ids.insert(id);
+        self.known_order.extend(is_new.then_some(id));
+        if self.known_order.len() > MAX_KNOWN_COUNT
+            && let Some(oldest) = self.known_order.pop_front()
+        {
+            self.known_ids.remove(&oldest);
+        }
+        is_new
+    }
+
+    /// Returns whether every holder has been read to its end, or has failed, in a request from `unix_s` on.
+    pub fn is_caught_up(&self, unix_s: f64) -> bool {
+        !self.holders.is_empty() && self.holders.values().all(|holder| holder.checked_s >= Some(unix_s))
+    }
+
+    /// Starts reading the holders that are due, the longest waiting first.
+    fn start_holders(&mut self, unix_s: f64, interval_s: f64) {
+        let (mut due, active): (Vec<_>, Vec<_>) =
+            self.holders.values_mut().partition(|holder| matches!(holder.step, Step::Idle));
+        due.retain(|holder| {
+            holder.checked_s != holder.request_s
+                || holder.request_s.is_none_or(|time_s| !(time_s..time_s + interval_s).contains(&unix_s))
+        });
+        due.sort_by(|first, second| {
+            first.request_s.unwrap_or(f64::MIN).total_cmp(&second.request_s.unwrap_or(f64::MIN))
+        });
+        for holder in due.into_iter().take(MAX_ACTIVE_COUNT.saturating_sub(active.len())) {
+            (holder.step, holder.request_s) = (Step::ReadIndex, Some(unix_s));
+        }
+    }
+
+    fn is_requested(&self, id: ReportId) -> bool {
+        self.holders.values().any(|holder| {
+            matches!(&holder.step, Step::ReadReports { requested, .. } if requested.iter().any(|(_, other)| *other == id))
+        })
+    }
+
+    /// Polls the next part of `holder`, which is not in `self.holders`, and adds the new ones to `reports`.
+    fn advance_holder<E>(
+        &mut self,
+        holder: &mut Holder,
+        reports: &mut Vec<SignedReport>,
+        mut poll_part: impl FnMut(PartKey) -> Result<PartStatus, E>,
+    ) -> Result<(), E> {
+        if matches!(holder.step, Step::ReadIndex) {
+            let key = PartKey { cycle: holder.cursor, region: Some(PartKey::REPORT_INDEX_REGION) };
+            decode_part(poll_part(key)?).into_iter().for_each(|page| holder.handle_index(page));
+        }
+        let Step::ReadReports { page, requested } = &mut holder.step else { return Ok(()) };
+        if requested.is_empty() {
+            let unknown =
+                page.iter().filter(|(_, id)| !self.known_ids.contains(id) && !self.is_requested(*id));
+            requested.extend(unknown);
+            let first_serial = requested.first().map_or(0, |(serial, _)| *serial);
+            requested.retain(|(serial, _)| serial - first_serial < 32);
+        }
+        if !requested.is_empty() {
+            let selection = encode_selection(&Vec::from_iter(requested.iter().map(|(serial, _)| *serial)));
+            let status = poll_part(PartKey { cycle: selection, region: Some(PartKey::REPORT_REGION) })?;
+            let Some(fetched) = decode_part::<Vec<SignedReport>>(status) else { return Ok(()) };
+            for signed in fetched.into_iter().flatten() {
+                let id = signed.get_id();
+                if requested.iter().any(|(_, other)| *other == id) && self.mark_known(id) {
+                    reports.push(signed);
+                }
+            }
+            if !requested.drain(..).all(|(_, id)| self.known_ids.contains(&id)) {
+                holder.finish_page(true);
+                return Ok(());
+            }
+        }
+        if page.iter().all(|(_, id)| self.known_ids.contains(id)) {
+            let is_last = page.len() < INDEX_PAGE_LENGTH;
+            holder.cursor = page.last().map_or(holder.cursor, |(serial, _)| u64::from(*serial) + 1);
+            holder.finish_page(is_last);
+        }
+        Ok(())
+    }
+
+    /// Reads each of `holders` once in `interval_s` through `poll_part`, and returns the reports that have arrived since the
+    /// previous call, without verifying them. An error loses no report.
+    pub fn poll_reports<E>(
+        &mut self,
+        unix_s: f64,
+        interval_s: f64,
+        holders: &[impl AsRef<str>],
+        mut poll_part: impl FnMut(&str, PartKey) -> Result<PartStatus, E>,
+    ) -> Result<Vec<SignedReport>, E> {
+        let names = BTreeSet::from_iter(holders.iter().map(AsRef::as_ref));
+        self.holders.retain(|name, _| names.contains(name.as_str()));
+        names.iter().for_each(|name| _ = self.holders.entry(String::from(*name)).or_default());
+        self.start_holders(unix_s, interval_s);
+        let mut reports = Vec::new();
+        for name in names {
+            let Some((name, mut holder)) = self.holders.remove_entry(name) else { continue };
+            let result = self.advance_holder(&mut holder, &mut reports, |key| poll_part(&name, key));
+            self.holders.insert(name, holder);
+            match result {
+                Err(error) if reports.is_empty() => return Err(error),
+                Err(_) => break,
+                Ok(()) => {}
+            }
+        }
+        Ok(reports)
+    }
+}

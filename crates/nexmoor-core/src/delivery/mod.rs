@@ -1,0 +1,154 @@
+//! Claims and delivery reports: the agent grants each cycle's allocation once, its client reports the delivered volume,
+//! and replicas hold the signed reports for a recorder.
+//!
+//! Invariant: no round depends on this layer, and a client gets a reply only once its claim or report is durable.
+
+mod accounts;
+mod claims;
+mod fetch;
+mod limit;
+mod placement;
+mod replica;
+mod replication;
+mod report;
+mod summary;
+
+use core::task::Poll;
+
+pub(crate) use self::accounts::Accounts;
+use self::claims::Claims;
+pub(crate) use self::claims::{Allocation, CycleView};
+pub use self::claims::{ClaimError, Delivery, DeliveryTime, Grant, MAX_CLAIM_ID_BYTES, ReportError};
+pub use self::fetch::ReportFetch;
+pub(crate) use self::limit::compute_share_limit;
+pub(crate) use self::placement::list_holders;
+pub use self::replica::MAX_REPLICA_BYTES;
+pub(crate) use self::replica::{Replica, ReplicaChange};
+use self::replication::Replication;
+pub use self::report::{
+    ClaimHash, DeliveryReport, Entry, Event, KeyPrefix, MAX_VOLUME, ReportId, SignedReport, get_key_prefix,
+};
+pub use self::summary::{CycleDelivery, summarize_reports};
+use crate::manifest::Policy;
+use crate::storage::Store;
+use crate::time::Duration;
+
+/// The state of this layer in one boot, under any manifest.
+#[derive(Default)]
+pub(crate) struct Deliveries {
+    claims: Claims,
+    replication: Replication,
+    /// The store's revision that holds every claim and report. It is `None` at first, since the state that an agent starts
+    /// from may not be durable.
+    revision: Option<u64>,
+    /// Whether a write of that revision has failed, and no client has been told.
+    has_write_failed: bool,
+    /// Whether the accepted manifest retires this device, which then has little time to send its reports.
+    pub is_retiring: bool,
+}
+
+impl Deliveries {
+    /// Returns the state of the boot with the random id `boot`.
+    pub fn new(boot: [u8; 6]) -> Self {
+        Self { claims: Claims::new(boot), ..Self::default() }
+    }
+
+    /// Continues the boot of `predecessor`, which ran the previous manifest on another [`Store`].
+    pub fn inherit_state(&mut self, predecessor: &mut Self, store: &mut Store) {
+        self.claims = core::mem::take(&mut predecessor.claims);
+        self.revision = predecessor.revision.map(|_| store.request_revision());
+    }
+
+    /// Follows the current cycle, and returns whether entries may have been added. Only a device with claims starts a write
+    /// for that. On any other, the changes become durable with the next write, such as that of a reading.
+    pub fn observe_cycle(&mut self, store: &mut Store, view: &CycleView) -> bool {
+        let accounts = store.modify_accounts();
+        let has_changed = self.claims.observe_cycle(accounts, view);
+        if has_changed && accounts.latest_claim.is_some() {
+            store.request_revision();
+        }
+        has_changed
+    }
+
+    /// Returns whether some entries have not reached the replicas.
+    pub fn has_backlog(&self, store: &Store) -> bool {
+        store.get_state().device.accounts.list_unreplicated_entries().next().is_some()
+    }
+
+    /// Returns whether a client waits for a write.
+    pub fn is_write_pending(&self, store: &Store) -> bool {
+        self.revision.is_some_and(|revision| revision > store.get_durable_revision())
+    }
+
+    /// Handles the end of a write of `store`.
+    pub fn handle_write_result(&mut self, store: &Store) {
+        self.has_write_failed = store.has_write_failed() && self.is_write_pending(store);
+    }
+
+    /// Returns `value` once the accounts are durable, and `error` once for each failed write.
+    fn poll_durability<T, E>(
+        &mut self,
+        store: &mut Store,
+        has_changed: bool,
+        value: T,
+        error: E,
+    ) -> Result<Poll<T>, E> {
+        if has_changed || self.revision.is_none() {
+            (self.revision, self.has_write_failed) = (Some(store.request_revision()), false);
+        }
+        if !self.is_write_pending(store) {
+            return Ok(Poll::Ready(value));
+        }
+        if core::mem::take(&mut self.has_write_failed) {
+            return Err(error);
+        }
+        store.request_durability();
+        Ok(Poll::Pending)
+    }
+
+    /// Grants the cycle of the observed `view` up to `limit`, at `mesh_time` under `policy`.
+    pub fn claim_cycle(
+        &mut self,
+        store: &mut Store,
+        (view, policy, mesh_time): (&CycleView, &Policy, Duration),
+        (claim_id, requested_cycle): (&str, Option<u64>),
+        limit: f64,
+    ) -> Result<Poll<Grant>, ClaimError> {
+        let id = claims::hash_claim_id(claim_id).map_err(ClaimError::InvalidClaimId)?;
+        let (claim, is_new) =
+            self.claims.claim_cycle(store.modify_accounts(), view, (id, requested_cycle), limit)?;
+        let valid_until = policy.get_cycle_start(claim.cycle.saturating_add(1));
+        let grant = Grant {
+            cycle: claim.cycle,
+            round: claim.round,
+            allocated: claim.allocated,
+            granted: claim.granted,
+            valid_until,
+            valid_for: if claim.cycle == view.cycle {
+                valid_until.saturating_sub(mesh_time)
+            } else {
+                Duration::ZERO
+            },
+        };
+        self.poll_durability(store, is_new, grant, ClaimError::WriteFailed)
+    }
+
+    /// Records a delivery at `mesh_time` under `policy`.
+    pub fn report_delivery(
+        &mut self,
+        store: &mut Store,
+        (policy, mesh_time): (&Policy, Duration),
+        (claim_id, volume): (&str, f64),
+        time: DeliveryTime,
+    ) -> Result<Poll<Delivery>, ReportError> {
+        let id = claims::hash_claim_id(claim_id).map_err(ReportError::InvalidClaimId)?;
+        let cycle = match time {
+            DeliveryTime::Cycle(cycle) => cycle,
+            DeliveryTime::Age(age) => policy.locate_cycle(mesh_time.saturating_sub(age)).0,
+        };
+        let current_cycle = policy.locate_cycle(mesh_time).0;
+        let (delivery, is_new) =
+            self.claims.report_delivery(store.modify_accounts(), (id, volume), cycle, current_cycle)?;
+        self.poll_durability(store, is_new, delivery, ReportError::WriteFailed)
+    }
+}

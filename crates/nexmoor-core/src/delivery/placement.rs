@@ -1,0 +1,34 @@
+//! Which devices hold the reports. No other part of this layer depends on the committees.
+
+use alloc::vec::Vec;
+
+use crate::ids::collect_unique_ids;
+use crate::manifest::Configuration;
+use crate::{Mesh, NodeId};
+
+/// The copies of a report on other devices.
+pub(super) const COPY_COUNT: usize = 2;
+
+/// Returns for each copy of the reports of `node` the other devices that may hold it. The lists are disjoint, and lie in
+/// different sites where the region has several.
+pub(super) fn list_replicas(
+    mesh: &Mesh,
+    configuration: &Configuration,
+    node: NodeId,
+) -> [Vec<NodeId>; COPY_COUNT] {
+    let sites = &configuration.get_sites(mesh, mesh.get_node_region(node)).0;
+    let [mut first, mut second] = [0, 1].map(|index| {
+        let members = sites.get(index).into_iter().flat_map(|site| site.members.iter().copied());
+        Vec::from_iter(members.filter(|member| *member != node))
+    });
+    if second.is_empty() {
+        second = first.split_off(first.len().div_ceil(2));
+    }
+    [first, second]
+}
+
+/// Returns every device that [`list_replicas`] can return, ascending.
+pub(crate) fn list_holders(configuration: &Configuration) -> Vec<NodeId> {
+    let sites = configuration.regions.iter().flat_map(|sites| sites.0.iter().take(COPY_COUNT));
+    collect_unique_ids(sites.flat_map(|site| site.members.iter().copied()))
+}

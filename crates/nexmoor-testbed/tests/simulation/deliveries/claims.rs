@@ -1,0 +1,121 @@
+//! An agent grants each cycle at most once, whatever happens to its process and its disk.
+
+use nexmoor_core::NodeId;
+use nexmoor_core::delivery::{ClaimError, ReportError};
+use nexmoor_testbed::fault::FaultKind;
+
+use super::{NOW, create_scenario, deliver_water, start_settled_mesh};
+use crate::schedules::{inject_fault, isolate_nodes};
+
+const DEVICE: NodeId = NodeId(5);
+
+#[test]
+fn a_cycle_is_granted_to_one_claim_id_also_across_a_restart() {
+    let mut simulation = start_settled_mesh(&create_scenario(7));
+    let cycle = simulation.get_first_cycle();
+    let grant = simulation.claim_cycle(DEVICE, "first").unwrap().unwrap();
+    assert_eq!((grant.cycle, grant.allocated, grant.granted), (cycle, 4.0, 4.0));
+    assert!((grant.valid_for.as_secs_f64() - 40.0).abs() < 0.5, "{grant:?}");
+    inject_fault(&mut simulation, FaultKind::Crash, &[DEVICE], 1.0);
+    simulation.run_until(45.0);
+    assert!(simulation.is_settled(DEVICE));
+    assert_eq!(simulation.claim_cycle(DEVICE, "second"), Some(Err(ClaimError::AlreadyClaimed(cycle))));
+    assert_eq!(simulation.claim_cycle(DEVICE, "first").unwrap().unwrap().granted, 4.0);
+
+    simulation.run_until(62.0);
+    assert_eq!(simulation.claim_cycle(DEVICE, "second"), Some(Err(ClaimError::NotSettled(cycle + 1))));
+    simulation.run_until(80.0);
+    let expired = simulation.claim_cycle(DEVICE, "first").unwrap().unwrap();
+    assert_eq!((expired.cycle, expired.valid_for.as_secs_f64()), (cycle, 0.0));
+    assert_eq!(simulation.claim_cycle(DEVICE, "second").unwrap().unwrap().cycle, cycle + 1);
+    assert_eq!(simulation.report_delivery(DEVICE, "first", 0.0, NOW).unwrap().unwrap().cycle, cycle);
+    assert_eq!(simulation.claim_cycle(DEVICE, "first"), Some(Err(ClaimError::AlreadyReported(cycle))));
+}
+
+#[test]
+fn an_intact_disk_gets_its_cycle_after_restarts_between_the_round_and_the_claim() {
+    let mut simulation = start_settled_mesh(&create_scenario(7));
+    for cycle in 0..2 {
+        simulation.run_until(20.0 + 60.0 * cycle as f64);
+        // The second restart interrupts the catch-up of the first.
+        for uptime_s in [1.2, 20.0] {
+            inject_fault(&mut simulation, FaultKind::Crash, &[DEVICE], 1.0);
+            simulation.run_for(uptime_s);
+        }
+        assert_eq!(deliver_water(&mut simulation, DEVICE, 4.0).cycle, simulation.get_first_cycle() + cycle);
+    }
+}
+
+#[test]
+fn an_empty_damaged_or_restored_disk_never_grants_a_cycle_again() {
+    for disk in [FaultKind::WipeDisk, FaultKind::DamagedDisk, FaultKind::StaleDisk { snapshot_at_s: 55.0 }] {
+        let mut simulation =
+            start_settled_mesh(&create_scenario(7).add_fault(disk.clone(), [DEVICE.0], 82.0, 83.0));
+        deliver_water(&mut simulation, DEVICE, 4.0);
+        simulation.run_until(80.0);
+        let cycle = deliver_water(&mut simulation, DEVICE, 4.0).cycle;
+        for time_s in [98.0, 115.0] {
+            simulation.run_until(time_s);
+            let result = simulation.claim_cycle(DEVICE, "again");
+            assert_eq!(result, Some(Err(ClaimError::HistoryUnknown(cycle))), "{disk:?}");
+            // The mark that the new boot has written must not vouch for the round either.
+            inject_fault(&mut simulation, FaultKind::Crash, &[DEVICE], 1.0);
+        }
+        simulation.run_until(145.0);
+        assert_eq!(deliver_water(&mut simulation, DEVICE, 4.0).cycle, cycle + 1, "{disk:?}");
+    }
+}
+
+#[test]
+fn a_claim_never_grants_more_than_the_latest_stored_input_allows() {
+    let mut simulation = start_settled_mesh(&create_scenario(7));
+    let devices = [NodeId(4), NodeId(5), NodeId(6)];
+    isolate_nodes(&mut simulation, &devices, 30.0);
+    simulation.submit_input(devices[0], &[1.5]).unwrap();
+    simulation.submit_input(devices[1], &[9.0]).unwrap();
+    simulation.update_agent(devices[2], |agent, now| agent.delete_input(now));
+    simulation.run_for(1.0);
+    let grants = devices.map(|device| simulation.claim_cycle(device, "id").unwrap().unwrap());
+    assert_eq!(grants.map(|grant| (grant.allocated, grant.granted)), [(4.0, 1.5), (4.0, 4.0), (4.0, 0.0)]);
+
+    simulation.submit_input(devices[0], &[9.0]).unwrap();
+    simulation.submit_input(devices[1], &[0.5]).unwrap();
+    simulation.run_for(1.0);
+    let retries = devices.map(|device| simulation.claim_cycle(device, "id").unwrap().unwrap().granted);
+    assert_eq!(retries, [1.5, 0.5, 0.0]);
+}
+
+#[test]
+fn an_unwritable_disk_grants_nothing_and_confirms_no_report() {
+    let mut simulation = start_settled_mesh(&create_scenario(7));
+    inject_fault(&mut simulation, FaultKind::FailingWrites, &[DEVICE], 5.0);
+    simulation.run_for(0.1);
+    for _ in 0..2 {
+        assert_eq!(simulation.claim_cycle(DEVICE, "id"), Some(Err(ClaimError::WriteFailed)));
+    }
+    simulation.run_for(5.0);
+    assert_eq!(simulation.claim_cycle(DEVICE, "id").unwrap().unwrap().granted, 4.0);
+    inject_fault(&mut simulation, FaultKind::FailingWrites, &[DEVICE], 5.0);
+    simulation.run_for(0.1);
+    assert_eq!(simulation.report_delivery(DEVICE, "id", 3.0, NOW), Some(Err(ReportError::WriteFailed)));
+    simulation.run_for(5.0);
+    assert_eq!(simulation.report_delivery(DEVICE, "id", 3.0, NOW).unwrap().unwrap().granted, Some(4.0));
+}
+
+#[test]
+fn a_switch_of_the_manifest_neither_repeats_nor_loses_a_grant() {
+    let scenario = create_scenario(7);
+    let mut simulation = start_settled_mesh(&scenario);
+    let cycle = deliver_water(&mut simulation, DEVICE, 4.0).cycle;
+    let mut deployment = scenario.deployment.clone();
+    deployment.devices[0].group = "renamed".into();
+    simulation.plan_update(&deployment, &[]).unwrap();
+    let devices = Vec::from_iter(simulation.get_mesh().get_nodes());
+    assert_eq!(simulation.submit_manifest(NodeId(0), 2), Some(Ok(())));
+    let has_switched = |mesh: &nexmoor_testbed::simulator::Simulation| {
+        devices.iter().all(|device| mesh.get_manifest_version(*device) == 2)
+    };
+    assert!(simulation.wait_until(39.0, has_switched));
+    assert_eq!(simulation.claim_cycle(DEVICE, "again"), Some(Err(ClaimError::AlreadyClaimed(cycle))));
+    assert_eq!(deliver_water(&mut simulation, NodeId(4), 4.0).cycle, cycle);
+}
