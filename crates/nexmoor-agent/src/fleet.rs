@@ -52,6 +52,8 @@ impl RunnableManifest {
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum StoreError {
     #[error(transparent)]
+    ChangedReplicas(#[from] nexmoor_core::manifest::ReplicaChangeError),
+    #[error(transparent)]
     Refused(#[from] UpdateError),
     #[error(transparent)]
     Invalid(#[from] ServerError),
@@ -382,9 +384,16 @@ impl Fleet {
         let newest = self.stored.as_ref().map_or(running, |stored| &stored.mesh).clone();
         let key = self.identity.keys.to_signing_key().verifying_key().to_bytes();
         let (running, bound_address) = (running.clone(), self.bound_address);
+        // A device out of contact may have missed such a change by an earlier release. A thief may have signed `running`
+        // if the operator key is a later one.
+        let checks_replicas = check.is_some() && agent.get_status(now).is_in_contact;
         let store_manifest = move || {
             let manifest = RunnableManifest::build(input, &registry)?;
             manifest.mesh.get_manifest().check_descent(newest.get_manifest())?;
+            let (planned, current) = (manifest.mesh.get_manifest(), running.get_manifest());
+            if checks_replicas && planned.get_generation() == current.get_generation() {
+                planned.check_acknowledgment_rule(current)?;
+            }
             if let Some(certified) = certified {
                 let earlier = certified.to_manifest().map_err(ServerError::from)?;
                 manifest.mesh.get_manifest().check_history(&earlier)?;

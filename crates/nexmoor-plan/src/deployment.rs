@@ -69,6 +69,8 @@ pub struct Deployment {
     pub new_epoch: Option<NewEpoch>,
     /// The names of devices of an existing mesh that are down, and that the plan keeps out of all committees.
     pub avoided: Vec<String>,
+    /// Whether the plan may refuse inputs that the previous plan of an existing mesh accepts.
+    pub may_drop_inputs: bool,
     /// It applies if the plan changes the schedule of an existing mesh.
     pub schedule_change: ScheduleChange,
 }
@@ -89,6 +91,7 @@ impl Deployment {
             file_periods: FilePeriods::default(),
             new_epoch,
             avoided: Vec::new(),
+            may_drop_inputs: false,
             schedule_change: ScheduleChange::default(),
         }
     }
@@ -174,6 +177,7 @@ impl Deployment {
             file_periods: file_periods.take(),
             new_epoch: None,
             avoided: Vec::new(),
+            may_drop_inputs: false,
             schedule_change: ScheduleChange::default(),
         };
         Ok((deployment, derived_file))

@@ -9,6 +9,7 @@ mod error;
 pub mod files;
 mod graph;
 mod group_name;
+mod input_changes;
 mod keys;
 mod layout;
 mod lineage;

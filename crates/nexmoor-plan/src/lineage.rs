@@ -1,7 +1,6 @@
 //! Relates a manifest to its predecessor: who endorses its first decision, who is new, and the epoch.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use nexmoor_core::manifest::{Committee, CycleReset, Epoch, KeyHistory, KeyPrefix, Lineage, OrderRules};
@@ -17,24 +16,6 @@ pub struct NewEpoch {
     pub unix_time: Duration,
     /// The names of the devices that no committee may rely on.
     pub lost: Vec<String>,
-}
-
-/// Returns the latest version up to that of `manifest` with `input_replicas = 0`, or 0.
-pub(crate) fn find_last_unreplicated_version(manifest: &Manifest) -> u32 {
-    match manifest.workflow.policy.input_replicas {
-        0 => manifest.version,
-        _ => manifest.lineage.last_unreplicated_version,
-    }
-}
-
-/// Returns [`Lineage::replicated_versions`]. Only the first manifest without replicas adds the versions before it, since its
-/// devices must know of them.
-fn list_replicated_versions(previous: &Manifest, manifest: &Manifest) -> Vec<RangeInclusive<u32>> {
-    let mut versions = previous.lineage.replicated_versions.clone();
-    if previous.workflow.policy.input_replicas > 0 && manifest.workflow.policy.input_replicas == 0 {
-        versions.push(previous.lineage.last_unreplicated_version.saturating_add(1)..=previous.version);
-    }
-    versions
 }
 
 /// Returns the lineage of `manifest`, which follows `previous`. `avoided` names devices that are down.
@@ -103,8 +84,6 @@ pub(crate) fn build_lineage(
         order_rules,
         founders: Some(founders),
         avoided,
-        last_unreplicated_version: find_last_unreplicated_version(previous),
-        replicated_versions: list_replicated_versions(previous, manifest),
         formerly_lost,
         cycle_reset,
         trusted_digests,

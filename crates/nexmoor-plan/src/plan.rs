@@ -66,6 +66,7 @@ pub fn build_plan(
     let mut manifest = build_manifest(deployment, &keys);
     if let KeySource::Previous { manifest: previous, .. } = key_source {
         manifest = index_manifest(manifest)?.into_manifest();
+        crate::input_changes::check_input_changes(previous, &manifest, deployment.may_drop_inputs)?;
         deployment.schedule_change.continue_schedule(previous, &mut manifest);
         manifest.lineage =
             build_lineage(previous, &manifest, deployment.new_epoch.as_ref(), &deployment.avoided)?;

@@ -116,6 +116,7 @@ impl From<StoreError> for ApiError {
     fn from(error: StoreError) -> Self {
         let (status, code) = match error {
             StoreError::Diverged(_)
+            | StoreError::ChangedReplicas(_)
             | StoreError::DivergedFromUndecided(_)
             | StoreError::MisdatedCycle(_)
             | StoreError::MisstatedEpoch(_)

@@ -284,14 +284,6 @@ impl<'a> ReportSet<'a> {
         }
     }
 
-    /// Returns whether the devices may have acknowledged inputs that the tables of `checkpoint` lack.
-    fn has_unlogged_inputs(&self, checkpoint: Option<&Checkpoint>) -> bool {
-        let version = checkpoint.map_or(1, |checkpoint| get_log_version(checkpoint.round)) as u32;
-        let is_replicated = self.mesh.get_manifest().lineage.is_replicated(version);
-        (self.mesh.get_policy().input_replicas > 0 && !is_replicated)
-            || (checkpoint.is_none() && self.reports.iter().any(|report| report.has_unlogged_state))
-    }
-
     /// Returns the revoked orders of the reporters that know the latest log. Only its log migration can have ended their
     /// values, and a device that holds that decision drops them.
     fn list_revoked_orders(&self) -> BTreeMap<Digest, OrderSupport> {
@@ -438,7 +430,9 @@ impl<'a> ReportSet<'a> {
             Some(id) => {
                 let checkpoint = if let Some(id) = id { Some(find_checkpoint(id)?) } else { None };
                 // No decided table has those inputs, so any that a report lists may be a forgery.
-                let recovery_sources = self.has_unlogged_inputs(checkpoint.as_deref()).then(NodeSet::default);
+                let has_unlogged_inputs =
+                    checkpoint.is_none() && self.reports.iter().any(|report| report.has_unlogged_state);
+                let recovery_sources = has_unlogged_inputs.then(NodeSet::default);
                 (checkpoint, recovery_sources)
             }
             None => {

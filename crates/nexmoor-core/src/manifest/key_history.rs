@@ -144,8 +144,6 @@ impl Manifest {
             "use of --drop-parameters"
         } else if !self.workflow.policy.follows_schedule(&earlier.workflow.policy, version) {
             "schedule"
-        } else if self.misstates_replicas(earlier) {
-            "input_replicas"
         } else {
             return Ok(());
         };
@@ -168,19 +166,6 @@ impl Manifest {
         let lacks_epoch = self.get_epoch_version() < running.get_epoch_version()
             && running.get_epoch_version() < self.version;
         self.get_generation() > running.get_generation() && (lacks_epoch || self.has_stale_epoch(running))
-    }
-
-    /// Returns whether this manifest assumes replicas for a version that had none according to `earlier`, or ends the
-    /// replicas before `earlier`, which has some.
-    pub fn misstates_replicas(&self, earlier: &Self) -> bool {
-        let (own, other) = (&self.lineage, &earlier.lineage);
-        if earlier.workflow.policy.input_replicas == 0 {
-            return own.is_replicated(earlier.version);
-        }
-        let version = other.last_unreplicated_version;
-        (own.is_replicated(version) && !other.is_replicated(version))
-            || (self.workflow.policy.input_replicas == 0
-                && own.replicated_versions.last().is_some_and(|versions| *versions.end() < earlier.version))
     }
 
     /// Returns the devices of `earlier` that this manifest lacks, and may never have known, by their ids in `earlier`.

@@ -70,11 +70,10 @@ pub struct Lineage {
     /// Devices that were down when the manifest was planned. They are members of no committee.
     #[serde(skip)]
     pub avoided: NodeSet,
-    /// The latest earlier version with `input_replicas = 0`, or 0. Its devices have acknowledged inputs that no table holds.
+    /// Unused. It is part of the digest of a manifest of release 0.4.0, as is `replicated_versions`.
     #[serde(skip)]
     pub last_unreplicated_version: u32,
-    /// The earlier versions with replicas that precede one without, ascending. No input is acknowledged under that one
-    /// until a later log has a decision.
+    /// Unused.
     #[serde(skip)]
     pub replicated_versions: Vec<RangeInclusive<u32>>,
     /// Each device that was lost and is no longer, with the first version of the latest epoch that declared it lost.
@@ -111,12 +110,6 @@ impl Lineage {
     pub fn resets_cycles(&self, version: u32, digest: Digest) -> bool {
         self.cycle_reset.is_some_and(|reset| reset.applies_to(version, digest))
             && !self.trusted_digests.contains(&digest)
-    }
-
-    /// Returns whether the earlier manifest of `version` is known to have had `input_replicas` above 0.
-    pub(crate) fn is_replicated(&self, version: u32) -> bool {
-        version > self.last_unreplicated_version
-            || self.replicated_versions.iter().any(|versions| versions.contains(&version))
     }
 
     /// Returns whether an epoch may have ended the log of `version` without `node`, which is no longer lost. Its disk then

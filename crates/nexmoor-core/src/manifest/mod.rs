@@ -1,5 +1,6 @@
 //! The operator-signed description of a mesh: devices, links, zones and the workflow.
 
+mod acknowledgment_rule;
 mod configuration;
 mod delegation;
 mod extent;
@@ -24,6 +25,7 @@ use alloc::vec::Vec;
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
+pub use self::acknowledgment_rule::ReplicaChangeError;
 pub use self::configuration::{Committee, Configuration, Sites};
 pub use self::delegation::{Delegation, OperatorCertificate, VERSIONS_PER_GENERATION};
 pub(crate) use self::extent::Extent;

@@ -9,7 +9,7 @@ use nexmoor_core::manifest::{
 };
 
 use super::{KeyRole, compute_next_version, generate_key, get_public_key};
-use crate::lineage::{build_available_lineage, find_last_unreplicated_version, list_forgotten_devices};
+use crate::lineage::{build_available_lineage, list_forgotten_devices};
 use crate::plan::sign_manifest;
 use crate::{DEFAULT_SCHEDULE_DELAY, PlanError};
 
@@ -120,21 +120,11 @@ fn issue_daily_key(
     }
     if let Some(running) = &running.manifest {
         manifest.lineage.order_rules = OrderRules::from_running(running, &manifest);
-        let last_version = &mut manifest.lineage.last_unreplicated_version;
-        *last_version = find_last_unreplicated_version(running).min(running.version).max(*last_version);
         manifest.lineage.formerly_lost.extend(list_forgotten_devices(&manifest, running));
         // The epoch's version stops the lost devices as soon as they see this manifest's header.
         let running_epoch = running.lineage.epoch.filter(|epoch| epoch.first_version < manifest.version);
         manifest.lineage.epoch =
             running_epoch.into_iter().chain(manifest.lineage.epoch).max_by_key(|epoch| epoch.first_version);
-        // The versions of another copy of the plan directory may stand for other manifests. Under the same operator key,
-        // an agent refuses the result instead.
-        let is_later_key = manifest.get_generation() > running.get_generation();
-        if find_last_unreplicated_version(running) > 0
-            && (!previous.descends_from(running) || (is_later_key && manifest.misstates_replicas(running)))
-        {
-            manifest.lineage.replicated_versions.clear();
-        }
     }
     // Without the running manifest, the mesh may have run another one with the epoch's version.
     let repeats_epoch = match &running.manifest {

@@ -73,7 +73,8 @@ async fn invalid_manifests_are_refused_with_the_cause() {
     submit_file("plan/operator.key", 1, "may be a key file");
     submit_file("missing.bin", 1, "missing.bin");
     edit_lines(&mesh, "workflow.toml", |_| true, "[[input]]\nname = \"depth\"\nminimum = 0\nmaximum = 1\n");
-    mesh.run_checked("plan . --out plan", 0, "saved inputs lack depth");
+    mesh.run_checked("plan . --out plan", 1, "the field depth is new");
+    mesh.run_checked("plan . --out plan --drop-inputs", 0, "saved inputs lack depth");
     let mut bytes = fs::read(mesh.get_path("plan/manifest.bin")).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
     let error = agent.client.update_manifest(bytes).await.unwrap_err();
@@ -311,7 +312,7 @@ async fn the_last_settled_answer_outlasts_switches() {
     // The stored input lacks the added field, so the stage stays partial.
     edit_lines(&mesh, "workflow.toml", |_| true, "[[input]]\nname = \"depth\"\nminimum = 0\nmaximum = 1\n");
     for version in [2, 3] {
-        mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+        mesh.run_checked("plan . --out plan --drop-inputs", 0, "Wrote plan");
         mesh.update_manifest("plan", &agents, version).await;
         assert_settled(&agents[0].client.get_answer(&stage).await.unwrap().last_settled.unwrap(), 0.5, 1);
     }

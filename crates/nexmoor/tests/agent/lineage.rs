@@ -188,26 +188,6 @@ async fn a_plan_starts_the_epoch_of_an_unsubmitted_one_only_on_request() {
 }
 
 #[tokio::test]
-async fn a_rotation_from_a_backup_counts_no_silent_device_of_a_mesh_without_replicas() {
-    let (mesh, mut agents) = start_mesh(4).await;
-    mesh.run_checked("plan . --out plan --set input_replicas=0", 0, "Wrote plan");
-    mesh.update_manifest("plan", &agents, 2).await;
-    agents[0].wait_for_fresh_answer().await;
-    run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 0, "version 100001");
-    agents.pop();
-    mesh.update_manifest("backup", &agents, 100_001).await;
-    let deadline = std::time::Instant::now() + crate::harness::TIMEOUT;
-    loop {
-        let answer = serde_json::json!(agents[0].client.get_answer("mean").await.unwrap());
-        if answer["missing"] == serde_json::json!([3]) {
-            return;
-        }
-        assert!(answer["label"] != "settled" && std::time::Instant::now() < deadline, "{answer}");
-        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
-    }
-}
-
-#[tokio::test]
 async fn an_agent_does_not_start_with_another_manifest_of_the_version_that_it_has_run() {
     let (mesh, mut agents) = start_mesh(1).await;
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
@@ -367,18 +347,6 @@ async fn a_plan_from_a_backup_that_lacks_a_change_of_period_is_refused() {
 #[tokio::test]
 async fn an_epoch_whose_version_the_mesh_has_run_is_refused() {
     check_reused_version("", ["--new-epoch", ""], "differs from version 2 in its epoch").await;
-}
-
-#[tokio::test]
-async fn a_plan_from_a_backup_that_assumes_replicas_for_the_running_version_is_refused() {
-    let mesh = TestMesh::new(1);
-    mesh.run_checked("plan . --out plan --set input_replicas=0", 0, "Wrote plan");
-    mesh.copy_directory("plan", "backup");
-    let agents = [mesh.install_device("0", "device0")];
-    mesh.run_checked("plan . --out plan --set input_replicas=0", 0, "Wrote plan");
-    mesh.update_manifest("plan", &agents, 2).await;
-    (0..2).for_each(|_| mesh.run_checked("plan . --out backup --set input_replicas=9", 0, "Wrote backup"));
-    run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "version 2 in its input_replicas");
 }
 
 #[tokio::test]

@@ -2,28 +2,12 @@
 
 use std::fs;
 
+use nexmoor_core::manifest::SignedManifest;
+
 use crate::harness::{TestAgent, TestMesh, assert_settled};
 
 fn post_input(agent: &TestAgent) -> u16 {
     agent.post_json("/v1/input?timeout_s=1", r#"{"moisture": 0.5}"#).status
-}
-
-#[tokio::test]
-async fn the_status_acknowledges_no_input_under_an_undecided_plan_without_replicas() {
-    let mesh = TestMesh::new(3);
-    let mut agents = mesh.install_devices();
-    agents[0].submit_moisture(0.25).await;
-    agents.truncate(1);
-    mesh.run_checked("plan . --out plan --set input_replicas=0", 0, "Wrote plan");
-    mesh.update_manifest("plan", &agents, 2).await;
-    assert_eq!(post_input(&agents[0]), 202);
-    let status = agents[0].client.get_status().await.unwrap();
-    assert_ne!(status.stored_version, status.acknowledged_version);
-}
-
-fn install_without_replicas(mesh: &TestMesh) -> [TestAgent; 3] {
-    mesh.run_checked("plan . --out plan --set input_replicas=0", 0, "Wrote plan");
-    [0, 1, 2].map(|name| mesh.install_device(&name.to_string(), &format!("device{name}")))
 }
 
 #[tokio::test]
@@ -59,35 +43,14 @@ fn a_device_of_the_first_plan_acknowledges_alone_if_it_is_installed_from_a_later
     }
 }
 
-/// Returns a stopped mesh that has changed to replicas. `copy0` holds the data directory of device 0 before that change.
-async fn change_to_replicas() -> TestMesh {
-    let mesh = TestMesh::new(3);
-    let agents = install_without_replicas(&mesh);
-    agents[0].wait_for_status(|status| !status.is_catching_up).await;
-    agents[0].submit_moisture(0.25).await;
-    mesh.copy_directory("device0/data", "copy0");
-    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
-    mesh.update_manifest("plan", &agents, 2).await;
-    mesh
-}
-
 #[tokio::test]
-async fn a_wiped_device_acknowledges_nothing_under_its_installed_plan_without_replicas() {
-    let mesh = change_to_replicas().await;
-    fs::remove_dir_all(mesh.get_path("device0/data")).unwrap();
+async fn a_wiped_device_acknowledges_nothing_until_a_round_has_confirmed_it() {
+    let mesh = TestMesh::with_settings(3, &[("input_replicas", "0")]);
+    mesh.start_agents()[0].wait_for_status(|status| !status.is_catching_up).await;
+    fs::remove_dir_all(mesh.get_path("0/data")).unwrap();
     for _ in 0..2 {
-        let status = post_input(&mesh.start_device("device0"));
-        assert_eq!(status, 503, "the installed manifest acknowledged the input");
+        assert_eq!(post_input(&mesh.start_agent(0)), 503);
     }
-}
-
-#[tokio::test]
-async fn a_device_with_a_damaged_manifest_acknowledges_nothing_under_its_installed_plan_without_replicas() {
-    let mesh = change_to_replicas().await;
-    mesh.start_device("device0").store_moisture(0.25);
-    fs::write(mesh.get_path("device0/data/manifest.bin"), "damaged").unwrap();
-    let status = post_input(&mesh.start_device("device0"));
-    assert_eq!(status, 202, "the installed manifest acknowledged the input");
 }
 
 #[tokio::test]
@@ -107,13 +70,33 @@ async fn a_wiped_device_acknowledges_locally_once_a_round_has_confirmed_it() {
     assert_eq!(post_input(&mesh.start_agent(0)), 200);
 }
 
-/// See `journal/bugs/rounds/wiped_device_acknowledges_locally.md`.
+/// Under a later plan with replicas, no round would wait for the input that such a device acknowledges.
+#[test]
+fn a_restored_device_acknowledges_under_no_former_rule_since_no_plan_changes_it() {
+    for (earlier, planned) in [(0, 9), (9, 0)] {
+        let mesh = TestMesh::new(3);
+        mesh.run_checked(&format!("plan . --out plan --set input_replicas={earlier}"), 0, "Wrote plan");
+        let error = format!("input_replicas cannot change from {earlier} to {planned}");
+        for options in ["", " --new-epoch --drop-inputs"] {
+            mesh.run_checked(
+                &format!("plan . --out plan --set input_replicas={planned}{options}"),
+                1,
+                &error,
+            );
+        }
+    }
+}
+
+/// An earlier release may have planned the change.
 #[tokio::test]
-#[should_panic(expected = "the installed manifest acknowledged the input")]
-async fn known_issue_a_restored_device_acknowledges_under_its_installed_plan_without_replicas() {
-    let mesh = change_to_replicas().await;
-    fs::remove_dir_all(mesh.get_path("device0/data")).unwrap();
-    mesh.copy_directory("copy0", "device0/data");
-    let status = post_input(&mesh.start_device("device0"));
-    assert_eq!(status, 202, "the installed manifest acknowledged the input");
+async fn a_running_mesh_refuses_a_manifest_without_its_replicas() {
+    let mesh = TestMesh::new(3);
+    let agents = mesh.start_agents();
+    agents[0].submit_moisture(0.25).await;
+    let mut manifest = mesh.plan.mesh.get_manifest().clone();
+    manifest.version = 2;
+    manifest.workflow.policy.input_replicas = 0;
+    let signed = SignedManifest::sign(&manifest, &mesh.plan.operator_key, <[u8]>::len).unwrap();
+    let error = agents[0].client.update_manifest(signed.get_bytes().into()).await.unwrap_err();
+    assert!(error.to_string().contains("input_replicas cannot change from 9 to 0"), "{error}");
 }

@@ -244,40 +244,6 @@ fn a_switch_does_not_restart_the_absence_timeout() {
 }
 
 #[test]
-fn a_local_write_acknowledges_only_once_a_log_without_replicas_has_a_decision() {
-    let scenario = create_small_scenario(7);
-    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
-    let is_acknowledged_locally = |simulation: &mut Simulation| {
-        let start_s = simulation.get_time_s();
-        simulation.submit_input(NodeId(6), &[13.0]).unwrap();
-        simulation.run_for(2.0);
-        simulation.get_history().iter().any(|event| matches!(event, HistoryEvent::Input(input) if input.ack_s.is_some() && input.submit_s >= start_s))
-    };
-    deployment.workflow.policy.input_replicas = 0;
-    // Device 6 alone runs each version first. Version 2 may be superseded without a decision, and version 3 follows one.
-    for version in [2, 3] {
-        add_partition(&mut simulation, [0..6, 6..7], 10.0);
-        simulation.plan_update(&deployment, &[]).unwrap();
-        restart_under_manifest(&mut simulation, version, 6..7);
-        assert_eq!(is_acknowledged_locally(&mut simulation), version == 3);
-        wait_for_value(&mut simulation, version, 4.0, 120.0);
-        add_partition(&mut simulation, [0..6, 6..7], 2.0);
-        assert!(is_acknowledged_locally(&mut simulation));
-    }
-}
-
-#[test]
-fn an_unsubmitted_plan_without_replicas_makes_no_absent_device_missing() {
-    let scenario = create_small_scenario(7);
-    let (mut simulation, mut draft) = (start_simulation(&scenario, 1), scenario.deployment.clone());
-    add_fault(&mut simulation, FaultKind::Crash, 6, 1e6);
-    draft.workflow.policy.input_replicas = 0;
-    simulation.plan_update(&draft, &[]).unwrap();
-    let missing = list_missing_after_switch(&mut simulation, &scenario.deployment);
-    assert_eq!(missing, [], "the absent device is missing");
-}
-
-#[test]
 fn a_leaf_gets_the_manifest_after_each_loss_of_its_disk() {
     let edges = [(0, 1), (1, 2), (2, 3), (3, 0), (3, 4)];
     let scenario = crate::support::create_scenario(5, edges).add_readings(0, |index| vec![index.into()]);

@@ -4,9 +4,9 @@ mod reports;
 
 use std::time::Duration;
 
+use nexmoor_core::Mesh;
 use nexmoor_core::distribution::ReadinessError;
 use nexmoor_core::input::SignedSuspension;
-use nexmoor_core::{Mesh, Reason};
 use nexmoor_plan::{NewEpoch, rotate_daily_key};
 
 use super::epochs::{start_epoch, suspend_devices, wipe_disks};
@@ -130,26 +130,6 @@ fn an_epoch_from_a_planner_whose_clock_is_ahead_uses_no_future_cycle() {
     restart_under_manifest(&mut simulation, 2, 0..4);
     simulation.run_until(90.0);
     assert_eq!(list_binding_rounds(&simulation), [(0, 1), (1, 2)]);
-}
-
-#[test]
-fn a_silent_device_stays_missing_after_a_change_from_no_input_replicas() {
-    for plan_count in [1, 2] {
-        let mut scenario = create_small_scenario(6);
-        let deployment = scenario.deployment.clone();
-        scenario.deployment.workflow.policy.input_replicas = 0;
-        let mut simulation = start_simulation(&scenario, 9);
-        add_partition(&mut simulation, [0..5, 5..6], 200.0);
-        simulation.submit_input(NodeId(5), &[11.0]).unwrap();
-        simulation.run_for(1.0);
-        assert_eq!(simulation.get_status(NodeId(5)).unwrap().input, Some(vec![11.0]));
-        let version = (0..plan_count).map(|_| submit_update(&mut simulation, &deployment, 0)).max().unwrap();
-        simulation.run_until(219.0);
-        let answer = &simulation.get_agent(NodeId(0)).unwrap().get_answers()[0];
-        assert_eq!((answer.reason, &answer.missing[..]), (Some(Reason::MissingDevices), &[NodeId(5)][..]));
-        wait_for_value(&mut simulation, version, 3.5, 120.0);
-        check_settled_values(&simulation, version, 3.5);
-    }
 }
 
 #[test]
@@ -351,29 +331,6 @@ fn plans_outrank_the_orders_that_an_earlier_release_may_have_forgotten() {
     assert!(get_floor(&earlier, &upgraded) > 0);
     assert_eq!(get_floor(&upgraded, &upgraded), 0);
     assert!(get_floor(&upgraded, &capped) > 0);
-}
-
-/// Both copies of the plan directory end the replicas: the running one in version 2, and the backup in version 3.
-#[test]
-fn a_rotation_from_a_backup_assumes_no_replicas_for_a_running_version_without_them() {
-    let simulation = Simulation::new(&create_small_scenario(5), 1).unwrap();
-    let plan = simulation.get_plan();
-    let [running, backup] = [2, 3].map(|version| {
-        let mut manifest = plan.mesh.get_manifest().clone();
-        (manifest.version, manifest.workflow.policy.input_replicas) = (version, 0);
-        manifest.lineage.replicated_versions.push(1..=version - 1);
-        manifest
-    });
-    assert!(backup.descends_from(&running) && backup.misstates_replicas(&running));
-    let recovery_key = plan.issued_keys.iter().find(|(role, _)| *role == nexmoor_plan::KeyRole::Recovery);
-    let rotation = nexmoor_plan::rotate_operator_key(
-        &backup,
-        recovery_key.map_or(&plan.operator_key, |(_, key)| key),
-        None,
-        &nexmoor_plan::RunningState { manifest: Some(running), ..Default::default() },
-    );
-    let lineage = rotation.unwrap().signed_manifest.to_manifest().unwrap().lineage;
-    assert_eq!((lineage.last_unreplicated_version, lineage.replicated_versions), (3, vec![]));
 }
 
 /// The driver takes the former addresses of the neighbors from those manifests.

@@ -180,7 +180,7 @@ fn a_wiped_device_is_not_excluded_for_an_input_that_the_new_limits_refuse() {
     let scenario = create_small_scenario(7);
     let (mut simulation, mut deployment) = (start_simulation(&scenario, 9), scenario.deployment);
     add_fault(&mut simulation, FaultKind::WipeDisk, 6, 80.0);
-    deployment.workflow.inputs[0].maximum = 5.0;
+    (deployment.workflow.inputs[0].maximum, deployment.may_drop_inputs) = (5.0, true);
     submit_update(&mut simulation, &deployment, 0);
     simulation.run_until(200.0);
     wait_for_value(&mut simulation, 2, 2.5, 0.0);
@@ -366,10 +366,9 @@ fn assert_binding_after_outage(crash_s: f64) {
     submit_update(&mut simulation, &scenario.deployment, 0);
     assert!(simulation.wait_until(48.0, |mesh| find_answer(mesh, 1).is_some()), "the binding answer is lost");
     assert!(!simulation.get_status(NodeId(1)).unwrap().is_catching_up);
-    assert_eq!(
-        (simulation.get_manifest_version(NodeId(1)), find_answer(&simulation, 1)),
-        (2, find_answer(&simulation, 0))
-    );
+    let [mut expected, answer] = [0, 1].map(|device| find_answer(&simulation, device).unwrap());
+    (expected.counted_input, expected.input_id) = (Some(vec![1.0]), answer.input_id);
+    assert_eq!((simulation.get_manifest_version(NodeId(1)), answer), (2, expected));
     simulation.run_until(120.5);
     add_fault(&mut simulation, FaultKind::Crash, 1, 0.1);
     assert!(simulation.wait_until(30.0, |mesh| find_answer(mesh, 1).is_some()));

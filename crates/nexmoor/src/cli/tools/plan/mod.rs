@@ -40,6 +40,9 @@ pub(super) struct Arguments {
     /// Keep these devices, which are down, out of all committees until the next plan or rotation
     #[arg(long = "avoid", value_name = "NAME", num_args = 1..)]
     avoided: Vec<String>,
+    /// Allow narrower limits or a new field for the inputs. An input that the plan refuses stops counting
+    #[arg(long)]
+    drop_inputs: bool,
     /// Keep the former period and schedule_offset for this long, in which the mesh must get the plan [default: 5m]
     #[arg(long, value_name = "DURATION", value_parser = nexmoor_plan::parse_duration)]
     schedule_delay: Option<Duration>,
@@ -164,6 +167,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     let unix_time = SystemTime::UNIX_EPOCH.elapsed()?;
     deployment.new_epoch = new_epoch.then_some(NewEpoch { unix_time, lost });
     deployment.avoided = avoided;
+    deployment.may_drop_inputs = arguments.drop_inputs;
     let running = (output.as_ref().zip(previous).zip(arguments.running_version))
         .map(|((output, (_, previous)), version)| output.read_version(previous, version));
     deployment.schedule_change = ScheduleChange {
