@@ -79,40 +79,40 @@ pub(crate) struct ClockChecks {
     has_jumped: bool,
     /// Whether the log has bound a cycle while the mesh time was in it, which confirms that time as well as a poll.
     has_matched_log: bool,
-    /// Whether the latest poll has had a result.
-    is_checked: bool,
-    /// Whether a new input waits for the next poll.
-    has_waiting_input: bool,
+    /// The result of the latest poll, as a Unix time minus the monotonic time.
+    polled_offset_us: Option<i64>,
+    /// Whether the date of an input needs another poll.
+    is_check_requested: bool,
 }
 
-impl ClockChecks {
-    fn is_time_confirmed(&self) -> bool {
-        !self.has_jumped && (self.is_checked || self.has_matched_log)
-    }
+/// Returns whether the latest poll of this boot has confirmed the current mesh time.
+pub(crate) fn is_time_checked(runtime: &Runtime) -> bool {
+    let offset_us = runtime.environment.get_mesh_offset_us();
+    runtime
+        .clock_checks
+        .polled_offset_us
+        .is_some_and(|polled_us| polled_us.abs_diff(offset_us) <= 3 * CLOCK_TOLERANCE_US)
 }
 
-/// Returns whether `max_input_age` is set, and a date by the current mesh time may be wrong.
-pub(crate) fn is_date_unchecked(runtime: &Runtime) -> bool {
-    runtime.environment.mesh.get_policy().max_input_age.is_some()
-        && (runtime.is_time_unchecked || !runtime.clock_checks.is_time_confirmed())
-}
-
-/// Returns whether the date of a new input waits for a poll, and requests that. The device may lie so deep in an area of
-/// wrong clocks that no neighbor has disagreed yet.
-pub(crate) fn poll_date_check(runtime: &mut Runtime) -> bool {
-    let needs_poll = !runtime.clock_checks.is_time_confirmed();
-    if needs_poll && !core::mem::replace(&mut runtime.clock_checks.has_waiting_input, true) {
+/// Requests a poll unless the mesh time is checked. The device may lie so deep in an area of wrong clocks that no neighbor
+/// has disagreed yet.
+pub(crate) fn request_time_check(runtime: &mut Runtime) {
+    if !is_time_checked(runtime) && !core::mem::replace(&mut runtime.clock_checks.is_check_requested, true) {
         runtime.environment.request_pass();
     }
-    needs_poll
 }
 
-/// Returns whether the next binding round needs a new input before its date is checked: the mesh time is in the cycle that
-/// the log binds next, or a full poll has polled this device (`is_polled`) and it holds no binding round of that cycle or a later one.
-pub(crate) fn is_input_due(runtime: &Runtime, is_polled: bool) -> bool {
-    let next_cycle = find_latest_binding_cycle(runtime).map(|latest| latest.saturating_add(1));
-    let cycle = Some(runtime.environment.get_cycle_position().cycle);
-    cycle == next_cycle || (is_polled && cycle > next_cycle)
+/// Returns whether a vote for a batch, which dates inputs, waits for a poll, and requests that. A failed poll ends the wait.
+pub(crate) fn poll_time_check(runtime: &mut Runtime) -> bool {
+    let ClockChecks { has_polled, has_jumped, polled_offset_us, .. } = runtime.clock_checks;
+    let has_failed = has_polled && !has_jumped && polled_offset_us.is_none();
+    let needs_poll = runtime.environment.mesh.get_policy().max_input_age.is_some()
+        && !is_time_checked(runtime)
+        && !has_failed;
+    if needs_poll {
+        request_time_check(runtime);
+    }
+    needs_poll
 }
 
 fn find_latest_binding_cycle(runtime: &Runtime) -> Option<u64> {
@@ -191,7 +191,7 @@ impl Clock {
     }
 
     /// Returns whether the mesh time follows the result of a poll.
-    pub fn has_reference(&self) -> bool {
+    fn has_reference(&self) -> bool {
         self.reference.is_some_and(|reference| reference.is_polled)
     }
 
@@ -286,21 +286,10 @@ impl Clock {
             is_expired || held.local_offset_us.abs_diff(self.local_offset_us) > CLOCK_TOLERANCE_US
         });
         // Within this delay, a neighbor whose clock alone is wrong reports that its own neighbors have outvoted it.
-        // With a `max_input_age`, inputs wait for the poll.
-        let delay = environment.mesh.get_policy().max_input_age.map_or(timeout * 2, |_| Duration::ZERO);
+        let delay = timeout * 2;
         is_outdated
             || environment.is_clock_poll_requested
             || self.disagreement_start.is_some_and(|start| environment.poll_deadline(start + delay))
-    }
-
-    /// Returns whether the mesh time is about to be confirmed or corrected for the first time: no neighbor's clock has been
-    /// read, or one disagrees and the poll has had little time.
-    fn poll_first_check(&self, runtime: &mut Runtime) -> bool {
-        let Runtime { environment, transport, .. } = runtime;
-        let timeout = environment.timing.get_round_timeout();
-        let is_pending = self.reference.is_none()
-            && self.disagreement_start.is_some_and(|start| !environment.poll_deadline(start + timeout));
-        is_pending || transport.forwarder.neighbors.has_no_clock_reading()
     }
 
     fn start_poll(&mut self, runtime: &mut Runtime) {
@@ -335,9 +324,7 @@ impl Clock {
     /// Starts, continues and ends the poll.
     pub fn advance_poll(&mut self, runtime: &mut Runtime) {
         let has_doubt = self.poll_doubt(runtime);
-        runtime.is_time_unchecked =
-            runtime.environment.mesh.get_policy().max_input_age.is_some() && self.poll_first_check(runtime);
-        if (has_doubt || runtime.clock_checks.has_waiting_input)
+        if (has_doubt || runtime.clock_checks.is_check_requested)
             && self.poll.is_none()
             && runtime.environment.poll_deadline(self.backoff.0)
         {
@@ -360,12 +347,13 @@ impl Clock {
             if is_for_site { self.local_offset_us } else { Self::find_tie_breaker_us(runtime) };
         let (median_us, environment) =
             (poll.find_median_us(preferred_us, is_final), &mut runtime.environment);
+        let mut is_imprecise = false;
         if let Some(offset_us) = median_us {
             let is_correction = offset_us.abs_diff(environment.get_mesh_offset_us()) > CLOCK_TOLERANCE_US;
             if is_correction {
                 self.backoff.1 = 0;
-                // The mesh time follows only in the next pass.
-                runtime.is_time_unchecked = environment.mesh.get_policy().max_input_age.is_some();
+                // The correction is behind by the delay of the replies, so a second poll follows a slow one.
+                is_imprecise = environment.now - poll.start > Duration::from_micros(CLOCK_TOLERANCE_US);
             }
             self.reference = (poll.has_doubt || is_correction).then_some(Reference {
                 offset_us,
@@ -377,10 +365,10 @@ impl Clock {
         if median_us.is_some() || is_final {
             let interval = timeout * (1 << self.backoff.1);
             self.backoff = (environment.now + interval, (self.backoff.1 + 1).min(MAX_DOUBLING_COUNT));
-            (self.poll, environment.is_clock_poll_requested) = (None, false);
+            (self.poll, environment.is_clock_poll_requested) = (None, is_imprecise);
             environment.request_pass();
             runtime.clock_checks =
-                ClockChecks { has_polled: true, is_checked: median_us.is_some(), ..ClockChecks::default() };
+                ClockChecks { has_polled: true, polled_offset_us: median_us, ..ClockChecks::default() };
         }
     }
 }

@@ -201,7 +201,10 @@ pub(crate) fn compute_rows(
                 }
                 Some(_) => InputState::Dropped,
             },
-            input_age_s: input.as_ref().map(|(_, age_s)| *age_s),
+            input_age_s: input
+                .as_ref()
+                .map(|(_, age_s)| *age_s)
+                .filter(|age_s| *age_s != nexmoor_core::wire::UNKNOWN_AGE_S),
             input: (0..mesh.get_manifest().workflow.inputs.len()).map(get_field).collect(),
             values: values.into_iter().map(Result::ok).collect(),
         }

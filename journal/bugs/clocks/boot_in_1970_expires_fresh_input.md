@@ -34,3 +34,5 @@ By reading, the age of an absent device's input is also still wrong in these cas
 | The proposer alone has restarted since the step, or the root does not endorse it. | It ages by the step. |
 | An epoch without a checkpoint follows, or 16 other steps precede it, within `max_input_age`. | It ages by the step. |
 | The clocks step back, and [no round decides that](undone_clock_step_extends_input.md#backward-steps). | It counts that much longer. |
+
+**Closed** by [the rule that an age is an upper bound](../../decisions/input-ages.md). No step is measured any more. A step of all clocks expires the earlier inputs, and answers list them.

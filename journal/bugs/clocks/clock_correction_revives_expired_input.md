@@ -33,3 +33,5 @@ No rule is right in both of these histories, with L above `max_input_age`:
 No monotonic clock runs across the restart, so every disk, message and clock reading is the same in both. Expiring the inputs drops acknowledged ones in the second, which is worse than an input that counts for at most one more `max_input_age`.
 
 By reading, the same holds if the proposer has restarted since the first round after the backward step, and for all but the latest of several backward steps.
+
+**Closed** by [the rule that an age is an upper bound](../../decisions/input-ages.md). The correction adds the outage to every age (`inputs_expire_when_saved_clocks_are_corrected_after_an_outage`).

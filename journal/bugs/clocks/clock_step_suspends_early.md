@@ -18,3 +18,5 @@ A forward step that leaves a shorter gap looks like the next cycle, and shortene
 ## Still open
 
 A short step that the proposer has not measured, since it was restarting, still shortens the timeout by about a period at most.
+
+**Closed** by [the rule that an age is an upper bound](../../decisions/input-ages.md). An absence counts only monotonic time (`a_short_step_during_a_restart_does_not_shorten_an_absence_timeout`).

@@ -15,3 +15,5 @@ With `max_input_age = "1h"`, later rounds then counted 6 of 9 inputs that were a
 
 **Still open.** A proposer that restarts across the correction cannot tell it from an outage, as for any forward step. The inputs of absent and restarted devices then age by the step, until they are submitted again.
 Before backward steps were decided, the two steps canceled, but expired inputs counted for as long as the clocks were behind. `known_issue_a_proposer_that_restarts_across_the_correction_of_a_backward_step_expires_inputs` is expected to fail.
+
+**Closed** by [the rule that an age is an upper bound](../../decisions/input-ages.md). The backward step expires the earlier inputs whether or not the proposer restarts, and answers list them.

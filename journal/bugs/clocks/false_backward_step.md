@@ -21,3 +21,5 @@ The step may be two round timeouts shorter, since a restarted proposer learns of
 **Fix.** Every decided backward step restarts the measurement.
 
 **Test.** `a_backward_step_to_the_time_of_the_log_is_decided_once`, which failed before. It ran only in simulation.
+
+**Closed** by [the rule that an age is an upper bound](../../decisions/input-ages.md). A proposer states no step any more, and signers check the times that remain (`clocks::false_times`).

@@ -22,3 +22,5 @@ A device has a checked reading from 6:00. It boots cut off, stores a reading at 
 | The clock was right, the device was off for two hours, and it booted with its saved clock. | 8:00 | It must not. |
 
 Every disk, message and clock reading is the same in both, so no rule is right in both (`known_issue_an_input_with_a_possible_wrong_date_counts_for_its_true_age`).
+
+**Closed** by [the rule that an age is an upper bound](../../decisions/input-ages.md). The stored date no longer uses the device's clock (`an_input_with_a_possible_wrong_date_counts_for_its_true_age`).

@@ -21,3 +21,5 @@ It boots cut off with a clock that is reset to an earlier day, stores a reading,
 | It was at 6:01. | It must not. |
 
 Every disk, message and clock reading is the same in both. The rule before this fix was right in the first, and this one is right in the second.
+
+**Closed** by [the rule that an age is an upper bound](../../decisions/input-ages.md). The stored date no longer uses the device's clock.

@@ -36,3 +36,5 @@ By reading, a date from before the step that enters the table after it, from a l
 With steps a few seconds apart, those runs also had single rounds that omitted a recent input or counted an expired one, before and after this fix: 24 such inputs in six runs of one schedule before, and 8 after. The longest time without a settled round was 35 s before, and 51 s after. We did not trace them.
 
 **Lead.** On a simulated ring of seven with one dead device, a `fresh=true` call took 34 s a minute after steps of −300 s and −200 s, also without `max_input_age`. We did not trace it.
+
+**Closed** by [the rule that an age is an upper bound](../../decisions/input-ages.md). A round whose time goes back voids the earlier dates (`no_sequence_of_steps_with_a_backward_one_revives_an_input`).

@@ -1,4 +1,4 @@
-# Open: inputs of 0.1.0 expire early under a new `max_input_age`
+# Inputs of 0.1.0 expire early under a new `max_input_age`
 
 Found by a model tester on running agents. After an upgrade from 0.1.0, a plan with `max_input_age = "2m"` expired five of six inputs that were 27 s old.
 
@@ -8,3 +8,5 @@ Found by a model tester on running agents. After an upgrade from 0.1.0, a plan w
 The files' modification times do not help, since every round rewrote the state. The time of the upgrade would count readings that are older than the operator allows.
 
 CHANGELOG.md has the upgrade step. There is no test, since none could state the right age.
+
+**Closed** by [the rule that an age is an upper bound](../../decisions/input-ages.md). The time of the boot is the earliest possible date, and answers list the input once it has expired.

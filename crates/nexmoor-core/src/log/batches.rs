@@ -6,6 +6,8 @@ use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::time_checks::{build_batch_clock, is_batch_signable};
+use crate::clock::{poll_time_check, refuse_time};
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::log::{find_expired_cycle, rank_batch};
@@ -123,13 +125,13 @@ impl Batches {
     }
 
     /// Returns the next table from the `merged` batches and the last of `records` of each device, if those batches and
-    /// the decided table are held. No date moves past a clock step that is undone by this member's mesh time,
-    /// whatever time the leader states.
+    /// the decided table are held. The batch closes at the Unix time `closed_ms`.
     pub(super) fn build_table<'a>(
         &self,
         runtime: &Runtime,
         merged: &[Digest],
         records: impl Iterator<Item = &'a Record>,
+        closed_ms: u64,
     ) -> Option<Table> {
         let (mesh, base) = (&runtime.environment.mesh, runtime.find_decided_table(self.region)?);
         let table = merged.iter().try_fold(Table::clone(base), |table, digest| {
@@ -137,9 +139,8 @@ impl Batches {
             Some(table.merge_table(other, base))
         })?;
         let records = BTreeMap::from_iter(records.map(|record| (record.node, record)));
-        let time_s = runtime.environment.get_mesh_time().as_secs();
-        let steps = &runtime.get_latest_proposal().extension.clock_steps.select_taken(time_s);
-        Some(table.apply_records(mesh, self.round, steps, records.into_values()))
+        let clock = build_batch_clock(runtime, closed_ms / 1000);
+        Some(table.apply_records(mesh, self.round, clock.as_ref(), records.into_values()))
     }
 
     /// Votes for the batch of the `merged` batches and the chunks with `ids`, once its table is durable. Refuses it
@@ -151,6 +152,13 @@ impl Batches {
         header: BatchHeader,
         (merged, ids, unheard): (&[Digest], &[ChunkId], &NodeSet),
     ) -> Verdict {
+        if poll_time_check(runtime) {
+            return Verdict::Deferred;
+        }
+        if !is_batch_signable(runtime, header.closed_ms) {
+            refuse_time(runtime, request);
+            return Verdict::Done;
+        }
         let (mesh, Self { region, round, .. }) = (runtime.environment.mesh.clone(), &*self);
         let find_chunk =
             |id: &ChunkId| Some(&self.chunks.get(&request.author)?.iter().find(|(other, ..)| other == id)?.1);
@@ -161,7 +169,10 @@ impl Batches {
         let lacking = Vec::from_iter(lacking_chunks.chain(lacking_batches.map(Dependency::Batch)));
         let records =
             ids.iter().filter_map(find_chunk).flat_map(|chunk| chunk.iter()).map(|signed| &signed.content);
-        let table = lacking.is_empty().then(|| self.build_table(runtime, merged, records)).flatten();
+        let table = lacking
+            .is_empty()
+            .then(|| self.build_table(runtime, merged, records, header.closed_ms))
+            .flatten();
         let Some((table, base)) = table.zip(runtime.find_decided_table(*region)) else {
             return Verdict::Lacking(lacking);
         };

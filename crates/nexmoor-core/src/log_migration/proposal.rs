@@ -158,7 +158,7 @@ pub(super) fn build_proposal(
         operator_values: merge_operator_values(runtime, inheritance, revoked_orders),
         extension: ProposalExtension {
             empty_disks: inheritance.empty_disks.clone(),
-            clock_steps: inheritance.clock_steps.clone(),
+            input_clock: inheritance.input_clock.clone(),
             ..Default::default()
         },
         ..Proposal::clone(mesh.get_initial_proposal())

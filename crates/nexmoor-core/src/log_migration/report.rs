@@ -79,15 +79,13 @@ impl<'a> Translation<'a> {
         }
     }
 
-    /// Returns [`Report::missing_for`]. A log migration has no header, and holds those durations already.
+    /// Returns [`Report::missing_for`].
     fn convert_missing_devices(&self, proposal: &Proposal) -> Vec<(u64, NodeSet)> {
+        let (clock_s, absences) = proposal.list_absences();
         let convert_group = |(since_s, devices): &(u64, NodeSet)| {
-            let elapsed_s = proposal
-                .get_header()
-                .map_or(*since_s, |header| header.inputs_fixed_s.saturating_sub(*since_s));
-            (elapsed_s, self.convert_nodes(devices))
+            (clock_s.unwrap_or(0).saturating_sub(*since_s), self.convert_nodes(devices))
         };
-        proposal.missing_since.iter().map(convert_group).filter(|(_, devices)| !devices.is_empty()).collect()
+        absences.iter().map(convert_group).filter(|(_, devices)| !devices.is_empty()).collect()
     }
 
     fn convert_checkpoint(&self, checkpoint: &Checkpoint) -> Arc<Checkpoint> {
@@ -199,8 +197,9 @@ pub(super) fn build_report(
         site_members: list_site_members(&checkpoints, indexed_members, is_recovery),
         revoked_orders: Vec::new(),
         missing_for: missing_for.unwrap_or_default(),
-        clock_steps: ballot
-            .map(|ballot| ballot.content.proposal.extension.clock_steps.clone())
+        input_clock: ballot
+            .filter(|_| mesh.get_policy().max_input_age.is_some())
+            .map(|ballot| ballot.content.proposal.advance_input_clock())
             .unwrap_or_default(),
     };
     (report, checkpoints)

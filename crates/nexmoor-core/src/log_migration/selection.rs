@@ -12,7 +12,7 @@ use crate::crypto::Digest;
 use crate::ids::collect_unique_ids;
 use crate::manifest::{Committee, Configuration, get_log_version};
 use crate::wire::{
-    Agreement, Checkpoint, CheckpointId, ClockSteps, Copies, DerivationPlan, FormerCommittee, NodeSet,
+    Agreement, Checkpoint, CheckpointId, Copies, DerivationPlan, FormerCommittee, InputClock, NodeSet,
     Report, Signed, Source,
 };
 use crate::{Mesh, NodeId, Round, ZoneId};
@@ -35,8 +35,8 @@ pub struct Inheritance {
     pub revoked_orders: BTreeMap<Digest, OrderSupport>,
     /// [`Report::missing_for`] of the checkpoint. It is empty unless the councils attest it.
     pub missing_for: Vec<(u64, NodeSet)>,
-    /// [`Report::clock_steps`] of the checkpoint, under the same condition.
-    pub clock_steps: ClockSteps,
+    /// [`Report::input_clock`] of the checkpoint, under the same condition.
+    pub input_clock: InputClock,
     /// The plan of each region.
     pub plans: Vec<Arc<DerivationPlan>>,
 }
@@ -456,7 +456,7 @@ impl<'a> ReportSet<'a> {
             empty_disks,
             revoked_orders,
             missing_for: self.select_claim(selected.flatten(), |report| &report.missing_for),
-            clock_steps: self.select_claim(selected.flatten(), |report| &report.clock_steps),
+            input_clock: self.select_claim(selected.flatten(), |report| &report.input_clock),
             plans,
         })
     }

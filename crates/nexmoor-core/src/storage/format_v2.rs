@@ -139,7 +139,7 @@ impl From<Device> for format_v4::Device {
         let new_boot = Boot(Digest::compute("format 2 input", &(input_version, &reading)).to_prefix());
         let id = if is_reading_versioned { seen_id } else { RecordVersion { boot: new_boot, sequence: 1 } };
         let ancestry = Ancestry {
-            redated_s: 0,
+            _redated_s: 0,
             confirmed_round: Round(round.0.saturating_sub(1)),
             boots: Vec::from([seen_id]),
         };

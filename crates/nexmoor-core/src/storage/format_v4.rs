@@ -40,7 +40,7 @@ pub(super) struct Input {
 
 #[derive(Default, Deserialize)]
 pub(super) struct Ancestry {
-    pub redated_s: u64,
+    pub _redated_s: u64,
     pub confirmed_round: Round,
     pub boots: Vec<RecordVersion>,
 }
@@ -169,13 +169,19 @@ fn convert_orders(orders: Vec<StoredOrder>) -> super::StoredOrders {
 
 fn convert_device(device: Device, order_extension: Option<OrderExtension>) -> DeviceState {
     let (input, earliest_date_s) = device.input.into_parts();
-    let Ancestry { redated_s, confirmed_round, boots } = device.ancestry;
+    let Ancestry { confirmed_round, boots, .. } = device.ancestry;
+    let input = input.map(convert_input);
+    let date = earliest_date_s.map(|time_s| wire::LogTime { round: Round(0), time_s });
+    let dates = crate::log::StoredDates {
+        input: input.as_ref().map(|input| input.id).zip(date),
+        ..Default::default()
+    };
     DeviceState {
         owner: device.owner,
         input_fields: device.input_fields,
-        input: input.map(convert_input),
-        earliest_date_s,
-        ancestry: wire::Ancestry { redated_s, confirmed_round, boots },
+        input,
+        dates,
+        ancestry: wire::Ancestry { confirmed_round, boots },
         accounts: Default::default(),
         orders: convert_orders(device.orders),
         submitted_version: device.submitted_version,

@@ -86,7 +86,7 @@ impl BootState {
         let hints = Vec::from_iter(hints);
         let mut ancestry = match self.confirmed_round {
             None => ancestry.select_boots(&hints),
-            Some(_) => Ancestry { redated_s: ancestry.redated_s, ..Ancestry::default() },
+            Some(_) => Ancestry::default(),
         };
         for boot in hints {
             ancestry.boots.extend((!ancestry.has_boot(boot)).then_some(RecordVersion { boot, sequence: 0 }));
@@ -116,9 +116,6 @@ impl BootState {
         };
         let unseen = held.zip(held_round).filter(|_| !self.is_input_current).filter(is_unseen);
         let is_discarded = unseen.is_some_and(|(held, _)| input.replace(held.clone()).is_some());
-        if is_discarded {
-            ancestry.redated_s = 0;
-        }
         ancestry.confirmed_round = round;
         let own = ancestry.boots.iter().copied().find(|record_version| self.is_own_input(*record_version));
         // If the table is replaced, a record of this boot can enter that input again in a later round.

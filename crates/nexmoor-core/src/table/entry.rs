@@ -6,7 +6,8 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{Boot, ClockSteps, Input, Reading, Record, RecordVersion};
+use crate::table::BatchClock;
+use crate::wire::{Boot, Input, Reading, Record, RecordVersion};
 use crate::{Mesh, Round};
 
 /// An input in a table.
@@ -14,11 +15,11 @@ use crate::{Mesh, Round};
 pub struct EntryInput {
     /// The id.
     pub id: RecordVersion,
-    /// The round in which it entered the table with this date.
+    /// The round in which it entered the table.
     pub round: Round,
     /// [`Reading::values`].
     pub values: Option<Vec<f64>>,
-    /// [`Reading::submitted_s`], moved past the clock steps before `round`.
+    /// Its date in Unix seconds, which a [`BatchClock`] has given it, or else [`Reading::submitted_s`].
     pub submitted_s: u64,
 }
 
@@ -48,12 +49,6 @@ pub struct Entry {
     pub is_input_refused: bool,
     /// Whether the device may have an acknowledged input that the log has never held or has lost.
     pub is_unknown: bool,
-}
-
-/// Returns the input of `record` if it was submitted in the record's boot. Only that boot knows its age on a monotonic clock,
-/// and so may date it again.
-fn find_own_input(record: &Record) -> Option<&Input> {
-    record.input.as_ref().filter(|input| input.id.boot == record.record_version.boot)
 }
 
 impl Entry {
@@ -94,28 +89,12 @@ impl Entry {
                 || (held.id.boot != self.record_version.boot && record.ancestry.has_input_after(boot_start)))
     }
 
-    /// Returns whether `record` gives the entry's input another date, with or without `steps`.
-    pub(crate) fn is_redated_by(&self, record: &Record, steps: &ClockSteps) -> bool {
-        self.input.as_ref().zip(find_own_input(record)).is_some_and(|(held, Input { id, reading })| {
-            let shifted_s = reading.submitted_s + self.compute_skipped_s(record, steps);
-            held.id == *id && ![reading.submitted_s, shifted_s].contains(&held.submitted_s)
-        })
-    }
-
-    /// Returns the seconds of `steps` that the date of the input of `record` lacks.
-    fn compute_skipped_s(&self, record: &Record, steps: &ClockSteps) -> u64 {
-        let dated_s = record.input.as_ref().map(|input| record.ancestry.get_dated_s(input));
-        dated_s.map_or(0, |dated_s| steps.compute_skipped_s(self.record_round, dated_s))
-    }
-
-    /// Applies `record` in `round`, which follows the decided `steps`, if it is admissible.
-    pub fn apply_record(&mut self, mesh: &Mesh, round: Round, steps: &ClockSteps, record: &Record) {
+    /// Applies `record` in `round` if it is admissible. With a `max_input_age`, `clock` dates a new input.
+    pub fn apply_record(&mut self, mesh: &Mesh, round: Round, clock: Option<&BatchClock>, record: &Record) {
         if !self.admits_record(record) {
             return;
         }
         let is_input_admitted = self.admits_input(record);
-        let (skipped_s, is_redated) =
-            (self.compute_skipped_s(record, steps), self.is_redated_by(record, steps));
         (self.record_version, self.accused, self.is_faulty) =
             (record.record_version, record.accused, record.proves_fault(mesh));
         // Without replicas, a record from before the round may precede an acknowledged input.
@@ -131,14 +110,10 @@ impl Entry {
             && !is_held(self)
             && is_input_admitted
         {
-            let (values, submitted_s) = (reading.values.clone(), reading.submitted_s + skipped_s);
+            let Reading { values, submitted_s, .. } = reading.clone();
+            let submitted_s =
+                clock.map_or(submitted_s, |clock| clock.compute_date_s(submitted_s, record.input_age));
             self.input = Some(EntryInput { id: *id, round, values, submitted_s });
-        }
-        if is_redated
-            && !self.is_faulty
-            && let Some((held, input)) = self.input.as_mut().zip(record.input.as_ref())
-        {
-            (held.round, held.submitted_s) = (round, input.reading.submitted_s);
         }
         self.is_input_refused = !is_held(self);
         self.is_unknown &= self.is_faulty;

@@ -4,6 +4,7 @@
 
 mod boot;
 mod codec;
+mod dating;
 mod entry;
 mod store;
 mod summary;
@@ -13,10 +14,11 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
-use crate::wire::{Boot, ClockSteps, NodeSet, Record};
+use crate::wire::{Boot, NodeSet, Record};
 use crate::{Mesh, NodeId, Round, ZoneId};
 
 pub use self::boot::BootState;
+pub use self::dating::BatchClock;
 pub use self::entry::{Entry, EntryInput};
 pub use self::store::TableStore;
 pub(crate) use self::summary::{compute_summary, get_counted_values, merge_surveys};
@@ -81,12 +83,12 @@ impl Table {
         &self,
         mesh: &Mesh,
         round: Round,
-        steps: &ClockSteps,
+        clock: Option<&BatchClock>,
         records: impl IntoIterator<Item = &'a Record>,
     ) -> Self {
         let mut entries = self.entries.clone();
         for record in records {
-            entries[mesh.find_region_position(record.node)].apply_record(mesh, round, steps, record);
+            entries[mesh.find_region_position(record.node)].apply_record(mesh, round, clock, record);
         }
         Self::new(entries)
     }

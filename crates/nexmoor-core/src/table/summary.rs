@@ -7,19 +7,19 @@ use crate::environment::Environment;
 use crate::input::validate_input;
 use crate::stage::{Context, Member, Payload, StageError, sanitize_result};
 use crate::table::{Entry, Table};
-use crate::wire::{BatchHeader, ClockSteps, Membership, NodeSet, Summary, SummaryQuery};
+use crate::wire::{BatchHeader, InputClock, Membership, NodeSet, Summary, SummaryQuery};
 use crate::{Mesh, NodeId, ZoneId};
 
-/// Returns the values of `node` that a round counts, given who is excluded and suspended and the time of the read with the steps before it.
+/// Returns the values of `node` that a round counts, given who is excluded and suspended and the time of the read with the round's clock.
 pub(crate) fn get_counted_values<'a>(
     mesh: &Mesh,
     membership: &Membership,
-    (read_s, steps): (u64, &ClockSteps),
+    (read_s, clock): (u64, &InputClock),
     node: NodeId,
     entry: &'a Entry,
 ) -> Option<&'a [f64]> {
     let (input, max_age) = (entry.input.as_ref()?, mesh.get_policy().max_input_age);
-    let is_expired = max_age.is_some_and(|age| steps.compute_input_age_s(input, read_s) > age.as_secs());
+    let is_expired = max_age.is_some_and(|age| clock.compute_age_s(input, read_s) > age.as_secs());
     let is_dropped = [&membership.excluded, &membership.suspended, &membership.missing]
         .iter()
         .any(|set| set.contains(node));
@@ -73,13 +73,13 @@ pub(crate) fn compute_summary(
     (region, table): (ZoneId, &Table),
     batch: Option<(BatchHeader, u32)>,
     query: &SummaryQuery,
-    (read_s, steps): (u64, &ClockSteps),
+    (read_s, clock): (u64, &InputClock),
 ) -> Summary {
     let mesh = &*environment.mesh;
     let mut membership = classify_devices(mesh, region, table, query);
     let entries = mesh.get_zone_nodes(region).iter().zip(table.get_entries());
     let build_member = |(node, entry): (&NodeId, _)| {
-        let values = get_counted_values(mesh, &membership, (read_s, steps), *node, entry)?;
+        let values = get_counted_values(mesh, &membership, (read_s, clock), *node, entry)?;
         Some(Member { node: *node, input: Some(values), upstream: Vec::new() })
     };
     let polled = entries.clone().filter(|(node, _)| {

@@ -32,7 +32,6 @@ pub(crate) enum Topic {
     Record,
     Clock,
     FetchOutcome,
-    FetchSteps,
     FetchTable(Digest),
     FetchComputation(Digest),
     Probe(ProbeTarget),

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Ballot, Certificate, ClockSteps, NodeSet, OperatorValues, Proposal, Signable, Signed, Statement,
+    Ballot, Certificate, InputClock, NodeSet, OperatorValues, Proposal, Signable, Signed, Statement,
     UsedCycles,
 };
 use crate::crypto::Digest;
@@ -154,8 +154,8 @@ pub struct Report {
     pub revoked_orders: Vec<(Digest, bool)>,
     /// The devices that `absence_timeout` tracks in the proposal of `latest`, by the seconds that have elapsed.
     pub missing_for: Vec<(u64, NodeSet)>,
-    /// The clock steps in that proposal, which the dates in its tables lack.
-    pub clock_steps: ClockSteps,
+    /// With a `max_input_age`: the input clock after the proposal of `latest`.
+    pub input_clock: InputClock,
 }
 
 impl Signable for Report {

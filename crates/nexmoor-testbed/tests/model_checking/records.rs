@@ -149,7 +149,7 @@ impl Device {
         }
         let mut entry = (*previous).clone();
         state.round = state.round.get_next();
-        entry.apply_record(&self.mesh, state.round, &Default::default(), &record);
+        entry.apply_record(&self.mesh, state.round, None, &record);
         (entry != *previous).then_some(())?;
         let is_earlier = (entry.record_version.boot, entry.record_version.sequence)
             <= (previous.record_version.boot, previous.record_version.sequence);

@@ -16,7 +16,7 @@ impl Collector {
         let Some(base) = runtime.find_decided_table(self.region) else { return };
         let changes_snapshot = |record: &Record| {
             record.trigger == RoundTrigger::FullPoll
-                || has_new_input(runtime, base.get_entry(mesh, record.node), record)
+                || has_new_input(base.get_entry(mesh, record.node), record)
         };
         // The record of a restarted or absent device is never deferred. If it needs a new input snapshot, that takes all inputs.
         let needs_snapshot = |record: &Record| {

@@ -15,6 +15,7 @@ use crate::log::batches::{Batches, build_item};
 use crate::log::find_expired_cycle;
 use crate::log::pool::RecordPool;
 use crate::log::rank::{find_full_poll_cycle, is_current_full_poll};
+use crate::log::time_checks::is_batch_signable;
 use crate::manifest::{Committee, Sites};
 use crate::pipeline::has_quorum;
 use crate::runtime::Runtime;
@@ -77,7 +78,7 @@ pub(super) struct Drafts {
 fn has_same_content(mesh: &Mesh, first: &Table, second: &Table) -> bool {
     let get_content = |entry: &Entry| {
         let presence = Some(entry.record_round).filter(|_| mesh.get_policy().input_replicas == 0);
-        (entry.record_version.boot, entry.input.as_ref().map(|input| (input.id, input.submitted_s)), presence)
+        (entry.record_version.boot, entry.input.as_ref().map(|input| input.id), presence)
     };
     first.get_entries().iter().map(get_content).eq(second.get_entries().iter().map(get_content))
 }
@@ -229,7 +230,8 @@ impl Drafts {
         let is_changed =
             core::mem::replace(&mut self.rivals, batches.list_rivals(&runtime.environment)) != self.rivals;
         let best = *self.rivals.first().filter(|_| is_changed && pool.list_records().next().is_some())?;
-        let united = batches.build_table(runtime, &self.list_merged(), pool.list_records())?;
+        let time_ms = runtime.environment.get_mesh_time().as_millis() as u64;
+        let united = batches.build_table(runtime, &self.list_merged(), pool.list_records(), time_ms)?;
         self.inherit_triggers();
         let own = self.latest.as_ref().map(|draft| draft.batch);
         let is_best = own.is_some_and(|own| own.table == best.table);
@@ -348,7 +350,8 @@ impl Drafts {
             merged.truncate(1);
         }
         let closed_ms = environment.get_mesh_time().as_millis() as u64;
-        let table = batches.build_table(runtime, &merged, pool.list_records().filter(|_| !is_repeated))?;
+        let table =
+            batches.build_table(runtime, &merged, pool.list_records().filter(|_| !is_repeated), closed_ms)?;
         let has_inherited = self.rivals[..merged.len()].iter().any(|batch| {
             (is_repeated || batch.header.leader != environment.node)
                 && is_current_full_poll(environment, &batch.header, None)
@@ -408,12 +411,14 @@ impl Drafts {
         has_refusal
     }
 
-    /// Drops the latest batch if it is not certified and merges one that has expired, which its signers can no longer fetch.
-    /// Returns whether it has.
-    pub fn poll_expired_merge(&mut self, mesh: &Mesh, batches: &Batches) -> bool {
+    /// Drops the latest batch if it is not certified, and either its time is outdated or it merges an expired batch, which
+    /// its signers can no longer fetch. Returns whether it has.
+    pub fn poll_unsignable_batch(&mut self, runtime: &Runtime, batches: &Batches) -> bool {
+        let is_expired = |table: &Digest| batches.find_batch(&runtime.environment.mesh, *table).is_none();
         let is_unsignable = |draft: &mut Draft| {
             draft.certified.is_none()
-                && draft.merged.iter().any(|table| batches.find_batch(mesh, *table).is_none())
+                && (draft.merged.iter().any(is_expired)
+                    || !is_batch_signable(runtime, draft.batch.header.closed_ms))
         };
         let is_dropped = self.latest.take_if(is_unsignable).is_some();
         if is_dropped {

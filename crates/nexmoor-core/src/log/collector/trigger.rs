@@ -24,9 +24,8 @@ struct DeviceBudget {
 #[derive(Default)]
 pub(super) struct DeviceBudgets(u64, BTreeMap<NodeId, DeviceBudget>);
 
-pub(super) fn has_new_input(runtime: &Runtime, entry: &Entry, record: &Record) -> bool {
+pub(super) fn has_new_input(entry: &Entry, record: &Record) -> bool {
     record.input.as_ref().is_some_and(|input| entry.input.as_ref().is_none_or(|held| held.id != input.id))
-        || entry.is_redated_by(record, &runtime.get_latest_proposal().extension.clock_steps)
 }
 
 /// Returns whether the input of `record` was submitted in the window of this cycle, which has ended.
@@ -91,7 +90,7 @@ impl DeviceBudgets {
                 && (header.is_some_and(|header| header.membership.excluded.contains(record.node))
                     || !runtime.transport.is_reachable(environment, record.node))
         };
-        let has_input = has_new_input(runtime, entry, record) && !is_accused();
+        let has_input = has_new_input(entry, record) && !is_accused();
         let has_change = is_recovery || has_input || entry.is_faulty || entry.accused & !record.accused != 0;
         // The client of a device that has restarted or returned waits for the other such devices too.
         let trigger = match () {

@@ -9,6 +9,7 @@ use super::summaries::{HeldSummary, Summaries};
 
 use crate::crypto::Digest;
 use crate::environment::Environment;
+use crate::log::build_input_clock;
 use crate::runtime::Runtime;
 use crate::time::Duration;
 use crate::timing::MAX_BUDGET_WAIT;
@@ -137,6 +138,9 @@ impl Schedule {
     /// Returns the most urgent reason for a round, apart from failed members.
     fn poll_trigger(&mut self, runtime: &mut Runtime, summaries: &Summaries) -> RoundTrigger {
         let (previous, values) = (runtime.get_latest_proposal().clone(), runtime.merge_operator_values());
+        // The clocks may return to cycles that have had their rounds, and pass the log's time again before the next one.
+        let has_gone_back =
+            build_input_clock(runtime).has_gone_back(runtime.environment.get_mesh_time().as_secs());
         let (mesh, environment) = (runtime.environment.mesh.clone(), &mut runtime.environment);
         if self.last_order.0 != values.get_digest() {
             self.last_order = (values.get_digest(), environment.now);
@@ -154,15 +158,14 @@ impl Schedule {
         let has_order = previous.snapshot.is_some()
             && values != previous.operator_values
             && environment.poll_deadline(self.last_order.1 + mesh.get_policy().min_round_interval);
-        let (timeout, time) =
-            (mesh.get_policy().absence_timeout.unwrap_or_default(), environment.get_mesh_time());
-        let has_expired = previous.missing_since.iter().any(|(since_s, nodes)| {
-            let end =
-                Duration::from_secs(*since_s).saturating_add(timeout).saturating_add(Duration::from_secs(1));
+        let timeout_s = mesh.get_policy().absence_timeout.unwrap_or_default().as_secs();
+        let (decided_s, absences) = previous.list_absences();
+        let has_expired = absences.iter().any(|(since_s, nodes)| {
+            let end_s = since_s.saturating_add(timeout_s).saturating_add(1);
             previous.get_header().is_some_and(|header| {
-                header.inputs_fixed_s < end.as_secs()
+                decided_s < Some(end_s)
                     && !nodes.iter().all(|node| header.membership.suspended.contains(node))
-            }) && environment.poll_deadline(environment.now + end.saturating_sub(time))
+            }) && environment.poll_deadline(runtime.absence_clock.compute_instant(end_s))
         });
         let follows_log_migration = previous.snapshot.is_none() && mesh.get_manifest().has_earlier_log();
         let triggers = summaries.list_summaries().map(|held| {
@@ -173,7 +176,7 @@ impl Schedule {
         });
         triggers
             .chain(has_order.then_some(RoundTrigger::Input))
-            .chain((has_expired || follows_log_migration).then_some(RoundTrigger::Recovery))
+            .chain((has_expired || has_gone_back || follows_log_migration).then_some(RoundTrigger::Recovery))
             .max()
             .unwrap_or_default()
     }

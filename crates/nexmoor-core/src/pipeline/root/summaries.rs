@@ -11,7 +11,6 @@ use alloc::vec::Vec;
 use crate::environment::Environment;
 use crate::log::find_expired_cycle;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
-use crate::time::Duration;
 use crate::wire::{
     Certificate, Certified, Dependency, Endorsement, Item, Notice, ProposalChoice, Statement, Summary,
     SummaryQuery,
@@ -101,7 +100,7 @@ impl Summaries {
         };
         // A site member can have any number certified, and must not displace those that a proposal would use.
         let best = [false, true].map(|is_full_poll| {
-            Some(self.find_best(environment, region, &runtime.build_query(region, is_full_poll))?.prefix)
+            Some(self.find_best(runtime, region, &runtime.build_query(region, is_full_poll))?.prefix)
         });
         let is_spare =
             |held: &HeldSummary| held.summary.region == region && !best.contains(&Some(held.prefix));
@@ -129,14 +128,13 @@ impl Summaries {
     /// Returns the best summary of `region` that answers `query`.
     pub(super) fn find_best(
         &self,
-        environment: &Environment,
+        runtime: &Runtime,
         region: ZoneId,
         query: &SummaryQuery,
     ) -> Option<&HeldSummary> {
+        let environment = &runtime.environment;
         let is_usable = |summary: &Summary| {
-            summary.region == region
-                && summary.answers_query(query)
-                && is_recent(environment, summary.read_s, 3)
+            summary.region == region && summary.answers_query(query) && is_recent(runtime, summary.read_s, 3)
         };
         self.held.iter().filter(|held| is_usable(&held.summary) && !held.is_expired(environment)).max_by_key(
             |HeldSummary { summary, .. }| {
@@ -177,10 +175,9 @@ impl Summaries {
             return Verdict::Lacking(lacking);
         }
         // The leader may neither expire inputs late, nor suspend devices early.
-        let time_error = Duration::from_secs(environment.get_mesh_time().as_secs().abs_diff(choice.time_s));
-        if !summaries.iter().flatten().all(|summary| is_recent(environment, summary.read_s, 4))
-            || (mesh.get_policy().absence_timeout.is_some()
-                && time_error > environment.timing.get_local_timeout())
+        let (now, tolerance) = (environment.now, environment.timing.get_local_timeout());
+        if !summaries.iter().flatten().all(|summary| is_recent(runtime, summary.read_s, 4))
+            || !runtime.absence_clock.admits_reading(choice.absence_clock_s.unwrap_or(0), now, tolerance)
             || !runtime.get_configuration().list_proposers().contains(&header.author)
             || !runtime.get_configuration().roots.get(usize::from(choice.root_index)).is_some_and(|root| {
                 let reports = choice.evidence.as_ref().map_or(&[][..], |evidence| &evidence.reports);

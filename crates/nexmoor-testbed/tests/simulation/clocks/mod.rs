@@ -1,11 +1,15 @@
 //! Wrong clocks, and steps of all clocks. Cycles last 60 s, their input window 5 s, and every input starts at 1.
 
+mod absences;
 mod areas;
 mod expiry;
+mod false_times;
 mod first_starts;
 mod mesh_time;
+mod random_ages;
 mod schedule;
 mod small_errors;
+mod stored_dates;
 
 use std::time::Duration;
 
@@ -15,12 +19,48 @@ use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
-use crate::schedules::{drop_items, inject_fault};
+use crate::schedules::{SETTLE_S, acknowledge_input, drop_items, get_total, inject_fault};
 use crate::support::create_scenario;
 
 const PERIOD_S: f64 = 60.0;
 /// Longer than any test runs.
 const PERMANENT_S: f64 = 1e5;
+const MAX_AGE_S: f64 = 600.0;
+
+fn limit_input_age(mut scenario: Scenario) -> Scenario {
+    scenario.deployment.workflow.policy.max_input_age = Some(Duration::from_secs_f64(MAX_AGE_S));
+    scenario.add_readings(0, |_| vec![1.0])
+}
+
+fn list_devices(simulation: &Simulation) -> Vec<NodeId> {
+    simulation.get_mesh().get_nodes().collect()
+}
+
+/// Gives device 0 the input 2, and returns the total of the round that counts it and the devices whose inputs it lists as expired.
+#[track_caller]
+fn measure_inputs(simulation: &mut Simulation) -> (f64, Option<Vec<NodeId>>) {
+    acknowledge_input(simulation, NodeId(0), 2.0);
+    assert!(simulation.wait_until(SETTLE_S, |mesh| mesh.is_settled(NodeId(0))));
+    (get_total(simulation, NodeId(0)).unwrap(), None)
+}
+
+/// Asserts the results of [`measure_inputs`].
+#[track_caller]
+fn assert_expired_inputs(simulation: &mut Simulation, expired: &[NodeId], total: f64) {
+    assert_eq!(measure_inputs(simulation).0, total);
+    let count = simulation.get_agent(NodeId(0)).unwrap().get_answers()[0].contributor_count;
+    assert_eq!(count as usize + expired.len(), simulation.get_mesh().get_node_count());
+}
+
+/// Asserts that the input 50 of `node` counts `margin_s` before `end_s`, and has expired `margin_s` after it.
+#[track_caller]
+fn assert_lifetime(simulation: &mut Simulation, node: NodeId, end_s: f64, margin_s: f64) {
+    for (time_s, is_counted) in [(end_s - margin_s, true), (end_s + margin_s, false)] {
+        assert!(simulation.get_time_s() <= time_s);
+        simulation.run_until(time_s);
+        assert_eq!(measure_inputs(simulation).0 > 50.0, is_counted, "{node:?} at time_s {time_s}");
+    }
+}
 
 /// Returns a square grid with one farm in each row.
 fn create_grid(width: u32) -> Scenario {

@@ -167,6 +167,7 @@ impl Fixture {
             may_keep_snapshot: false,
             evidence: Some(FailureEvidence { unresponsive, ..FailureEvidence::default() }),
             time_s: summary.map_or(0, |summary| summary.read_s),
+            absence_clock_s: None,
         };
         let mut summaries = vec![None; self.simulation.get_mesh().get_regions().len()];
         summaries[0] = summary.map(|summary| summary.get_digest(self.simulation.get_mesh()).to_prefix());
@@ -310,6 +311,7 @@ fn known_issue_a_corrupt_proposer_carries_every_region_of_a_connected_mesh() {
         may_keep_snapshot: false,
         evidence: None,
         time_s: summary.read_s,
+        absence_clock_s: None,
     };
     let body =
         RequestBody::Endorse { round, choice, summaries: vec![Some(summary.get_digest(&mesh).to_prefix())] };
@@ -449,6 +451,7 @@ fn without_replicas_the_poll_of_a_decided_round_does_not_replace_an_answer() {
         .into_iter()
         .rfind(|node| *node != fixture.list_site_members()[0])
         .unwrap();
+    assert!(fixture.simulation.wait_until(SETTLE_S, |mesh| get_total(mesh, node) == Some(8.0)));
     let decided_round = get_next_round(&fixture.simulation, node);
     // The device gets the decision of that round, and no outcome.
     fixture.record_items(|item| matches!(item, Item::Outcome(_)));

@@ -1,0 +1,78 @@
+//! Dates an input when it enters a table. No later record changes that date.
+//!
+//! Invariant: where the evidence allows several dates, the input gets the earliest, so its age is an upper bound.
+
+use crate::Round;
+use crate::wire::{InputAge, LogTime};
+
+/// With a `max_input_age`: the time of a batch, and the limits that its signers share.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchClock {
+    /// The Unix second at which the batch closed.
+    pub time_s: u64,
+    /// The largest difference between two clocks that count as equal.
+    pub tolerance_s: u64,
+    /// The longest time from the signature of a record to its batch, unless the record's time was checked.
+    pub max_delay_s: u64,
+    /// The earliest round whose times are not void.
+    pub first_valid_round: Round,
+}
+
+impl BatchClock {
+    /// Returns the date of an input that its device's mesh time has dated `submitted_s`, or 0 if it is unknown.
+    pub(super) fn compute_date_s(&self, submitted_s: u64, age: Option<InputAge>) -> u64 {
+        let is_later = |date_s: u64, limit_s: u64| date_s > limit_s.saturating_add(self.tolerance_s);
+        match age.unwrap_or(InputAge::Stored(LogTime { round: Round(0), time_s: submitted_s })) {
+            InputAge::Measured { age_s, step_s, is_time_checked } => {
+                // The record has waited for an unknown time, which the device's own date reveals if its clock is right.
+                let latest_s = self.time_s.saturating_sub(age_s);
+                let earliest_s = latest_s.saturating_sub(self.max_delay_s);
+                let stated_s = submitted_s.saturating_add_signed(step_s);
+                let is_plausible =
+                    !is_later(stated_s, latest_s) && (is_time_checked || stated_s >= earliest_s);
+                if is_plausible { stated_s.min(latest_s) } else { earliest_s }
+            }
+            InputAge::Stored(LogTime { round, time_s }) => {
+                let is_void = round < self.first_valid_round || is_later(time_s, self.time_s);
+                if is_void { 0 } else { time_s.min(self.time_s) }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLOCK: BatchClock =
+        BatchClock { time_s: 9000, tolerance_s: 10, max_delay_s: 30, first_valid_round: Round(5) };
+
+    #[test]
+    fn a_measured_age_gets_the_earliest_date_that_the_clocks_allow() {
+        for (case, submitted_s, step_s, is_time_checked, expected_s) in [
+            ("a correct clock", 8895, 0, false, 8895),
+            ("a corrected clock", 95, 8800, true, 8895),
+            ("a clock that is slightly ahead", 8905, 0, true, 8900),
+            ("a clock that is far ahead", 16_000, 0, true, 8870),
+            ("an unchecked clock that is far behind", 95, 0, false, 8870),
+            ("a delayed record", 5000, 0, true, 5000),
+        ] {
+            let age = InputAge::Measured { age_s: 100, step_s, is_time_checked };
+            assert_eq!(CLOCK.compute_date_s(submitted_s, Some(age)), expected_s, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_stored_date_is_kept_unless_the_time_has_gone_back_since() {
+        let compute_date_s = |(round, time_s)| {
+            CLOCK.compute_date_s(8999, Some(InputAge::Stored(LogTime { round: Round(round), time_s })))
+        };
+        assert_eq!([(5, 8000), (5, 9010), (5, 9011), (4, 8000)].map(compute_date_s), [8000, 9000, 0, 0]);
+    }
+
+    #[test]
+    fn an_input_without_a_stored_date_keeps_its_own_until_the_first_reset() {
+        let clocks = [BatchClock { first_valid_round: Round(0), ..CLOCK }, CLOCK];
+        assert_eq!(clocks.map(|clock| clock.compute_date_s(8000, None)), [8000, 0]);
+    }
+}

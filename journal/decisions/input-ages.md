@@ -1,0 +1,53 @@
+# An age is an upper bound, and is never corrected
+
+## The problem
+
+Up to 0.4.0 the log tried to keep each input's true age across steps of the clocks. The proposer measured a step on its monotonic clock, a round of its own decided it, and tables and devices moved their dates.
+That was right only if the proposer had run across the step. Seven tests were expected to fail, and [the clock bugs](../bugs/clocks/) show that most fixes opened another history.
+
+The reason is that two histories can look the same. All devices restart and their clocks then step forward by L; or the power is off for L, and saved clocks are then corrected.
+The inputs are fresh in the first and old in the second, and every disk, message and clock reading is equal. A rule can only choose which error it makes.
+
+## Options
+
+An abstract model ran 3,000 random histories of one device with outages, restarts and partitions.
+
+| option | expired inputs that counted | fresh inputs that expired |
+| --- | --- | --- |
+| Count the age in decided cycles, with correct clocks | 21% | 0 |
+| Upper bound, with correct clocks | 0 | 0.3% |
+| Upper bound, with frequent steps | 0.008% | 8% |
+
+Counting cycles needs no clock, but a night without power adds nothing to it. Measuring more steps cannot tell the two histories above apart.
+I chose the upper bound: an early expiry is listed in the answer and ends with the next reading, whereas a stale reading allocates water and nobody sees it. [The protocol](../../docs/protocol.md#input-ages) states the rules.
+
+## What the model did not show
+
+**A record waits.** In the model, a record reaches its table at once, so the date is the batch's time minus the record's age. In the product it waits at the leader for up to a window, and for any time if that leader is paused.
+That plain rule would have extended inputs under correct clocks (`a_record_that_waits_for_its_batch_loses_no_age`). I considered three remedies, by reasoning only.
+
+| remedy | drawback |
+| --- | --- |
+| The leader states how long it has held each record. | It costs bytes for each record, and misses the time in links and in paused processes. |
+| The earlier of that date and the device's own. | A device that boots in 1970 loses its reading. |
+| The same, but a device's date counts without limit only if a poll has confirmed its clock. | An unchecked wrong clock costs a window and two round timeouts of age. |
+
+I took the third. It also made the wait of a new input for a clock poll unnecessary.
+
+**A site's clocks can be wrong together.** Its members are adjacent, and the batch's time now dates inputs. So they poll before their first signature and after a jump.
+For the same reason, the root accepts a time that voids all dates only if its own time has gone back.
+
+**Clocks that step back return to used cycles,** which get no scheduled round. Without new readings, the next round came only after the clocks had passed the log's time again, and saw no step. The proposer therefore starts one.
+
+**A cut-off device must store its time.** My first version stored the log's time only with an outcome or a submission. A device that was cut off for 12 minutes and restarted twice then dated a new reading 12 minutes early
+(`saved_clocks_do_not_backdate_the_input_of_an_earlier_boot`). It now stores that time whenever it has advanced by half a period and a sixteenth of `max_input_age`.
+
+## The absence clock
+
+Adding the time between a decision and the next proposal loses each round's latency, and all time if rounds follow within a second. A tolerance on each increment would let a corrupt proposer gain it in every round.
+So a member keeps one origin for as long as the decisions agree with its own measurement. A proposer whose draft fails discards its measurement, since the other members may have restarted.
+
+## What remains
+
+- A backward step that is shorter than the time since the latest round, plus the tolerance, extends the inputs by its length. A running device could see it on its monotonic clock, but the log would have to decide that measurement, which is the mechanism that failed.
+- A log migration takes the void dates from the council's reports. If too few attest them, as in an epoch after the loss of the council, a voided date counts again once the clocks have reached it.
