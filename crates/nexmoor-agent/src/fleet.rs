@@ -13,7 +13,7 @@ use std::time::Duration;
 use nexmoor_core::agent::StartError;
 use nexmoor_core::crypto::{PublicKey, SoftwareVerifier};
 use nexmoor_core::distribution::{Readiness, ReadinessError, UpdateError};
-use nexmoor_core::manifest::{DescentError, SignedManifest};
+use nexmoor_core::manifest::{DecidedCouncil, DescentError, EpochRequired, SignedManifest};
 use nexmoor_core::stage::{Algorithm, Registry};
 use nexmoor_core::{Agent, AgentConfig, Instant, Manifest, Mesh};
 use tokio::sync::oneshot;
@@ -100,18 +100,20 @@ pub(crate) enum StoreError {
     )]
     InheritedEpoch(u32),
     #[error(
-        "the rotation has not read version {0}, and has another epoch, so lost devices could bind a cycle twice; run \
+        "the rotation has not read version {0}, and lacks the lost devices of its epochs, which could bring back outdated inputs; run \
          `nexmoor rotate-key operator` again with this --agent"
     )]
-    MisstatedEpoch(u32),
+    ForgottenEpoch(u32),
     #[error(
-        "the rotation has not read version {0}, and has another epoch, so lost devices could bind a cycle twice; restore \
+        "the rotation has not read version {0}, and lacks the lost devices of its epochs, which could bring back outdated inputs; restore \
          the former manifest.bin, and run `nexmoor rotate-key operator` again with this --agent. If only a stolen key has \
          signed that epoch, empty the data directory instead"
     )]
-    MisstatedEpochInCopy(u32),
+    ForgottenEpochInCopy(u32),
     #[error(transparent)]
     NotReady(#[from] ReadinessError),
+    #[error(transparent)]
+    EpochRequired(#[from] EpochRequired),
 }
 
 /// Refuses a `manifest` whose log migration would misread `cycle` of `earlier`.
@@ -125,6 +127,7 @@ struct SubmissionCheck {
     running: Arc<Mesh>,
     schedule: Option<ScheduleCheck>,
     readiness: Option<Readiness>,
+    council: Option<DecidedCouncil>,
     restores_devices: bool,
     starts_epoch: bool,
     /// Whether the running manifest is the newest one, and this device cannot show that a quorum ran it.
@@ -154,10 +157,10 @@ impl SubmissionCheck {
         if !omitted.is_empty() && !self.restores_devices {
             return Err(StoreError::OmittedDevices(format_names(newest, &omitted), version));
         }
-        if mesh.get_manifest().misstates_epoch(self.running.get_manifest()) {
-            return Err(StoreError::MisstatedEpoch(self.running.get_manifest().version));
+        if mesh.get_manifest().forgets_lost_devices(self.running.get_manifest()) {
+            return Err(StoreError::ForgottenEpoch(self.running.get_manifest().version));
         }
-        // Only `nexmoor plan --new-epoch` tells the operator to stop the other devices.
+        // Only the command that planned the epoch tells the operator to stop the other devices.
         let [epoch_version, known_epoch_version] = [mesh, newest]
             .map(|mesh| mesh.get_manifest().lineage.epoch.map_or(0, |epoch| epoch.first_version));
         if epoch_version > known_epoch_version
@@ -166,6 +169,7 @@ impl SubmissionCheck {
         {
             return Err(StoreError::InheritedEpoch(epoch_version));
         }
+        self.council.map(|council| council.check_retirements(mesh.get_manifest())).transpose()?;
         self.schedule.map(|check| check.check_mesh(mesh)).transpose()?;
         self.readiness.map(|readiness| readiness.check_mesh(mesh)).transpose()?;
         Ok(())
@@ -326,8 +330,8 @@ impl Fleet {
             earlier.version == version && *cycle >= earlier.workflow.policy.locate_cycle(unix_time).0
         });
         let history = manifest.check_history(&earlier).map_err(StoreError::from);
-        let result = match manifest.misstates_epoch(&earlier) {
-            true => Err(StoreError::MisstatedEpochInCopy(earlier.version)),
+        let result = match manifest.forgets_lost_devices(&earlier) {
+            true => Err(StoreError::ForgottenEpochInCopy(earlier.version)),
             false => history.and(check_cycle(manifest, &earlier, cycle)),
         };
         Ok(result.map_err(|error| FileError::new(&installed.get_manifest_path(), error))?)
@@ -440,6 +444,7 @@ impl Driver {
                     running: running.clone(),
                     schedule: (!options.renumber).then(|| ScheduleCheck(running.clone(), times)),
                     readiness: self.agent.get_readiness(self.get_now()).filter(|_| !is_repeated),
+                    council: self.agent.find_decided_council(),
                     restores_devices: options.restore_devices,
                     starts_epoch: options.start_epoch,
                     has_conflict: (running.get_neighbors(self.get_node()).iter())

@@ -118,6 +118,17 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
              workflow's processors. If the plan is at fault, submit a corrected one with a higher version.",
         );
     }
+    if status.is_epoch_required {
+        add_problem(
+            "epoch_required",
+            format!(
+                "Manifest version {} retires or replaces a quorum of the council, which could go on allocating the quota \
+                 by itself, so no round starts.",
+                status.manifest_version
+            ),
+            "Turn the retired and replaced devices off. Then run `nexmoor plan --new-epoch` and `nexmoor update-manifest`.",
+        );
+    }
     // A wiped council member is out of contact for as long as the log stalls, whatever its radio does.
     let is_only_stalled =
         status.is_log_stalled && status.neighbors.iter().all(|neighbor| neighbor.is_responsive);

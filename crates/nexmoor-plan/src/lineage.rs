@@ -38,6 +38,9 @@ pub(crate) fn build_lineage(
             (Some(Epoch { first_version: manifest.version, start_time }), lost)
         }
     };
+    if new_epoch.is_none() {
+        check_remaining_count(&previous_mesh, nodes.iter().flatten().count())?;
+    }
     // `previous` may never have run, so its added devices may have empty disks. They only fill vacancies.
     let council = &previous_mesh.get_first_configuration().council.members;
     let incumbents = Some(&previous.lineage.endorsers).filter(|nodes| !nodes.is_empty()).unwrap_or(council);
@@ -96,13 +99,30 @@ pub(crate) fn build_lineage(
     Ok(Lineage { key_history, ..lineage })
 }
 
+/// Refuses a plain change after which so few devices of `previous_mesh` remain that it retires a quorum of any council. Only
+/// an agent knows the decided council and the plans that have run, so `update-manifest` refuses the other cases.
+fn check_remaining_count(previous_mesh: &Mesh, remaining_count: usize) -> Result<(), PlanError> {
+    if remaining_count > previous_mesh.get_first_configuration().council.get_spare_count() {
+        return Ok(());
+    }
+    let device_count = previous_mesh.get_node_count();
+    Err(PlanError::new(format!(
+        "the plan retires or replaces {} of the {device_count} devices of version {}, and they could go on allocating the \
+         quota by themselves; turn those devices off and pass --new-epoch, or choose another --out for a new mesh",
+        device_count - remaining_count,
+        previous_mesh.get_manifest().version
+    )))
+}
+
 /// Returns further entries of [`Lineage::formerly_lost`] for `manifest`, which an older copy of the plan directory may have
 /// planned: the devices that `running` has retired or declared lost.
 pub(crate) fn list_forgotten_devices(manifest: &Manifest, running: &Manifest) -> Vec<(NodeId, u32)> {
     let (Lineage { lost, formerly_lost, .. }, lineage) = (&running.lineage, &manifest.lineage);
     let find_version = |running_node: Option<NodeId>| match running_node.filter(|node| !lost.contains(*node))
     {
-        Some(node) => formerly_lost.iter().find(|(other, _)| *other == node).map(|(_, version)| *version),
+        Some(node) => {
+            formerly_lost.iter().filter(|(other, _)| *other == node).map(|(_, version)| *version).max()
+        }
         None => Some(running.version),
     };
     let nodes = (0..).map(NodeId).zip(manifest.map_nodes(running));
@@ -129,6 +149,7 @@ fn list_replaced_keys(previous: &Manifest, manifest: &Manifest) -> Vec<(KeyPrefi
 pub(crate) fn build_available_lineage(
     previous: &Manifest,
     manifest: &Manifest,
+    new_epoch: Option<&NewEpoch>,
     unavailable: &[String],
 ) -> Result<Lineage, PlanError> {
     let mut names = unavailable.to_vec();
@@ -138,11 +159,11 @@ pub(crate) fn build_available_lineage(
         Mesh::new(Manifest { lineage: lineage.clone(), ..manifest.clone() })
             .is_ok_and(|mesh| mesh.can_start_without(&nodes))
     };
-    let planned = build_lineage(previous, manifest, None, &[])?;
+    let planned = build_lineage(previous, manifest, new_epoch, &[])?;
     if can_start(&planned) {
         return Ok(planned);
     }
-    Ok(Some(build_lineage(previous, manifest, None, &names)?).filter(can_start).unwrap_or(planned))
+    Ok(Some(build_lineage(previous, manifest, new_epoch, &names)?).filter(can_start).unwrap_or(planned))
 }
 
 /// Resets the cycles that a thief of the former operator key has used, and those that an epoch of release 0.3.0 has used

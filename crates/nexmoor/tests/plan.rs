@@ -114,7 +114,7 @@ fn the_next_plan_keeps_keys_and_addresses_and_archives_the_rest() {
         project.read_files(&["manifest.bin", "devices/retired/device.key", "devices/replaced/device.key"]);
 
     project.write_chain(&["added", "kept", "replaced"]);
-    let report = project.run_plan(&["--base-port", "47000", "--replace", "replaced"]).unwrap();
+    let report = project.run_plan(&["--base-port", "47000", "--replace", "replaced", "--new-epoch"]).unwrap();
     assert_eq!(
         report["changes"],
         json!({

@@ -20,3 +20,5 @@ A device that has decided rounds under a thief's epoch, which the rotation has n
 A device with an empty disk, or one that has missed the epoch, cannot check the rotation, and spreads it. Its neighbors cannot refuse it: a thief could then keep devices from every rotation by giving them an epoch.
 We considered two rules and built neither. Stopping the votes at the header of any new operator key would stop the rounds during each rotation. Stopping them beside a neighbor that has switched misses a council that is farther away.
 `known_issue_an_empty_disk_spreads_a_rotation_that_lacks_the_running_epoch` shows the loss of the epoch; no lost device returns in it.
+
+**Closed.** Every rotation of the operator key [starts an epoch](../../decisions/epoch-by-refusal.md) (`an_empty_disk_spreads_a_rotation_that_lacks_the_running_epoch_as_a_later_epoch`).

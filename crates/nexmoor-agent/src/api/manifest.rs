@@ -119,9 +119,10 @@ impl From<StoreError> for ApiError {
             | StoreError::ChangedReplicas(_)
             | StoreError::DivergedFromUndecided(_)
             | StoreError::MisdatedCycle(_)
-            | StoreError::MisstatedEpoch(_)
-            | StoreError::MisstatedEpochInCopy(_)
+            | StoreError::ForgottenEpoch(_)
+            | StoreError::ForgottenEpochInCopy(_)
             | StoreError::Refused(UpdateError::Descent(_)) => (StatusCode::CONFLICT, "diverged_plan"),
+            StoreError::EpochRequired(_) => (StatusCode::CONFLICT, "epoch_required"),
             StoreError::InheritedEpoch(_) => (StatusCode::CONFLICT, "inherited_epoch"),
             StoreError::RestoredDevices(..) | StoreError::OmittedDevices(..) => {
                 (StatusCode::CONFLICT, "restored_devices")

@@ -94,6 +94,8 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         is_catching_up: status.is_catching_up,
         is_in_contact: status.is_in_contact,
         is_log_stalled: status.is_log_stalled,
+        is_epoch_required: (driver.agent.find_decided_council())
+            .is_some_and(|council| council.check_retirements(mesh.get_manifest()).is_err()),
         acknowledgment_timeout_s: Some(
             driver.agent.get_acknowledgment_timeout().as_secs_f64().min(WaitOptions::MAX_TIMEOUT_S),
         ),

@@ -36,6 +36,8 @@ pub struct StatusReport {
     /// Whether a round is due and none is being decided.
     #[serde(default)]
     pub is_log_stalled: bool,
+    /// Whether the running manifest retires a quorum of the council that this device knows, and so needs a new epoch.
+    pub is_epoch_required: bool,
     /// The longest time from a submission to its acknowledgment in an ordinary cycle.
     #[serde(default)]
     pub acknowledgment_timeout_s: Option<f64>,

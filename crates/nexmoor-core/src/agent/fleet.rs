@@ -11,7 +11,7 @@ use super::{Agent, AgentConfig, StartError};
 use crate::crypto::PublicKey;
 use crate::distribution::{Readiness, UpdateError, UpdateStatus};
 use crate::link::LinkEvent;
-use crate::manifest::{ManifestHeader, SignedManifest, StageSpec};
+use crate::manifest::{DecidedCouncil, ManifestHeader, SignedManifest, StageSpec};
 use crate::protocol::Protocol;
 use crate::runtime::Runtime;
 use crate::time::Duration;
@@ -56,9 +56,10 @@ impl Agent {
             agent.distribution.accept_manifest(now, manifest.clone())?;
             let switch_time = agent.get_mesh_time(now) + agent.estimate_switch_delay(now, &manifest);
             let next = manifest.to_manifest().ok();
-            let is_abandoned = next
-                .as_ref()
-                .is_some_and(|next| agent.abandons_council(next) || agent.misreads_log(next, switch_time));
+            let running_version = agent.get_mesh().get_manifest().version;
+            let is_abandoned = next.as_ref().is_some_and(|next| {
+                next.get_epoch_version() > running_version || agent.misreads_log(next, switch_time)
+            });
             agent.distribution.set_council_abandoned(&header, is_abandoned);
             agent.protocol.runtime.environment.request_pass();
             agent.protocol.deliveries.is_retiring = next.is_some_and(|next| {
@@ -74,13 +75,21 @@ impl Agent {
         self.run_protocol(now, |agent| agent.distribution.set_council_abandoned(header, false));
     }
 
-    /// Returns whether `next` starts a new epoch, or retires so many council members that they are a quorum.
-    fn abandons_council(&self, next: &Manifest) -> bool {
-        let (running, council) =
-            (self.get_mesh().get_manifest(), &self.protocol.runtime.get_configuration().council);
-        let nodes = running.map_nodes(next);
-        let retired = council.members.iter().filter(|member| nodes[member.to_index()].is_none());
-        next.get_epoch_version() > running.version || retired.count() >= council.quorum.into()
+    /// Returns the council of the latest log that this disk knows to have run, or else of the earliest that it knows.
+    pub fn find_decided_council(&self) -> Option<DecidedCouncil> {
+        let (runtime, manifest) = (&self.protocol.runtime, self.get_mesh().get_manifest());
+        if self.is_manifest_decided() {
+            let find_key = |node: NodeId| Some(manifest.devices[node.to_index()].get_key_prefix());
+            return Some(DecidedCouncil::new(
+                manifest.version,
+                &runtime.get_configuration().council,
+                find_key,
+            ));
+        }
+        // A log with a decision replaces the earlier ones.
+        let log = runtime.get_member_state().earlier_logs.first()?;
+        let find_key = |node| log.index.list_devices().find(|(other, _)| *other == node).map(|(_, key)| *key);
+        Some(DecidedCouncil::new(log.index.version, log.councils.first()?, find_key))
     }
 
     /// Returns whether the log migration of `next` could misread what the running log decides until `switch_time`.

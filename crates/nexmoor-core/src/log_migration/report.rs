@@ -7,7 +7,6 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::selection::has_dissolved_council;
 use crate::ids::collect_unique_ids;
 use crate::manifest::{KeyPrefix, ParameterField};
 use crate::storage::{EarlierLog, MemberState};
@@ -161,8 +160,7 @@ pub(super) fn build_report(
         (table.get_id(), collect_unique_ids(nodes.map(|node| mesh.get_node_region(*node))))
     };
     let next_round = get_next_round(member);
-    let is_recovery = mesh.get_manifest().is_epoch_pending(next_round)
-        || has_dissolved_council(mesh, &councils, next_round);
+    let is_recovery = mesh.get_manifest().is_epoch_pending(next_round);
     let has_left_site = |log: &EarlierLog| {
         let (members, key) =
             (&log.index.site_members, mesh.get_manifest().devices[node.to_index()].get_key_prefix());

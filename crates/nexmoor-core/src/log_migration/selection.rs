@@ -69,16 +69,6 @@ fn is_complete_from(report: &Report, round: Round) -> bool {
     report.complete_from.is_some_and(|first_round| first_round <= round)
 }
 
-/// Returns whether a quorum of one of `councils`, which may decide `next_round`, is retired or has been declared lost.
-pub(super) fn has_dissolved_council<'a>(
-    mesh: &Mesh,
-    councils: impl IntoIterator<Item = &'a FormerCommittee>,
-    next_round: Round,
-) -> bool {
-    let (lineage, version) = (&mesh.get_manifest().lineage, get_log_version(next_round) as u32);
-    councils.into_iter().any(|council| lineage.omit_formerly_lost(council, version).is_dissolved())
-}
-
 impl<'a> ReportSet<'a> {
     pub(super) fn new(mesh: &'a Mesh, reports: impl IntoIterator<Item = &'a Arc<Signed<Report>>>) -> Self {
         Self { mesh, reports: reports.into_iter().map(|signed| &signed.content).collect() }
@@ -114,21 +104,18 @@ impl<'a> ReportSet<'a> {
             || (council.get_spare_count() > 0 && manifest.is_epoch_pending(self.get_next_round()))
     }
 
-    /// Returns whether the operator has given up a council: by an epoch, by retiring a quorum of the one that most
-    /// reports name, or by retiring a quorum of the founders while the endorsers know no decision.
+    /// Returns whether the log migration may proceed without a proven checkpoint. Only an epoch allows that, since a council
+    /// that does not report may still run, even if it is retired.
     fn is_recovery(&self) -> bool {
-        let knows_decision = self.get_next_round() > Round(0);
-        let informed = self.reports.iter().filter(|report| {
-            !report.councils.is_empty() && (report.next_round > Round(0) || !knows_decision)
-        });
-        let dissolved = informed
-            .clone()
-            .filter(|report| has_dissolved_council(self.mesh, &report.councils, report.next_round));
-        let founders = &self.mesh.get_manifest().lineage.founders;
-        self.starts_epoch()
-            || 2 * dissolved.count() > informed.count()
-            || (founders.as_ref().is_some_and(FormerCommittee::is_dissolved)
-                && self.clone().retain_consistent(None).is_attested_by(&self.get_endorsers(), None))
+        self.mesh.get_manifest().is_epoch_pending(self.get_next_round())
+    }
+
+    /// Returns whether two reporters know a decision of a later log than that of `candidate`. In an epoch, the manifest may
+    /// come from a copy of the plan directory that lacks an earlier epoch, whose lost devices still attest `candidate`.
+    fn has_later_log(&self, candidate: Option<CheckpointId>) -> bool {
+        let version = get_log_version(get_round(candidate));
+        let witnesses = self.reports.iter().filter(|report| get_log_version(report.next_round) > version);
+        witnesses.count() >= MIN_EPOCH_WITNESS_COUNT
     }
 
     /// Returns the endorsers, the first council and the devices that `mention_count` reports name, except lost ones. In a
@@ -425,6 +412,7 @@ impl<'a> ReportSet<'a> {
         // The earliest is preferred, since a proposal that was not decided may use up a cycle.
         let selected = collect_unique_ids(candidates.chain([None]))
             .into_iter()
+            .filter(|candidate| !(self.is_recovery() && self.has_later_log(*candidate)))
             .find(|candidate| self.clone().proves_checkpoint(*candidate));
         let (checkpoint, recovery_sources) = match selected {
             Some(id) => {

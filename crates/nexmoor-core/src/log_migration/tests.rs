@@ -115,6 +115,24 @@ fn formerly_lost_members_count_only_with_all_other_members_and_two_intact_ones()
     assert!(!has_checkpoint(6, &[create_reports(0..7, &[9], 9)]));
 }
 
+/// Members 0 to 4 were lost in an epoch, of which the manifest knows nothing, and the others have continued without them.
+#[test]
+fn an_epoch_takes_no_checkpoint_from_before_a_log_that_two_reporters_know() {
+    let select_checkpoint = |witness_count: u32| {
+        let mut later = create_reports(5..5 + witness_count, &[1_000_000_009], 1_000_000_009);
+        later.iter_mut().for_each(|report| report.councils = vec![create_council(5..7)]);
+        let epoch = Some(Epoch { first_version: 100_001, start_time: Duration::ZERO });
+        let inheritance = select_inheritance(
+            Lineage { epoch, ..Lineage::default() },
+            &[create_reports(0..5, &[9], 9), later],
+        );
+        inheritance.unwrap().checkpoint
+    };
+    assert_ne!(select_checkpoint(2), Some(create_checkpoint(9)));
+    // A single reporter may be corrupt.
+    assert_eq!(select_checkpoint(1), Some(create_checkpoint(9)));
+}
+
 #[test]
 fn one_lock_in_a_quorum_selects_its_checkpoint() {
     let (locked, prepared) = (create_reports(0..1, &[9, 10], 10), create_reports(1..3, &[9, 10], 9));
@@ -180,13 +198,15 @@ fn members_that_have_left_the_log_at_different_times_vouch_for_its_checkpoint() 
 }
 
 #[test]
-fn one_report_of_a_dissolved_council_starts_no_recovery() {
+fn a_retired_quorum_is_recovered_from_only_in_an_epoch() {
     let mut forged = create_reports(0..1, &[9], 9);
     forged[0].councils[0].members = NodeSet::default();
     assert_eq!(select_round(&[forged, create_reports(1..5, &[9], 9), create_empty_reports(5..7)]), None);
     let mut survivors = create_reports(0..2, &[9], 9);
     survivors.iter_mut().for_each(|report| report.councils[0].members = (0..2).map(NodeId).collect());
-    assert_eq!(select_round(&[survivors, create_empty_reports(2..7)]), Some(0));
+    let groups = [survivors, create_empty_reports(2..7)];
+    assert_eq!(select_round(&groups), None);
+    assert!(select_inheritance(create_epoch(), &groups).is_some_and(|inheritance| !inheritance.is_complete));
 }
 
 #[test]

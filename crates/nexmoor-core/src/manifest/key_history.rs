@@ -150,22 +150,19 @@ impl Manifest {
         Err(DescentError::ReusedVersion(version, difference))
     }
 
-    /// Returns whether a device that runs `running` would go on voting, although this manifest has an epoch or lost devices
-    /// that `running` lacks. An epoch stops only the devices that run an earlier version.
-    pub fn has_stale_epoch(&self, running: &Self) -> bool {
-        let (epoch_version, nodes) = (self.get_epoch_version(), self.map_nodes(running));
-        let mut lost = self.lineage.lost.iter().filter_map(|node| *nodes.get(node.to_index())?);
-        (1..=running.version).contains(&epoch_version)
-            && (epoch_version > running.get_epoch_version()
-                || lost.any(|node| !running.lineage.lost.contains(node)))
-    }
-
-    /// Returns whether this manifest of a later operator key would fail to stop lost devices, because its rotation has not
-    /// read `running`.
-    pub fn misstates_epoch(&self, running: &Self) -> bool {
-        let lacks_epoch = self.get_epoch_version() < running.get_epoch_version()
-            && running.get_epoch_version() < self.version;
-        self.get_generation() > running.get_generation() && (lacks_epoch || self.has_stale_epoch(running))
+    /// Returns whether this manifest of a later operator key does not know of a device that an epoch of `running` has declared
+    /// lost, because its rotation has not read `running`. Such devices could attest an outdated checkpoint.
+    pub fn forgets_lost_devices(&self, running: &Self) -> bool {
+        let nodes = running.map_nodes(self);
+        let lost = running.lineage.lost.iter().map(|node| (node, running.get_epoch_version()));
+        let is_forgotten = |(node, version): (NodeId, u32)| {
+            nodes.get(node.to_index()).copied().flatten().is_some_and(|node| {
+                !self.lineage.lost.contains(node)
+                    && !self.lineage.was_lost_after(node, version.saturating_sub(1))
+            })
+        };
+        self.get_generation() > running.get_generation()
+            && lost.chain(running.lineage.formerly_lost.iter().copied()).any(is_forgotten)
     }
 
     /// Returns the devices of `earlier` that this manifest lacks, and may never have known, by their ids in `earlier`.

@@ -27,13 +27,6 @@ pub struct FormerCommittee {
     pub spare_count: u8,
 }
 
-impl FormerCommittee {
-    /// Returns whether so many members are retired or lost that they were a quorum.
-    pub fn is_dissolved(&self) -> bool {
-        self.members.get_count() <= self.spare_count.into()
-    }
-}
-
 impl From<&Committee> for FormerCommittee {
     fn from(committee: &Committee) -> Self {
         let members = committee.members.iter().copied().collect();

@@ -4,14 +4,12 @@ use std::time::SystemTime;
 
 use nexmoor_core::Manifest;
 use nexmoor_core::crypto::{Digest, SigningKey};
-use nexmoor_core::manifest::{
-    Epoch, OperatorCertificate, OrderRules, SignedManifest, VERSIONS_PER_GENERATION,
-};
+use nexmoor_core::manifest::{OperatorCertificate, OrderRules, SignedManifest, VERSIONS_PER_GENERATION};
 
 use super::{KeyRole, compute_next_version, generate_key, get_public_key};
 use crate::lineage::{build_available_lineage, list_forgotten_devices};
 use crate::plan::sign_manifest;
-use crate::{DEFAULT_SCHEDULE_DELAY, PlanError};
+use crate::{DEFAULT_SCHEDULE_DELAY, NewEpoch, PlanError};
 
 /// What an agent has reported about the running mesh. The default stands for no agent.
 #[derive(Default)]
@@ -22,8 +20,8 @@ pub struct RunningState {
     pub is_ancestor: bool,
     /// The archived manifests that the mesh may run before the rotation, apart from `manifest`.
     pub pending_ancestors: Vec<Manifest>,
-    /// The epoch of an agent that is out of contact, whose manifest may be outdated.
-    pub unconfirmed_epoch: Option<Epoch>,
+    /// The manifest of an agent that is out of contact, which may be outdated.
+    pub unconfirmed_manifest: Option<Manifest>,
     /// The names of the devices that are down.
     pub unavailable: Vec<String>,
     /// The versions of the parameters and of the suspension list.
@@ -50,7 +48,7 @@ pub fn rotate_daily_key(
     issue_daily_key(previous, manifest, operator_key, retained_signatures, running)
 }
 
-/// Replaces the operator key and the daily key, and continues the cycle numbers of `running`.
+/// Replaces the operator key and the daily key in a new epoch, which continues the cycle numbers of `running`.
 /// The other parameters are as for [`rotate_daily_key`].
 pub fn rotate_operator_key(
     previous: &Manifest,
@@ -97,7 +95,18 @@ fn issue_daily_key(
     let daily_key = generate_key()?;
     manifest.delegation.daily_key = Some(get_public_key(&daily_key));
     manifest.workflow.policy.absence_timeout = previous.get_absence_timeout();
-    manifest.lineage = build_available_lineage(previous, &manifest, &running.unavailable)?;
+    // No device can refuse a new operator key, whatever the manifest omits. As an epoch it stops every earlier log.
+    let new_epoch = (manifest.get_generation() > previous.get_generation()).then(|| NewEpoch {
+        unix_time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        lost: previous
+            .lineage
+            .lost
+            .iter()
+            .map(|node| previous.devices[node.to_index()].name.to_string())
+            .collect(),
+    });
+    manifest.lineage =
+        build_available_lineage(previous, &manifest, new_epoch.as_ref(), &running.unavailable)?;
     // `previous` has not run, so the cycles to keep are those of its ancestor.
     if let Some(ancestor) = running.manifest.as_ref().filter(|_| running.is_ancestor)
         && let Some(reset) =
@@ -120,20 +129,9 @@ fn issue_daily_key(
     }
     if let Some(running) = &running.manifest {
         manifest.lineage.order_rules = OrderRules::from_running(running, &manifest);
-        manifest.lineage.formerly_lost.extend(list_forgotten_devices(&manifest, running));
-        // The epoch's version stops the lost devices as soon as they see this manifest's header.
-        let running_epoch = running.lineage.epoch.filter(|epoch| epoch.first_version < manifest.version);
-        manifest.lineage.epoch =
-            running_epoch.into_iter().chain(manifest.lineage.epoch).max_by_key(|epoch| epoch.first_version);
     }
-    // Without the running manifest, the mesh may have run another one with the epoch's version.
-    let repeats_epoch = match &running.manifest {
-        Some(running) => manifest.misstates_epoch(running),
-        None => manifest.get_generation() > previous.get_generation(),
-    };
-    if repeats_epoch {
-        let epoch = manifest.lineage.epoch.or(running.unconfirmed_epoch);
-        manifest.lineage.epoch = epoch.map(|epoch| Epoch { first_version: manifest.version - 1, ..epoch });
+    if let Some(running) = running.manifest.as_ref().or(running.unconfirmed_manifest.as_ref()) {
+        manifest.lineage.formerly_lost.extend(list_forgotten_devices(&manifest, running));
     }
     match retained_signatures {
         Some(_) => manifest.lineage.order_rules.retain_values(&running.order_versions),

@@ -41,9 +41,9 @@ fn the_manifest_is_signed_and_lists_the_public_keys() {
 
 #[test]
 fn only_replaced_and_added_devices_get_new_keys() {
-    let first = plan_names(&["retired", "kept", "replaced"], KeySource::Seeded(1)).unwrap();
-    let second = plan_next(&first, &["kept", "replaced"], &["replaced".into()]).unwrap();
-    let third = plan_next(&second, &["kept", "replaced", "retired"], &[]).unwrap();
+    let first = plan_names(&["retired", "kept", "replaced", "other"], KeySource::Seeded(1)).unwrap();
+    let second = plan_next(&first, &["kept", "replaced", "other"], &["replaced".into()]).unwrap();
+    let third = plan_next(&second, &["kept", "replaced", "retired", "other"], &[]).unwrap();
     assert_eq!((third.mesh.get_manifest().version, &third.operator_key), (3, &first.operator_key));
     assert_eq!(get_secrets(&third, 0), get_secrets(&first, 1));
     assert_eq!(get_secrets(&third, 1), get_secrets(&second, 1));

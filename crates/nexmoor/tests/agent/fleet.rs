@@ -89,7 +89,7 @@ async fn invalid_manifests_are_refused_with_the_cause() {
     submit_file("plan", 0, "manifest version 2 is stored");
     submit_file("plan/archive/1", 1, "this device already has version 2");
 
-    mesh.run_checked("plan . --out plan --replace 0", 0, "Replaced: 0");
+    mesh.run_checked("plan . --out plan --replace 0 --new-epoch", 0, "Replaced: 0");
     submit_file("plan", 0, "manifest version 3 is stored");
     agent.kill_process();
     mesh.run_checked("agent device0", 4, "this key of device 0 is retired: manifest version 3");

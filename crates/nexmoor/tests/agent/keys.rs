@@ -167,7 +167,7 @@ async fn rotations_and_later_plans_retain_the_parameters() {
         "Retained parameters: quota_m3=7",
     );
     mesh.run_checked("plan . --out plan", 0, "Manifest version 100002");
-    mesh.update_manifest("plan", &agents, 100_002).await;
+    mesh.update_manifest("plan --start-epoch", &agents, 100_002).await;
     assert_quota(&agents, Some(7.0)).await;
     set_quota(&mesh, &agents[0], "9 --key plan/daily.key", 0, "saved");
     assert_quota(&agents, Some(9.0)).await;
@@ -176,7 +176,7 @@ async fn rotations_and_later_plans_retain_the_parameters() {
 #[tokio::test]
 async fn a_device_that_a_stolen_key_retired_needs_only_the_new_manifest() {
     let (mesh, mut agents) = start_mesh(1).await;
-    mesh.run_checked("plan . --out stolen --replace 0", 0, "Replaced: 0");
+    mesh.run_checked("plan . --out stolen --replace 0 --new-epoch", 0, "Replaced: 0");
     mesh.run_checked(&format!("update-manifest stolen --agent {}", agents[0].address), 0, "is stored");
     agents[0].kill_process();
     mesh.run_checked("agent device0", 4, "is retired");

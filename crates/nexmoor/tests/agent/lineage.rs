@@ -359,19 +359,6 @@ async fn a_drop_of_the_parameters_whose_version_the_mesh_has_run_is_refused() {
     run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "version 2 in its use of --drop-parameters");
 }
 
-#[tokio::test]
-async fn a_rotation_from_a_backup_starts_its_unsubmitted_epoch_after_the_running_version() {
-    let (mesh, agents) = start_mesh(1).await;
-    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
-    mesh.update_manifest("plan", &agents, 2).await;
-    agents[0].wait_for_fresh_answer().await;
-    mesh.run_checked("plan . --out backup --new-epoch", 0, "New epoch");
-    run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 0, "version 100001");
-    run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "inherits the new epoch of version 100000,");
-    run_at_agent(&mesh, &agents[0], "update-manifest backup --start-epoch --wait", 0, "version 100001");
-    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
-}
-
 /// Returns the first binding round that `agent` offers from `first_round` on.
 fn wait_for_binding(agent: &TestAgent, first_round: u64) -> u64 {
     let deadline = std::time::Instant::now() + crate::harness::TIMEOUT;
@@ -485,10 +472,11 @@ async fn a_device_takes_a_manifest_without_its_schedule_once_its_bound_cycle_has
 
 const OFFLINE_ROTATION: &str = "rotate-key operator backup --drop-parameters";
 
-/// Returns a stopped mesh that has run an epoch, which the rotation in `backup` lacks.
+/// Returns a stopped mesh that has lost device 3 in an epoch, which the rotation in `backup` lacks.
 async fn plan_rotation_without_epoch() -> (TestMesh, Vec<TestAgent>) {
-    let (mesh, mut agents) = start_mesh(2).await;
-    mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
+    let (mesh, mut agents) = start_mesh(4).await;
+    agents.pop();
+    mesh.run_checked("plan . --out plan --new-epoch --lost 3", 0, "New epoch");
     mesh.update_manifest("plan", &agents, 2).await;
     agents[0].wait_for_fresh_answer().await;
     agents.iter_mut().for_each(TestAgent::kill_process);
@@ -496,67 +484,91 @@ async fn plan_rotation_without_epoch() -> (TestMesh, Vec<TestAgent>) {
     (mesh, agents)
 }
 
+fn start_devices(mesh: &TestMesh, indexes: std::ops::Range<usize>) -> Vec<TestAgent> {
+    indexes.map(|index| mesh.start_device(&format!("device{index}"))).collect()
+}
+
+/// Returns the first version of the epoch that `agent` runs.
+async fn fetch_epoch_version(mesh: &TestMesh, agent: &TestAgent) -> u32 {
+    let recovery_key = DeviceDirectory::new(mesh.get_path("device0")).read_identity().unwrap().recovery_key;
+    let bytes = agent.client.get_signed_manifest().await.unwrap();
+    SignedManifest::decode(bytes, &recovery_key).unwrap().get_header().epoch_version
+}
+
 #[tokio::test]
 async fn a_copied_rotation_that_lacks_the_running_epoch_is_refused() {
     let (mesh, _) = plan_rotation_without_epoch().await;
     let installed_path = mesh.get_path("device0/manifest.bin");
     fs::copy(mesh.get_path("backup/manifest.bin"), &installed_path).unwrap();
-    mesh.run_checked("agent device0", 1, "has not read version 2, and has another epoch");
+    mesh.run_checked("agent device0", 1, "has not read version 2, and lacks the lost devices");
     fs::copy(mesh.get_path("plan/manifest.bin"), &installed_path).unwrap();
-    let agents = ["device0", "device1"].map(|name| mesh.start_device(name));
-    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
+    assert_settled(&start_devices(&mesh, 0..3)[0].wait_for_fresh_answer().await, 0.25, 1);
 }
 
-/// See `journal/bugs/fleet/backup_rotation_forgets_epoch.md`.
 #[tokio::test]
-#[should_panic(expected = "the mesh has dropped its epoch")]
-async fn known_issue_an_empty_disk_spreads_a_rotation_that_lacks_the_running_epoch() {
+async fn an_empty_disk_spreads_a_rotation_that_lacks_the_running_epoch_as_a_later_epoch() {
     let (mesh, _) = plan_rotation_without_epoch().await;
     fs::copy(mesh.get_path("backup/manifest.bin"), mesh.get_path("device1/manifest.bin")).unwrap();
     fs::remove_dir_all(mesh.get_path("device1/data")).unwrap();
-    let agents = ["device0", "device1"].map(|name| mesh.start_device(name));
-    agents[0]
-        .wait_for_status(|status| status.manifest_version > 2 || has_problem(status, "update_failed"))
-        .await;
-    let recovery_key = DeviceDirectory::new(mesh.get_path("device0")).read_identity().unwrap().recovery_key;
-    let running = DeviceDirectory::new(mesh.get_path("device0/data")).read_manifest(&recovery_key).unwrap();
-    assert!(running.lineage.epoch.is_some(), "the mesh has dropped its epoch");
+    let agents = start_devices(&mesh, 0..3);
+    agents[0].wait_for_status(|status| status.manifest_version > 2).await;
+    // A lost device stops voting at the header of an epoch above its own version.
+    assert_eq!(fetch_epoch_version(&mesh, &agents[0]).await, 100_001);
 }
 
 #[tokio::test]
 async fn a_rotation_that_lacks_the_running_epoch_is_refused_until_it_has_read_any_agent() {
     let (mesh, mut agents) = plan_rotation_without_epoch().await;
-    // Without device 1, this agent is out of contact.
+    // Without the other devices, this agent is out of contact.
     agents[0] = mesh.start_device("device0");
-    run_at_agent(&mesh, &agents[0], "update-manifest backup --start-epoch", 1, "again with this --agent");
+    run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "again with this --agent");
     run_at_agent(&mesh, &agents[0], OFFLINE_ROTATION, 0, "version 200001");
-    run_at_agent(&mesh, &agents[0], "update-manifest backup --start-epoch --wait", 0, "version 200001");
-    agents[1] = mesh.start_device("device1");
+    run_at_agent(&mesh, &agents[0], "update-manifest backup --wait", 0, "version 200001");
+    let _others = start_devices(&mesh, 1..4);
     assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
 }
 
 #[tokio::test]
-async fn a_rotation_repeats_an_epoch_that_has_the_running_version_and_other_lost_devices() {
-    let (mesh, agents) = start_mesh(4).await;
-    mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
-    mesh.update_manifest("plan", &agents, 2).await;
-    agents[0].wait_for_fresh_answer().await;
-    mesh.run_checked("plan . --out backup --new-epoch --lost 3", 0, "New epoch");
-    run_at_agent(&mesh, &agents[0], "rotate-key operator backup", 0, "version 100001");
-    run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "inherits the new epoch of version 100000,");
+async fn a_rotation_starts_its_epoch_after_any_running_version_with_or_without_an_agent() {
+    for has_agent in [true, false] {
+        let (mesh, mut agents) = start_mesh(1).await;
+        mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+        mesh.update_manifest("plan", &agents, 2).await;
+        agents[0].wait_for_fresh_answer().await;
+        mesh.run_checked("plan . --out backup --new-epoch", 0, "New epoch");
+        if !has_agent {
+            agents[0].kill_process();
+        }
+        run_at_agent(&mesh, &agents[0], OFFLINE_ROTATION, 0, "New epoch");
+        agents[0].kill_process();
+        agents[0] = mesh.start_device("device0");
+        mesh.update_manifest("backup", &agents, 100_001).await;
+        assert_eq!(fetch_epoch_version(&mesh, &agents[0]).await, 100_001);
+        assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
+    }
 }
 
 #[tokio::test]
-async fn a_rotation_without_an_agent_starts_its_epoch_after_any_running_version() {
-    let (mesh, mut agents) = start_mesh(1).await;
-    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
-    mesh.update_manifest("plan", &agents, 2).await;
-    agents[0].wait_for_fresh_answer().await;
-    mesh.run_checked("plan . --out backup --new-epoch", 0, "New epoch");
+async fn plans_that_together_retire_a_quorum_of_the_council_need_an_epoch_by_any_route() {
+    let (mesh, mut agents) = start_mesh(4).await;
+    agents.truncate(1);
+    mesh.run_checked("plan . --out plan --replace 1 --replace 2 --replace 3", 1, "3 of the 4 devices");
+    mesh.run_checked("plan . --out plan --replace 1 --replace 2", 0, "Manifest version 2");
+    mesh.run_checked("plan . --out plan --replace 3", 0, "Manifest version 3");
+    run_at_agent(&mesh, &agents[0], "update-manifest plan", 1, "since version 1, 3 of the 4 council members");
+
     agents[0].kill_process();
-    run_at_agent(&mesh, &agents[0], "rotate-key operator backup --drop-parameters", 0, "version 100001");
+    fs::copy(mesh.get_path("plan/manifest.bin"), mesh.get_path("device0/manifest.bin")).unwrap();
     agents[0] = mesh.start_device("device0");
-    run_at_agent(&mesh, &agents[0], "update-manifest backup", 1, "inherits the new epoch of version 100000,");
+    agents.extend(["1", "2", "3"].map(|name| mesh.install_device(name, &format!("replacement{name}"))));
+    agents[0].wait_for_status(|status| has_problem(status, "epoch_required")).await;
+    mesh.run_checked("plan . --out plan", 0, "Manifest version 4");
+    run_at_agent(&mesh, &agents[0], "update-manifest plan", 1, "again with --new-epoch");
+
+    mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
+    mesh.update_manifest("plan", &agents, 5).await;
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
+    assert!(!has_problem(&agents[0].client.get_status().await.unwrap(), "epoch_required"));
 }
 
 /// Returns a mesh with version 3 in `plan`, and device 0 under a stray version 2. Device 1 is off.

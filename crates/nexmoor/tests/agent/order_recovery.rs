@@ -53,7 +53,7 @@ async fn replacing_a_quorum_keeps_a_quota_that_was_set_during_a_rotation() {
     mesh.update_manifest("plan", &agents, 2).await;
     assert_eq!(fetch_parameter(&agents, "quota_m3").await, Some(2.0));
     agents.truncate(1);
-    mesh.run_checked("plan . --out plan --replace 1 --replace 2 --replace 3", 0, "Replaced");
+    mesh.run_checked("plan . --out plan --replace 1 --replace 2 --replace 3 --new-epoch", 0, "Replaced");
     agents.extend(["1", "2", "3"].map(|name| mesh.install_device(name, &format!("replacement{name}"))));
     mesh.update_manifest("plan", &agents, 3).await;
     let quota = fetch_parameter(&agents, "quota_m3").await;

@@ -138,7 +138,7 @@ async fn the_stored_operator_key_becomes_the_recovery_key() {
     fs::remove_dir_all(directory.get_path("plan/devices")).unwrap();
     directory.run_checked("plan district --out plan", 0, "Manifest version 100002");
     assert!(!directory.get_path("plan/devices").exists());
-    directory.update_manifest("plan", &agents, 100_002).await;
+    directory.update_manifest("plan --start-epoch", &agents, 100_002).await;
     assert_stored_values(&directory, list_clients(&agents)).await;
     let submission = format!("set-parameter quota_m3=20 --key plan/daily.key --agent {}", agents[0].address);
     directory.run_checked(&submission, 0, "saved");

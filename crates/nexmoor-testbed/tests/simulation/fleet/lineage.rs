@@ -7,6 +7,7 @@ use std::time::Duration;
 use nexmoor_core::Mesh;
 use nexmoor_core::distribution::ReadinessError;
 use nexmoor_core::input::SignedSuspension;
+use nexmoor_core::manifest::EpochRequired;
 use nexmoor_plan::{NewEpoch, rotate_daily_key};
 
 use super::epochs::{start_epoch, suspend_devices, wipe_disks};
@@ -23,6 +24,11 @@ fn replace_devices(simulation: &mut Simulation, deployment: &Deployment, devices
     simulation.run_for(0.1);
 }
 
+fn declare_epoch(simulation: &Simulation, deployment: &Deployment) -> Deployment {
+    let new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost: Vec::new() });
+    Deployment { new_epoch, ..deployment.clone() }
+}
+
 #[test]
 fn devices_that_are_replaced_by_one_plan_each_do_not_start_a_second_log() {
     let scenario = create_small_scenario(4);
@@ -33,8 +39,12 @@ fn devices_that_are_replaced_by_one_plan_each_do_not_start_a_second_log() {
     (4..7).for_each(|device| simulation.submit_input(NodeId(device), &[1.0]).unwrap());
     simulation.run_for(20.0);
     assert_eq!(simulation.submit_manifest(NodeId(3), 4), Some(Ok(())));
-    wait_for_value(&mut simulation, 4, 1.5, 90.0);
-    check_settled_values(&simulation, 4, 1.5);
+    simulation.run_for(90.0);
+    assert!(check_settled_values(&simulation, 4, f64::NAN).is_empty());
+    let epoch = declare_epoch(&simulation, &scenario.deployment);
+    submit_update(&mut simulation, &epoch, 3);
+    wait_for_value(&mut simulation, 5, 1.5, 90.0);
+    check_settled_values(&simulation, 5, 1.5);
     list_binding_rounds(&simulation);
 }
 
@@ -43,7 +53,9 @@ fn a_fleet_that_is_replaced_as_a_whole_binds_no_cycle_again() {
     let scenario = create_small_scenario(4);
     let mut simulation = start_simulation(&scenario, 2);
     crash_devices(&mut simulation, 0..4, 1e6);
-    replace_devices(&mut simulation, &scenario.deployment, 0..4);
+    let epoch = declare_epoch(&simulation, &scenario.deployment);
+    replace_devices(&mut simulation, &epoch, 0..4);
+    assert_eq!(simulation.submit_manifest(NodeId(4), 2), Some(Ok(())));
     (4..8).for_each(|device| simulation.submit_input(NodeId(device), &[1.0]).unwrap());
     simulation.run_until(90.0);
     assert_eq!(list_binding_rounds(&simulation), [(0, 1), (1, 2)]);
@@ -79,11 +91,12 @@ fn lost_devices_that_return_together_do_not_bind_the_cycle_of_their_epoch() {
 }
 
 #[test]
-fn a_council_stops_voting_once_it_holds_a_manifest_that_retires_its_quorum() {
+fn a_council_stops_voting_once_it_holds_an_epoch_that_retires_its_quorum() {
     let scenario = create_small_scenario(4);
     let mut simulation = start_simulation(&scenario, 5);
     simulation.run_until(52.0);
-    replace_devices(&mut simulation, &scenario.deployment, 0..3);
+    let epoch = declare_epoch(&simulation, &scenario.deployment);
+    replace_devices(&mut simulation, &epoch, 0..3);
     assert_eq!(simulation.submit_manifest(NodeId(3), 2), Some(Ok(())));
     simulation.run_for(2.0);
     // Device 3 runs the manifest at once, and the retired devices only after the delay.
@@ -93,15 +106,21 @@ fn a_council_stops_voting_once_it_holds_a_manifest_that_retires_its_quorum() {
 }
 
 #[test]
-#[should_panic(expected = "), (1, 2, Round(")]
-fn known_issue_a_retired_quorum_that_is_cut_off_and_runs_binds_the_same_cycles() {
+fn a_retired_quorum_that_is_cut_off_and_runs_shares_no_cycle_with_the_remaining_devices() {
     let scenario = create_small_scenario(4);
     let mut simulation = start_simulation(&scenario, 6);
     add_partition(&mut simulation, [0..3, 3..4], 1e6);
-    replace_devices(&mut simulation, &scenario.deployment, 0..3);
-    restart_under_manifest(&mut simulation, 2, 3..4);
+    let error = simulation.plan_update(&scenario.deployment, &["0", "1", "2"].map(Into::into)).err().unwrap();
+    assert!(error.to_string().contains("pass --new-epoch"), "{error}");
+
+    // No single one of these plans needs an epoch, and the remaining device gets the last one unchecked.
+    (0..3).for_each(|index| replace_devices(&mut simulation, &scenario.deployment, index..index + 1));
+    restart_under_manifest(&mut simulation, 4, 3..7);
     simulation.run_until(150.0);
-    list_binding_rounds(&simulation);
+    assert_eq!(list_binding_rounds(&simulation), [(0, 1), (1, 1), (2, 1)]);
+    let agent = simulation.get_agent(NodeId(3)).unwrap();
+    let result = agent.find_decided_council().unwrap().check_retirements(agent.get_mesh().get_manifest());
+    assert_eq!(result, Err(EpochRequired { manifest_version: 1, retired_count: 3, member_count: 4 }));
 }
 
 #[test]
@@ -293,7 +312,7 @@ fn a_plan_that_retires_nobody_can_avoid_a_suspended_council() {
 }
 
 #[test]
-fn a_rotation_from_a_backup_keeps_the_running_epoch() {
+fn a_rotation_from_a_backup_starts_an_epoch_after_the_running_one() {
     let simulation = Simulation::new(&create_small_scenario(5), 1).unwrap();
     let plan = simulation.get_plan();
     let mut running = plan.mesh.get_manifest().clone();
@@ -306,7 +325,7 @@ fn a_rotation_from_a_backup_keeps_the_running_epoch() {
         None,
         &nexmoor_plan::RunningState { manifest: Some(running), ..Default::default() },
     );
-    assert_eq!(rotation.unwrap().signed_manifest.to_manifest().unwrap().lineage.epoch, epoch);
+    assert_eq!(rotation.unwrap().signed_manifest.get_header().epoch_version, 100_001);
 }
 
 #[test]

@@ -22,7 +22,7 @@ use crate::cli::answer::format_devices;
 enum RotatedKey {
     /// Replace the daily key, using the operator key
     Daily,
-    /// Replace the operator key and the daily key, using the recovery key
+    /// Replace the operator key and the daily key, using the recovery key. This starts a new epoch
     Operator,
 }
 
@@ -138,9 +138,8 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
                 "warning: no agent reports the devices that are down, the schedule and the order versions ({error:#}); \
                  if the mesh runs, rotate again with --agent"
             );
-            let unconfirmed_epoch =
-                fetch_manifest(&connection, &previous).ok().and_then(|manifest| manifest.lineage.epoch);
-            (None, RunningState { unconfirmed_epoch, ..RunningState::default() })
+            let unconfirmed_manifest = fetch_manifest(&connection, &previous).ok();
+            (None, RunningState { unconfirmed_manifest, ..RunningState::default() })
         }
         Err(error) => {
             return Err(error.context(
@@ -237,12 +236,16 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         } else {
             format_parameters(&summary.dropped_parameters)
         };
+        let epoch = match key {
+            RotatedKey::Daily => "",
+            RotatedKey::Operator => "New epoch: every device that will not get this manifest must be stopped now.\n",
+        };
         let suspended = match &summary.retained_suspensions[..] {
             [] => "none".into(),
             devices => format_devices(devices),
         };
         format!(
-            "Wrote manifest version {} and {}.\n\
+            "Wrote manifest version {} and {}.\n{epoch}\
              Retained parameters: {}\n\
              Dropped parameters, to be set again after the switch: {dropped}\n\
              Devices that stay suspended: {suspended}\n\
