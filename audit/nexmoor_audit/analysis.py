@@ -148,13 +148,15 @@ class Analysis:
         return None
 
     def find_lost_quota(self, answer: dict[str, Any], time_s: float) -> Exchange | None:
+        """Returns an acknowledged quota that replaces the same version as the one in `answer`, or a later one."""
         used = self.quotas.get(answer["parameters"]["quota_m3"])
-        version = used.request["body"]["version"] if used else 0
+        version = used.request["body"]["after_version"] if used else 0
         for write in self.quotas.values():
             is_required = write.status == 200 and write.end_s < time_s
             if (
                 is_required
-                and write.request["body"]["version"] > version
+                and write is not used
+                and write.request["body"]["after_version"] >= version
                 and not self.was_corrupt(write.device, write.end_s)
             ):
                 return write

@@ -85,9 +85,13 @@ class Clients:
 
     def submit_quota(self, device: int, generator: random.Random) -> None:
         quota = generator.uniform(1, 6) * len(self.deployment.devices)
+        status = self.send_request("status", device, "GET /v1/status", {}).reply
+        version = status.get("decided_parameter_versions", {}).get("quota_m3")
+        if version is None or status["log_id"] is None:
+            return
         command = [str(self.binary), "set-parameter", f"quota_m3={quota!r}", "--sign-only"]
         command += ["--operator-key", str(self.mesh.operator_key)]
-        command += ["--parameter-version", str(next(self.counter))]
+        command += ["--after-version", str(version), "--log-id", status["log_id"]]
         body = json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
         self.send_request("quota", device, "POST /v1/parameters", {"body": body})
 

@@ -80,7 +80,7 @@ def list_mutations(analysis: Analysis) -> Iterator[tuple[str, Check, Record]]:
     yield "an input misses its binding round", writes.check_window_inputs, drop_last_window_input(analysis)
     yield "an agent ignores its own input", writes.check_own_input, lost_input
     lost_quota = add_lost_writes(
-        analysis, "quota", lambda index: {"body": {"version": 1 << 60, "value": -index}}
+        analysis, "quota", lambda index: {"body": {"after_version": 1 << 60, "value": -index}}
     )
     yield "a quota is lost", writes.check_acknowledged_writes, lost_quota
     partial = edit_answers(analysis, "allocation", lambda _: {"label": "partial", "reason": "in_progress"})
@@ -126,7 +126,7 @@ def list_mutations(analysis: Analysis) -> Iterator[tuple[str, Check, Record]]:
     )
     yield "an invalid input is accepted", writes.check_receipts, accepted
     refused = edit_exchanges(analysis, "quota", lambda item: replace(item, status=409))
-    yield "the highest quota is refused", writes.check_receipts, refused
+    yield "a quota without a rival is refused", writes.check_receipts, refused
     yield "a refused input counts", answers.check_values, accepted
     yield "versions decrease", pubsub.check_versions, replace(record, exchanges=record.exchanges[::-1])
     stuck = edit_exchanges(analysis, "subscribe", lambda item: replace(item, reply=item.reply | {"value": 0}))

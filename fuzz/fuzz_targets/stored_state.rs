@@ -16,7 +16,7 @@ fn encode_format_1(recording: &Recording, node: NodeId) -> Vec<u8> {
     let fields = Vec::from_iter(mesh.get_manifest().workflow.inputs.iter().map(|field| &field.name));
     let owner = mesh.get_manifest().devices[node.to_index()].signing_key;
     let input = Some((version, [0u8; 4], vec![0.2, 1.0, 1.0, 4.0], [0u8; 4]));
-    let parameters = vec![(&recording.quota, true)];
+    let parameters = vec![(("quota_m3", 1u64, 12.0, recording.quota.signature), true)];
     encode_value(&(1u8, owner, mesh.get_digest(), fields, version.incarnation, input, false, parameters))
 }
 

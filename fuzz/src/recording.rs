@@ -7,7 +7,7 @@ use std::time::Duration;
 use nexmoor_agent::CachingVerifier;
 use nexmoor_core::agent::harness::{Harness, Stimulus};
 use nexmoor_core::crypto::{Digest, PublicKey, Signature, SoftwareVerifier, Verifier};
-use nexmoor_core::input::SignedParameter;
+use nexmoor_core::command::{Assignment, OperatorCommand};
 use nexmoor_core::pubsub::TagValue;
 use nexmoor_core::{AgentConfig, Answer, Event, Instant, NodeId};
 use nexmoor_plan::{KeySource, Plan, build_plan};
@@ -63,7 +63,7 @@ pub struct Recording {
     /// The plan.
     pub plan: Plan,
     /// The parameter that device 0 submits.
-    pub quota: SignedParameter,
+    pub quota: OperatorCommand,
     /// The trace of each device.
     pub traces: Vec<Trace>,
 }
@@ -103,7 +103,7 @@ impl Recording {
             Stimulus::Publication("tag", TagValue { is_json: true, bytes: [b'1'].into() }),
             Stimulus::Subscription(NodeId(node.0 / 2), "tag"),
         ]);
-        stimuli.extend((node.0 == 0).then(|| Stimulus::Parameter(self.quota.clone())));
+        stimuli.extend((node.0 == 0).then(|| Stimulus::Command(self.quota.clone())));
         stimuli
     }
 
@@ -159,7 +159,8 @@ impl Recording {
         let registry = nexmoor_processors::build_registry();
         let plan =
             build_plan(&create_scenario(method).deployment, &registry, KeySource::Seeded(SEED)).unwrap();
-        let quota = SignedParameter::sign(&plan.operator_key, "quota_m3", 1, 12.0);
+        let log_id = nexmoor_core::LogId::from_earlier_release(plan.mesh.get_manifest());
+        let quota = OperatorCommand::sign(&plan.operator_key, log_id, 0, Assignment::Parameter("quota_m3".into(), Some(12.0)));
         let recording = Self { plan, quota, traces: Vec::new() };
         let traces = recording.run_mesh(&[], |_, bytes| vec![bytes]);
         let is_settled = |trace: &Trace| trace.settled_answers.iter().any(|answer| answer.stage_index == 2);

@@ -101,11 +101,23 @@ def test_a_new_manifest_reaches_every_agent(irrigation, mesh):
     assert mesh.agents[LAST].wait_for_answer("mean_moisture", min_round=first_round).contributor_count == 1
 
 
-def test_a_parameter_follows_a_version_that_is_12_hours_ahead(mesh):
-    version = int(time.time() + 12 * 3600) * 1000
+def test_a_parameter_replaces_the_decided_version_and_can_be_unset(mesh):
     options = [f"--key={mesh.operator_key_path}", f"--agent={mesh.agents[LAST].address}"]
-    run_command("set-parameter", "quota_m3=18", f"--parameter-version={version}", *options)
-    agent = mesh.agents[FIRST]
+    run_command("set-parameter", "quota_m3=18", *options)
+    agent = mesh.agents[LAST]
+    version = agent.get_status().parameter_versions["quota_m3"]
     assert agent.set_parameter("quota_m3", 2, mesh.operator_key_path) == "acknowledged"
     status = agent.get_status()
-    assert (status.parameters, status.parameter_versions) == ({"quota_m3": 2}, {"quota_m3": version + 1})
+    assert status.parameters == {"quota_m3": 2}
+    assert version < status.parameter_versions["quota_m3"] <= status.round
+    assert agent.set_parameter("quota_m3", None, mesh.operator_key_path) == "acknowledged"
+    assert agent.get_status().parameters == {}
+
+
+def test_a_suspension_list_replaces_the_decided_one(mesh):
+    agent = mesh.agents[FIRST]
+    for devices in ([LAST], []):
+        assert agent.set_suspension(devices, mesh.operator_key_path) == "acknowledged"
+        assert agent.get_status().suspended == devices
+    with pytest.raises(ValueError, match="no device named"):
+        agent.set_suspension(["no such device"], mesh.operator_key_path)

@@ -49,7 +49,7 @@ def check_values(analysis: Analysis) -> Iterator[str]:
 
 
 def is_usable(write: Exchange | None) -> bool:
-    """A round may hold a quota that a higher version supersedes before its agent has replied."""
+    """A round may hold a quota that a later one supersedes before its agent has replied."""
     return (
         write is not None
         and bool(write.request.get("is_valid", True))

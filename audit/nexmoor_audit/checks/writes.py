@@ -130,14 +130,15 @@ def check_isolated_receipts(analysis: Analysis) -> Iterator[str]:
 
 
 def check_receipts(analysis: Analysis) -> Iterator[str]:
-    """Invalid writes get a 422, superseded quotas a 409, and all others a 200 or a 202."""
+    """Invalid writes get a 422, a quota with a rival for its version may get a 409, and all others get a 200 or a 202."""
     for write in analysis.record.list_exchanges("input", "quota"):
         expected = {200, 202}
         if analysis.record.overlaps_outage(write, "full_disk"):
             expected.add(507)
         if write.kind == "quota" and any(
             other.start_s < write.end_s
-            and other.request["body"]["version"] > write.request["body"]["version"]
+            and other.request["body"]["value"] != write.request["body"]["value"]
+            and other.request["body"]["after_version"] == write.request["body"]["after_version"]
             for other in analysis.quotas.values()
         ):
             expected.add(409)

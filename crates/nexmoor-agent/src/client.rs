@@ -11,7 +11,7 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
 use nexmoor_core::archive::PartStatus;
-use nexmoor_core::input::{SignedParameter, SignedSuspension};
+use nexmoor_core::command::OperatorCommand;
 use nexmoor_core::pubsub::TagValue;
 use nexmoor_core::wire::PartKey;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -19,10 +19,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::types::{
-    AnswerList, AnswerReport, ArchiveReport, BindingWaitOptions, ClaimOptions, ClaimRequest, DeliveryReceipt,
-    DeliveryReport, DeliveryRequest, ErrorReport, GrantReport, ManifestOptions, ManifestReport, MeshReport,
-    ParameterRequest, PartReport, PublicationReport, ReadOptions, StatusReport, SubmissionOptions,
-    SubmissionReport, SuspensionRequest, TagList, WaitOptions, WorkflowReport,
+    AnswerList, AnswerReport, ArchiveReport, BindingWaitOptions, ClaimOptions, ClaimRequest, CommandRequest,
+    DeliveryReceipt, DeliveryReport, DeliveryRequest, ErrorReport, GrantReport, ManifestOptions,
+    ManifestReport, MeshReport, PartReport, PublicationReport, ReadOptions, StatusReport, SubmissionOptions,
+    SubmissionReport, TagList, WaitOptions, WorkflowReport,
 };
 
 /// Longer than the agent's write timeout, so that the agent's own error arrives first.
@@ -41,12 +41,27 @@ pub enum ClientError {
     /// The agent replied with a 4xx or 5xx status.
     #[error("{}", report.error)]
     Refused { status: u16, report: ErrorReport },
-    /// Nothing was submitted, since the list to replace is unknown.
+    /// Nothing was submitted, since the version to replace is not settled.
     #[error(
-        "the agent holds a list of suspended devices that no round has decided, or lacks the decided one; try again \
-         once its answers are current, or at a council member"
+        "the agent holds an undecided command for {0}, or awaits the first decision of its manifest, so nothing was \
+         submitted; try again once `nexmoor status` lists no pending command and the answers are current"
     )]
-    UndecidedSuspension,
+    Undecided(String),
+    /// Nothing was submitted, since there is no list to edit.
+    #[error(
+        "the list of suspended devices is unknown since the epoch; sign it with `nexmoor update-manifest PLAN \
+         --keep-values`, `nexmoor suspend --replace DEVICE...` or `nexmoor resume --all`"
+    )]
+    UnknownSuspension,
+    /// Nothing was submitted, since the agent's disk was empty, or has missed the latest change before the epoch.
+    #[error(
+        "this agent has not seen the last value of {0} before the epoch; repeat the command at an agent that ran until \
+         the mesh stopped, or set the values yourself and pass --reset-values for the rest"
+    )]
+    NoFormerValue(String),
+    /// Nothing was submitted, since a command names the log.
+    #[error("the agent knows no log yet; run `nexmoor start`, or wait until it has reached the mesh")]
+    NotStarted,
     /// Nothing was submitted.
     #[error("the mesh has no device named {0:?}")]
     UnknownDevice(String),
@@ -114,6 +129,10 @@ impl Client {
         Self { submission_options: SubmissionOptions { timeout_s: Some(timeout.as_secs_f64()) }, ..self }
     }
 
+    pub(crate) fn get_acknowledgment_timeout_s(&self) -> Option<f64> {
+        self.submission_options.timeout_s
+    }
+
     async fn send_submission(
         &self,
         method: Method,
@@ -141,22 +160,10 @@ impl Client {
         self.send_submission(Method::DELETE, "/v1/input", Vec::new()).await
     }
 
-    /// Submits the complete operator-signed list of suspended devices.
-    pub async fn submit_suspension(
-        &self,
-        suspension: SignedSuspension,
-    ) -> Result<SubmissionReport, ClientError> {
-        let body = self.encode_body(&SuspensionRequest::from(suspension))?;
-        self.send_submission(Method::POST, "/v1/suspension", body).await
-    }
-
-    /// Submits an operator-signed parameter.
-    pub async fn submit_parameter(
-        &self,
-        parameter: SignedParameter,
-    ) -> Result<SubmissionReport, ClientError> {
-        let body = self.encode_body(&ParameterRequest::from(parameter))?;
-        self.send_submission(Method::POST, "/v1/parameters", body).await
+    /// Submits a signed operator command.
+    pub async fn submit_command(&self, command: OperatorCommand) -> Result<SubmissionReport, ClientError> {
+        let request = CommandRequest::from(command);
+        self.send_submission(Method::POST, request.get_path(), self.encode_body(&request)?).await
     }
 
     /// Hands the content of a `manifest.bin` file to the agent, which stores it and spreads it to the mesh.

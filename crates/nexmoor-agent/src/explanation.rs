@@ -38,6 +38,11 @@ pub fn explain_reason(reason: Reason) -> Explanation {
         Reason::MissingParameter => {
             ("A parameter that this stage needs has no value.", "Set it with `nexmoor set-parameter`.")
         }
+        Reason::UnknownValues => (
+            "A new epoch has made the parameters and suspensions unknown, since lost devices may have acknowledged others.",
+            "Check them in `nexmoor status`, and run `nexmoor update-manifest PLAN --keep-values`. Or set them with \
+             `nexmoor set-parameter` and `nexmoor suspend --replace`, and pass --reset-values for the rest.",
+        ),
         Reason::Infeasible => (
             "The problem has no solution, as when the devices' minimums add up to more than the quota.",
             "Correct the minimums of the devices that the detail names, or raise the quota or cap.",

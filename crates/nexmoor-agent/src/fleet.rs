@@ -22,6 +22,7 @@ use tracing::{error, info};
 
 use crate::archive_files::read_archived_manifest;
 use crate::driver::Driver;
+use crate::operator_values::list_overridden_defaults;
 use crate::server::bind_links;
 use crate::types::{ManifestOptions, UpdateReport};
 use crate::udp::check_new_address;
@@ -59,6 +60,12 @@ pub(crate) enum StoreError {
     Invalid(#[from] ServerError),
     #[error("the data directory cannot be written ({0})")]
     Write(#[from] io::Error),
+    #[error(
+        "the manifest changes a default that a value from `nexmoor set-parameter` overrides: {0}. Set the new value with \
+         `nexmoor set-parameter NAME=NUMBER`, or remove the override with `nexmoor set-parameter --default NAME`, and \
+         submit the manifest again"
+    )]
+    OverriddenDefaults(String),
     #[error("another manifest is being stored; try again")]
     Busy,
     #[error(
@@ -124,6 +131,8 @@ fn check_cycle(manifest: &Manifest, earlier: &Manifest, cycle: Option<u64>) -> R
 
 /// What only a client's manifest must pass. A device that refused a neighbor's for these causes would be left behind.
 struct SubmissionCheck {
+    /// The operator's values, unless the manifest is already stored.
+    commands: Option<nexmoor_core::command::CommandStatus>,
     running: Arc<Mesh>,
     schedule: Option<ScheduleCheck>,
     readiness: Option<Readiness>,
@@ -170,6 +179,14 @@ impl SubmissionCheck {
             return Err(StoreError::InheritedEpoch(epoch_version));
         }
         self.council.map(|council| council.check_retirements(mesh.get_manifest())).transpose()?;
+        let running = self.running.get_manifest();
+        let overrides = self
+            .commands
+            .iter()
+            .flat_map(|status| list_overridden_defaults(status, running, mesh.get_manifest()));
+        if let overrides @ [_, ..] = &Vec::from_iter(overrides)[..] {
+            return Err(StoreError::OverriddenDefaults(overrides.join(", and ")));
+        }
         self.schedule.map(|check| check.check_mesh(mesh)).transpose()?;
         self.readiness.map(|readiness| readiness.check_mesh(mesh)).transpose()?;
         Ok(())
@@ -442,6 +459,7 @@ impl Driver {
                     self.fleet.stored.iter().any(|stored| stored.signed.get_header() == signed.get_header());
                 let check = SubmissionCheck {
                     running: running.clone(),
+                    commands: (!is_repeated).then(|| self.agent.get_command_status()),
                     schedule: (!options.renumber).then(|| ScheduleCheck(running.clone(), times)),
                     readiness: self.agent.get_readiness(self.get_now()).filter(|_| !is_repeated),
                     council: self.agent.find_decided_council(),

@@ -6,6 +6,7 @@
 mod api;
 mod archive_files;
 mod client;
+mod client_commands;
 mod client_socket;
 mod device_directory;
 mod driver;
@@ -14,7 +15,7 @@ mod first_start;
 mod fleet;
 mod handle;
 mod hooks;
-mod orders;
+mod operator_values;
 mod poller;
 mod problems;
 mod server;
@@ -31,11 +32,11 @@ pub use nexmoor_core::wire::PartKey;
 
 pub use self::api::{DEFAULT_API_ADDRESS, build_openapi_document, guard_page_routes};
 pub use self::client::{Client, ClientError};
+pub use self::client_commands::ValueRecovery;
 pub use self::device_directory::{
     DeviceDirectory, DeviceIdentity, FileError, generate_secret, read_operator_key, write_operator_key,
 };
 pub use self::hooks::{Direction, Frame, Hooks, NoHooks};
-pub use self::orders::{MAX_PLAUSIBLE_VERSION, compute_next_version};
 pub use self::problems::STALE_PERIOD_COUNT;
 pub use self::server::{AgentOptions, ServerError, StartReport, run_agent};
 pub use self::types::DeviceName;

@@ -86,7 +86,12 @@ fn find_input_problems(status: &StatusReport, workflow: &Workflow, add_problem: 
         }
         _ => {}
     }
-    if status.suspension.as_ref().is_some_and(|suspension| suspension.devices.contains(&status.device)) {
+    if status
+        .operator
+        .suspension
+        .as_ref()
+        .is_some_and(|suspension| suspension.devices.contains(&status.device))
+    {
         add_problem(
             "suspended",
             "The operator has suspended this device, so its input does not count.".into(),

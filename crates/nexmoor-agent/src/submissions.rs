@@ -77,7 +77,7 @@ mod tests {
     fn receipts_answer_only_their_own_submissions() {
         let mut submissions = Submissions::default();
         let [mut stored, mut parameter, mut failed, mut later] =
-            [Ticket::Input(1), Ticket::Parameter(2), Ticket::Input(3), Ticket::Input(5)]
+            [Ticket::Input(1), Ticket::Command(2), Ticket::Input(3), Ticket::Input(5)]
                 .map(|ticket| submissions.watch_ticket(ticket));
         submissions.handle_receipt(Ticket::Input(1), Receipt::Stored);
         submissions.handle_receipt(Ticket::Input(3), Receipt::WriteFailed);
@@ -85,8 +85,8 @@ mod tests {
         assert!(stored.decision.try_recv().is_err());
         submissions.handle_receipt(Ticket::Input(4), Receipt::Acknowledged);
         assert_eq!(stored.decision.try_recv(), Ok(Receipt::Acknowledged));
-        let mut superseded = submissions.watch_ticket(Ticket::Parameter(6));
-        submissions.handle_receipt(Ticket::Parameter(6), Receipt::Superseded);
+        let mut superseded = submissions.watch_ticket(Ticket::Command(6));
+        submissions.handle_receipt(Ticket::Command(6), Receipt::Superseded);
         assert_eq!(superseded.decision.try_recv(), Ok(Receipt::Superseded));
         for receipts in [&mut parameter, &mut failed, &mut later] {
             assert!(receipts.decision.try_recv().is_err());

@@ -58,6 +58,8 @@ pub enum Reason {
     ProcessorError,
     /// A value is outside the range in which the stage's model is valid.
     OutOfRange,
+    /// The operator has yet to sign the parameters and the suspensions after an epoch.
+    UnknownValues,
 }
 
 /// One stage's answer at one device. Its encoding is part of the archive's format, which stores the skipped fields once

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nexmoor_core::manifest::{Committee, CycleReset, Epoch, KeyHistory, KeyPrefix, Lineage, OrderRules};
+use nexmoor_core::manifest::{
+    Committee, CycleReset, Epoch, KeyHistory, KeyPrefix, Lineage, ParameterHistory,
+};
 use nexmoor_core::wire::{FormerCommittee, NodeSet, Threshold};
 use nexmoor_core::{Manifest, Mesh, NodeId};
 
@@ -59,7 +61,7 @@ pub(crate) fn build_lineage(
     let continuing: NodeSet = previous_mesh.get_nodes().filter_map(convert_node).collect();
     let added =
         (0..manifest.devices.len() as u32).map(NodeId).filter(|node| !continuing.contains(*node)).collect();
-    let order_rules = OrderRules::from_predecessor(previous, manifest, new_epoch.is_some());
+    let parameter_history = ParameterHistory::from_predecessor(previous, manifest);
     // A manifest of release 0.3.0 names no founders, so its endorsers stand for them.
     let mut founders = previous.lineage.founders.clone().unwrap_or_else(|| FormerCommittee {
         members: incumbents.iter().copied().filter(|node| !previous.lineage.added.contains(*node)).collect(),
@@ -84,7 +86,7 @@ pub(crate) fn build_lineage(
         added,
         lost,
         epoch,
-        order_rules,
+        parameter_history,
         founders: Some(founders),
         avoided,
         formerly_lost,

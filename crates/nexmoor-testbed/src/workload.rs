@@ -3,8 +3,6 @@
 use std::collections::{BTreeSet, HashSet};
 
 use nexmoor_core::NodeId;
-use nexmoor_core::crypto::SigningKey;
-use nexmoor_core::input::SignedSuspension;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -47,13 +45,6 @@ pub struct SuspensionSubmission {
     pub node: NodeId,
     /// The names of all devices that are suspended from then on.
     pub devices: Vec<String>,
-}
-
-impl SuspensionSubmission {
-    /// Signs the list under a version that increases with `at_s`.
-    pub fn sign_list(&self, operator_key: &SigningKey) -> SignedSuspension {
-        SignedSuspension::sign(operator_key, (self.at_s * 1e6) as u64 + 1, self.devices.clone())
-    }
 }
 
 /// All submissions of a run.

@@ -16,8 +16,8 @@ mod cli;
 pub use libm;
 pub use nexmoor_agent as agent;
 pub use nexmoor_core::stage::Registry;
-pub use nexmoor_core::{Answer, Label, Manifest, Mesh, NodeId, Reason, Round, Version, ZoneId};
-pub use nexmoor_core::{crypto, impl_payload_value, input, manifest, stage, time};
+pub use nexmoor_core::{Answer, Label, LogId, Manifest, Mesh, NodeId, Reason, Round, Version, ZoneId};
+pub use nexmoor_core::{command, crypto, impl_payload_value, input, manifest, stage, time};
 #[cfg(feature = "tools")]
 pub use nexmoor_plan as plan;
 pub use nexmoor_processors::{self as processors, build_registry};

@@ -24,3 +24,5 @@ Two losses beside it could be fixed: [a value that only a former key has signed]
 ## Cost
 
 None.
+
+Closed by [compare-and-swap](../../decisions/operator-commands.md): after an epoch every value is unknown, and answers are partial until the operator signs it again.

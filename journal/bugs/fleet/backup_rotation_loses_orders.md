@@ -23,3 +23,5 @@ A backup's plan that raises the floor for another reason, such as an epoch, pass
 ## Cost
 
 A variant of `DescentError`.
+
+Closed by [compare-and-swap](../../decisions/operator-commands.md): no recovery reads stored commands any more, and an epoch asks the operator for the values.

@@ -22,3 +22,5 @@ Without an agent, the signature of such an order stays valid, so whoever has kep
 ## Cost
 
 None.
+
+Closed by [compare-and-swap](../../decisions/operator-commands.md): a drop changes every version, so no earlier command is admissible.

@@ -38,3 +38,5 @@ It would have to learn in which epoch the value in force was set, which no decis
 ## Cost
 
 A state with such an order has a trailing field, which earlier builds of 0.4.0 take for damage. Other states keep their encoding. A state of an earlier release gets the field at its first start, so it is not covered if that start is already under the revoking manifest.
+
+Closed by [compare-and-swap](../../decisions/operator-commands.md): clients no longer choose versions, and a narrowing changes the version.

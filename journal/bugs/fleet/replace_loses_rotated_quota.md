@@ -28,3 +28,5 @@ An order that only devices outside the committees hold is not reported. A mesh t
 ## Cost
 
 32 bytes in the manifest for each revoked key, in an extension that takes no byte while it is empty. Reports and successions are two bytes longer, and carry each such order once.
+
+Closed by [compare-and-swap](../../decisions/operator-commands.md): values exist only in decisions, so no round or recovery reads a signature of a former key.

@@ -24,3 +24,5 @@ A parameter that got a 202 may still take effect later, as that reply says. Two 
 ## Cost
 
 At an agent that has missed an order, the call fails once with `stale_version`.
+
+Closed by [compare-and-swap](../../decisions/operator-commands.md): a command names the version that it replaces, so none that an agent has stored overrides a later one.

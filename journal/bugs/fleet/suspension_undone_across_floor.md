@@ -26,3 +26,5 @@ A model tester found on running agents that a device which had stored such a lis
 
 **Still open.** An epoch that has lost the council has no checkpoint. The manifest does not say which version raised the floor, so a refused list looks like an acknowledged one whose decision is lost, and the epoch takes it
 (`known_issue_a_refused_list_returns_with_a_device_in_an_epoch_without_the_council`).
+
+Closed by [compare-and-swap](../../decisions/operator-commands.md): an epoch makes the list unknown, and no command from before it is admissible.

@@ -1,7 +1,8 @@
 """The client of one agent."""
 
 import math
-from collections.abc import Generator
+import time
+from collections.abc import Generator, Iterable
 from dataclasses import replace
 from pathlib import Path
 from urllib.parse import quote, urlencode
@@ -11,6 +12,10 @@ from .documents import Answer, Delivery, DeviceName, Receipt, Schedule, Status, 
 from .errors import RefusedError
 from .transport import Transport, encode_value
 from .values import InputValues, flatten_input
+
+#: The least time to wait for the decision that a new operator command has to follow.
+MIN_DECISION_TIMEOUT_S = 10.0
+POLL_INTERVAL_S = 0.2
 
 
 class Agent:
@@ -64,18 +69,68 @@ class Agent:
         """Withdraws the device's input, so that it does not contribute until its next one."""
         return self._submit_value("DELETE", "/v1/input", None, timeout_s)
 
-    def set_parameter(
-        self, name: str, value: float, operator_key_path: str | Path, *, timeout_s: float | None = None
-    ) -> Receipt:
-        """Signs a parameter with the operator's key, which is not sent, and submits it for the whole mesh.
+    def _list_signing_options(
+        self, command: dict[str, object], operator_key_path: str | Path, timeout_s: float | None
+    ) -> list[str]:
+        """Returns the options that sign `command` as the successor of the decided value, once no rival is pending."""
+        name, start_s = command.get("name"), time.monotonic()
+        while True:
+            status = self.get_status()
+            version = (
+                status.parameter_versions.get(name, 0) if isinstance(name, str) else status.suspension_version
+            )
+            has_rival = any(
+                other.get("name") == name and other != command for other in status.pending_commands
+            )
+            if status.log_id is not None and version is not None and not has_rival:
+                return [
+                    "--sign-only",
+                    f"--key={operator_key_path}",
+                    f"--after-version={version}",
+                    f"--log-id={status.log_id}",
+                ]
+            limit_s = status.acknowledgment_timeout_s if timeout_s is None else timeout_s
+            if time.monotonic() - start_s >= max(limit_s, MIN_DECISION_TIMEOUT_S):
+                if status.log_id is None:
+                    raise RefusedError(
+                        "the agent knows no log yet; run `nexmoor start`", 503, "not_started", None
+                    )
+                message = (
+                    f"the agent holds an undecided command for {name or 'the suspension list'}, or awaits the first "
+                    "decision of its manifest, so nothing was submitted; try again once its answers are current"
+                )
+                raise RefusedError(message, 409, "command_pending", None)
+            time.sleep(POLL_INTERVAL_S)
 
-        If another value supersedes it, that one stays in force, and RefusedError is raised.
+    def set_parameter(
+        self, name: str, value: float | None, operator_key_path: str | Path, *, timeout_s: float | None = None
+    ) -> Receipt:
+        """Replaces the decided value of a parameter for the whole mesh. With None, the workflow's default applies.
+
+        The operator's key is not sent. If a round changes that value in the meantime, RefusedError is raised.
         """
-        status = self.get_status()
-        version = max(status.parameter_versions.get(name, 0), status.order_version_floor)
-        options = ["--sign-only", f"--key={operator_key_path}", f"--after-version={version}"]
-        body = run_command("set-parameter", *options, "--", f"{name}={float(value)}")
+        options = self._list_signing_options({"name": name, "value": value}, operator_key_path, timeout_s)
+        assignment = [f"--default={name}"] if value is None else ["--", f"{name}={float(value)}"]
+        body = run_command("set-parameter", *options, *assignment)
         return self._submit_value("POST", "/v1/parameters", body, timeout_s)
+
+    def set_suspension(
+        self, devices: Iterable[DeviceName], operator_key_path: str | Path, *, timeout_s: float | None = None
+    ) -> Receipt:
+        """Replaces the complete list of suspended devices, as `set_parameter` replaces a parameter."""
+        names = list(devices)
+        known_names = {
+            str(device["name"]) for device in self._transport.request_json("GET", "/v1/mesh")["devices"]
+        }
+        for name in names:
+            if str(name) not in known_names:
+                raise ValueError(f"the mesh has no device named {name!r}")
+        options = self._list_signing_options({"devices": names}, operator_key_path, timeout_s)
+        if names:
+            body = run_command("suspend", "--replace", *options, "--", *map(str, names))
+        else:
+            body = run_command("resume", "--all", *options)
+        return self._submit_value("POST", "/v1/suspension", body, timeout_s)
 
     def update_manifest(self, path: str | Path) -> float | None:
         """Hands a newer manifest.bin to the agent, which stores it and spreads it to the mesh.

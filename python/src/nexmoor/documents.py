@@ -117,11 +117,20 @@ class Status:
     input_age_s: float | None
     stored_version: Version | None
     acknowledged_version: Version | None
+    log_id: str | None
     parameters: dict[str, float]
-    parameter_versions: dict[str, int]
-    """The highest stored or decided version of each parameter."""
-    order_version_floor: int
-    """The version of a new parameter must exceed this one too."""
+    """The decided parameters that the operator has set."""
+    parameter_versions: dict[str, int | None]
+    """The round of each parameter's last change, or 0. It is None until the agent has a manifest's first decision."""
+    unknown_parameters: list[str]
+    """The parameters that the operator has yet to sign after an epoch."""
+    suspension_version: int | None
+    """The same version for the list of suspended devices."""
+    is_suspension_unknown: bool
+    pending_commands: list[dict[str, Any]]
+    """The stored commands that the next round can take, each with `name` and `value`, or with `devices`."""
+    refused_commands: list[dict[str, Any]]
+    """The commands that this agent had stored, and that no round will take."""
     suspended: list[DeviceName]
     replicas: list[DeviceName]
     neighbors: list[Neighbor]
@@ -130,15 +139,13 @@ class Status:
     @classmethod
     def from_json(cls, document: dict[str, Any]) -> Self:
         stored, acknowledged = document["stored_version"], document["acknowledged_version"]
-        versions = dict(document["decided_parameter_versions"])
-        for parameter in document["parameters"]:
-            versions[parameter["name"]] = max(parameter["version"], versions.get(parameter["name"], 0))
         converted = {
             "catch_up_round": None
             if document["is_catching_up"]
             else document["incarnation"] - INCARNATION_OFFSET,
-            "parameter_versions": versions,
-            "order_version_floor": document.get("order_version_floor", 0),
+            "parameter_versions": document["decided_parameter_versions"],
+            "suspension_version": document["decided_suspension_version"],
+            "is_suspension_unknown": document["decided_suspension"] is None,
             "stored_version": stored and Version(**stored),
             "acknowledged_version": acknowledged and Version(**acknowledged),
             "suspended": document["suspension"]["devices"] if document["suspension"] else [],

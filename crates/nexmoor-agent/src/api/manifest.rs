@@ -17,8 +17,10 @@ use tokio::sync::Semaphore;
 use utoipa_axum::routes;
 
 use super::{ApiError, Routes};
+use crate::driver::Driver;
 use crate::fleet::StoreError;
 use crate::handle::{AgentHandle, Stopping};
+use crate::operator_values::{has_new_epoch, list_last_values};
 use crate::types::{ErrorReport, ManifestOptions, ManifestReport};
 
 /// Covers the upload and the write.
@@ -97,8 +99,20 @@ async fn store_manifest(
         .await?
         .await
         .map_err(|_| Stopping)??;
-    let update = handle.call_driver(|driver| driver.report_update()).await?;
-    Ok(Json(ManifestReport { version, activation_in_s: update.and_then(|update| update.activation_in_s) }))
+    Ok(Json(handle.call_driver(move |driver| report_manifest(driver, version)).await?))
+}
+
+fn report_manifest(driver: &Driver, version: u32) -> ManifestReport {
+    let (running, status) = (driver.get_mesh().get_manifest(), driver.agent.get_command_status());
+    let values_before_epoch = match driver.fleet.get_pending_mesh() {
+        Some(next) if has_new_epoch(running, next.get_manifest()) => {
+            Some(list_last_values(&status, |_| true))
+        }
+        _ => (status.values.iter().any(|value| value.is_unknown))
+            .then(|| list_last_values(&status, |value| value.is_unknown)),
+    };
+    let activation_in_s = driver.report_update().and_then(|update| update.activation_in_s);
+    ManifestReport { version, activation_in_s, values_before_epoch }
 }
 
 impl From<ManifestError> for ApiError {
@@ -127,6 +141,7 @@ impl From<StoreError> for ApiError {
             StoreError::RestoredDevices(..) | StoreError::OmittedDevices(..) => {
                 (StatusCode::CONFLICT, "restored_devices")
             }
+            StoreError::OverriddenDefaults(_) => (StatusCode::CONFLICT, "overridden_default"),
             StoreError::NotReady(_) => (StatusCode::CONFLICT, "members_unavailable"),
             StoreError::Refused(_) => (StatusCode::CONFLICT, "stale_version"),
             StoreError::LateSchedule(_) => (StatusCode::CONFLICT, "late_schedule"),

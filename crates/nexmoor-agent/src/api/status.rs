@@ -17,10 +17,10 @@ use super::{ApiError, Routes};
 use crate::DeviceName;
 use crate::driver::Driver;
 use crate::handle::AgentHandle;
+use crate::operator_values::{find_value_problems, report_operator_values};
 use crate::problems::find_problems;
 use crate::types::{
-    CommitteeReport, CommitteeRole, MeshReport, NeighborReport, ParameterReport, StatusReport, WaitOptions,
-    WorkflowReport,
+    CommitteeReport, CommitteeRole, MeshReport, NeighborReport, StatusReport, WaitOptions, WorkflowReport,
 };
 
 pub(super) fn build_routes() -> Routes {
@@ -52,12 +52,6 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
     let (mesh, now) = (driver.get_mesh(), driver.get_now());
     let status = driver.agent.get_status(now);
     let field_names = mesh.get_manifest().workflow.inputs.iter().map(|field| field.name.clone());
-    let parameters = status.parameters.into_iter().map(|parameter| ParameterReport {
-        name: parameter.name,
-        version: parameter.version,
-        value: parameter.value,
-        signature: parameter.signature.to_bytes().into(),
-    });
     let neighbors = status.neighbors.iter().map(|neighbor| NeighborReport {
         device: DeviceName::from_node(mesh, neighbor.node),
         address: driver.links.get_address(neighbor.node).map(|address| address.to_string()),
@@ -99,27 +93,13 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         acknowledgment_timeout_s: Some(
             driver.agent.get_acknowledgment_timeout().as_secs_f64().min(WaitOptions::MAX_TIMEOUT_S),
         ),
-        decided_parameter_versions: (mesh
-            .get_manifest()
-            .workflow
-            .parameters
-            .iter()
-            .zip(status.decided_parameter_versions))
-        .filter_map(|(field, version)| Some((field.name.clone(), version?)))
-        .collect(),
-        decided_suspension_version: status.decided_suspension_version,
-        decided_suspension: status
-            .decided_suspension
-            .map(|names| names.into_iter().map(DeviceName).collect()),
-        order_version_floor: mesh.get_manifest().get_signing_floor(),
+        operator: report_operator_values(&driver.agent.get_command_status()),
         council: Some(report_committee(mesh, CommitteeRole::Council, &status.configuration.council)),
         input: status.input.map(|values| field_names.zip(values).collect()),
-        parameters: parameters.collect(),
         input_age_s: status.input_age.map(|age| age.as_secs_f64()),
         stored_version: status.stored_version.map(Into::into),
         acknowledged_version: status.acknowledged_version.map(Into::into),
         refused_inputs: driver.submissions.refused_inputs.clone(),
-        suspension: status.suspension.map(Into::into),
         replicas: term
             .filter(|_| has_replicas)
             .map(|term| report_committee(mesh, CommitteeRole::Replicas, term)),
@@ -144,6 +124,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         &DeviceName::from_nodes(mesh, &status.awaited_devices),
         &DeviceName::from_nodes(mesh, &status.members_with_disk_faults),
     );
+    report.problems.extend(find_value_problems(&report.operator, report.is_catching_up));
     report
 }
 

@@ -9,15 +9,15 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use nexmoor_core::Mesh;
 use nexmoor_core::agent::{Receipt, Ticket};
+use nexmoor_core::command::{OperatorCommand, format_key};
 use nexmoor_core::crypto::SoftwareVerifier;
-use nexmoor_core::input::{InputError, Order, SUSPENSION_NAME};
+use nexmoor_core::input::InputError;
 use nexmoor_core::manifest::InputField;
 use serde_json::{Map, Value};
 use tokio::time::Instant;
 use utoipa_axum::routes;
 
 use super::extract::{JsonBody, compute_deadline};
-use super::status::report_status;
 use super::{ApiError, Routes};
 use crate::driver::Driver;
 use crate::handle::{AgentHandle, Stopping};
@@ -86,62 +86,38 @@ async fn delete_input(State(handle): State<AgentHandle>, options: Options) -> Re
     .await
 }
 
-/// Submit an operator-signed parameter for the whole mesh.
+/// Replace the version `after_version` of a parameter for the whole mesh.
 #[utoipa::path(post, path = "/v1/parameters", request_body = ParameterRequest, params(SubmissionOptions), responses(Responses))]
 async fn submit_parameter(
     State(handle): State<AgentHandle>,
     options: Options,
     JsonBody(parameter): JsonBody<ParameterRequest>,
 ) -> Reply {
-    submit_order(handle, options, Order::Parameter(parameter.into())).await
+    submit_command(handle, options, parameter.into()).await
 }
 
-/// Submit the complete operator-signed list of suspended devices.
+/// Replace the version `after_version` of the complete list of suspended devices.
 #[utoipa::path(post, path = "/v1/suspension", request_body = SuspensionRequest, params(SubmissionOptions), responses(Responses))]
 async fn submit_suspension(
     State(handle): State<AgentHandle>,
     options: Options,
     JsonBody(suspension): JsonBody<SuspensionRequest>,
 ) -> Reply {
-    submit_order(handle, options, Order::Suspension(suspension.into())).await
+    submit_command(handle, options, suspension.into()).await
 }
 
-async fn submit_order(handle: AgentHandle, options: Options, order: Order) -> Reply {
-    let name = if let Order::Parameter(parameter) = &order { Some(parameter.name.clone()) } else { None };
-    wait_for_receipt(handle, options, name, move |driver| {
-        refuse_during_rotation(driver, &order)?;
-        check_version_floor(driver, &order)?;
-        Ok(match order {
-            Order::Parameter(parameter) => driver.agent.submit_parameter(driver.get_now(), parameter)?,
-            Order::Suspension(list) => driver.agent.submit_suspension(driver.get_now(), list)?,
-        })
+async fn submit_command(handle: AgentHandle, options: Options, command: OperatorCommand) -> Reply {
+    wait_for_receipt(handle, options, command.get_key().map(Into::into), move |driver| {
+        refuse_during_rotation(driver, &command)?;
+        Ok(driver.agent.submit_command(driver.get_now(), command)?)
     })
     .await
 }
 
-/// Refuses a valid order that an earlier one on another device could outrank. The stored one may be repeated.
-fn check_version_floor(driver: &Driver, order: &Order) -> Result<(), InputError> {
-    let (mesh, version) = (driver.get_mesh(), order.get_version());
-    let floor = mesh.get_manifest().lineage.order_rules.version_floor;
-    if floor == 0 || version > floor {
-        return Ok(());
-    }
-    order.validate(mesh, &SoftwareVerifier)?;
-    let status = driver.agent.get_status(driver.get_now());
-    let mut stored =
-        status.parameters.into_iter().map(Order::Parameter).chain(status.suspension.map(Order::Suspension));
-    if stored.any(|stored| stored == *order) {
-        return Ok(());
-    }
-    Err(InputError::BelowFloor { name: order.get_key().unwrap_or(SUSPENSION_NAME).into(), version, floor })
-}
-
-/// Refuses a signature that is valid under only one of the running and the pending manifest. The switch would
-/// drop a value of the former key after its acknowledgment.
-fn refuse_during_rotation(driver: &Driver, order: &Order) -> Result<(), ApiError> {
-    let (digest, signature) = order.compute_signed_digest();
-    let is_valid =
-        |mesh: &Mesh| mesh.get_manifest().verify_daily_signature(digest, signature, &SoftwareVerifier);
+/// Refuses a signature that is valid under only one of the running and the pending manifest. A former key
+/// may be stolen, and a new one is not valid yet.
+fn refuse_during_rotation(driver: &Driver, command: &OperatorCommand) -> Result<(), ApiError> {
+    let is_valid = |mesh: &Mesh| command.verify_signature(mesh.get_manifest(), &SoftwareVerifier);
     if driver.fleet.get_pending_mesh().is_some_and(|pending| is_valid(pending) != is_valid(driver.get_mesh()))
     {
         let message = "the keys are being rotated; submit the value with the new key after the switch";
@@ -203,11 +179,10 @@ async fn wait_for_receipt(
             "stored at this device and not yet acknowledged; the next round that reaches the device counts it",
         ),
         Receipt::Superseded => {
-            let status = handle.call_driver(|driver| report_status(driver)).await?;
-            let version = status.find_highest_version(parameter_name.as_deref());
-            let name = parameter_name.as_deref().unwrap_or(SUSPENSION_NAME);
+            let name = format_key(parameter_name.as_deref());
             let message = format!(
-                "{name} was superseded by another value or by a new manifest; version {version} is in force"
+                "{name} was changed by another command or by a new manifest, so this command is superseded; check the \
+                 value with `nexmoor status`, and sign the command again"
             );
             return Err(ApiError::new(StatusCode::CONFLICT, "stale_version", message).with_field(name));
         }
@@ -278,7 +253,14 @@ impl From<InputError> for ApiError {
             InputError::BadSignature(name) => {
                 Self::new(StatusCode::FORBIDDEN, "bad_signature", message).with_field(name)
             }
-            InputError::StaleParameter { name, .. } | InputError::BelowFloor { name, .. } => {
+            InputError::CommandPending(name) => {
+                Self::new(StatusCode::CONFLICT, "command_pending", message).with_field(name)
+            }
+            InputError::OtherLog(name) => {
+                Self::new(StatusCode::CONFLICT, "other_log", message).with_field(name)
+            }
+            InputError::NotStarted => Self::new(StatusCode::SERVICE_UNAVAILABLE, "not_started", message),
+            InputError::StaleVersion { name, .. } => {
                 Self::new(StatusCode::CONFLICT, "stale_version", message).with_field(name)
             }
         }

@@ -3,6 +3,7 @@
 mod answer;
 mod archive;
 mod claim;
+mod command;
 mod device_name;
 mod mesh;
 mod pubsub;
@@ -17,6 +18,7 @@ use utoipa::ToSchema;
 pub use self::answer::{AnswerList, AnswerReport, AnswerValue, BindingWaitOptions, WaitOptions};
 pub use self::archive::{ArchiveReport, PartReport};
 pub use self::claim::{ClaimOptions, ClaimRequest, DeliveryReceipt, DeliveryRequest, GrantReport};
+pub use self::command::{AssignmentReport, CommandRequest, ParameterRequest, SuspensionRequest};
 pub use self::device_name::DeviceName;
 pub use self::mesh::{
     DeviceReport, FieldReport, LinkReport, MeshReport, SegmentReport, StageReport, WorkflowReport,
@@ -27,12 +29,10 @@ pub use self::pubsub::{
     VersionReport,
 };
 pub use self::status::{
-    CommitteeReport, CommitteeRole, NeighborReport, ParameterReport, Problem, RefusalReport, StatusReport,
-    StorageReport,
+    CommitteeReport, CommitteeRole, NeighborReport, OperatorReport, ParameterReport, Problem, RefusalReport,
+    StatusReport, StorageReport, SuspensionReport,
 };
-pub use self::submission::{
-    ParameterRequest, SubmissionOptions, SubmissionReceipt, SubmissionReport, SuspensionRequest,
-};
+pub use self::submission::{SubmissionOptions, SubmissionReceipt, SubmissionReport};
 pub use self::update::{ManifestOptions, ManifestReport, UpdateReport};
 
 /// The body of every 4xx and 5xx response.

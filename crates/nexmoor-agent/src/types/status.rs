@@ -4,7 +4,7 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{AnswerReport, DeviceName, SuspensionRequest, UpdateReport, VersionReport};
+use super::{AnswerReport, AssignmentReport, DeviceName, UpdateReport, VersionReport};
 
 /// A snapshot of one agent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -51,17 +51,6 @@ pub struct StatusReport {
     pub acknowledged_version: Option<VersionReport>,
     /// The inputs that were refused since the latest valid one or the agent's start.
     pub refused_inputs: Option<RefusalReport>,
-    /// The decided list of suspended devices, or a stored one with a higher version.
-    pub suspension: Option<SuspensionRequest>,
-    /// The version of the list of suspended devices in the latest decided round, or 0.
-    #[serde(default)]
-    pub decided_suspension_version: u64,
-    /// The devices in that list, or null while they are unknown.
-    #[serde(default)]
-    pub decided_suspension: Option<Vec<DeviceName>>,
-    /// The version of a new parameter or list of suspended devices must exceed this one.
-    #[serde(default)]
-    pub order_version_floor: u64,
     /// The site that collects this device's input, or null with `input_replicas = 0`.
     pub replicas: Option<CommitteeReport>,
     /// The committee that decides the rounds.
@@ -74,11 +63,9 @@ pub struct StatusReport {
     /// no site and no root. It is empty while the rounds do not settle.
     #[serde(default)]
     pub unavailable_devices: Vec<DeviceName>,
-    /// The decided parameters, or stored ones with a higher version.
-    pub parameters: Vec<ParameterReport>,
-    /// The version of each parameter that has a value in the latest decided round.
-    #[serde(default)]
-    pub decided_parameter_versions: IndexMap<String, u64>,
+    /// The operator's parameters, suspensions and commands.
+    #[serde(flatten)]
+    pub operator: OperatorReport,
     /// The neighbors that this device accuses of sending garbage.
     pub suspects: Vec<DeviceName>,
     /// The radio neighbors.
@@ -97,19 +84,53 @@ pub struct StatusReport {
 }
 
 impl StatusReport {
-    /// Returns the highest stored or decided version of a parameter, or with `None`, of the list of suspended devices.
-    /// It is 0 if there is none.
-    pub fn find_highest_version(&self, parameter_name: Option<&str>) -> u64 {
-        let Some(name) = parameter_name else {
-            return self
-                .suspension
-                .as_ref()
-                .map_or(0, |list| list.version)
-                .max(self.decided_suspension_version);
-        };
-        let stored = self.parameters.iter().filter(|parameter| parameter.name == name);
-        let decided = self.decided_parameter_versions.get(name).copied();
-        stored.map(|parameter| parameter.version).chain(decided).max().unwrap_or(0)
+    /// Returns whether the agent knows a decision under the manifest that it runs.
+    pub fn has_decided_manifest(&self) -> bool {
+        self.operator.decided_manifest_version >= self.manifest_version
+    }
+}
+
+/// The operator's values in the latest decision that an agent knows. A version is the round of a value's last change, or 0.
+/// It is null while the agent awaits the first decision of a manifest that changes it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct OperatorReport {
+    /// The manifest version of that decision, or 0 without one.
+    pub decided_manifest_version: u32,
+    /// The parameters that the operator has set.
+    pub parameters: Vec<ParameterReport>,
+    /// The version of every parameter, which a command names as `after_version`.
+    pub decided_parameter_versions: IndexMap<String, Option<u64>>,
+    /// The parameters that the operator has yet to sign after an epoch.
+    pub unknown_parameters: Vec<String>,
+    /// The list of suspended devices, or null if it was never set or is unknown.
+    pub suspension: Option<SuspensionReport>,
+    /// The version of that list, which a command names as `after_version`.
+    pub decided_suspension_version: Option<u64>,
+    /// The devices in that list, or null until the operator has signed it after an epoch.
+    pub decided_suspension: Option<Vec<DeviceName>>,
+    /// The unknown values as the agent had last seen them. It is empty if another survivor has seen a later change.
+    pub values_before_epoch: Vec<AssignmentReport>,
+    /// The stored commands that the next round can take, at most one for each value.
+    pub pending_commands: Vec<AssignmentReport>,
+    /// The commands that this agent had stored, and that no round will take. Each is listed until its value changes again.
+    pub refused_commands: Vec<AssignmentReport>,
+}
+
+impl OperatorReport {
+    /// Returns the version of the parameter `key`, or with `None`, of the list of suspended devices. A parameter that the
+    /// workflow lacks has version 0, so that the agent can name the error.
+    pub fn find_version(&self, key: Option<&str>) -> Option<u64> {
+        match key {
+            Some(name) => self.decided_parameter_versions.get(name).copied().unwrap_or(Some(0)),
+            None => self.decided_suspension_version,
+        }
+    }
+
+    /// Returns the names of the unknown parameters, and `None` if the list of suspended devices is unknown.
+    pub fn list_unknown_keys(&self) -> Vec<Option<&str>> {
+        let names = self.unknown_parameters.iter().map(|name| Some(name.as_str()));
+        names.chain(self.decided_suspension.is_none().then_some(None)).collect()
     }
 }
 
@@ -145,19 +166,24 @@ pub struct CommitteeReport {
     pub quorum: u8,
 }
 
-/// A stored parameter.
+/// A decided parameter.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ParameterReport {
     /// The parameter's name.
     pub name: String,
-    /// The stored version.
-    pub version: u64,
-    /// The stored value.
+    /// The round of its last change.
+    pub version: Option<u64>,
+    /// The value.
     pub value: f64,
-    /// The stored signature, as 128 hexadecimal digits. They are zeros if the agent knows only the decided value.
-    #[serde(default, with = "hex")]
-    #[schema(value_type = String)]
-    pub signature: Vec<u8>,
+}
+
+/// The decided list of suspended devices.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SuspensionReport {
+    /// The round of its last change.
+    pub version: Option<u64>,
+    /// The devices.
+    pub devices: Vec<DeviceName>,
 }
 
 /// One neighbor, as this device sees it.

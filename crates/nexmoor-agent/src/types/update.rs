@@ -25,6 +25,9 @@ pub struct ManifestReport {
     pub version: u32,
     /// The seconds until the device switches, or null if it already runs this version.
     pub activation_in_s: Option<f64>,
+    /// The last values that the agent has seen, if an epoch makes them unknown, and otherwise null.
+    #[serde(default)]
+    pub values_before_epoch: Option<Vec<super::AssignmentReport>>,
 }
 
 /// How to treat a submitted manifest.

@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use super::{AgentConfig, Event, StartError};
-use crate::input::{Order, SignedParameter};
+use crate::command::OperatorCommand;
 use crate::protocol::Protocol;
 use crate::pubsub::TagValue;
 use crate::time::Duration;
@@ -20,7 +20,7 @@ pub enum Stimulus {
     /// A client submits a valid input.
     Input(Vec<f64>),
     /// A client submits a valid parameter.
-    Parameter(SignedParameter),
+    Command(OperatorCommand),
     /// A client publishes a value under this tag.
     OutboundRequest(&'static str, TagValue),
     /// A client subscribes to a tag of this publisher.
@@ -54,7 +54,7 @@ impl Harness {
                 protocol.handle_message(index, message);
             }
             Stimulus::Input(values) => _ = protocol.submit_input(Some(values)),
-            Stimulus::Parameter(parameter) => _ = store.submit_order(Order::Parameter(parameter)),
+            Stimulus::Command(command) => _ = store.submit_command(environment.mesh.get_manifest(), command),
             Stimulus::OutboundRequest(tag, value) => {
                 _ = protocol.pubsub.publisher.insert_value(environment, tag, value)
             }

@@ -8,12 +8,11 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::locks::MAX_BALLOT_COUNT;
-use super::proposal::{verify_report, verify_revoked_orders};
+use super::proposal::verify_report;
 use super::selection::{Inheritance, ReportSet};
 use super::{is_inviting, publish_request};
 use crate::crypto::Digest;
 use crate::environment::Environment;
-use crate::input::Order;
 use crate::runtime::{Runtime, Verdict};
 use crate::transport::{Audience, Slot, Topic};
 use crate::wire::{
@@ -26,7 +25,6 @@ use crate::{Mesh, NodeId};
 pub(super) struct ReportCollector {
     reports: BTreeMap<NodeId, Arc<Signed<Report>>>,
     checkpoints: BTreeMap<CheckpointId, Arc<Checkpoint>>,
-    revoked_orders: BTreeMap<Digest, Order>,
     /// The devices that the manifest or two reports name, and all named ones.
     named_devices: [NodeSet; 2],
     /// The reporters that are left out where the others suffice, since they may withhold a table.
@@ -84,7 +82,6 @@ impl ReportCollector {
         signed: &Arc<Signed<Report>>,
         checkpoints: &[Arc<Checkpoint>],
         ballot: Option<&Arc<Certificate<Ballot>>>,
-        revoked_orders: &[Order],
     ) -> Verdict {
         let report = &signed.content;
         // A report is replaced only by one without its lock.
@@ -96,26 +93,14 @@ impl ReportCollector {
             return Verdict::Done;
         }
         let ids = Vec::from_iter(checkpoints.iter().map(|checkpoint| checkpoint.compute_id()));
-        let order_ids = report.revoked_orders.iter().map(|(id, _)| id);
-        if ids != report.checkpoints
-            || !verify_report(environment, signed)
-            || !revoked_orders.is_sorted_by_key(Order::get_key)
-            || revoked_orders.windows(3).any(|orders| orders[0].get_key() == orders[2].get_key())
-            || !verify_revoked_orders(environment, revoked_orders, order_ids.clone())
-        {
+        if ids != report.checkpoints || !verify_report(environment, signed) {
             return Verdict::Garbled;
         }
         self.checkpoints.extend(ids.into_iter().zip(checkpoints.iter().cloned()));
-        self.revoked_orders.extend(order_ids.copied().zip(revoked_orders.iter().cloned()));
         self.ballots.extend(ballot.map(|ballot| (report.node, ballot.clone())));
         self.reports.insert(report.node, signed.clone());
         self.update_selection(&environment.mesh);
         Verdict::Done
-    }
-
-    /// Returns the revoked orders that `inheritance` names.
-    pub fn list_revoked_orders(&self, inheritance: &Inheritance) -> Vec<Order> {
-        inheritance.revoked_orders.keys().map(|id| self.revoked_orders[id].clone()).collect()
     }
 
     fn list_unreported(&self, devices: &NodeSet) -> Vec<NodeId> {

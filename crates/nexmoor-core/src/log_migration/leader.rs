@@ -122,15 +122,13 @@ impl LogMigrationLeader {
                 return None;
             }
         };
-        let revoked_orders = collector.list_revoked_orders(inheritance);
-        let proposal = Arc::new(build_proposal(runtime, inheritance, &revoked_orders, tables));
+        let proposal = Arc::new(build_proposal(runtime, inheritance, tables));
         if self.proposer.get_candidate().is_none_or(|candidate| *candidate.get_proposal() != proposal) {
             let (reports, checkpoint) = (reports.clone(), inheritance.checkpoint.clone());
             self.proposer.set_candidate(Justification::LogMigration(Arc::new(LogMigration {
                 proposal,
                 reports,
                 checkpoint,
-                revoked_orders,
                 derivations,
             })));
         }

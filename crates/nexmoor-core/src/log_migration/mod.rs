@@ -8,6 +8,7 @@ mod derivation;
 mod deriver;
 mod leader;
 mod locks;
+mod operator_values;
 mod proposal;
 mod report;
 mod selection;
@@ -26,6 +27,7 @@ use self::report::{build_report, get_next_round};
 pub use self::selection::{Inheritance, ReportSet};
 use crate::NodeId;
 use crate::crypto::Digest;
+use crate::environment::Environment;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::transport::{Audience, OutboundRequest, Slot, Topic};
 use crate::wire::{Ballot, Certificate, Item, LogMigrationReply, LogMigrationRequest, RequestBody};
@@ -130,12 +132,16 @@ impl LogMigrationRoles {
             .earlier_ballot
             .clone()
             .filter(|_| report.latest.is_some() && !is_lock_void);
-        let orders = runtime.get_device_state().list_revoked_orders(&runtime.environment);
-        report.revoked_orders =
-            orders.iter().map(|held| (held.order.compute_id(), held.is_decided)).collect();
-        let orders = orders.into_iter().map(|held| held.order).collect();
+        report.latest_change = runtime.get_device_state().commands.get_latest_change();
+        if report.has_unlogged_state {
+            let Environment { mesh, verifier, .. } = &runtime.environment;
+            let stored = runtime.get_device_state().commands.get_unlogged_parameters().iter();
+            let valid =
+                stored.filter(|parameter| parameter.verify_signature(mesh.get_manifest(), &**verifier));
+            report.unlogged_parameters = valid.cloned().collect();
+        }
         let signed = Arc::new(runtime.environment.sign_value(report));
-        let reply = LogMigrationReply::Report(signed, checkpoints, ballot, orders);
+        let reply = LogMigrationReply::Report(signed, checkpoints, ballot);
         runtime.send_reply(recipient, &Item::LogMigration(reply));
         Verdict::Done
     }
@@ -170,13 +176,9 @@ impl LogMigrationRoles {
 
     pub fn handle_reply(&mut self, runtime: &Runtime, reply: &LogMigrationReply) -> Verdict {
         match reply {
-            LogMigrationReply::Report(report, checkpoints, ballot, orders) => self.collector.handle_report(
-                &runtime.environment,
-                report,
-                checkpoints,
-                ballot.as_ref(),
-                orders,
-            ),
+            LogMigrationReply::Report(report, checkpoints, ballot) => {
+                self.collector.handle_report(&runtime.environment, report, checkpoints, ballot.as_ref())
+            }
             LogMigrationReply::Table(table) => self.deriver.handle_table(table),
             LogMigrationReply::Derivation(certificate) => self.leader.handle_derivation(runtime, certificate),
         }

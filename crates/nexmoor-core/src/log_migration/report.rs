@@ -7,12 +7,11 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::operator_values::convert_values;
 use crate::ids::collect_unique_ids;
-use crate::manifest::{KeyPrefix, ParameterField};
+use crate::manifest::KeyPrefix;
 use crate::storage::{EarlierLog, MemberState};
-use crate::wire::{
-    CarriedTable, Checkpoint, FormerCommittee, NodeSet, OperatorValues, Proposal, Report, Source, UsedCycles,
-};
+use crate::wire::{CarriedTable, Checkpoint, FormerCommittee, NodeSet, Proposal, Report, Source, UsedCycles};
 use crate::{Mesh, NodeId, Round};
 
 struct Translation<'a> {
@@ -49,24 +48,6 @@ impl<'a> Translation<'a> {
 
     fn convert_committee(&self, committee: &FormerCommittee) -> FormerCommittee {
         FormerCommittee { members: self.convert_members(&committee.members), ..*committee }
-    }
-
-    /// Returns those of the decided `values` that stay in force.
-    fn convert_values(&self, values: &OperatorValues) -> OperatorValues {
-        let (manifest, index) = (self.mesh.get_manifest(), &self.log.index);
-        let has_same_keys = index.operator_keys == manifest.hash_operator_keys();
-        let is_retained =
-            |version| has_same_keys || manifest.lineage.order_rules.is_value_retained(index.version, version);
-        let find_value = |field: &ParameterField| {
-            let position = index.parameter_names.iter().position(|name| *name == field.name)?;
-            values.parameters.get(position)?.filter(|(version, value)| {
-                is_retained(*version) && (field.minimum..=field.maximum).contains(value)
-            })
-        };
-        let parameters = manifest.workflow.parameters.iter().map(find_value).collect();
-        let (rank, suspended) = &values.suspension;
-        let suspension = is_retained(rank.0).then(|| (*rank, self.convert_suspended(suspended)));
-        OperatorValues { parameters, suspension: suspension.unwrap_or_default() }
     }
 
     /// Returns no cycle if a [`CycleReset`](crate::manifest::CycleReset) applies.
@@ -107,7 +88,12 @@ impl<'a> Translation<'a> {
                 .map(|(devices, source)| (self.convert_nodes(devices), convert_source(source)))
                 .collect(),
             used_cycles: self.convert_cycles(&checkpoint.used_cycles),
-            operator_values: self.convert_values(&checkpoint.operator_values),
+            operator_values: convert_values(
+                self.mesh,
+                &self.log.index,
+                &checkpoint.operator_values,
+                self.convert_suspended(&checkpoint.operator_values.suspended),
+            ),
         })
     }
 }
@@ -193,7 +179,8 @@ pub(super) fn build_report(
             .rfind(|log| !log.tables.is_empty())
             .is_some_and(has_left_site),
         site_members: list_site_members(&checkpoints, indexed_members, is_recovery),
-        revoked_orders: Vec::new(),
+        latest_change: Round(0),
+        unlogged_parameters: Vec::new(),
         missing_for: missing_for.unwrap_or_default(),
         input_clock: ballot
             .filter(|_| mesh.get_policy().max_input_age.is_some())

@@ -8,6 +8,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use crate::command::VersionedParameter;
 use crate::crypto::Digest;
 use crate::ids::collect_unique_ids;
 use crate::manifest::{Committee, Configuration, get_log_version};
@@ -27,29 +28,22 @@ pub struct Inheritance {
     pub checkpoint: Option<Arc<Checkpoint>>,
     /// Whether `checkpoint` provably covers every earlier decision.
     pub is_complete: bool,
+    /// Whether the reports prove that `checkpoint` has the last decided values, or that no round was ever decided.
+    pub has_latest_values: bool,
     /// Whether the log migration starts an epoch.
     pub starts_epoch: bool,
     /// The empty disks of the first council that may vote for it.
     pub empty_disks: Vec<u64>,
-    /// Without a checkpoint: the id of each revoked order that may be in force.
-    pub revoked_orders: BTreeMap<Digest, OrderSupport>,
+    /// The latest [`Report::latest_change`].
+    pub latest_change: Round,
+    /// The [`Report::unlogged_parameters`] of all reports.
+    pub unlogged_parameters: Vec<VersionedParameter>,
     /// [`Report::missing_for`] of the checkpoint. It is empty unless the councils attest it.
     pub missing_for: Vec<(u64, NodeSet)>,
     /// [`Report::input_clock`] of the checkpoint, under the same condition.
     pub input_clock: InputClock,
     /// The plan of each region.
     pub plans: Vec<Arc<DerivationPlan>>,
-}
-
-/// What the reporters of the latest log state about a revoked order.
-#[derive(Debug, PartialEq)]
-pub struct OrderSupport {
-    /// The manifest version of that log.
-    pub log_version: u64,
-    /// Whether half of them list the order.
-    pub is_corroborated: bool,
-    /// Whether one of them knows it to be decided.
-    pub is_decided: bool,
 }
 
 /// The verified reports of distinct devices.
@@ -271,30 +265,6 @@ impl<'a> ReportSet<'a> {
         }
     }
 
-    /// Returns the revoked orders of the reporters that know the latest log. Only its log migration can have ended their
-    /// values, and a device that holds that decision drops them.
-    fn list_revoked_orders(&self) -> BTreeMap<Digest, OrderSupport> {
-        let get_version = |report: &Report| get_log_version(report.next_round);
-        let informed =
-            self.reports.iter().copied().filter(|report| {
-                !report.councils.is_empty() && report.next_round <= self.mesh.get_base_round()
-            });
-        let log_version = informed.clone().map(get_version).max().unwrap_or_default();
-        let latest = Vec::from_iter(informed.filter(|report| get_version(report) == log_version));
-        let mut mentions = BTreeMap::<_, Vec<_>>::new();
-        for (id, is_decided) in
-            latest.iter().flat_map(|report| BTreeMap::from_iter(report.revoked_orders.iter().copied()))
-        {
-            mentions.entry(id).or_default().push(is_decided);
-        }
-        let build_support = |marks: Vec<bool>| OrderSupport {
-            log_version,
-            is_corroborated: 2 * marks.len() >= latest.len(),
-            is_decided: marks.contains(&true),
-        };
-        mentions.into_iter().map(|(id, marks)| (id, build_support(marks))).collect()
-    }
-
     /// Returns the value of `get_field` for `checkpoint` if its reporters alone would attest `checkpoint`, or else the default.
     fn select_claim<T: Clone + Default + PartialEq + 'a>(
         &self,
@@ -436,13 +406,18 @@ impl<'a> ReportSet<'a> {
         let (starts_epoch, council) = (self.starts_epoch(), &self.mesh.get_first_configuration().council);
         let voters = self.reports.iter().filter(|report| starts_epoch && council.contains(report.node));
         let empty_disks = voters.filter_map(|report| report.disk_nonce).collect();
-        let revoked_orders = if checkpoint.is_none() { self.list_revoked_orders() } else { BTreeMap::new() };
         Some(Inheritance {
             checkpoint,
             is_complete,
+            has_latest_values: selected.is_some(),
             starts_epoch,
             empty_disks,
-            revoked_orders,
+            latest_change: self.reports.iter().map(|report| report.latest_change).max().unwrap_or_default(),
+            unlogged_parameters: self
+                .reports
+                .iter()
+                .flat_map(|report| report.unlogged_parameters.clone())
+                .collect(),
             missing_for: self.select_claim(selected.flatten(), |report| &report.missing_for),
             input_clock: self.select_claim(selected.flatten(), |report| &report.input_clock),
             plans,

@@ -56,15 +56,8 @@ pub struct Delegation {
     pub certificate: Option<OperatorCertificate>,
     /// A key that may sign parameters and suspensions, and no manifest.
     pub daily_key: Option<PublicKey>,
-    /// The signatures of former keys that stay valid, each as its [`Self::compute_retention_digest`].
+    /// The hashes of the signatures that a rotation of release 0.4.0 or earlier has kept valid. They only enter digests.
     pub retained_signatures: Vec<Digest>,
-}
-
-impl Delegation {
-    /// Returns the entry of `retained_signatures` for `signature` on `digest`.
-    pub fn compute_retention_digest(digest: Digest, signature: &Signature) -> Digest {
-        Digest::compute("retained signature", &(digest, signature))
-    }
 }
 
 impl Manifest {
@@ -73,33 +66,14 @@ impl Manifest {
         self.delegation.certificate.map_or(self.operator_key, |certificate| certificate.recovery_key)
     }
 
-    /// Returns whether `signature` on `digest` is by a key that may sign parameters and suspensions, or was
-    /// retained when its key was rotated.
+    /// Returns whether `signature` on `digest` is by a key that may sign parameters and suspensions.
     pub fn verify_daily_signature(
         &self,
         digest: Digest,
         signature: &Signature,
         verifier: &dyn Verifier,
     ) -> bool {
-        self.delegation.retained_signatures.contains(&Delegation::compute_retention_digest(digest, signature))
-            || self.list_order_keys().any(|key| verifier.verify_signature(key, digest, signature))
-    }
-
-    /// Returns the version of the rotation without `--drop-parameters` that has revoked the key of `signature` on `digest`.
-    pub fn find_revoking_version(
-        &self,
-        digest: Digest,
-        signature: &Signature,
-        verifier: &dyn Verifier,
-    ) -> Option<u32> {
-        let mut former_keys = self.lineage.order_rules.former_keys.iter();
-        former_keys
-            .find(|(key, _)| verifier.verify_signature(key, digest, signature))
-            .map(|(_, version)| *version)
-    }
-
-    /// Returns the keys that may sign parameters and suspensions.
-    pub(super) fn list_order_keys(&self) -> impl Iterator<Item = &PublicKey> {
-        self.delegation.daily_key.iter().chain([&self.operator_key])
+        let mut keys = self.delegation.daily_key.iter().chain([&self.operator_key]);
+        keys.any(|key| verifier.verify_signature(key, digest, signature))
     }
 }

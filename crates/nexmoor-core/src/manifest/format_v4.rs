@@ -9,7 +9,7 @@ use core::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use super::format_v3::FieldsV3;
-use super::{CycleReset, KeyHistory, KeyPrefix, Manifest, OrderRules};
+use super::{CycleReset, KeyHistory, KeyPrefix, Manifest, ParameterHistory};
 use crate::NodeId;
 use crate::crypto::{Digest, PublicKey};
 use crate::wire::{ExtendedOption, FormerCommittee, NodeSet};
@@ -34,7 +34,7 @@ struct LineageExtension {
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct FieldsV4 {
-    order_rules: OrderRules,
+    parameter_history: ParameterHistory,
     earlier_devices: EarlierDevices,
     avoided: NodeSet,
     last_unreplicated_version: u32,
@@ -47,12 +47,12 @@ pub(super) struct FieldsV4 {
 impl FieldsV4 {
     pub(super) fn from_manifest(manifest: &Manifest) -> Self {
         let extension = LineageExtension {
-            former_keys: manifest.lineage.order_rules.former_keys.clone(),
+            former_keys: manifest.lineage.parameter_history.inert_keys.clone(),
             replicated_versions: manifest.lineage.replicated_versions.clone(),
             formerly_lost: manifest.lineage.formerly_lost.clone(),
         };
         Self {
-            order_rules: manifest.lineage.order_rules.clone(),
+            parameter_history: manifest.lineage.parameter_history.clone(),
             earlier_devices: match (manifest.lineage.founders.clone(), &manifest.lineage.replaced_keys[..]) {
                 (founders, replaced_keys) if !manifest.lineage.trusted_digests.is_empty() => {
                     let digests = manifest.lineage.trusted_digests.clone();
@@ -72,7 +72,7 @@ impl FieldsV4 {
     }
 
     pub(super) fn apply_fields(self, mut manifest: Manifest) -> Manifest {
-        manifest.lineage.order_rules = self.order_rules;
+        manifest.lineage.parameter_history = self.parameter_history;
         (manifest.lineage.founders, manifest.lineage.replaced_keys) = match self.earlier_devices {
             EarlierDevices::None => (None, Vec::new()),
             EarlierDevices::Founders(founders) => (Some(founders), Vec::new()),
@@ -86,7 +86,7 @@ impl FieldsV4 {
         manifest.lineage.last_unreplicated_version = self.last_unreplicated_version;
         let (cycle_reset, extension) = self.cycle_reset.into_parts();
         manifest.lineage.cycle_reset = cycle_reset;
-        manifest.lineage.order_rules.former_keys = extension.former_keys;
+        manifest.lineage.parameter_history.inert_keys = extension.former_keys;
         manifest.lineage.replicated_versions = extension.replicated_versions;
         manifest.lineage.formerly_lost = extension.formerly_lost;
         manifest.lineage.key_history = self.key_history;

@@ -88,7 +88,7 @@ impl Manifest {
         device_keys.sort_unstable();
         let keys = (self.operator_key, self.delegation.daily_key, device_keys);
         let has_replicas = self.workflow.policy.input_replicas > 0;
-        let state = (keys, self.lineage.epoch, self.lineage.order_rules.version_floor, has_replicas);
+        let state = (keys, self.lineage.epoch, self.lineage.parameter_history.inert_bounds.0, has_replicas);
         Digest::compute("irrevocable state", &state)
     }
 
@@ -116,7 +116,7 @@ impl Manifest {
             Err(DescentError::OtherOperatorKey(earlier.version))
         } else if !self.descends_from(earlier) {
             Err(DescentError::Diverged { version: self.version, known_version: earlier.version })
-        } else if self.omits_revocation(earlier) {
+        } else if self.omits_restriction(earlier) {
             Err(DescentError::ForgottenParameter(earlier.version))
         } else {
             Ok(())
@@ -140,7 +140,10 @@ impl Manifest {
         };
         let difference = if is_stale(self.get_epoch_version(), earlier.get_epoch_version()) {
             "epoch"
-        } else if is_stale(own.order_rules.get_drop_version(), other.order_rules.get_drop_version()) {
+        } else if is_stale(
+            own.parameter_history.get_drop_version(),
+            other.parameter_history.get_drop_version(),
+        ) {
             "use of --drop-parameters"
         } else if !self.workflow.policy.follows_schedule(&earlier.workflow.policy, version) {
             "schedule"

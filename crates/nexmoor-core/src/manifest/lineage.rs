@@ -6,7 +6,7 @@ use core::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use super::{KeyHistory, KeyPrefix, Manifest, OrderRules, Policy};
+use super::{KeyHistory, KeyPrefix, Manifest, ParameterHistory, Policy};
 use crate::crypto::Digest;
 use crate::time::Duration;
 use crate::wire::{FormerCommittee, NodeSet, UsedCycles};
@@ -62,7 +62,7 @@ pub struct Lineage {
     pub predates_tables: bool,
     /// How the parameters and the suspension list continue.
     #[serde(skip)]
-    pub order_rules: OrderRules,
+    pub parameter_history: ParameterHistory,
     /// What remains of the council of the mesh's first manifest. Only it can show that no round was ever decided, since
     /// any other device may have been added afterwards. It is `None` in that manifest, and in those of release 0.3.0.
     #[serde(skip)]
@@ -179,7 +179,7 @@ impl Manifest {
         self.workflow.policy.absence_timeout.filter(|timeout| !is_former_default(*timeout))
     }
 
-    /// Returns a hash of everything that decides whether an order's signature is valid.
+    /// Returns a hash of everything that decides whether an operator command's signature is valid.
     pub(crate) fn hash_operator_keys(&self) -> Digest {
         Digest::compute("operator keys", &(self.operator_key, &self.delegation))
     }

@@ -36,7 +36,8 @@ impl Evaluator {
         Self {
             parameters: fields
                 .map(|(index, field)| {
-                    header.parameters.get(index).copied().flatten().map(|(_, value)| value).or(field.default)
+                    let state = header.parameters.get(index).copied().unwrap_or_default();
+                    state.get_value().or(field.default.filter(|_| !state.is_unknown()))
                 })
                 .collect(),
             inactive: collect_unique_ids(inactive),

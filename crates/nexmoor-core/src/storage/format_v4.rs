@@ -12,12 +12,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{DeviceState, EarlierLog, ManifestIndex, MemberState, StoredIterations, StoredState};
 use crate::agreement::{AcceptorState, Chain};
+use crate::command::{CommandStore, VersionedCommand, VersionedParameter};
 use crate::crypto::{Digest, PublicKey, Signature, decode_value};
 use crate::manifest::{Committee, Configuration, KeyPrefix};
 use crate::table::TableStore;
 use crate::time::Duration;
 use crate::wire::{self, Ballot, CarriedTable, Certificate, Checkpoint, ExtendedOption, RecordVersion};
-use crate::{NodeId, Round, ZoneId, input};
+use crate::{NodeId, Round, ZoneId};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Reading {
@@ -56,7 +57,7 @@ pub(super) struct SignedParameter {
 #[derive(Deserialize)]
 pub(super) enum Order {
     Parameter(SignedParameter),
-    Suspension { version: u64, devices: Vec<String>, signature: Signature },
+    Suspension { version: u64, devices: Vec<String>, _signature: Signature },
 }
 
 #[derive(Deserialize)]
@@ -126,7 +127,7 @@ pub(super) struct Member {
 #[derive(Deserialize)]
 pub(super) struct OrderExtension {
     /// The floor of the manifest under which the state was stored.
-    version_floor: u64,
+    _version_floor: u64,
     revoked_orders: Vec<StoredOrder>,
 }
 
@@ -151,24 +152,19 @@ fn convert_input(Input { id, reading: Reading { values, submitted_s, checksum } 
     wire::Input { id, reading: wire::Reading { values, submitted_s, checksum } }
 }
 
-fn convert_orders(orders: Vec<StoredOrder>) -> super::StoredOrders {
-    let mut converted = super::StoredOrders::default();
-    for StoredOrder { order, is_decided } in orders {
-        let order = match order {
-            Order::Parameter(SignedParameter { name, version, value, signature }) => {
-                input::Order::Parameter(input::SignedParameter { name, version, value, signature })
-            }
-            Order::Suspension { version, devices, signature } => {
-                input::Order::Suspension(input::SignedSuspension { version, devices, signature })
-            }
-        };
-        converted.insert_order(super::StoredOrder { order, is_decided });
-    }
-    converted
+fn convert_order(StoredOrder { order, is_decided }: StoredOrder) -> (VersionedCommand, bool) {
+    let command = match order {
+        Order::Parameter(SignedParameter { name, version, value, signature }) => {
+            VersionedCommand::Parameter(VersionedParameter { name, version, value, signature })
+        }
+        Order::Suspension { version, devices, .. } => VersionedCommand::Suspension { version, devices },
+    };
+    (command, is_decided)
 }
 
 fn convert_device(device: Device, order_extension: Option<OrderExtension>) -> DeviceState {
     let (input, earliest_date_s) = device.input.into_parts();
+    let revoked_orders = order_extension.map_or_else(Vec::new, |extension| extension.revoked_orders);
     let Ancestry { confirmed_round, boots, .. } = device.ancestry;
     let input = input.map(convert_input);
     let date = earliest_date_s.map(|time_s| wire::LogTime { round: Round(0), time_s });
@@ -183,12 +179,10 @@ fn convert_device(device: Device, order_extension: Option<OrderExtension>) -> De
         dates,
         ancestry: wire::Ancestry { confirmed_round, boots },
         accounts: Default::default(),
-        orders: convert_orders(device.orders),
-        submitted_version: device.submitted_version,
-        order_floor: order_extension.as_ref().map(|extension| extension.version_floor),
-        revoked_orders: convert_orders(
-            order_extension.map_or_else(Vec::new, |extension| extension.revoked_orders),
+        commands: CommandStore::from_versioned(
+            device.orders.into_iter().chain(revoked_orders).map(convert_order),
         ),
+        submitted_version: device.submitted_version,
     }
 }
 

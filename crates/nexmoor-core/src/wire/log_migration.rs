@@ -10,8 +10,8 @@ use super::{
     Ballot, Certificate, InputClock, NodeSet, OperatorValues, Proposal, Signable, Signed, Statement,
     UsedCycles,
 };
+use crate::command::VersionedParameter;
 use crate::crypto::Digest;
-use crate::input::Order;
 use crate::manifest::{Committee, KeyPrefix};
 use crate::table::{Entry, Table};
 use crate::{NodeId, Round, ZoneId};
@@ -142,9 +142,10 @@ pub struct Report {
     pub site_members: NodeSet,
     /// Whether the device had left its site, so that its tables may be of any age.
     pub is_former_member: bool,
-    /// The id of each stored order that the running manifest has revoked, and that the device's log may hold, with
-    /// whether it is known to be decided.
-    pub revoked_orders: Vec<(Digest, bool)>,
+    /// The latest round in which the device has seen one of the operator's values change.
+    pub latest_change: Round,
+    /// With `has_unlogged_state`: the parameters that such a release has stored.
+    pub unlogged_parameters: Vec<VersionedParameter>,
     /// The devices that `absence_timeout` tracks in the proposal of `latest`, by the seconds that have elapsed.
     pub missing_for: Vec<(u64, NodeSet)>,
     /// With a `max_input_age`: the input clock after the proposal of `latest`.
@@ -240,8 +241,6 @@ pub struct LogMigration {
     pub reports: Vec<Arc<Signed<Report>>>,
     /// The checkpoint that the reports select.
     pub checkpoint: Option<Arc<Checkpoint>>,
-    /// The orders of [`Inheritance::revoked_orders`](crate::log migration::Inheritance::revoked_orders), in that order.
-    pub revoked_orders: Vec<Order>,
     /// The certificates of the sites that store the proposal's tables.
     pub derivations: Vec<DerivationCertificate>,
 }
@@ -268,8 +267,8 @@ pub enum LogMigrationRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum LogMigrationReply {
-    /// A report, the checkpoints that it names, the lock or decision of [`Report::latest`], and its revoked orders.
-    Report(Arc<Signed<Report>>, Vec<Arc<Checkpoint>>, Option<Arc<Certificate<Ballot>>>, Vec<Order>),
+    /// A report, the checkpoints that it names, and the lock or decision of [`Report::latest`].
+    Report(Arc<Signed<Report>>, Vec<Arc<Checkpoint>>, Option<Arc<Certificate<Ballot>>>),
     Table(Arc<EncodedCarriedTable>),
     Derivation(DerivationCertificate),
 }

@@ -89,7 +89,7 @@ fn a_manifest_of_a_former_operator_key_must_be_an_ancestor_of_the_given_one() {
     let recovery_key = recovery_key.map_or(&plan.operator_key, |(_, key)| key);
     let list_invalid_cycles = |previous: &Mesh| {
         let rotation =
-            rotate_operator_key(previous.get_manifest(), recovery_key, None, &Default::default()).unwrap();
+            rotate_operator_key(previous.get_manifest(), recovery_key, false, &Default::default()).unwrap();
         let trusted = rotation.signed_manifest.get_bytes().to_vec();
         let verification =
             verify_ledger(&mut file.open_ledger(), trusted, &build_registry(), &(0.0..f64::MAX));

@@ -3,8 +3,8 @@
 use std::time::SystemTime;
 
 use nexmoor_core::Manifest;
-use nexmoor_core::crypto::{Digest, SigningKey};
-use nexmoor_core::manifest::{OperatorCertificate, OrderRules, SignedManifest, VERSIONS_PER_GENERATION};
+use nexmoor_core::crypto::SigningKey;
+use nexmoor_core::manifest::{OperatorCertificate, SignedManifest, VERSIONS_PER_GENERATION};
 
 use super::{KeyRole, compute_next_version, generate_key, get_public_key};
 use crate::lineage::{build_available_lineage, list_forgotten_devices};
@@ -24,8 +24,6 @@ pub struct RunningState {
     pub unconfirmed_manifest: Option<Manifest>,
     /// The names of the devices that are down.
     pub unavailable: Vec<String>,
-    /// The versions of the parameters and of the suspension list.
-    pub order_versions: Vec<u64>,
 }
 
 /// The result of a key rotation.
@@ -36,16 +34,15 @@ pub struct Rotation {
     pub issued_keys: Vec<(KeyRole, SigningKey)>,
 }
 
-/// Replaces the daily key. Of the signatures by former keys, only `retained_signatures` stay valid. The decided values
-/// stay in force, unless that is `None`.
+/// Replaces the daily key. With `keeps_values`, the decided parameters and suspensions stay in force.
 pub fn rotate_daily_key(
     previous: &Manifest,
     operator_key: &SigningKey,
-    retained_signatures: Option<Vec<Digest>>,
+    keeps_values: bool,
     running: &RunningState,
 ) -> Result<Rotation, PlanError> {
     let manifest = Manifest { version: compute_next_version(operator_key, previous)?, ..previous.clone() };
-    issue_daily_key(previous, manifest, operator_key, retained_signatures, running)
+    issue_daily_key(previous, manifest, operator_key, keeps_values, running)
 }
 
 /// Replaces the operator key and the daily key in a new epoch, which continues the cycle numbers of `running`.
@@ -53,7 +50,7 @@ pub fn rotate_daily_key(
 pub fn rotate_operator_key(
     previous: &Manifest,
     recovery_key: &SigningKey,
-    retained_signatures: Option<Vec<Digest>>,
+    keeps_values: bool,
     running: &RunningState,
 ) -> Result<Rotation, PlanError> {
     if get_public_key(recovery_key) != previous.get_recovery_key() {
@@ -77,7 +74,7 @@ pub fn rotate_operator_key(
     }
     manifest.delegation.certificate =
         Some(OperatorCertificate::sign(recovery_key, manifest.operator_key, generation));
-    let mut rotation = issue_daily_key(previous, manifest, &operator_key, retained_signatures, running)?;
+    let mut rotation = issue_daily_key(previous, manifest, &operator_key, keeps_values, running)?;
     rotation.issued_keys.push((KeyRole::Operator, operator_key));
     if previous.delegation.certificate.is_none() {
         rotation.issued_keys.push((KeyRole::Recovery, recovery_key.clone()));
@@ -89,7 +86,7 @@ fn issue_daily_key(
     previous: &Manifest,
     mut manifest: Manifest,
     operator_key: &SigningKey,
-    retained_signatures: Option<Vec<Digest>>,
+    keeps_values: bool,
     running: &RunningState,
 ) -> Result<Rotation, PlanError> {
     let daily_key = generate_key()?;
@@ -128,16 +125,17 @@ fn issue_daily_key(
         }
     }
     if let Some(running) = &running.manifest {
-        manifest.lineage.order_rules = OrderRules::from_running(running, &manifest);
+        let mut history = manifest.lineage.parameter_history.clone();
+        history.add_restrictions(running, &manifest);
+        manifest.lineage.parameter_history = history;
     }
     if let Some(running) = running.manifest.as_ref().or(running.unconfirmed_manifest.as_ref()) {
         manifest.lineage.formerly_lost.extend(list_forgotten_devices(&manifest, running));
     }
-    match retained_signatures {
-        Some(_) => manifest.lineage.order_rules.retain_values(&running.order_versions),
-        None => manifest.lineage.order_rules.drop_values(manifest.version, &running.order_versions),
+    if !keeps_values {
+        manifest.lineage.parameter_history.drop_values(manifest.version);
     }
-    manifest.delegation.retained_signatures = retained_signatures.unwrap_or_default();
+    manifest.delegation.retained_signatures.clear();
     let signed_manifest = sign_manifest(&manifest, operator_key)?;
     Ok(Rotation { signed_manifest, issued_keys: vec![(KeyRole::Daily, daily_key)] })
 }

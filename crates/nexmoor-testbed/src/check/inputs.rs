@@ -20,7 +20,7 @@ const TIMEOUT_SLACK_S: f64 = 1.0;
 #[derive(Clone, Copy, PartialEq)]
 enum Membership {
     Present,
-    /// Listed as absent, or as suspended without the operator's order.
+    /// Listed as absent, or as suspended without the operator's command.
     Absent,
     /// Excluded, or suspended by the operator.
     Removed,

@@ -19,6 +19,8 @@ use crate::workload::{InputSubmission, ParameterSubmission, SuspensionSubmission
 const MAX_BACKLOG_S: f64 = 1.0;
 const RETRY_INTERVAL_S: f64 = 0.1;
 const SERVICE_UNAVAILABLE: u16 = 503;
+/// The agent had missed a change of the value, so the operator signs the command again.
+const CONFLICT: u16 = 409;
 
 /// Waits for `at_s`, and then until the agent of `device` runs. Returns false if the cluster stops, or if the agent
 /// is stopped from then until `deadline_s`.
@@ -57,8 +59,9 @@ fn has_reply(result: &Result<SubmissionReport, ClientError>) -> bool {
     !matches!(
         result,
         Err(ClientError::NoReply { .. }
-            | ClientError::UndecidedSuspension
-            | ClientError::Refused { status: SERVICE_UNAVAILABLE, .. })
+            | ClientError::Undecided(_)
+            | ClientError::NotStarted
+            | ClientError::Refused { status: SERVICE_UNAVAILABLE | CONFLICT, .. })
     )
 }
 

@@ -182,7 +182,7 @@ impl Simulation {
         let Plan { mesh, operator_key, device_keys, .. } = &*previous.plan;
         let convert_error = |error: ManifestError| PlanError::new(error.to_string());
         let state = RunningState { unavailable: unavailable.to_vec(), ..RunningState::default() };
-        let rotation = rotate_daily_key(mesh.get_manifest(), operator_key, Some(Vec::new()), &state)?;
+        let rotation = rotate_daily_key(mesh.get_manifest(), operator_key, true, &state)?;
         let mut manifest = rotation.signed_manifest.to_manifest().map_err(convert_error)?;
         let daily_key =
             SigningKey::from_bytes(&create_generator(0, "daily key", manifest.version.into()).random());
@@ -232,7 +232,11 @@ impl Simulation {
     /// Hands the manifest with `version` to the agent of `device`. Returns `None` if it is killed or paused.
     pub fn submit_manifest(&mut self, device: NodeId, version: u32) -> Option<Result<(), UpdateError>> {
         let fleet = self.environment.fleets.find_version(version);
-        self.scheduler.update_device(device, self.now, |device| device.store_manifest(fleet))
+        let result = self.scheduler.update_device(device, self.now, |device| device.store_manifest(fleet));
+        if self.keeps_values && matches!(result, Some(Ok(()))) {
+            self.keep_values(device, version);
+        }
+        result
     }
 
     /// Puts `state`, as another release has stored it, on the disk of `device`, whose agent must be killed.

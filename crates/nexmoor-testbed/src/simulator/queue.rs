@@ -4,8 +4,9 @@
 //! for any order in which devices are run.
 
 use nexmoor_core::NodeId;
-use nexmoor_core::input::{SignedParameter, SignedSuspension};
+use nexmoor_core::command::Assignment;
 
+use super::operator::ScheduledCommand;
 use crate::time::TimeQueue;
 use crate::workload::InputSubmission;
 
@@ -17,8 +18,9 @@ pub(super) enum Action {
     /// The disk completes the write of the agent with this boot number.
     CompleteWrite(u32),
     SubmitInput(InputSubmission),
-    SubmitParameter(usize, Box<SignedParameter>),
-    SubmitSuspension(Box<SignedSuspension>),
+    SubmitCommand(Box<ScheduledCommand>),
+    /// The operator signs the values that the manifest with this version has made unknown.
+    KeepValues(u32, Vec<Assignment>),
     /// A fault starts or ends.
     UpdateCondition,
     /// The stored state is copied for the stale disk fault with this index.

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use nexmoor_core::input::SignedSuspension;
 use nexmoor_core::manifest::{Committee, Configuration};
 use nexmoor_core::wire::Threshold;
 use nexmoor_core::{Mesh, NodeId};
@@ -219,18 +218,10 @@ impl Fleet {
         Some(nodes)
     }
 
-    fn replace_suspension(
-        &mut self,
-        simulation: &mut Simulation,
-        entry: NodeId,
-        cycle: usize,
-    ) -> Vec<NodeId> {
+    fn replace_suspension(&mut self, simulation: &mut Simulation, entry: NodeId) -> Vec<NodeId> {
         let nodes = if self.suspended[1].is_empty() { self.draw_victims(simulation) } else { Vec::new() };
         let names = nodes.iter().map(|node| self.deployment.devices[node.to_index()].name.clone()).collect();
-        let suspension = SignedSuspension::sign(&simulation.get_plan().operator_key, cycle as u64, names);
-        simulation
-            .update_agent(entry, |agent, now| agent.submit_suspension(now, suspension).unwrap())
-            .unwrap();
+        simulation.submit_suspension(entry, names).unwrap();
         self.suspended[1] = nodes.iter().copied().collect();
         nodes
     }
@@ -302,7 +293,7 @@ impl Fleet {
         );
         let entry = self.get_device(entry);
         let nodes = match kind {
-            EventKind::Suspension => Some(self.replace_suspension(simulation, entry, cycle)),
+            EventKind::Suspension => Some(self.replace_suspension(simulation, entry)),
             EventKind::Rotation => {
                 self.change_manifest(simulation, entry, &[]);
                 Some(Vec::new())

@@ -8,6 +8,7 @@ mod answer;
 mod claim;
 mod connection;
 mod device;
+mod epoch_values;
 mod init;
 mod publish;
 mod report;

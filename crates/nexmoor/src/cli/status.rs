@@ -48,7 +48,7 @@ fn format_input(status: &StatusReport) -> String {
 fn format_status(status: &StatusReport) -> String {
     let StatusReport { device, manifest_version, round, uptime_s, .. } = status;
     let parameters =
-        status.parameters.iter().map(|parameter| format!("{}={}", parameter.name, parameter.value));
+        status.operator.parameters.iter().map(|parameter| format!("{}={}", parameter.name, parameter.value));
     let mut lines = vec![
         format!("device {device}: manifest version {manifest_version}, round {round}, up {uptime_s:.0} s"),
         format!("input: {}", format_input(status)),
@@ -62,8 +62,13 @@ fn format_status(status: &StatusReport) -> String {
     }
     let roles = status.committees.iter().map(|committee| format!("{:?}", committee.role).to_lowercase());
     lines.push(format!("member of: {}", format_list(roles)));
-    if let Some(suspension) = status.suspension.as_ref().filter(|suspension| !suspension.devices.is_empty()) {
+    if let Some(suspension) =
+        status.operator.suspension.as_ref().filter(|suspension| !suspension.devices.is_empty())
+    {
         lines.push(format!("suspended: {}", format_devices(&suspension.devices)));
+    }
+    if let pending @ [_, ..] = &status.operator.pending_commands[..] {
+        lines.push(format!("pending commands: {}", format_list(pending.iter().map(ToString::to_string))));
     }
     if let Some(UpdateReport { version, held_chunk_count, chunk_count, activation_in_s, .. }) = &status.update
     {

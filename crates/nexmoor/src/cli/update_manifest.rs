@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use nexmoor_agent::DeviceDirectory;
-use nexmoor_agent::types::{ManifestOptions, ManifestReport};
+use nexmoor_agent::types::{AssignmentReport, ManifestOptions, ManifestReport};
 use nexmoor_core::manifest::MAX_MANIFEST_BYTES;
 
 use super::connection::ConnectionArguments;
+use super::epoch_values::{RecoveryArguments, format_epoch_notice};
 use super::{Context, Outcome};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -32,11 +33,40 @@ pub(super) struct Arguments {
     #[arg(long)]
     start_epoch: bool,
     #[command(flatten)]
+    recovery: RecoveryArguments,
+    #[command(flatten)]
     connection: ConnectionArguments,
 }
 
+#[derive(serde::Serialize)]
+struct Summary {
+    #[serde(flatten)]
+    report: ManifestReport,
+    /// What `--keep-values` or `--reset-values` has signed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    signed_values: Option<Vec<AssignmentReport>>,
+}
+
+fn format_summary(Summary { report, signed_values }: &Summary) -> String {
+    let progress = match report.activation_in_s {
+        Some(delay_s) => format!(
+            "manifest version {} is stored and is spreading; the mesh switches in {delay_s:.0} s",
+            report.version
+        ),
+        None => format!("the agent runs manifest version {}", report.version),
+    };
+    match (signed_values.as_deref(), &report.values_before_epoch) {
+        (Some([]), _) => format!("{progress}\nno value is unknown, so none was signed"),
+        (Some(values), _) => {
+            format!("{progress}\nsigned and in force: {}", AssignmentReport::format_list(values))
+        }
+        (None, Some(values)) => format!("{progress}\n{}", format_epoch_notice(values)),
+        (None, None) => progress,
+    }
+}
+
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let Arguments { path, wait, renumber, restore_devices, start_epoch, connection } = arguments;
+    let Arguments { path, wait, renumber, restore_devices, start_epoch, recovery, connection } = arguments;
     let path = if path.is_dir() { DeviceDirectory::new(path).get_manifest_path() } else { path };
     let mut bytes = Vec::new();
     File::open(&path)
@@ -45,6 +75,8 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     ensure!(bytes.len() <= MAX_MANIFEST_BYTES, "{} exceeds {MAX_MANIFEST_BYTES} bytes", path.display());
     // The agent would refuse a key file, but by then it has crossed the network.
     ensure!(!bytes.starts_with(b"{"), "{} is not a manifest.bin; it may be a key file", path.display());
+    let recovery = recovery.prepare_recovery(&path)?;
+    let wait = wait || recovery.is_some();
     let report = connection.call_agent(async |client| {
         let report =
             client.submit_manifest(bytes, ManifestOptions { renumber, restore_devices, start_epoch }).await?;
@@ -57,12 +89,10 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         }
         Ok(ManifestReport { activation_in_s: None, ..report })
     })?;
-    context.print_result(&report, || match report.activation_in_s {
-        Some(delay_s) => format!(
-            "manifest version {} is stored and is spreading; the mesh switches in {delay_s:.0} s",
-            report.version
-        ),
-        None => format!("the agent runs manifest version {}", report.version),
-    })?;
+    let signed_values = (recovery
+        .map(|recovery| connection.call_agent(async |client| recovery.sign_values(&client).await)))
+    .transpose()?;
+    let summary = Summary { report, signed_values };
+    context.print_result(&summary, || format_summary(&summary))?;
     Ok(Outcome::Success)
 }

@@ -28,8 +28,12 @@ fn the_client_commands_print_results_and_exit_codes() {
     for value in [5, 6] {
         run_client(&format!("set-parameter quota_m3={value} --operator-key operator.key"), 0, "saved");
     }
-    let signed_body =
-        run_client("set-parameter quota_m3=7 --operator-key operator.key --sign-only", 0, "signature");
+    let status: Value = serde_json::from_str(&run_client("status --json", 0, "log_id")).unwrap();
+    let (version, log_id) =
+        (&status["decided_parameter_versions"]["quota_m3"], status["log_id"].as_str().unwrap());
+    let options =
+        format!("--operator-key operator.key --sign-only --after-version {version} --log-id {log_id}");
+    let signed_body = run_client(&format!("set-parameter quota_m3=7 {options}"), 0, "signature");
     assert_eq!(agent.post_json("/v1/parameters", &signed_body).status, 200);
     run_client("answer --fresh", 0, "mean: 0.25, settled, round ");
     let answer: Value = serde_json::from_str(&run_client("answer mean --wait --json", 0, "settled")).unwrap();

@@ -67,5 +67,19 @@ impl TestDirectory {
         for agent in agents {
             agent.wait_for_status(|status| status.manifest_version == expected_version).await;
         }
+        self.sign_unknown_values(path, agents).await;
+    }
+
+    /// After an epoch, signs the values that one of `agents` has last seen, or else the defaults.
+    pub async fn sign_unknown_values(&self, path: &str, agents: &[TestAgent]) {
+        if agents[0].client.get_status().await.unwrap().operator.list_unknown_keys().is_empty() {
+            return;
+        }
+        let keeping = agents.iter().map(|agent| ("--keep-values", agent));
+        let is_signed = keeping.chain([("--reset-values", &agents[0])]).any(|(option, agent)| {
+            let command = format!("update-manifest {path} {option} --timeout-s 60 --agent {}", agent.address);
+            self.run_command(&command).status.success()
+        });
+        assert!(is_signed, "no round has decided the values of the epoch");
     }
 }

@@ -62,8 +62,8 @@ async fn the_recovery_key_overrides_a_stolen_operator_key() {
     });
     fs::write(mesh.get_path("stolen/manifest.bin"), last_manifest).unwrap();
     mesh.update_manifest("stolen", &agents, 99_999).await;
-    let stolen_arguments = format!("999 --key stolen/operator.key --parameter-version {}", u64::MAX);
-    set_quota(&mesh, &agents[0], &stolen_arguments, 0, "saved");
+    let stolen_arguments = "999 --key stolen/operator.key";
+    set_quota(&mesh, &agents[0], stolen_arguments, 0, "saved");
     assert_quota(&agents, Some(999.0)).await;
     mesh.run_checked("plan . --out stolen", 1, "99999 is the last that this operator key may sign");
     mesh.run_checked("rotate-key operator stolen --drop-parameters", 1, "only with the recovery key");
@@ -73,8 +73,8 @@ async fn the_recovery_key_overrides_a_stolen_operator_key() {
     rotate_key(
         &mesh,
         &agents[0],
-        "operator plan --recovery-key offline.key",
-        "after the switch: quota_m3=999",
+        "operator plan --recovery-key offline.key --drop-parameters",
+        "after the switch: all",
     );
     assert!(!mesh.get_path("plan/recovery.key").exists());
     mesh.update_manifest("plan", &agents[..3], 100_001).await;
@@ -88,7 +88,7 @@ async fn the_recovery_key_overrides_a_stolen_operator_key() {
     agents[1].wait_for_status(|status| status.manifest_version == 100_001).await;
     set_quota(&mesh, &agents[2], "8 --key plan/daily.key", 0, "saved");
     for agent in &agents {
-        set_quota(&mesh, agent, &stolen_arguments, 1, "not signed by this mesh's");
+        set_quota(&mesh, agent, stolen_arguments, 1, "not signed by this mesh's");
         set_quota(&mesh, agent, "999 --key stolen/daily.key", 1, "not signed by this mesh's");
         mesh.run_checked(
             &format!("update-manifest stolen --agent {}", agent.address),

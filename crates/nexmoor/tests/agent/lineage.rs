@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use nexmoor::agent::DeviceDirectory;
 use nexmoor::agent::types::StatusReport;
-use nexmoor_core::input::SignedParameter;
+use nexmoor_core::command::{Assignment, OperatorCommand};
 use nexmoor_core::manifest::{Epoch, MAX_CHUNK_BYTES, SignedManifest};
 
 use crate::harness::{TestAgent, TestMesh, assert_settled, has_problem};
@@ -629,9 +629,16 @@ async fn a_quota_outranks_those_of_the_devices_that_an_epoch_of_an_earlier_relea
     DeviceDirectory::new(mesh.get_path("0")).write_manifest(signed.unwrap().get_bytes()).unwrap();
     let agent = mesh.start_agent(0);
     run_at_agent(&mesh, &agent, "set-parameter quota_m3=2 --key operator.key", 0, "saved");
-    // This is the order with which a lost device returns.
-    let earlier = SignedParameter::sign(&mesh.plan.operator_key, "quota_m3", 3, 15.0);
-    agent.client.submit_parameter(earlier).await.unwrap_err();
+    // This is the command with which a lost device returns.
+    let log_id = agent.client.get_status().await.unwrap().log_id.unwrap().parse().unwrap();
+    let earlier = OperatorCommand::sign(
+        &mesh.plan.operator_key,
+        log_id,
+        0,
+        Assignment::Parameter("quota_m3".into(), Some(15.0)),
+    );
+    agent.client.submit_command(earlier).await.unwrap_err();
+    run_at_agent(&mesh, &agent, "resume --all --key operator.key", 0, "saved");
     assert_eq!(agent.wait_for_fresh_answer().await.parameters["quota_m3"], Some(2.0));
 }
 

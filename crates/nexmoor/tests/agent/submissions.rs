@@ -1,8 +1,8 @@
-use nexmoor::agent::types::{ParameterRequest, SubmissionReceipt};
+use nexmoor::agent::types::{CommandRequest, SubmissionReceipt};
+use nexmoor::command::{Assignment, OperatorCommand};
 use nexmoor::crypto::SigningKey;
-use nexmoor::input::SignedParameter;
 
-use crate::harness::{TestMesh, assert_settled};
+use crate::harness::{TestAgent, TestMesh, assert_settled};
 
 #[tokio::test]
 async fn an_invalid_input_names_the_field_and_keeps_the_previous_input() {
@@ -34,16 +34,18 @@ async fn an_invalid_input_names_the_field_and_keeps_the_previous_input() {
 }
 
 #[tokio::test]
-async fn a_parameter_needs_the_operator_signature_and_a_higher_version() {
+async fn a_parameter_needs_the_operator_signature_and_the_decided_version() {
     let mesh = TestMesh::new(3);
     let agents = mesh.start_agents();
+    let log_id = fetch_log_id(&agents[0]).await;
     let post_parameter = |key: &SigningKey, name, version, value| {
-        let request = ParameterRequest::from(SignedParameter::sign(key, name, version, value));
-        agents[0].post_json("/v1/parameters", &serde_json::to_string(&request).unwrap())
+        agents[0].post_json("/v1/parameters", &build_body(key, log_id, name, version, value))
     };
     let key = &mesh.plan.operator_key;
-    assert_eq!(post_parameter(key, "quota_m3", 5, 1800.1).status, 200);
-    post_parameter(key, "quota_m3", 4, 1.0).assert_error(409, "stale_version");
+    assert_eq!(post_parameter(key, "quota_m3", 0, 1800.1).status, 200);
+    post_parameter(key, "quota_m3", 0, 1.0).assert_error(409, "stale_version");
+    let other_log = build_body(key, nexmoor::LogId(Default::default()), "quota_m3", 0, 1.0);
+    agents[0].post_json("/v1/parameters", &other_log).assert_error(409, "other_log");
     post_parameter(key, "quota_m3", 6, -1.0).assert_error(422, "out_of_range");
     post_parameter(key, "quota", 6, 1.0).assert_error(422, "unknown_parameter");
     post_parameter(&SigningKey::from_bytes(&[1; 32]), "quota_m3", 6, 1.0).assert_error(403, "bad_signature");
@@ -52,17 +54,38 @@ async fn a_parameter_needs_the_operator_signature_and_a_higher_version() {
 }
 
 #[tokio::test]
-async fn an_undecided_order_refuses_no_other_that_a_round_may_still_hold() {
+async fn an_agent_holds_one_pending_command_for_a_parameter() {
     let mesh = TestMesh::new(3);
+    mesh.start_agents()[0].submit_moisture(0.5).await;
     let agent = mesh.start_agent(0);
-    for (version, value) in [(2, 2.0), (2, 30.0), (1, 5.0)] {
-        let order = SignedParameter::sign(&mesh.plan.operator_key, "quota_m3", version, value);
-        let body = serde_json::to_string(&ParameterRequest::from(order)).unwrap();
-        assert_eq!(agent.post_json("/v1/parameters?timeout_s=0", &body).status, 202, "value {value}");
-    }
+    let log_id = fetch_log_id(&agent).await;
+    let post_quota = |value| {
+        agent.post_json(
+            "/v1/parameters?timeout_s=0",
+            &build_body(&mesh.plan.operator_key, log_id, "quota_m3", 0, value),
+        )
+    };
+    assert_eq!([post_quota(2.0).status, post_quota(2.0).status], [202; 2]);
+    post_quota(30.0).assert_error(409, "command_pending");
     let _others = [1, 2].map(|index| mesh.start_agent(index));
     agent.submit_moisture(0.5).await;
-    assert_eq!(agent.wait_for_fresh_answer().await.parameters["quota_m3"], Some(30.0));
+    assert_eq!(agent.wait_for_fresh_answer().await.parameters["quota_m3"], Some(2.0));
+}
+
+async fn fetch_log_id(agent: &TestAgent) -> nexmoor::LogId {
+    agent.wait_for_status(|status| status.log_id.is_some()).await.log_id.unwrap().parse().unwrap()
+}
+
+fn build_body(
+    key: &SigningKey,
+    log_id: nexmoor::LogId,
+    name: &str,
+    after_version: u64,
+    value: f64,
+) -> String {
+    let command =
+        OperatorCommand::sign(key, log_id, after_version, Assignment::Parameter(name.into(), Some(value)));
+    serde_json::to_string(&CommandRequest::from(command)).unwrap()
 }
 
 #[tokio::test]

@@ -66,5 +66,5 @@ async fn a_list_with_a_name_that_is_no_device_is_refused() {
     agent.submit_moisture(0.5).await;
     let error = agent.client.set_suspension(&mesh.plan.operator_key, &["00".into()]).await.unwrap_err();
     assert_eq!(error.to_string(), "the mesh has no device named \"00\"");
-    assert!(agent.client.get_status().await.unwrap().suspension.is_none());
+    assert!(agent.client.get_status().await.unwrap().operator.suspension.is_none());
 }

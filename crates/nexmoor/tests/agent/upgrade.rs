@@ -57,7 +57,7 @@ async fn assert_stored_values(directory: &TestDirectory, clients: Vec<Client>) {
         let expected_input =
             json!({ "moisture": number / 10.0, "priority": 1.0, "min_m3": 1.0, "max_m3": 18.0 + number });
         assert_eq!(json!(status.input), expected_input);
-        assert_eq!((status.parameters[0].value, status.storage.damage), (18.0, None));
+        assert_eq!((status.operator.parameters[0].value, status.storage.damage), (18.0, None));
     }
 }
 
@@ -188,7 +188,8 @@ async fn agents_of_8b27465_keep_their_values_under_the_stored_manifest_and_the_n
 
 /// That mesh has replaced a device, lost V-8 in an epoch, and rotated its operator key.
 #[tokio::test]
-async fn a_rotated_mesh_of_8b27465_keeps_its_pending_values_its_archive_and_its_keys() {
+async fn a_rotated_mesh_of_8b27465_keeps_its_pending_input_its_archive_and_its_keys_and_reports_a_pending_quota()
+ {
     let (_lock, directory) = copy_fixture("8b27465/rotated");
     let start_agent =
         |number| directory.start_device(&format!("field/V-{number} --data-directory data/V-{number}"));
@@ -205,7 +206,10 @@ async fn a_rotated_mesh_of_8b27465_keeps_its_pending_values_its_archive_and_its_
             assert!(start.elapsed() < TIMEOUT, "{answer:#?}");
         }
     };
-    assert_values(25.0).await;
+    assert_values(18.0).await;
+    let status =
+        agents[1].wait_for_status(|status| crate::harness::has_problem(status, "command_refused")).await;
+    assert_eq!(status.operator.refused_commands[0].to_string(), "quota_m3=25");
 
     // The last cycle of each manifest, by the fixture's export_by_cycle.csv.
     for cycle in [359_904_081, 359_904_085, 359_904_090, 359_904_093] {
@@ -220,7 +224,7 @@ async fn a_rotated_mesh_of_8b27465_keeps_its_pending_values_its_archive_and_its_
 
     directory.run_checked("plan district --out plan", 0, "Manifest version 100002");
     directory.update_manifest("plan", &agents, 100_002).await;
-    assert_values(25.0).await;
+    assert_values(18.0).await;
     let submission = format!("set-parameter quota_m3=20 --key plan/daily.key --agent {}", agents[0].address);
     directory.run_checked(&submission, 0, "saved");
     assert_values(20.0).await;

@@ -10,7 +10,6 @@ use nexmoor::NodeId;
 use nexmoor::agent::types::SubmissionReceipt::{self, Acknowledged, Stored};
 use nexmoor::agent::types::{AnswerReport, BindingWaitOptions, StatusReport, WaitOptions};
 use nexmoor::agent::{Client, DeviceName};
-use nexmoor::input::SignedParameter;
 use nexmoor::testbed::cluster::{Cluster, FaultCommand, ProcessState};
 use nexmoor::testbed::fault::FaultKind;
 use nexmoor::testbed::history::HistoryEvent;
@@ -90,10 +89,13 @@ impl Grid {
     }
 
     #[track_caller]
-    fn submit_corner_quota(&self, version: u64, quota_m3: f64, expected: SubmissionReceipt) {
-        let quota = SignedParameter::sign(self.0.get_operator_key(), "quota_m3", version, quota_m3);
+    fn submit_corner_quota(&self, quota_m3: f64, expected: SubmissionReceipt) {
+        let client = self.get_submitter(expected);
         assert_eq!(
-            self.0.block_on(self.get_submitter(expected).submit_parameter(quota)).unwrap().receipt,
+            self.0
+                .block_on(client.set_parameter(self.0.get_operator_key(), "quota_m3", quota_m3))
+                .unwrap()
+                .receipt,
             expected
         );
     }
@@ -276,10 +278,10 @@ fn a_quota_is_acknowledged_only_if_the_other_side_uses_it() {
     let grid = Grid::start_settled();
     let get_quota = || grid.wait_for_answer(CENTER, "allocation", true).parameters["quota_m3"];
     grid.set_corner_isolated(true);
-    grid.submit_corner_quota(10, 2.0, Stored);
+    grid.submit_corner_quota(2.0, Stored);
     assert_eq!(get_quota(), Some(QUOTA_M3));
     grid.set_corner_isolated(false);
-    grid.submit_corner_quota(11, 1.0, Acknowledged);
+    grid.submit_corner_quota(1.0, Acknowledged);
     grid.kill_device(CORNER);
     assert_eq!(get_quota(), Some(1.0));
     grid.assert_finality();

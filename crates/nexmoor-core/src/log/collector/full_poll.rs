@@ -210,7 +210,7 @@ impl Collector {
                     || self.pool.find_record(*node).is_some()
                     || !self.has_replicas
                     || previous.get_header().is_some_and(|header| header.membership.missing.contains(*node)))
-                && !previous.operator_values.suspension.1.contains(*node)
+                && !previous.operator_values.suspended.contains(*node)
                 && runtime.transport.is_reachable(&runtime.environment, *node)
         };
         let has_awaited = nodes.iter().zip(base.get_entries()).any(is_awaited);

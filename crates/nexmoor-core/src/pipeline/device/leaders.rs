@@ -71,7 +71,7 @@ fn compute_time_limit(environment: &Environment) -> Duration {
 }
 
 /// Returns whether the leaders owe nothing more in the current cycle: only an iteration of its binding round is left, or a
-/// round after its window has found no input. Missing devices are no excuse, since a leader may have left them out.
+/// round after its window has found no input, or unknown operator values. Missing devices are no excuse, since a leader may have left them out.
 fn is_served(runtime: &Runtime, outcomes: &Outcomes) -> bool {
     let (environment, position) = (&runtime.environment, runtime.environment.get_cycle_position());
     let is_finished = |view: &View| {
@@ -80,7 +80,7 @@ fn is_served(runtime: &Runtime, outcomes: &Outcomes) -> bool {
     let has_no_input = |view: &View| {
         let RoundHeader { membership, inputs_fixed_s, .. } = &*view.evaluator.header;
         membership.missing.is_empty()
-            && membership.contributor_count == 0
+            && !view.evaluator.header.has_result()
             && *inputs_fixed_s >= environment.mesh.get_policy().get_window_end(position.cycle).as_secs()
     };
     // Where a cycle leaves less than one phase, an honest leader's rounds end in later cycles too.

@@ -90,10 +90,10 @@ pub(super) struct Schedule {
     spread_end: Instant,
     /// The device's airtime when a round was last seen to be running.
     airtime: Option<Duration>,
-    /// When the latest order or summary with a trigger arrived.
+    /// When the latest operator command or summary with a trigger arrived.
     last_trigger: Instant,
     /// The digest of the operator's values, and when they last changed.
-    last_order: (Digest, Instant),
+    last_command: (Digest, Instant),
 }
 
 impl Schedule {
@@ -107,7 +107,7 @@ impl Schedule {
         // Another proposer may have left out readable regions, but cannot have hidden all inputs. A round that was
         // proposed for an earlier cycle is no attempt at this one.
         if plan.cycle.is_some()
-            && decided.get_header().is_some_and(|header| !header.membership.has_result())
+            && decided.get_header().is_some_and(|header| !header.has_result())
             && decided.full_poll_round == decided.round
             && own_cycle.map_or(decided.unreadable_regions.is_empty(), |cycle| cycle == plan.cycle)
         {
@@ -137,13 +137,14 @@ impl Schedule {
 
     /// Returns the most urgent reason for a round, apart from failed members.
     fn poll_trigger(&mut self, runtime: &mut Runtime, summaries: &Summaries) -> RoundTrigger {
-        let (previous, values) = (runtime.get_latest_proposal().clone(), runtime.merge_operator_values());
+        let (previous, values) = (runtime.get_latest_proposal().clone(), runtime.build_operator_values());
         // The clocks may return to cycles that have had their rounds, and pass the log's time again before the next one.
         let has_gone_back =
             build_input_clock(runtime).has_gone_back(runtime.environment.get_mesh_time().as_secs());
         let (mesh, environment) = (runtime.environment.mesh.clone(), &mut runtime.environment);
-        if self.last_order.0 != values.get_digest() {
-            self.last_order = (values.get_digest(), environment.now);
+        let digest = Digest::compute("operator values", &values);
+        if self.last_command.0 != digest {
+            self.last_command = (digest, environment.now);
         }
         // Stand-ins summarize the same table again.
         let mut tables = BTreeSet::new();
@@ -154,10 +155,10 @@ impl Schedule {
             let notices = summaries.list_notices().filter(|other| other.notice.region == held.summary.region);
             notices.map(|notice| notice.start).max().unwrap_or(held.arrival)
         };
-        self.last_trigger = triggering.map(find_time).fold(self.last_order.1, Instant::max);
-        let has_order = previous.snapshot.is_some()
+        self.last_trigger = triggering.map(find_time).fold(self.last_command.1, Instant::max);
+        let has_command = previous.snapshot.is_some()
             && values != previous.operator_values
-            && environment.poll_deadline(self.last_order.1 + mesh.get_policy().min_round_interval);
+            && environment.poll_deadline(self.last_command.1 + mesh.get_policy().min_round_interval);
         let timeout_s = mesh.get_policy().absence_timeout.unwrap_or_default().as_secs();
         let (decided_s, absences) = previous.list_absences();
         let has_expired = absences.iter().any(|(since_s, nodes)| {
@@ -175,7 +176,7 @@ impl Schedule {
             }
         });
         triggers
-            .chain(has_order.then_some(RoundTrigger::Input))
+            .chain(has_command.then_some(RoundTrigger::Input))
             .chain((has_expired || has_gone_back || follows_log_migration).then_some(RoundTrigger::Recovery))
             .max()
             .unwrap_or_default()
@@ -220,7 +221,7 @@ impl Schedule {
         // A trigger from before a window does not wait for its end. Only such a one, or an urgent one, closes a batch in it.
         let is_carried_over =
             summaries.list_summaries().any(|held| held.summary.get_trigger() > RoundTrigger::None)
-                || (trigger == RoundTrigger::Input && environment.precedes_cycle(self.last_order.1));
+                || (trigger == RoundTrigger::Input && environment.precedes_cycle(self.last_command.1));
         let has_time =
             (position.is_in_window && trigger > RoundTrigger::Straggler && environment.poll_spare_time())
                 || ((!position.is_in_window || is_carried_over) && environment.fits_before_scheduled_round());

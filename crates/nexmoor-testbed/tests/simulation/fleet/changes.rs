@@ -2,7 +2,6 @@
 
 use nexmoor_core::Agent;
 use nexmoor_core::distribution::UpdateError;
-use nexmoor_core::input::SignedSuspension;
 use nexmoor_core::manifest::{InputField, Setting};
 use nexmoor_core::pubsub::TagValue;
 use nexmoor_testbed::generate::{GenerateOptions, Kind, generate_scenario};
@@ -128,7 +127,8 @@ fn changes_the_workflow_and_keeps_inputs_and_parameters_by_name() {
     check_settled_values(&simulation, 1, 9.5);
     check_settled_values(&simulation, 2, 42.0);
     let status = simulation.get_status(NodeId(11)).unwrap();
-    assert_eq!((status.input, status.parameters[0].value), (Some(vec![42.0, 11.0]), 5.0));
+    assert_eq!(status.input, Some(vec![42.0, 11.0]));
+    assert_eq!(simulation.get_agent(NodeId(0)).unwrap().get_answers()[0].parameters[0], Some(5.0));
 }
 
 #[test]
@@ -274,76 +274,4 @@ fn the_first_round_after_a_switch_without_replicas_misses_no_device() {
         assert!(simulation.wait_until(120.0, |mesh| get_answer(mesh).round.0 > ROUNDS_PER_MANIFEST));
         assert_eq!(get_answer(&simulation).missing, [], "seed {seed}");
     }
-}
-
-#[test]
-fn only_one_of_two_lists_that_edit_the_same_list_is_decided_across_a_narrowing() {
-    let scenario = create_small_scenario(9);
-    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
-    let suspend_device = |simulation: &mut Simulation, entry: u32, version: u64, name: &str| {
-        let list = SignedSuspension::sign(&simulation.get_plan().operator_key, version, vec![name.into()]);
-        simulation
-            .update_agent(NodeId(entry), |agent, now| agent.submit_suspension(now, list))
-            .unwrap()
-            .unwrap();
-    };
-    add_partition(&mut simulation, [0..8, 8..9], 120.0);
-    suspend_device(&mut simulation, 8, 1, "1");
-    deployment.workflow.parameters[0].maximum = 10.0;
-    let plan = simulation.plan_update(&deployment, &[]).unwrap();
-    let version_floor = plan.mesh.get_manifest().lineage.order_rules.version_floor;
-    assert_eq!(simulation.submit_manifest(NodeId(0), 2), Some(Ok(())));
-    wait_for_devices(&mut simulation, 0..8, 2, 4.0, 100.0);
-    add_partition(&mut simulation, [0..1, 1..9], 200.0);
-    suspend_device(&mut simulation, 0, version_floor + 1, "2");
-    simulation.run_for(200.0);
-    check_settled_values(&simulation, 2, 4.0);
-    wait_for_value(&mut simulation, 2, 34.0 / 8.0, 60.0);
-}
-
-/// Returns a mesh under version 2, whose rounds refuse the suspension list that only the cut-off device 8 holds. The
-/// partition is about to end.
-fn start_with_outdated_list() -> (Simulation, Deployment) {
-    let scenario = create_small_scenario(9);
-    let (mut simulation, mut deployment) = (start_simulation(&scenario, 1), scenario.deployment);
-    add_partition(&mut simulation, [0..8, 8..9], 120.0);
-    let list = SignedSuspension::sign(&simulation.get_plan().operator_key, 1, vec!["1".into()]);
-    simulation.update_agent(NodeId(8), |agent, now| agent.submit_suspension(now, list)).unwrap().unwrap();
-    deployment.workflow.parameters[0].maximum = 10.0;
-    submit_update(&mut simulation, &deployment, 0);
-    wait_for_devices(&mut simulation, 0..8, 2, 4.0, 100.0);
-    simulation.run_until(139.99);
-    (simulation, deployment)
-}
-
-#[test]
-fn a_refused_list_does_not_return_with_a_device_at_a_later_switch() {
-    let (mut simulation, deployment) = start_with_outdated_list();
-    simulation.plan_update(&deployment, &[]).unwrap();
-    restart_under_manifest(&mut simulation, 3, 0..9);
-    simulation.run_for(60.0);
-    assert_eq!(
-        simulation.get_agent(NodeId(0)).unwrap().get_answers()[0].suspended,
-        [],
-        "the refused list is in force"
-    );
-    wait_for_value(&mut simulation, 3, 4.0, 60.0);
-}
-
-/// See `journal/bugs/fleet/suspension_undone_across_floor.md`.
-#[test]
-#[should_panic(expected = "the refused list is in force")]
-fn known_issue_a_refused_list_returns_with_a_device_in_an_epoch_without_the_council() {
-    let (mut simulation, mut deployment) = start_with_outdated_list();
-    (2..8).for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 1e6));
-    let lost = (2..8).map(|index| index.to_string()).collect();
-    deployment.new_epoch = Some(nexmoor_plan::NewEpoch { unix_time: simulation.get_unix_time(), lost });
-    simulation.plan_update(&deployment, &[]).unwrap();
-    restart_under_manifest(&mut simulation, 3, [0, 1, 8].into_iter());
-    simulation.run_for(120.0);
-    assert_eq!(
-        simulation.get_agent(NodeId(0)).unwrap().get_answers()[0].suspended,
-        [],
-        "the refused list is in force"
-    );
 }

@@ -118,7 +118,6 @@ fn a_member_cannot_report_a_later_checkpoint_without_inputs() {
             Arc::new(Signed::sign(mesh, key, report)),
             vec![checkpoint],
             None,
-            Vec::new(),
         )))
     });
 }

@@ -1,7 +1,6 @@
 //! The operator's new epoch, after a loss too large for any quorum.
 
 use nexmoor_core::Reason;
-use nexmoor_core::input::SignedSuspension;
 use nexmoor_core::manifest::Committee;
 use nexmoor_core::wire::{Item, RequestBody, UsedCycles};
 use nexmoor_plan::NewEpoch;
@@ -18,12 +17,16 @@ pub(super) fn start_epoch(simulation: &mut Simulation, deployment: &Deployment, 
 
 pub(super) fn suspend_devices(simulation: &mut Simulation, devices: Range<u32>) {
     let names = devices.map(|index| index.to_string()).collect();
-    let suspension =
-        SignedSuspension::sign(&simulation.get_plan().operator_key, simulation.get_time_s() as u64, names);
-    simulation
-        .update_agent(NodeId(0), |agent, now| agent.submit_suspension(now, suspension))
-        .unwrap()
-        .unwrap();
+    simulation.submit_suspension(NodeId(0), names).unwrap();
+}
+
+/// Suspends `devices` at `entry`, once the values of the epoch that it has been handed are signed.
+pub(super) fn suspend_in_epoch(simulation: &mut Simulation, entry: u32, devices: Range<u32>) {
+    assert!(simulation.wait_until(120.0, |mesh| {
+        let status = mesh.get_agent(NodeId(entry)).unwrap().get_command_status();
+        status.manifest_version > 1 && status.values.iter().all(|value| !value.is_unknown)
+    }));
+    simulation.submit_suspension(NodeId(entry), devices.map(|index| index.to_string()).collect()).unwrap();
 }
 
 #[test]
@@ -78,11 +81,12 @@ fn inputs_that_no_survivor_is_known_to_hold_are_missing_until_their_devices_are_
 fn an_epoch_frees_a_mesh_whose_first_committees_never_came_up() {
     let scenario = create_small_scenario(6).add_fault(FaultKind::Crash, 3..6, 0.0, Fault::NEVER_S);
     let mut simulation = start_simulation(&scenario, 3);
-    suspend_devices(&mut simulation, 3..6);
     simulation.run_until(100.0);
     assert!(!is_acknowledged(&simulation, 0));
     start_epoch(&mut simulation, &scenario.deployment, 3..6);
-    wait_for_value(&mut simulation, 2, 1.0, 120.0);
+    suspend_in_epoch(&mut simulation, 0, 3..6);
+    let timeout_s = 220.0 - simulation.get_time_s();
+    wait_for_value(&mut simulation, 2, 1.0, timeout_s);
 }
 
 #[test]
@@ -243,9 +247,7 @@ fn check_moved_site(is_immediate: bool) {
     let site = planned.regions[0].0.iter().min_by_key(count_council_members).unwrap();
     let suspended = Vec::from_iter(site.members.iter().filter(|node| !planned.council.contains(**node)));
     let names = suspended.iter().map(|member| member.0.to_string()).collect();
-    let suspension = SignedSuspension::sign(&simulation.get_plan().operator_key, 1, names);
-    let receipt = simulation.update_agent(NodeId(0), |agent, now| agent.submit_suspension(now, suspension));
-    receipt.unwrap().unwrap();
+    simulation.submit_suspension(NodeId(0), names).unwrap();
     simulation.run_for(150.0);
     let members = simulation.get_status(NodeId(0)).unwrap().configuration.regions[0].list_members();
     assert!(members.into_iter().any(|node| !planned.has_member(node)));

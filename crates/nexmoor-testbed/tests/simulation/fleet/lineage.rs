@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use nexmoor_core::Mesh;
 use nexmoor_core::distribution::ReadinessError;
-use nexmoor_core::input::SignedSuspension;
 use nexmoor_core::manifest::EpochRequired;
 use nexmoor_plan::{NewEpoch, rotate_daily_key};
 
-use super::epochs::{start_epoch, suspend_devices, wipe_disks};
+use super::epochs::{start_epoch, suspend_devices, suspend_in_epoch, wipe_disks};
 use super::upgrade::start_upgrade;
 use super::*;
 use crate::schedules::acknowledge_input;
@@ -57,6 +56,7 @@ fn a_fleet_that_is_replaced_as_a_whole_binds_no_cycle_again() {
     replace_devices(&mut simulation, &epoch, 0..4);
     assert_eq!(simulation.submit_manifest(NodeId(4), 2), Some(Ok(())));
     (4..8).for_each(|device| simulation.submit_input(NodeId(device), &[1.0]).unwrap());
+    simulation.keep_values(NodeId(4), 2);
     simulation.run_until(90.0);
     assert_eq!(list_binding_rounds(&simulation), [(0, 1), (1, 2)]);
 }
@@ -208,7 +208,7 @@ fn a_rotation_avoids_the_devices_that_are_down_only_if_its_committees_need_that(
         let rotation = rotate_daily_key(
             plan.mesh.get_manifest(),
             &plan.operator_key,
-            None,
+            false,
             &nexmoor_plan::RunningState { unavailable: names, ..Default::default() },
         )
         .unwrap();
@@ -223,7 +223,7 @@ fn a_rotation_keeps_the_former_default_absence_timeout_off() {
     let (simulation, _) = start_upgrade("0.1.0");
     let (previous, key) = (simulation.get_mesh().get_manifest(), &simulation.get_plan().operator_key);
     assert_eq!(previous.workflow.policy.absence_timeout, Some(Duration::from_secs(300)));
-    let rotation = rotate_daily_key(previous, key, None, &Default::default()).unwrap();
+    let rotation = rotate_daily_key(previous, key, false, &Default::default()).unwrap();
     assert_eq!(rotation.signed_manifest.to_manifest().unwrap().get_absence_timeout(), None);
 }
 
@@ -240,10 +240,10 @@ fn a_second_epoch_does_not_resume_the_log_from_before_the_first() {
     };
     let first_epoch = create_epoch(&simulation, 0..7);
     submit_update(&mut simulation, &first_epoch, 7);
-    let names = (0..7).map(|index| index.to_string()).collect();
-    let suspension = SignedSuspension::sign(&simulation.get_plan().operator_key, 1, names);
-    simulation.update_agent(NodeId(7), |agent, now| agent.submit_suspension(now, suspension).unwrap());
-    wait_for_value(&mut simulation, 2, 8.0, 100.0);
+    let end_s = simulation.get_time_s() + 100.0;
+    suspend_in_epoch(&mut simulation, 7, 0..7);
+    let timeout_s = end_s - simulation.get_time_s();
+    wait_for_value(&mut simulation, 2, 8.0, timeout_s);
     acknowledge_input(&mut simulation, NodeId(9), 99.0);
     crash_devices(&mut simulation, 9..10, 1e6);
     let second_epoch = create_epoch(&simulation, 9..10);
@@ -263,7 +263,7 @@ fn a_rotation_from_a_backup_remembers_the_lost_and_retired_devices_of_the_runnin
     let running = simulation.plan_update(&deployment, &[]).unwrap().mesh.get_manifest().clone();
     let state = nexmoor_plan::RunningState { manifest: Some(running), ..Default::default() };
     let (backup, key) = (simulation.get_mesh().get_manifest(), &simulation.get_plan().operator_key);
-    let rotation = rotate_daily_key(backup, key, Some(Vec::new()), &state).unwrap();
+    let rotation = rotate_daily_key(backup, key, true, &state).unwrap();
     let lineage = rotation.signed_manifest.to_manifest().unwrap().lineage;
     assert_eq!(lineage.formerly_lost, [(NodeId(0), 2), (NodeId(4), 2)]);
 }
@@ -322,34 +322,10 @@ fn a_rotation_from_a_backup_starts_an_epoch_after_the_running_one() {
     let rotation = nexmoor_plan::rotate_operator_key(
         plan.mesh.get_manifest(),
         recovery_key.map_or(&plan.operator_key, |(_, key)| key),
-        None,
+        false,
         &nexmoor_plan::RunningState { manifest: Some(running), ..Default::default() },
     );
     assert_eq!(rotation.unwrap().signed_manifest.get_header().epoch_version, 100_001);
-}
-
-#[test]
-fn plans_outrank_the_orders_that_an_earlier_release_may_have_forgotten() {
-    use nexmoor_core::manifest::{OrderRules, ParameterField};
-
-    let simulation = Simulation::new(&create_small_scenario(5), 1).unwrap();
-    let mut earlier = simulation.get_mesh().get_manifest().clone();
-    let get_floor =
-        |previous, manifest| OrderRules::from_predecessor(previous, manifest, false).version_floor;
-    // A manifest of release 0.3.0 has no key history, whatever its version.
-    earlier.version = 2;
-    let mut upgraded = earlier.clone();
-    (upgraded.version, upgraded.lineage.key_history.first_version) = (3, 2);
-    let mut capped = upgraded.clone();
-    capped.workflow.parameters.push(ParameterField {
-        name: "cap".into(),
-        minimum: 0.0,
-        maximum: 9.0,
-        default: None,
-    });
-    assert!(get_floor(&earlier, &upgraded) > 0);
-    assert_eq!(get_floor(&upgraded, &upgraded), 0);
-    assert!(get_floor(&upgraded, &capped) > 0);
 }
 
 /// The driver takes the former addresses of the neighbors from those manifests.

@@ -1,13 +1,13 @@
 //! Fleet changes in the simulator. Device `k` of the first plan has the input `k`.
 
 mod changes;
+mod command_histories;
+mod commands;
 mod corruption;
 mod epochs;
 mod faults;
 mod lineage;
 mod log_migration;
-mod order_histories;
-mod orders;
 mod schedule;
 mod upgrade;
 mod votes;

@@ -80,7 +80,7 @@ fn start_upgrade_at(release: &str, unix_s: u64) -> (Simulation, Deployment) {
 }
 
 #[test]
-fn an_upgrade_keeps_inputs_and_orders_and_raises_rounds_and_incarnations() {
+fn an_upgrade_keeps_inputs_and_parameters_and_raises_rounds_and_incarnations() {
     for (release, first_round) in RELEASES.into_iter().zip([750_000_001, 250_000_001]) {
         let (mut simulation, _) = start_upgrade(release);
         simulation.run_until(1.1);
@@ -268,13 +268,16 @@ const CHANGED_END_S: u64 = 5 * 359_904_079;
 
 /// Device 0 has stored 0.8, device 1 has stored a quota of 25, device 6 is suspended, and device 7 has 0.9.
 #[test]
-fn a_changed_fleet_of_8b27465_keeps_its_suspension_its_pending_values_and_the_ages_of_its_inputs() {
+fn a_changed_fleet_of_8b27465_keeps_its_decided_values_and_the_ages_of_its_inputs_and_reports_a_pending_quota()
+ {
     let (mut simulation, _) = start_upgrade_at("8b27465/changed", CHANGED_END_S);
     add_fault(&mut simulation, FaultKind::Crash, 7, 1e6);
     simulation.run_until(3000.0);
     wait_for_value(&mut simulation, 2, 3.7 / 7.0, 30.0);
     let answer = list_answers(&simulation).last().unwrap();
-    assert_eq!((answer.parameters[0], &answer.suspended[..]), (Some(25.0), &[NodeId(6)][..]));
+    assert_eq!((answer.parameters[0], &answer.suspended[..]), (Some(18.0), &[NodeId(6)][..]));
+    let refused = simulation.get_agent(NodeId(1)).unwrap().get_command_status().refused;
+    assert_eq!(refused, [nexmoor_core::command::Assignment::Parameter("quota_m3".into(), Some(25.0))]);
     assert!(list_answers(&simulation).all(|answer| answer.contributor_count == 7));
 
     // `max_input_age` is 1 h.

@@ -33,7 +33,7 @@ fn check_views(is_second_locked: bool, keeps_first_lock: bool) {
     let previous = decided.try_iter().last().unwrap();
     let [first, second] = [0, 1].map(|index| {
         let mut proposal = Proposal { round: previous.round.get_next(), ..Proposal::clone(&previous) };
-        proposal.operator_values.parameters = vec![Some((index, 2.0))];
+        proposal.operator_values.parameters = vec![nexmoor_core::wire::ParameterState::Inherited(index, 2.0)];
         Arc::new(proposal)
     });
     let create_lock = |view, proposal: &Arc<Proposal>| {

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use nexmoor_core::agent::Receipt;
-use nexmoor_core::input::SignedParameter;
 use nexmoor_core::{Event, NodeId};
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::history::HistoryEvent;
@@ -113,17 +112,11 @@ fn each_of_many_inputs_in_one_period_is_used_in_time() {
     assert!(simulation.get_time_s() < super::PERIOD_S);
 }
 
-/// The cut-off device's version is lower than the decided one, or the same with a value that would win a tie.
+/// The cut-off device's value is lower or higher than the decided one.
 #[test]
 fn a_superseded_parameter_is_refused_and_never_acknowledged() {
-    for (version, value) in [(7, 2.0), (600_000_000, 9.0)] {
+    for value in [2.0, 9.0] {
         let mut simulation = start_settled_mesh(&create_ring(10));
-        let submit_quota = |simulation: &mut Simulation, node, version, value| {
-            let parameter =
-                SignedParameter::sign(&simulation.get_plan().operator_key, "quota", version, value);
-            simulation
-                .update_agent(NodeId(node), |agent, now| agent.submit_parameter(now, parameter).unwrap());
-        };
         let list_receipts = |simulation: &Simulation, node| {
             let events = simulation.get_other_events().iter().filter(|(_, other, _)| *other == NodeId(node));
             Vec::from_iter(events.filter_map(|(.., event)| match event {
@@ -132,19 +125,15 @@ fn a_superseded_parameter_is_refused_and_never_acknowledged() {
             }))
         };
         isolate_nodes(&mut simulation, &[NodeId(9)], 60.0);
-        submit_quota(&mut simulation, 0, 600_000_000, 8.0);
+        simulation.submit_parameter(NodeId(0), "quota", 8.0).unwrap();
         assert_share(&mut simulation, 0.8);
-        submit_quota(&mut simulation, 9, version, value);
+        simulation.submit_parameter(NodeId(9), "quota", value).unwrap();
         simulation.run_until(90.0 + SETTLE_S);
         assert_eq!(list_receipts(&simulation, 0), [Receipt::Stored, Receipt::Acknowledged]);
-        assert_eq!(
-            list_receipts(&simulation, 9),
-            [Receipt::Stored, Receipt::Superseded],
-            "version {version}"
-        );
-        assert!(simulation.is_mesh_settled(), "version {version}");
+        assert_eq!(list_receipts(&simulation, 9), [Receipt::Stored, Receipt::Superseded], "value {value}");
+        assert!(simulation.is_mesh_settled(), "value {value}");
         run_fresh_round(&mut simulation, NodeId(9));
-        assert_eq!(get_answer(&simulation, 9, SHARE).parameters[1], Some(8.0), "version {version}");
+        assert_eq!(get_answer(&simulation, 9, SHARE).parameters[1], Some(8.0), "value {value}");
     }
 }
 

@@ -1,6 +1,5 @@
 //! Whole sites of one region that are dead or wiped. The region's table is the only copy of an acknowledged input.
 
-use nexmoor_core::input::SignedSuspension;
 use nexmoor_core::{NodeId, Reason};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::simulator::Simulation;
@@ -16,7 +15,6 @@ struct Run {
     observer: NodeId,
     /// The members of the failed sites of the first region.
     failed: Vec<NodeId>,
-    suspension_version: u64,
 }
 
 impl Run {
@@ -33,18 +31,14 @@ impl Run {
         acknowledge_input(&mut simulation, device, 5.0);
         isolate_nodes(&mut simulation, &[device], isolation_s);
         inject_fault(&mut simulation, kind, &failed, outage_s);
-        Self { simulation, device, observer, failed, suspension_version: 0 }
+        Self { simulation, device, observer, failed }
     }
 
     /// Replaces the list of suspended devices.
     fn suspend_nodes(&mut self, nodes: &[NodeId]) {
         let devices = &self.simulation.get_mesh().get_manifest().devices;
         let names = nodes.iter().map(|node| devices[node.to_index()].name.to_string()).collect();
-        self.suspension_version += 1;
-        let suspension =
-            SignedSuspension::sign(&self.simulation.get_plan().operator_key, self.suspension_version, names);
-        self.simulation
-            .update_agent(self.observer, |agent, now| agent.submit_suspension(now, suspension).unwrap());
+        self.simulation.submit_suspension(self.observer, names).unwrap();
     }
 
     /// Asserts that all devices but `unsettled` settle on the total `expected` in time.

@@ -162,7 +162,7 @@ fn a_repaired_relay_withdraws_a_link_report_of_any_version() {
         let report = LinkReport { node: relay, version, failed: 0b11 };
         let report = Arc::new(Signed::sign(simulation.get_mesh(), &key, report));
         edit_messages(&mut simulation, [relay], move |message| {
-            if matches!(message, Message::Order(_)) {
+            if matches!(message, Message::Command(_)) {
                 *message = Message::LinkReport(report.clone(), Vec::new());
             }
             true

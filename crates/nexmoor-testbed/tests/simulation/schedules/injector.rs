@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
+use nexmoor_core::command::{Assignment, OperatorCommand};
 use nexmoor_core::crypto::{Digest, sign_digest};
 use nexmoor_core::wire::{
     Certificate, Envelope, Item, Message, RecordVersion, Request, RequestBody, Signable, Signed, Statement,
@@ -43,7 +44,7 @@ impl OutboundFilter for Injector {
         {
             *self.record_version.lock().unwrap() = Some(record.content.record_version);
         }
-        let (Message::Order(_) | Message::DecidedOrder(_)) = message else { return vec![message] };
+        let Message::Command(_) = message else { return vec![message] };
         let wrap_item = |(_, item)| {
             let (route, trail, failed_links) = (vec![DIRECT_ROUTE], Vec::new(), Vec::new());
             Message::Routed(Envelope { route, trail, failed_links, is_repetition: false, item })
@@ -60,7 +61,7 @@ impl Injector {
     }
 
     /// Sets a parameter, repeats the input 1, and waits for their round. A filter runs only for an outgoing message, so the injector then
-    /// resubmits that parameter whenever it has items to send.
+    /// submits a command for a version that never comes whenever it has items to send.
     pub fn install_filter(simulation: &mut Simulation, node: NodeId) -> Self {
         let injector = Self::new(node);
         injector.restore_filter(simulation);
@@ -89,8 +90,16 @@ impl Injector {
     /// Sends each item to its target, which must be a neighbor.
     pub fn send_items(&self, simulation: &mut Simulation, items: impl IntoIterator<Item = (NodeId, Item)>) {
         self.queue.lock().unwrap().extend(items);
-        let parameter = simulation.get_status(self.node).unwrap().parameters.remove(0);
-        simulation.update_agent(self.node, |agent, now| agent.submit_parameter(now, parameter).unwrap());
+        let agent = simulation.get_agent(self.node).unwrap();
+        let (log_id, round) = (agent.get_log_id().unwrap(), agent.get_mesh().get_base_round());
+        let assignment = Assignment::Parameter("limit".into(), Some(2.0));
+        let command = OperatorCommand::sign(
+            &simulation.get_plan().operator_key,
+            log_id,
+            round.0 + 1_000_000,
+            assignment,
+        );
+        simulation.update_agent(self.node, |agent, now| agent.submit_command(now, command).unwrap());
     }
 
     pub fn send_request(&self, simulation: &mut Simulation, targets: &[NodeId], body: RequestBody) {

@@ -9,6 +9,7 @@ mod generate;
 mod input_files;
 mod interruption;
 mod ledger;
+mod offline_signing;
 mod plan;
 mod plan_directory;
 mod plan_tokens;

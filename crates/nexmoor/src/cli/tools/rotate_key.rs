@@ -4,11 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
 use nexmoor_agent::types::{ParameterReport, StatusReport};
-use nexmoor_agent::{DeviceDirectory, DeviceName, MAX_PLAUSIBLE_VERSION, read_operator_key};
-use nexmoor_core::crypto::{Digest, Signature, SoftwareVerifier};
+use nexmoor_agent::{DeviceDirectory, DeviceName, read_operator_key};
 use nexmoor_core::distribution::ManifestSummary;
-use nexmoor_core::input::{SignedParameter, SignedSuspension};
-use nexmoor_core::manifest::{Delegation, SignedManifest};
+use nexmoor_core::manifest::SignedManifest;
 use nexmoor_core::{Manifest, Mesh};
 use nexmoor_plan::{KeyRole, RunningState, rotate_daily_key, rotate_operator_key};
 use serde::Serialize;
@@ -46,7 +44,7 @@ struct Summary {
     manifest_version: u32,
     key_files: Vec<String>,
     retained_parameters: Vec<ParameterReport>,
-    /// The agent's parameters whose versions exceed [`MAX_PLAUSIBLE_VERSION`], or that a pending plan or rotation drops.
+    /// The agent's parameters that a pending plan or rotation drops.
     dropped_parameters: Vec<ParameterReport>,
     /// The devices that stay suspended.
     retained_suspensions: Vec<DeviceName>,
@@ -65,36 +63,15 @@ fn format_removal_error(name: &str, value: f64) -> String {
     )
 }
 
-/// Returns `None` if no present or former key of the `manifests` has signed, or if the version exceeds [`MAX_PLAUSIBLE_VERSION`]
-/// and could thus block later values.
-fn compute_retention_digest(
-    manifests: &[&Manifest],
-    digest: Digest,
-    signature: &[u8],
-    version: u64,
-) -> Option<Digest> {
-    let signature = Signature::from_bytes(signature.try_into().ok()?);
-    let has_signed = |manifest: &&Manifest| {
-        manifest.verify_daily_signature(digest, &signature, &SoftwareVerifier)
-            || manifest.find_revoking_version(digest, &signature, &SoftwareVerifier).is_some()
-    };
-    (version <= MAX_PLAUSIBLE_VERSION && manifests.iter().any(has_signed))
-        .then(|| Delegation::compute_retention_digest(digest, &signature))
-}
-
 /// Returns the status of an agent of the mesh of `previous`, and what the rotation continues of it.
 fn fetch_running_state(
     connection: &ConnectionArguments,
     previous: &Manifest,
 ) -> anyhow::Result<(StatusReport, RunningState)> {
     let status = fetch_status(connection)?;
-    let versions = status.parameters.iter().map(|parameter| parameter.version);
     let state = RunningState {
         manifest: Some(fetch_manifest(connection, previous)?),
         unavailable: status.unavailable_devices.iter().map(|DeviceName(name)| name.clone()).collect(),
-        order_versions: versions
-            .chain(status.suspension.iter().map(|suspension| suspension.version))
-            .collect(),
         ..RunningState::default()
     };
     Ok((status, state))
@@ -109,10 +86,6 @@ fn fetch_manifest(connection: &ConnectionArguments, previous: &Manifest) -> anyh
 fn fetch_status(connection: &ConnectionArguments) -> anyhow::Result<StatusReport> {
     let status = connection.call_agent(async |client| client.get_status().await)?;
     ensure!(status.is_in_contact && !status.is_catching_up, "the agent is out of contact or catching up");
-    ensure!(
-        status.parameters.iter().all(|parameter| !parameter.signature.is_empty()),
-        "the agent's release cannot rotate keys; upgrade every device first"
-    );
     Ok(status)
 }
 
@@ -130,12 +103,12 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     let previous =
         DeviceDirectory::new(&plan_directory).read_manifest(signing_key.verifying_key().as_bytes())?;
 
-    let (mut summary, mut retained_signatures) = (Summary::default(), Vec::new());
+    let mut summary = Summary::default();
     let (status, mut running) = match fetch_running_state(&connection, &previous) {
         Ok((status, running)) => (Some(status), running),
         Err(error) if drop_parameters => {
             eprintln!(
-                "warning: no agent reports the devices that are down, the schedule and the order versions ({error:#}); \
+                "warning: no agent reports the devices that are down and the schedule ({error:#}); \
                  if the mesh runs, rotate again with --agent"
             );
             let unconfirmed_manifest = fetch_manifest(&connection, &previous).ok();
@@ -174,52 +147,37 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         }
     }
     if let Some(status) = status.filter(|_| !drop_parameters) {
-        let is_drop_pending = previous.lineage.order_rules.drops_values_of(status.manifest_version);
+        let is_drop_pending = previous.lineage.parameter_history.drops_values_of(status.manifest_version);
         if is_drop_pending {
             eprintln!(
                 "warning: the mesh has not switched to an earlier rotation with --drop-parameters, which still applies"
             );
-        }
-        let manifests = Vec::from_iter(running.manifest.iter().chain([&previous]));
-        let is_retained = |version| version <= MAX_PLAUSIBLE_VERSION && !is_drop_pending;
-        if let Some(SignedSuspension { version, devices, signature }) = status.suspension.map(Into::into) {
-            let digest = SignedSuspension::compute_digest(version, &devices);
-            retained_signatures.extend(compute_retention_digest(
-                &manifests,
-                digest,
-                &signature.to_bytes(),
-                version,
-            ));
-            if is_retained(version) {
-                summary.retained_suspensions = devices.into_iter().map(DeviceName).collect();
-            }
+        } else {
+            summary.retained_suspensions = status.operator.decided_suspension.unwrap_or_default();
         }
         // The status omits a parameter whose default is in force, such as a cap of caps.csv.
         for field in newer.iter().flat_map(|manifest| &manifest.workflow.parameters) {
-            let is_set = status.parameters.iter().any(|parameter| parameter.name == field.name);
+            let is_set = status.operator.parameters.iter().any(|parameter| parameter.name == field.name);
             let is_kept = (previous.workflow.parameters.iter())
                 .any(|own| own.name == field.name && own.default == field.default);
             if let Some(default) = field.default {
                 ensure!(is_set || is_kept, format_removal_error(&field.name, default));
             }
         }
-        for parameter in status.parameters {
-            let ParameterReport { name, version, value, signature } = &parameter;
-            let digest = SignedParameter::compute_digest(name, *version, *value);
-            retained_signatures.extend(compute_retention_digest(&manifests, digest, signature, *version));
+        for parameter in status.operator.parameters {
+            let ParameterReport { name, value, .. } = &parameter;
             let is_declared = (previous.workflow.parameters.iter())
                 .any(|field| field.name == *name && (field.minimum..=field.maximum).contains(value));
             ensure!(is_declared || newer.is_none(), format_removal_error(name, *value));
-            match is_declared && is_retained(*version) {
+            match is_declared && !is_drop_pending {
                 true => summary.retained_parameters.push(parameter),
                 false => summary.dropped_parameters.push(parameter),
             }
         }
     }
-    let retained_signatures = (!drop_parameters).then_some(retained_signatures);
     let rotation = match key {
-        RotatedKey::Daily => rotate_daily_key(&previous, &signing_key, retained_signatures, &running),
-        RotatedKey::Operator => rotate_operator_key(&previous, &signing_key, retained_signatures, &running),
+        RotatedKey::Daily => rotate_daily_key(&previous, &signing_key, !drop_parameters, &running),
+        RotatedKey::Operator => rotate_operator_key(&previous, &signing_key, !drop_parameters, &running),
     }?;
     directory
         .write_rotation(&rotation, &previous)
@@ -238,7 +196,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         };
         let epoch = match key {
             RotatedKey::Daily => "",
-            RotatedKey::Operator => "New epoch: every device that will not get this manifest must be stopped now.\n",
+            RotatedKey::Operator => "New epoch: every device that will not get this manifest must be stopped now.\nAfter the switch, answers are partial until you have checked the values below, and signed them again with `nexmoor update-manifest --keep-values`.\n",
         };
         let suspended = match &summary.retained_suspensions[..] {
             [] => "none".into(),

@@ -7,10 +7,12 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use nexmoor_agent::types::{DeviceReport, SubmissionReport};
 use nexmoor_agent::{DeviceName, read_operator_key};
+use nexmoor_core::command::Assignment;
 use nexmoor_plan::build_group_key;
 use serde::Serialize;
 
 use super::connection::{AcknowledgmentArguments, ConnectionArguments};
+use super::offline_signing::{SigningArguments, print_command};
 use super::plan_tokens::remove_plan_tokens;
 use super::{Context, Outcome};
 use crate::cli::answer::format_devices;
@@ -28,17 +30,25 @@ pub(super) enum Change {
 #[derive(clap::Args)]
 pub(super) struct Arguments {
     /// The devices, by node_id
-    #[arg(value_name = "DEVICE", required_unless_present = "farms")]
+    #[arg(value_name = "DEVICE", required_unless_present_any = ["farms", "all"])]
     devices: Vec<String>,
     /// All devices of this farm. It may be repeated
     #[arg(long = "farm", value_name = "FARM")]
     farms: Vec<String>,
+    /// For `suspend`: make these devices the complete list, as after an epoch
+    #[arg(long)]
+    replace: bool,
+    /// For `resume`: sign the empty list, as after an epoch
+    #[arg(long, conflicts_with_all = ["devices", "farms", "replace"])]
+    all: bool,
     /// daily.key or operator.key from `nexmoor plan`. The key is not sent
     #[arg(long, env = "NEXMOOR_OPERATOR_KEY", value_name = "FILE")]
     key: PathBuf,
     /// Use the list of an agent that is out of contact, which is refused later if that agent has missed a change
     #[arg(long)]
     force: bool,
+    #[command(flatten)]
+    signing: SigningArguments,
     #[command(flatten)]
     acknowledgment: AcknowledgmentArguments,
     #[command(flatten)]
@@ -76,6 +86,19 @@ pub(super) fn run_command(
     context: &Context,
 ) -> anyhow::Result<Outcome> {
     let key = read_operator_key(&arguments.key)?;
+    let is_complete = arguments.replace || arguments.all;
+    match change {
+        Change::Suspend => ensure!(!arguments.all, "--all is an option of `nexmoor resume`"),
+        Change::Resume => ensure!(!arguments.replace, "--replace is an option of `nexmoor suspend`"),
+    }
+    ensure!(
+        !arguments.signing.has_version() || (is_complete && arguments.farms.is_empty()),
+        "--after-version signs a complete list of device names; use `suspend --replace DEVICE...` or `resume --all`"
+    );
+    let command = arguments.signing.sign_command(&key, Assignment::Suspension(arguments.devices.clone()));
+    if let Some(command) = command.clone().filter(|_| arguments.signing.sign_only) {
+        return print_command(command, context);
+    }
     let summary = arguments.connection.call_agent(async |client| {
         let mut status = client.get_status().await?;
         let start = Instant::now();
@@ -106,7 +129,12 @@ pub(super) fn run_command(
             known.iter().copied().chain(added).map(ToString::to_string).collect()
         };
         let client = arguments.acknowledgment.configure_client(client)?;
-        let (report, suspended) = client.update_suspension(&key, edit_list).await?;
+        let listed = Vec::from_iter(selected.iter().map(ToString::to_string));
+        let (report, suspended) = match command {
+            Some(command) => (client.submit_command(command).await?, listed),
+            None if is_complete => (client.set_suspension(&key, &listed).await?, listed),
+            None => client.update_suspension(&key, edit_list).await?,
+        };
         remove_plan_tokens(&client, &arguments.key, &report).await;
         Ok(Summary { report, suspended: suspended.into_iter().map(DeviceName).collect() })
     })?;

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
-use nexmoor_core::input::SignedSuspension;
 use nexmoor_core::manifest::Medium;
 use nexmoor_core::wire::Item;
 use nexmoor_testbed::simulator::Simulation;
@@ -39,8 +38,7 @@ fn list_stale_nodes(first_node: u32, (heal_s, submit_s): (f64, f64), has_suspens
     simulation.run_for(10.0);
     if has_suspension {
         let names = SUSPENDED_NODES.iter().map(u32::to_string).collect();
-        let suspension = SignedSuspension::sign(&simulation.get_plan().operator_key, 1, names);
-        simulation.update_agent(NodeId(14), |agent, now| agent.submit_suspension(now, suspension).unwrap());
+        simulation.submit_suspension(NodeId(14), names).unwrap();
     }
     simulation.run_until(2.0 * PERIOD_S + submit_s);
     submit_readings(&mut simulation, 3.0);

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use nexmoor_core::input::SignedSuspension;
 use nexmoor_core::manifest::Configuration;
 use nexmoor_core::wire::{Item, RequestBody, Threshold};
 use nexmoor_core::{Mesh, NodeId};
@@ -74,11 +73,8 @@ impl Run {
     pub fn suspend_nodes(&mut self, nodes: &[NodeId]) {
         let names =
             nodes.iter().map(|node| self.mesh.get_manifest().devices[node.to_index()].name.to_string());
-        let version = self.simulation.get_time_s() as u64;
-        let suspension =
-            SignedSuspension::sign(&self.simulation.get_plan().operator_key, version, names.collect());
         let entry = *self.list_survivors().first().unwrap();
-        self.simulation.update_agent(entry, |agent, now| agent.submit_suspension(now, suspension).unwrap());
+        self.simulation.submit_suspension(entry, names.collect()).unwrap();
     }
 
     pub fn list_survivors(&self) -> BTreeSet<NodeId> {

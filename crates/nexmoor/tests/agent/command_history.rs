@@ -1,4 +1,4 @@
-//! An acknowledged order stays in force until a later one replaces it, through the operator's commands.
+//! An acknowledged command stays in force until a later one replaces it, through the operator's commands.
 
 use std::fs;
 
@@ -10,7 +10,7 @@ const CAP_PARAMETER: &str = "\n[[parameter]]\nname = \"cap_m3\"\nminimum = 0\nde
 
 /// Runs a command that signs with `plan/{key_name}.key`, and expects a 200.
 #[track_caller]
-fn acknowledge_order(mesh: &TestMesh, agent: &TestAgent, command: &str, key_name: &str) {
+fn acknowledge_command(mesh: &TestMesh, agent: &TestAgent, command: &str, key_name: &str) {
     let options = format!("--key plan/{key_name}.key --timeout-s 60 --agent {}", agent.address);
     mesh.run_checked(&format!("{command} {options}"), 0, "saved");
 }
@@ -36,33 +36,29 @@ async fn a_quota_of_a_new_epoch_outranks_those_of_the_lost_devices() {
     let mut agents = start_mesh(&mesh).await;
     agents[..2].iter_mut().for_each(TestAgent::kill_process);
     for quota in [12, 15] {
-        acknowledge_order(&mesh, &agents[3], &format!("set-parameter quota_m3={quota}"), "daily");
+        acknowledge_command(&mesh, &agents[3], &format!("set-parameter quota_m3={quota}"), "daily");
     }
     agents.clear();
     fs::remove_dir_all(mesh.get_path("device2/data")).unwrap();
     agents.extend((0..3).map(|name| mesh.start_device(&format!("device{name}"))));
     mesh.run_checked("plan . --out plan --new-epoch --lost 3 4 5", 0, "New epoch");
-    mesh.update_manifest("plan", &agents, 2).await;
-    let command = "set-parameter quota_m3=2 --parameter-version 1 --key plan/daily.key";
-    let output = mesh.run_command(&format!("{command} --timeout-s 60 --agent {}", agents[0].address));
-    acknowledge_order(&mesh, &agents[0], "suspend 4 5", "daily");
-    if !output.status.success() {
-        acknowledge_order(&mesh, &agents[0], "set-parameter quota_m3=2", "daily");
+    mesh.run_checked(&format!("update-manifest plan --wait --agent {}", agents[0].address), 0, "are unknown");
+    for command in ["suspend --replace 4 5", "set-parameter quota_m3=2"] {
+        acknowledge_command(&mesh, &agents[0], command, "daily");
     }
     let returned = return_device(&mesh, "3", 2).await;
     assert_eq!(returned.wait_for_fresh_answer().await.parameters["quota_m3"], Some(2.0));
-    assert!(String::from_utf8_lossy(&output.stderr).contains("order_version_floor"), "{output:?}");
 }
 
-/// `first_options` are those of the first `set-parameter`, whose version the second increments.
-async fn assert_removal_revives_no_cap(first_options: &str) {
+#[tokio::test]
+async fn the_commands_of_a_removed_parameter_do_not_return_with_a_device() {
     let mesh = TestMesh::new(4);
     let workflow = fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
     let write_workflow = |suffix| fs::write(mesh.get_path("workflow.toml"), format!("{workflow}{suffix}"));
     write_workflow(CAP_PARAMETER).unwrap();
     let mut agents = start_mesh(&mesh).await;
-    for (cap, options) in [(7, first_options), (5, "")] {
-        acknowledge_order(&mesh, &agents[3], &format!("set-parameter cap_m3={cap}{options}"), "daily");
+    for cap in [7, 5] {
+        acknowledge_command(&mesh, &agents[3], &format!("set-parameter cap_m3={cap}"), "daily");
     }
     agents.truncate(3);
     for (version, suffix) in [(2, ""), (3, CAP_PARAMETER)] {
@@ -73,31 +69,21 @@ async fn assert_removal_revives_no_cap(first_options: &str) {
     }
     let returned = return_device(&mesh, "3", 3).await;
     assert_eq!(returned.wait_for_fresh_answer().await.parameters["cap_m3"], Some(9.0));
-    acknowledge_order(&mesh, &agents[0], "set-parameter cap_m3=1", "daily");
+    acknowledge_command(&mesh, &agents[0], "set-parameter cap_m3=1", "daily");
     assert_eq!(returned.wait_for_fresh_answer().await.parameters["cap_m3"], Some(1.0));
 }
 
 #[tokio::test]
-async fn the_orders_of_a_removed_parameter_do_not_return_with_a_device() {
-    assert_removal_revives_no_cap("").await;
-}
-
-#[tokio::test]
-async fn a_removal_revokes_a_version_far_above_the_floor() {
-    assert_removal_revives_no_cap(" --parameter-version 1800000000000000").await;
-}
-
-#[tokio::test]
-async fn orders_that_are_acknowledged_during_a_rotation_stay_in_force() {
+async fn commands_that_are_acknowledged_during_a_rotation_stay_in_force() {
     let mesh = TestMesh::new(4);
     let agents = start_mesh(&mesh).await;
     let rotation = format!("rotate-key daily plan --agent {}", agents[0].address);
     for command in ["set-parameter quota_m3=7", "suspend 3"] {
-        acknowledge_order(&mesh, &agents[0], command, "daily");
+        acknowledge_command(&mesh, &agents[0], command, "daily");
     }
     mesh.run_checked(&rotation, 0, "Retained parameters: quota_m3=7");
     for command in ["set-parameter quota_m3=2", "suspend 2"] {
-        acknowledge_order(&mesh, &agents[0], command, "archive/1/daily");
+        acknowledge_command(&mesh, &agents[0], command, "archive/1/daily");
     }
     for version in [2, 3] {
         mesh.update_manifest("plan", &agents, version).await;
@@ -108,24 +94,24 @@ async fn orders_that_are_acknowledged_during_a_rotation_stay_in_force() {
         }
     }
     for command in ["set-parameter quota_m3=4", "resume 3"] {
-        acknowledge_order(&mesh, &agents[0], command, "daily");
+        acknowledge_command(&mesh, &agents[0], command, "daily");
     }
     let answer = agents[1].wait_for_fresh_answer().await;
     assert_eq!((answer.parameters["quota_m3"], json!(answer.suspended)), (Some(4.0), json!([2])));
 }
 
 #[tokio::test]
-async fn drop_parameters_also_drops_the_orders_of_the_operator_key() {
+async fn drop_parameters_also_drops_the_commands_of_the_operator_key() {
     let mesh = TestMesh::new(3);
     let agents = start_mesh(&mesh).await;
     for command in ["set-parameter quota_m3=7", "suspend 2"] {
-        acknowledge_order(&mesh, &agents[0], command, "operator");
+        acknowledge_command(&mesh, &agents[0], command, "operator");
     }
     mesh.run_checked("rotate-key daily plan --drop-parameters", 0, "Retained parameters: none");
     mesh.update_manifest("plan", &agents, 2).await;
     let answer = agents[0].wait_for_fresh_answer().await;
     assert_eq!((answer.parameters["quota_m3"], json!(answer.suspended)), (None, json!([])));
-    acknowledge_order(&mesh, &agents[0], "set-parameter quota_m3=4", "operator");
+    acknowledge_command(&mesh, &agents[0], "set-parameter quota_m3=4", "operator");
     assert_eq!(agents[1].wait_for_fresh_answer().await.parameters["quota_m3"], Some(4.0));
 }
 
@@ -134,7 +120,7 @@ async fn the_lists_of_a_cut_off_agent_undo_no_acknowledged_suspension() {
     let mesh = TestMesh::new(6);
     let mut agents = start_mesh(&mesh).await;
     agents[0].kill_process();
-    acknowledge_order(&mesh, &agents[3], "suspend 5", "daily");
+    acknowledge_command(&mesh, &agents[3], "suspend 5", "daily");
     agents.clear();
     agents.push(mesh.start_device("device0"));
     let options = format!("--force --no-wait --key plan/daily.key --agent {}", agents[0].address);
@@ -142,8 +128,8 @@ async fn the_lists_of_a_cut_off_agent_undo_no_acknowledged_suspension() {
     let output = mesh.run_command(&format!("suspend 2 {options}"));
     agents.extend((1..6).map(|name| mesh.start_device(&format!("device{name}"))));
     assert_eq!(json!(agents[0].wait_for_fresh_answer().await.suspended), json!([5]));
-    assert!(String::from_utf8_lossy(&output.stderr).contains("no round has decided"), "{output:?}");
-    acknowledge_order(&mesh, &agents[0], "suspend 2", "daily");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("undecided command"), "{output:?}");
+    acknowledge_command(&mesh, &agents[0], "suspend 2", "daily");
     assert_eq!(json!(agents[0].wait_for_fresh_answer().await.suspended), json!([2, 5]));
 }
 
@@ -156,10 +142,10 @@ async fn a_waiting_command_does_not_overwrite_a_later_acknowledged_quota() {
     let key = nexmoor::agent::read_operator_key(&mesh.get_path("plan/daily.key")).unwrap();
     let client = agent.client.clone().with_acknowledgment_timeout(crate::harness::TIMEOUT);
     let acknowledge_later_quota = async {
-        agent.wait_for_status(|status| !status.parameters.is_empty()).await;
+        agent.wait_for_status(|status| !status.operator.pending_commands.is_empty()).await;
         agent.send_signal(rustix::process::Signal::STOP);
         let others = [1, 2, 3].map(|name| mesh.start_device(&format!("device{name}")));
-        acknowledge_order(&mesh, &others[0], "set-parameter quota_m3=0", "daily");
+        acknowledge_command(&mesh, &others[0], "set-parameter quota_m3=0", "daily");
         agent.send_signal(rustix::process::Signal::CONT);
         others
     };
@@ -186,7 +172,7 @@ async fn an_agent_that_missed_a_fleet_change_does_not_resume_an_added_device() {
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
     agents.push(mesh.install_device("6", "device6"));
     mesh.update_manifest("plan", &agents, 2).await;
-    acknowledge_order(&mesh, &agents[0], "suspend 6", "daily");
+    acknowledge_command(&mesh, &agents[0], "suspend 6", "daily");
     // The neighbors of device 5 are paused until the command has read its status.
     [0, 4].into_iter().for_each(|index| agents[index].send_signal(rustix::process::Signal::STOP));
     let returned = mesh.start_device("device5");
@@ -200,7 +186,7 @@ async fn an_agent_that_missed_a_fleet_change_does_not_resume_an_added_device() {
     // On a slow machine, the agent may still be catching up when the command stops waiting.
     if String::from_utf8_lossy(&output.stderr).contains("out of contact") {
         returned.wait_for_status(|status| status.is_in_contact).await;
-        acknowledge_order(&mesh, &returned, "suspend 3", "daily");
+        acknowledge_command(&mesh, &returned, "suspend 3", "daily");
     }
     assert_eq!(json!(agents[0].wait_for_fresh_answer().await.suspended), json!([3, 6]), "{output:?}");
 }
@@ -214,33 +200,27 @@ fn rotate_daily_key(mesh: &TestMesh, agent: &TestAgent, options: &str, expected_
 async fn a_rotation_reports_what_a_pending_one_drops() {
     let mesh = TestMesh::new(1);
     let agents = start_mesh(&mesh).await;
-    acknowledge_order(&mesh, &agents[0], "set-parameter quota_m3=7", "daily");
+    acknowledge_command(&mesh, &agents[0], "set-parameter quota_m3=7", "daily");
     rotate_daily_key(&mesh, &agents[0], " --drop-parameters", "Retained parameters: none");
     rotate_daily_key(&mesh, &agents[0], "", "to be set again after the switch: quota_m3=7");
 }
 
 #[tokio::test]
-async fn drop_parameters_drops_a_version_far_above_the_floor() {
+async fn a_command_from_before_drop_parameters_is_not_replayed() {
     let mesh = TestMesh::new(1);
     let agents = start_mesh(&mesh).await;
-    let command = "set-parameter quota_m3=7 --parameter-version 20270108183000";
-    acknowledge_order(&mesh, &agents[0], command, "operator");
+    let log_id = agents[0].client.get_status().await.unwrap().log_id.unwrap();
+    let command = format!("set-parameter quota_m3=7 --after-version 0 --log-id {log_id}");
+    acknowledge_command(&mesh, &agents[0], &command, "operator");
     rotate_daily_key(&mesh, &agents[0], " --drop-parameters", "Retained parameters: none");
     mesh.update_manifest("plan", &agents, 2).await;
     assert_eq!(agents[0].wait_for_fresh_answer().await.parameters["quota_m3"], None);
-}
-
-#[tokio::test]
-async fn a_quota_after_a_dropped_implausible_version_outranks_the_superseded_ones() {
-    let mesh = TestMesh::new(1);
-    let agents = start_mesh(&mesh).await;
-    let command = format!("set-parameter quota_m3=99 --parameter-version {}", u64::MAX);
-    acknowledge_order(&mesh, &agents[0], &command, "daily");
-    rotate_daily_key(&mesh, &agents[0], "", "to be set again after the switch: quota_m3=99");
-    mesh.update_manifest("plan", &agents, 2).await;
-    acknowledge_order(&mesh, &agents[0], "set-parameter quota_m3=2", "daily");
-    let version = agents[0].client.get_status().await.unwrap().parameters[0].version;
-    assert!(version > 1 << 43, "version {version} is below that of a superseded order");
+    mesh.run_checked(
+        &format!("{command} --key plan/operator.key --agent {}", agents[0].address),
+        1,
+        "is in force",
+    );
+    assert_eq!(agents[0].wait_for_fresh_answer().await.parameters["quota_m3"], None);
 }
 
 #[tokio::test]
@@ -249,7 +229,7 @@ async fn a_replacement_keeps_a_suspension_that_was_acknowledged_during_a_rotatio
     let mut agents = start_mesh(&mesh).await;
     fs::copy(mesh.get_path("plan/daily.key"), mesh.get_path("plan/former.key")).unwrap();
     rotate_daily_key(&mesh, &agents[0], "", "Wrote manifest");
-    acknowledge_order(&mesh, &agents[0], "suspend 3", "former");
+    acknowledge_command(&mesh, &agents[0], "suspend 3", "former");
     mesh.update_manifest("plan", &agents, 2).await;
     assert_eq!(json!(agents[0].wait_for_fresh_answer().await.suspended), json!([3]));
     agents.pop();
@@ -261,11 +241,11 @@ async fn a_replacement_keeps_a_suspension_that_was_acknowledged_during_a_rotatio
 }
 
 #[tokio::test]
-async fn drop_parameters_without_an_agent_drops_a_version_far_above_the_floor() {
+async fn drop_parameters_without_an_agent_drops_the_quota() {
     let mesh = TestMesh::new(1);
     let mut agents = start_mesh(&mesh).await;
-    let command = "set-parameter quota_m3=7 --parameter-version 20270108183000";
-    acknowledge_order(&mesh, &agents[0], command, "operator");
+    let command = "set-parameter quota_m3=7";
+    acknowledge_command(&mesh, &agents[0], command, "operator");
     agents[0].kill_process();
     rotate_daily_key(&mesh, &agents[0], " --drop-parameters", "Retained parameters: none");
     agents[0] = mesh.start_device("device0");

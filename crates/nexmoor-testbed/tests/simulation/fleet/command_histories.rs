@@ -1,12 +1,12 @@
-//! Random histories of orders, outages, rotations, limits and recoveries. An acknowledged value stays in force until a
-//! later order replaces it or a manifest refuses it, and a refused or superseded one never takes effect.
+//! Random histories of operator commands, outages, rotations, limits and recoveries. An acknowledged value stays in force until a
+//! later command replaces it or a manifest refuses it, and a refused or superseded one never takes effect.
 
 use std::collections::BTreeMap;
 
 use nexmoor_core::Event;
 use nexmoor_core::agent::{Receipt, Ticket};
+use nexmoor_core::command::{Assignment, OperatorCommand};
 use nexmoor_core::crypto::SigningKey;
-use nexmoor_core::input::SignedParameter;
 use nexmoor_plan::NewEpoch;
 use nexmoor_testbed::random::{Generator, create_generator};
 use rand::Rng;
@@ -24,6 +24,7 @@ const NARROW_MAXIMUM: f64 = 1000.0;
 struct Submission {
     device: u32,
     ticket: Ticket,
+    /// The version that it replaces.
     version: u64,
     value: f64,
     receipt: Receipt,
@@ -35,10 +36,8 @@ struct History {
     simulation: Simulation,
     deployment: Deployment,
     generator: Generator,
-    /// The key that signs the orders, by the first manifest version with it.
+    /// The key that signs the commands, by the first manifest version with it.
     keys: BTreeMap<u32, SigningKey>,
-    /// Whether an order's version is at least the Unix time in microseconds.
-    has_timestamp_versions: bool,
     planned_version: u32,
     submitted_version: u32,
     /// The latest version that has narrowed the range.
@@ -53,7 +52,7 @@ struct History {
 }
 
 impl History {
-    fn new(seed: u64, has_timestamp_versions: bool) -> Self {
+    fn new(seed: u64) -> Self {
         let scenario = create_small_scenario(DEVICES.end);
         let simulation = start_simulation(&scenario, seed);
         Self {
@@ -61,7 +60,6 @@ impl History {
             simulation,
             deployment: scenario.deployment,
             generator: create_generator(seed, "order history", 0),
-            has_timestamp_versions,
             planned_version: 1,
             submitted_version: 1,
             narrowing_version: 0,
@@ -85,7 +83,8 @@ impl History {
         for (_, node, event) in &self.simulation.get_other_events()[self.handled_event_count..] {
             let Event::Submission { ticket, receipt } = event else { continue };
             let is_answered = |other: &Submission| other.device == node.0 && other.ticket == *ticket;
-            let index = self.submissions.iter().rposition(is_answered).unwrap();
+            // The other commands sign the values again after an epoch.
+            let Some(index) = self.submissions.iter().rposition(is_answered) else { continue };
             self.submissions[index].receipt = *receipt;
             let acknowledged = (*receipt == Receipt::Acknowledged).then_some(index).into_iter();
             self.decided_index =
@@ -95,22 +94,24 @@ impl History {
     }
 
     /// Signs a unique value as the clients do, at any running device.
-    fn submit_order(&mut self) {
+    fn submit_command(&mut self) {
         self.read_receipts();
         let device = self.generator.random_range(DEVICES);
-        let Some(status) = self.simulation.get_status(NodeId(device)) else { return };
-        let manifest = self.simulation.get_agent(NodeId(device)).unwrap().get_mesh().get_manifest();
-        let timestamp =
-            self.has_timestamp_versions.then(|| self.simulation.get_unix_time().as_micros() as u64);
-        let versions = status.parameters.iter().map(|parameter| parameter.version).chain(timestamp);
-        let version = versions.fold(manifest.lineage.order_rules.version_floor, u64::max) + 1;
+        let Some(agent) = self.simulation.get_agent(NodeId(device)) else { return };
+        let (Some(log_id), Some(version)) =
+            (agent.get_log_id(), agent.get_command_status().values[0].version)
+        else {
+            return;
+        };
+        let manifest = agent.get_mesh().get_manifest();
         let offset = if self.generator.random_bool(0.4) { NARROW_MAXIMUM } else { 0.0 };
         let value = offset + 2.0 + self.submissions.len() as f64;
         let is_droppable = value > NARROW_MAXIMUM && manifest.version < self.narrowing_version;
         let (_, key) = self.keys.range(..=manifest.version).next_back().unwrap();
-        let parameter = SignedParameter::sign(key, "limit", version, value);
+        let command =
+            OperatorCommand::sign(key, log_id, version, Assignment::Parameter("limit".into(), Some(value)));
         let result = self.simulation.update_agent(NodeId(device), |agent, now| {
-            agent.submit_parameter(now, parameter).inspect(|_| agent.request_round(now))
+            agent.submit_command(now, command).inspect(|_| agent.request_round(now))
         });
         println!("device {device} submits {value} with version {version}: {result:?}");
         if let Some(Ok(ticket)) = result {
@@ -146,7 +147,7 @@ impl History {
     fn plan_limits(&mut self) {
         let maximum = &mut self.deployment.workflow.parameters[0].maximum;
         *maximum = if *maximum == NARROW_MAXIMUM { 2.0 * NARROW_MAXIMUM } else { NARROW_MAXIMUM };
-        self.submissions.iter_mut().for_each(|order| order.is_droppable |= order.value > *maximum);
+        self.submissions.iter_mut().for_each(|command| command.is_droppable |= command.value > *maximum);
         self.planned_version += 1;
         if *maximum == NARROW_MAXIMUM {
             self.narrowing_version = self.planned_version;
@@ -197,7 +198,9 @@ impl History {
         let has_outcomes = |mesh: &Simulation| {
             tokens.iter().all(|(device, token)| {
                 let agent = mesh.get_agent(*device).unwrap();
-                agent.get_fresh_round(*token).is_some_and(|round| agent.get_answers()[0].round >= round)
+                let answer = &agent.get_answers()[0];
+                agent.get_fresh_round(*token).is_some_and(|round| answer.round >= round)
+                    && answer.reason != Some(nexmoor_core::Reason::UnknownValues)
             })
         };
         assert!(self.simulation.wait_until(600.0, has_outcomes), "no round is decided");
@@ -210,8 +213,8 @@ impl History {
         println!("the limit at {:.0} s is {limit}", self.simulation.get_time_s());
         let decided = decided_index.map(|index| &self.submissions[index]);
         if limit == DEFAULT_LIMIT {
-            let may_have_dropped = |order: &Submission| {
-                order.is_droppable && decided.is_some_and(|decided| order.version >= decided.version)
+            let may_have_dropped = |command: &Submission| {
+                command.is_droppable && decided.is_some_and(|decided| command.version >= decided.version)
             };
             assert!(
                 decided.is_none() || self.submissions.iter().any(may_have_dropped),
@@ -220,7 +223,7 @@ impl History {
             self.dropped_index = decided_index;
             return;
         }
-        let index = self.submissions.iter().position(|order| order.value == limit).unwrap();
+        let index = self.submissions.iter().position(|command| command.value == limit).unwrap();
         let used = &self.submissions[index];
         assert!(
             decided.is_none_or(|decided| used.version > decided.version)
@@ -232,15 +235,16 @@ impl History {
     }
 }
 
-fn check_random_histories(has_timestamp_versions: bool) {
-    for seed in get_seeds(0..6) {
+#[test]
+fn an_acknowledged_command_stays_in_force_in_random_histories() {
+    for seed in get_seeds(0..12) {
         println!("seed {seed}");
-        let mut history = History::new(seed, has_timestamp_versions);
+        let mut history = History::new(seed);
         history.plan_rotation();
         history.submit_manifest();
         for _ in 0..40 {
             match history.generator.random_range(0..14) {
-                0..5 => history.submit_order(),
+                0..5 => history.submit_command(),
                 5..8 => history.start_outage(),
                 8 => history.plan_rotation(),
                 9 => history.plan_limits(),
@@ -252,14 +256,4 @@ fn check_random_histories(has_timestamp_versions: bool) {
         history.simulation.run_for(200.0);
         history.check_limit();
     }
-}
-
-#[test]
-fn an_acknowledged_order_stays_in_force_in_random_histories() {
-    check_random_histories(false);
-}
-
-#[test]
-fn an_acknowledged_order_stays_in_force_in_random_histories_with_timestamps_as_versions() {
-    check_random_histories(true);
 }

@@ -1,4 +1,4 @@
-//! An acknowledged order survives a recovery that has lost the latest decision.
+//! The survivors of a recovery know the acknowledged values, which the operator signs again.
 
 use std::fs;
 
@@ -61,7 +61,7 @@ async fn replacing_a_quorum_keeps_a_quota_that_was_set_during_a_rotation() {
 }
 
 #[track_caller]
-fn acknowledge_order(mesh: &TestMesh, agent: &TestAgent, command: &str, key_path: &str) {
+fn acknowledge_command(mesh: &TestMesh, agent: &TestAgent, command: &str, key_path: &str) {
     mesh.run_checked(
         &format!("{command} --key {key_path} --timeout-s 60 --agent {}", agent.address),
         0,
@@ -70,7 +70,7 @@ fn acknowledge_order(mesh: &TestMesh, agent: &TestAgent, command: &str, key_path
 }
 
 #[tokio::test]
-async fn an_epoch_keeps_the_orders_of_a_key_that_the_rotated_backup_lacks() {
+async fn an_epoch_keeps_the_values_of_a_key_that_the_rotated_backup_lacks() {
     let mesh = TestMesh::new(4);
     let mut agents = mesh.install_devices();
     let address = agents[0].address;
@@ -78,11 +78,11 @@ async fn an_epoch_keeps_the_orders_of_a_key_that_the_rotated_backup_lacks() {
     mesh.copy_directory("plan", "backup");
     mesh.run_checked(&format!("rotate-key daily plan --agent {address}"), 0, "Wrote manifest");
     mesh.update_manifest("plan", &agents, 2).await;
-    acknowledge_order(&mesh, &agents[0], "set-parameter quota_m3=2", "plan/daily.key");
+    acknowledge_command(&mesh, &agents[0], "set-parameter quota_m3=2", "plan/daily.key");
     agents[0].wait_for_fresh_answer().await;
     let rotation = format!("rotate-key operator backup --agent {address}");
     mesh.run_checked(&rotation, 0, "Retained parameters: quota_m3=2");
-    acknowledge_order(&mesh, &agents[0], "suspend 3", "plan/daily.key");
+    acknowledge_command(&mesh, &agents[0], "suspend 3", "plan/daily.key");
     mesh.update_manifest("backup", &agents, 100_001).await;
     agents[0].wait_for_fresh_answer().await;
     agents.truncate(1);
@@ -101,10 +101,10 @@ async fn an_epoch_keeps_the_orders_of_a_key_that_the_rotated_backup_lacks() {
 async fn a_superseded_quota_does_not_return_after_its_range_is_narrowed() {
     let mesh = TestMesh::new(4);
     let mut agents = mesh.install_devices();
-    acknowledge_order(&mesh, &agents[3], "set-parameter quota_m3=5", "plan/daily.key");
+    acknowledge_command(&mesh, &agents[3], "set-parameter quota_m3=5", "plan/daily.key");
     assert_eq!(fetch_parameter(&agents, "quota_m3").await, Some(5.0));
     agents.truncate(3);
-    acknowledge_order(&mesh, &agents[0], "set-parameter quota_m3=15", "plan/daily.key");
+    acknowledge_command(&mesh, &agents[0], "set-parameter quota_m3=15", "plan/daily.key");
     let workflow = fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
     let narrowed = workflow.replace("\"quota_m3\"\n", "\"quota_m3\"\nmaximum = 10\ndefault = 1\n");
     fs::write(mesh.get_path("workflow.toml"), narrowed).unwrap();
@@ -126,7 +126,7 @@ async fn a_plan_from_a_backup_drops_no_parameter_that_the_backup_lacks() {
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
     agents[0].submit_moisture(0.25).await;
     mesh.update_manifest("plan", &agents, 2).await;
-    acknowledge_order(&mesh, &agents[0], "set-parameter cap_m3=1", "plan/daily.key");
+    acknowledge_command(&mesh, &agents[0], "set-parameter cap_m3=1", "plan/daily.key");
     mesh.run_checked(
         &format!("update-manifest backup --agent {}", agents[0].address),
         1,
@@ -136,7 +136,7 @@ async fn a_plan_from_a_backup_drops_no_parameter_that_the_backup_lacks() {
 }
 
 #[tokio::test]
-async fn a_backup_that_raises_the_version_floor_drops_no_parameter_that_it_lacks() {
+async fn a_backup_with_an_epoch_or_a_narrowing_drops_no_parameter_that_it_lacks() {
     let mesh = TestMesh::new(1);
     let agents = mesh.install_devices();
     let address = agents[0].address;
@@ -151,7 +151,7 @@ async fn a_backup_that_raises_the_version_floor_drops_no_parameter_that_it_lacks
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
     agents[0].submit_moisture(0.25).await;
     mesh.update_manifest("plan", &agents, 2).await;
-    acknowledge_order(&mesh, &agents[0], "set-parameter cap_m3=1", "plan/daily.key");
+    acknowledge_command(&mesh, &agents[0], "set-parameter cap_m3=1", "plan/daily.key");
     for backup in ["epoch", "narrowed"] {
         mesh.run_checked(&format!("update-manifest {backup} --agent {address}"), 1, "lacks a parameter");
         mesh.run_checked(
@@ -168,17 +168,17 @@ async fn a_backup_that_raises_the_version_floor_drops_no_parameter_that_it_lacks
 async fn an_epoch_keeps_a_quota_of_a_former_key_that_one_of_three_devices_holds() {
     let mesh = TestMesh::new(9);
     let mut agents = mesh.install_devices();
-    acknowledge_order(&mesh, &agents[2], "set-parameter quota_m3=15", "plan/daily.key");
+    acknowledge_command(&mesh, &agents[2], "set-parameter quota_m3=15", "plan/daily.key");
     assert_eq!(fetch_parameter(&agents, "quota_m3").await, Some(15.0));
     mesh.run_checked(&format!("rotate-key daily plan --agent {}", agents[2].address), 0, "Wrote manifest");
     agents[..2].iter_mut().for_each(TestAgent::kill_process);
-    acknowledge_order(&mesh, &agents[2], "set-parameter quota_m3=2", "plan/archive/1/daily.key");
+    acknowledge_command(&mesh, &agents[2], "set-parameter quota_m3=2", "plan/archive/1/daily.key");
     agents.truncate(3);
     mesh.run_checked("plan . --out plan --new-epoch --lost 3 4 5 6 7 8", 0, "New epoch");
     mesh.run_checked(&format!("update-manifest plan --agent {}", agents[2].address), 0, "");
     agents[2].wait_for_status(|status| status.manifest_version == 3).await;
     (0..2).for_each(|name| agents[name] = mesh.start_device(&format!("device{name}")));
     agents[2].submit_moisture(0.25).await;
-    acknowledge_order(&mesh, &agents[2], "suspend 3 4 5 6 7 8", "plan/daily.key");
+    acknowledge_command(&mesh, &agents[2], "suspend 3 4 5 6 7 8", "plan/daily.key");
     assert_eq!(fetch_parameter(&agents, "quota_m3").await, Some(2.0));
 }

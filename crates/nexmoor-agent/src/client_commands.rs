@@ -1,0 +1,171 @@
+//! Signs operator commands for the version that an agent reports.
+//!
+//! A refused command is never signed again, since the one that has superseded it may be later than the call.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use nexmoor_core::LogId;
+use nexmoor_core::command::{Assignment, OperatorCommand, format_key};
+use nexmoor_core::crypto::SigningKey;
+
+use crate::types::{AssignmentReport, StatusReport, SubmissionReport};
+use crate::{Client, ClientError, DeviceName};
+
+/// The least time to wait for the decision that a new command has to follow.
+const MIN_DECISION_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// What to sign for the values that an epoch has made unknown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ValueRecovery {
+    /// The [values before the epoch](crate::types::OperatorReport::values_before_epoch).
+    Keep,
+    /// The defaults, and an empty list of suspended devices.
+    Reset,
+}
+
+fn parse_log_id(status: &StatusReport) -> Result<LogId, ClientError> {
+    status.log_id.as_ref().and_then(|text| text.parse().ok()).ok_or(ClientError::NotStarted)
+}
+
+/// Returns the version that `assignment` replaces, unless the agent lacks it or holds a rival for it.
+fn find_free_version(status: &StatusReport, assignment: &Assignment) -> Option<u64> {
+    let mut pending = status.operator.pending_commands.iter().cloned().map(Assignment::from);
+    let has_rival = pending.any(|other| other.get_key() == assignment.get_key() && other != *assignment);
+    status.operator.find_version(assignment.get_key()).filter(|_| !has_rival)
+}
+
+impl Client {
+    /// Signs the result of `build_assignment` as the successor of the decided value of `name`. It first waits for a pending
+    /// command or a log migration that changes that value, and while `build_assignment` returns `None`.
+    async fn sign_command(
+        &self,
+        key: &SigningKey,
+        name: Option<&str>,
+        build_assignment: impl Fn(&StatusReport) -> Result<Option<Assignment>, ClientError>,
+    ) -> Result<OperatorCommand, ClientError> {
+        let start = Instant::now();
+        loop {
+            let status = self.get_status().await?;
+            let log_id = parse_log_id(&status);
+            if let (Ok(log_id), Some(assignment)) = (&log_id, build_assignment(&status)?)
+                && let Some(version) = find_free_version(&status, &assignment)
+            {
+                return Ok(OperatorCommand::sign(key, *log_id, version, assignment));
+            }
+            let timeout_s = self.get_acknowledgment_timeout_s().or(status.acknowledgment_timeout_s);
+            let elapsed = start.elapsed();
+            if elapsed >= MIN_DECISION_TIMEOUT
+                && (log_id.is_err() || Some(elapsed.as_secs_f64()) >= timeout_s)
+            {
+                return Err(log_id.err().unwrap_or(ClientError::Undecided(format_key(name).into())));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn assign_parameter(
+        &self,
+        key: &SigningKey,
+        name: &str,
+        value: Option<f64>,
+    ) -> Result<SubmissionReport, ClientError> {
+        let assignment = Assignment::Parameter(name.into(), value);
+        let command = self.sign_command(key, Some(name), |_| Ok(Some(assignment.clone()))).await?;
+        self.submit_command(command).await
+    }
+
+    /// Replaces the decided value of a parameter. It is refused if a round has changed that value in the meantime.
+    pub async fn set_parameter(
+        &self,
+        key: &SigningKey,
+        name: &str,
+        value: f64,
+    ) -> Result<SubmissionReport, ClientError> {
+        self.assign_parameter(key, name, Some(value)).await
+    }
+
+    /// As [`Self::set_parameter`], so that the workflow's default applies again.
+    pub async fn reset_parameter(
+        &self,
+        key: &SigningKey,
+        name: &str,
+    ) -> Result<SubmissionReport, ClientError> {
+        self.assign_parameter(key, name, None).await
+    }
+
+    /// Replaces the decided list of suspended devices by `devices`.
+    pub async fn set_suspension(
+        &self,
+        key: &SigningKey,
+        devices: &[String],
+    ) -> Result<SubmissionReport, ClientError> {
+        let known_names =
+            BTreeSet::from_iter(self.get_mesh().await?.devices.into_iter().map(|device| device.name.0));
+        if let Some(name) = devices.iter().find(|name| !known_names.contains(*name)) {
+            return Err(ClientError::UnknownDevice(name.clone()));
+        }
+        let command =
+            self.sign_command(key, None, |_| Ok(Some(Assignment::Suspension(devices.into())))).await?;
+        self.submit_command(command).await
+    }
+
+    /// Replaces the decided list of suspended devices by the result of `edit_list`, and returns that too. That function
+    /// gets the manifest version and the list. It is refused if a round has decided a list that `edit_list` did not get.
+    pub async fn update_suspension(
+        &self,
+        key: &SigningKey,
+        edit_list: impl Fn(u32, &[DeviceName]) -> Vec<String>,
+    ) -> Result<(SubmissionReport, Vec<String>), ClientError> {
+        let build_list = |status: &StatusReport| match &status.operator.decided_suspension {
+            Some(decided) => Ok(Some(Assignment::Suspension(edit_list(status.manifest_version, decided)))),
+            None if status.operator.pending_commands.iter().any(|command| command.get_key().is_none()) => {
+                Ok(None)
+            }
+            None => Err(ClientError::UnknownSuspension),
+        };
+        let command = self.sign_command(key, None, build_list).await?;
+        let devices = match &command.assignment {
+            Assignment::Suspension(devices) => devices.clone(),
+            Assignment::Parameter(..) => Vec::new(),
+        };
+        Ok((self.submit_command(command).await?, devices))
+    }
+
+    /// Signs every value that an epoch has made unknown, apart from those with a pending command, and returns what it
+    /// has signed. The agent stores them, and the next round takes them.
+    ///
+    /// It fails with [`ClientError::Undecided`] until the agent holds the epoch's first decision.
+    pub async fn recover_values(
+        &self,
+        key: &SigningKey,
+        recovery: ValueRecovery,
+    ) -> Result<Vec<AssignmentReport>, ClientError> {
+        let status = self.get_status().await?;
+        let (log_id, mut commands) = (parse_log_id(&status)?, Vec::new());
+        for name in status.operator.list_unknown_keys() {
+            if status.operator.pending_commands.iter().any(|command| command.get_key() == name) {
+                continue;
+            }
+            let label = || format_key(name).to_owned();
+            let version =
+                status.operator.find_version(name).ok_or_else(|| ClientError::Undecided(label()))?;
+            let assignment = match recovery {
+                ValueRecovery::Reset => Assignment::create_default(name),
+                ValueRecovery::Keep => {
+                    (status.operator.values_before_epoch.iter().find(|value| value.get_key() == name))
+                        .ok_or_else(|| ClientError::NoFormerValue(label()))?
+                        .clone()
+                        .into()
+                }
+            };
+            commands.push(OperatorCommand::sign(key, log_id, version, assignment));
+        }
+        let client = self.clone().with_acknowledgment_timeout(Duration::ZERO);
+        for command in &commands {
+            client.submit_command(command.clone()).await?;
+        }
+        Ok(commands.into_iter().map(|command| command.assignment.into()).collect())
+    }
+}
