@@ -5,6 +5,7 @@ import {
   createChips,
   createElement,
   createTableRow,
+  createVolumeLine,
   formatCount,
   formatDuration,
   formatFarm,
@@ -19,7 +20,7 @@ import { STATES } from "./symbols.js";
 
 const RELEASE_TEXTS = {
   released: "",
-  unknown: "delivery unknown",
+  unknown: "release unknown",
   withheld: "not released",
   pending: "not computed yet",
 };
@@ -87,6 +88,7 @@ export class Card {
         `Devices: ${formatCount(devices.filter(({ group }) => group === name).length)}`,
       ),
       this.#createWaterLine(water?.released ?? null, ""),
+      createVolumeLine(water?.volumes, this.waterUnit),
       water?.unknown_count > 0 ? createElement("p", {}, formatUnknownWater(water, this.waterUnit)) : null,
       this.waterUnit === undefined
         ? null
@@ -131,6 +133,7 @@ export class Card {
         this.#createHeading("Device ", createElement("bdi", {}, name), badge),
         group ? createChips([createButton(formatFarm(group), () => this.onSelect({ farm: group }))]) : null,
         this.#createWaterLine(water?.amount ?? null, RELEASE_TEXTS[water?.release]),
+        createVolumeLine(water?.volumes, this.waterUnit),
         this.#detail,
         isExtra ? createElement("h2", {}, "Extra round, which hands out nothing") : null,
         snapshot.round && createElement("table", {}, ...rows.map((cells) => createTableRow(cells))),

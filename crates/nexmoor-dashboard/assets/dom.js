@@ -63,11 +63,20 @@ export function formatInputTime(timeS) {
 export const parseInputTime = (input) =>
   Math.max(0, input.type === "number" ? input.valueAsNumber : new Date(input.value).getTime() / 1000);
 
-/** Describes the water whose delivery is unknown in `sum`, or returns an empty string. */
+export const VOLUME_KEYS = ["allocated", "delivered", "unconfirmed"];
+
+/** Describes the water whose release is unknown in `sum`, or returns an empty string. */
 export function formatUnknownWater({ unknown, unknown_count }, unit) {
   if (unknown_count === 0) return "";
   const devices = `${formatCount(unknown_count)} ${unknown_count === 1 ? "device" : "devices"}`;
-  return `Delivery unknown at ${devices}${unknown > 0 ? `: ${formatQuantity(unknown, unit)} more` : ""}.`;
+  return `Release unknown at ${devices}${unknown > 0 ? `: ${formatQuantity(unknown, unit)} more` : ""}.`;
+}
+
+/** Returns the line with the figures that `nexmoor export` bills, or null if the source has no reports. */
+export function createVolumeLine(volumes, unit) {
+  if (!volumes || unit === undefined) return null;
+  const parts = VOLUME_KEYS.map((key) => `${formatQuantity(volumes[key], unit, 6)} ${key}`);
+  return createElement("p", { className: "volumes" }, parts.join(", "));
 }
 
 export const createButton = (text, onclick) => createElement("button", { onclick }, text);

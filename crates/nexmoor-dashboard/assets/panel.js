@@ -5,6 +5,7 @@ import {
   createChips,
   createElement,
   createTableRow,
+  createVolumeLine,
   formatCount,
   formatFarm,
   formatName,
@@ -95,6 +96,7 @@ export class Panel {
         createRow(createElement("b", {}, text), `${(100 * fraction).toFixed(1)}%`),
         createBar(fraction),
         formatUnknownWater(sum, waterUnit),
+        createVolumeLine(sum.volumes, waterUnit) ?? "",
       ];
     });
   }

@@ -12,12 +12,14 @@ import {
   formatTime,
   getElement,
   parseInputTime,
+  VOLUME_KEYS,
 } from "./dom.js";
 import { formatOutcome } from "./panel.js";
 
 const TIMEOUT_MS = 180_000;
 
 const sumValues = (cycles, getValue) => cycles.reduce((sum, cycle) => sum + getValue(cycle), 0);
+const listVolumeKeys = (cycles) => (cycles.some((cycle) => cycle.water?.volumes) ? VOLUME_KEYS : []);
 const formatCycleCount = (count) => `${formatCount(count)} ${count === 1 ? "cycle" : "cycles"}`;
 
 export class Report {
@@ -81,8 +83,12 @@ export class Report {
         : `${formatCount(count)} of ${formatCycleCount(allCount)}.`,
       this.unit === undefined ? "" : `Total released: ${formatQuantity(released, this.unit, 8)}.`,
       isUncertain
-        ? `Delivery is unknown for ${unknown > 0 ? formatQuantity(unknown, this.unit, 6) : "some"} more.`
+        ? `The release is unknown for ${unknown > 0 ? formatQuantity(unknown, this.unit, 6) : "some"} more.`
         : "",
+      ...listVolumeKeys(cycles).map((key) => {
+        const total = sumValues(cycles, (cycle) => cycle.water?.volumes?.[key] ?? 0);
+        return `Total ${key}: ${formatQuantity(total, this.unit, 8)}.`;
+      }),
       isRunning && this.unit !== undefined ? "The running cycle is not included." : "",
       missingCount > 0 ? `Incomplete: nothing is known of ${formatCycleCount(missingCount)}.` : "",
     ].join(" ");
@@ -93,6 +99,8 @@ export class Report {
     const isListed = ({ outcome }) =>
       !getElement("report-late").checked || !["on_time", "running"].includes(outcome);
     const cycles = allCycles.filter(isListed);
+    const volumeKeys = listVolumeKeys(cycles);
+    const volumeTitles = volumeKeys.map((key) => key[0].toUpperCase() + key.slice(1));
     const showCycle = (startS) => {
       getElement("report").close();
       // A replay shows a cycle's result only at its end.
@@ -110,12 +118,13 @@ export class Report {
           formatOutcome(cycle) + (cycle_count > 1 ? `, ${formatCycleCount(cycle_count)}` : ""),
         ),
         ...(unit === undefined ? [] : [formatQuantity(water?.released ?? null, unit), unknown]),
+        ...volumeKeys.map((key) => formatQuantity(water?.volumes?.[key] ?? null, unit)),
       ]);
     };
     getElement("report-total").textContent = this.#describeTotal(cycles, allCycles);
     getElement("report-cycles").replaceChildren(
       createTableRow(
-        ["Start", "Result", ...(unit === undefined ? [] : ["Released", "Delivery unknown"])],
+        ["Start", "Result", ...(unit === undefined ? [] : ["Released", "Release unknown"]), ...volumeTitles],
         "th",
       ),
       ...cycles.map(createRow),

@@ -286,8 +286,8 @@ test("a device that was paused during the scheduled round shows its water, and o
   await findDevice(ownPage, "15");
   await findDevice(otherPage, "15");
   injectFault("pause");
-  await waitForText(otherPage, "#card .water", /m³, delivery unknown$/);
-  await waitForText(otherPage, "#quota", /Delivery unknown at \d+ devices?: [\d.]+\sm³ more/);
+  await waitForText(otherPage, "#card .water", /m³, release unknown$/);
+  await waitForText(otherPage, "#quota", /Release unknown at \d+ devices?: [\d.]+\sm³ more/);
   await saveScreenshot(otherPage, "absent");
   injectFault("resume");
   const address = `http://${cluster.devices[15].api_address}/v1`;
@@ -301,7 +301,7 @@ test("a device that was paused during the scheduled round shows its water, and o
   assert.doesNotMatch(await ownPage.locator("#card").innerText(), /its power|Computing/);
   await fetch(`${address}/answers/allocation/wait?fresh=true`, { method: "POST" });
   await waitForText(ownPage, "#card .badge", "Finished");
-  await waitForText(otherPage, "#card", /Took part.*delivery unknown.*was absent in the round shown/);
+  await waitForText(otherPage, "#card", /Took part.*release unknown.*was absent in the round shown/);
 });
 
 test("the page reloads when another mesh takes the dashboard's or the agent's port", async (context) => {
@@ -345,4 +345,29 @@ test("names stay text, and a mesh without coordinates gets a layout", async (con
   await waitForText(page, "#farms", farm);
   assert.equal(await page.locator("body img, body script").count(), 0);
   await saveScreenshot(page, "names");
+});
+
+test("a valve's report", async (context) => {
+  const cluster = await startGrid(context, 30);
+  const [agent, valveAgent] = [0, 15].map((index) => cluster.devices[index].api_address);
+  const url = (await startCommand(context, "dashboard", "--agent", agent)).dashboard_url;
+  const page = await openPage(context, url);
+  await waitForText(page, "#quota .volumes", /m³ allocated, 0\sm³ delivered, [\d.]+\sm³ unconfirmed/);
+  const postJson = async (path, body) => {
+    const options = { method: "POST", headers: { "Content-Type": "application/json" } };
+    const reply = await fetch(`http://${valveAgent}/v1/${path}`, { ...options, body: JSON.stringify(body) });
+    assert.equal(reply.status, 200);
+    return reply.json();
+  };
+  const { cycle } = await postJson("claims?timeout_s=60", { claim_id: "first" });
+  await postJson("deliveries", { claim_id: "first", delivered: 0.75, cycle });
+  const hasReport = async () =>
+    (await fetchJson(`${url}/api/report?from_s=0&before_s=1e11`)).cycles.some(
+      ({ water }) => water?.volumes?.delivered === 0.75,
+    );
+  for (let count = 0; count < 240 && !(await hasReport()); count++) await page.waitForTimeout(250);
+  await clickButton(page, "Water by cycle");
+  await waitForText(page, "#report-total", /Total delivered: 0\.75\sm³/);
+  await waitForText(page, "#report-cycles", "Unconfirmed");
+  await saveScreenshot(page, "deliveries");
 });

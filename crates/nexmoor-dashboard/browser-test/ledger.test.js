@@ -48,6 +48,7 @@ test("a ledger that lacks a cycle", async (context) => {
     await clickButton(page, "South");
     await clickButton(page, "This farm's water by cycle");
     await waitForText(page, "#report-total", `Total released: ${Number(expectedTotal.toPrecision(8))} m³.`);
+    await waitForText(page, "#report-total", /Total delivered: 0\sm³\. Total unconfirmed: [1-9]/);
     await page.locator("#report-from").fill("2027-01-08T14:25:20");
     await page.locator("#report-before").fill("2027-01-08T14:26:10");
     await waitForText(

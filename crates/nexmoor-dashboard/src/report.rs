@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use nexmoor_core::NodeId;
+use nexmoor_ledger::UnlistedDevice;
 use nexmoor_plan::build_group_key;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -46,6 +47,10 @@ impl Report {
         Ok(Self { farm_key: request.farm.as_deref().map(build_group_key), lines: Vec::new() })
     }
 
+    fn is_selected(&self, farm: &str) -> bool {
+        self.farm_key.as_ref().is_none_or(|key| *key == build_group_key(farm))
+    }
+
     pub fn add_cycle(
         &mut self,
         layout: &Layout,
@@ -54,10 +59,8 @@ impl Report {
         delivery: Option<&Delivery>,
     ) {
         let farms = layout.farms.iter();
-        let nodes: Vec<&NodeId> = farms
-            .filter(|(name, _)| self.farm_key.as_ref().is_none_or(|key| *key == build_group_key(name)))
-            .flat_map(|(_, nodes)| nodes)
-            .collect();
+        let nodes: Vec<&NodeId> =
+            farms.filter(|(name, _)| self.is_selected(name)).flat_map(|(_, nodes)| nodes).collect();
         let policy = layout.mesh.get_policy();
         let is_partial_sum = |delivery: &&Delivery| {
             is_current && delivery.devices.iter().any(|water| water.release == Release::Pending)
@@ -78,6 +81,18 @@ impl Report {
         match self.lines.last_mut().filter(|line| line.outcome == outcome && line.water.is_none()) {
             Some(line) => line.cycle_count += cycle_count,
             None => self.lines.push(Line { start_s, cycle_count, outcome, duration_s: None, water: None }),
+        }
+    }
+
+    /// Adds water that no round lists, such as that of an outage, to the line of the cycle that began at `start_s`.
+    pub fn add_unlisted_devices(&mut self, start_s: f64, devices: &[UnlistedDevice]) {
+        let index = self.lines.partition_point(|line| line.start_s <= start_s).saturating_sub(1);
+        for device in devices {
+            if self.is_selected(&device.farm)
+                && let Some(line) = self.lines.get_mut(index)
+            {
+                line.water.get_or_insert_default().add_volumes(device.volumes);
+            }
         }
     }
 

@@ -68,6 +68,7 @@ fn describe_cycle(layout: &Layout, observation: &Observation, states: &[State]) 
             ("fault", format!("This cycle is not finished: it waits for devices that cannot be reached{names}."))
         }
         (Delay::Gap(GapState::NoRound), _) => ("fault", "This cycle had no scheduled round, so nothing was handed out.".into()),
+        (Delay::Gap(GapState::NoResult), _) => ("fault", "This cycle ended without an allocation, so nothing was handed out.".into()),
         (Delay::Gap(GapState::NotRecorded), _) => {
             ("fault", "The ledger lacks this cycle, so the recorder or the mesh was not running.".into())
         }
@@ -237,7 +238,7 @@ mod tests {
         let layout = Layout::from_deployment(&Deployment::from_edges(1, [], workflow.unwrap()), "").unwrap();
         let get_time_s = |cycle| layout.mesh.get_policy().get_window_end(cycle).as_secs_f64() + 1.0;
         let answers = vec![StageAnswer { reason: Some(Reason::OutOfRange), value: None }];
-        let devices = vec![DeviceWater { amount: Some(1.0), release: Release::Released }];
+        let devices = vec![DeviceWater { amount: Some(1.0), release: Release::Released, volumes: None }];
         let time_s = get_time_s(shown_cycle);
         let result =
             failure.map(|reason| CycleResult { failure: Some(Failure::new(reason)), ..Default::default() });

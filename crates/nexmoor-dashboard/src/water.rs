@@ -1,6 +1,7 @@
 //! The water of one binding round. No other round hands any out.
 
 use nexmoor_core::NodeId;
+use nexmoor_ledger::Volumes;
 use serde::Serialize;
 
 use crate::observation::StageAnswer;
@@ -21,22 +22,33 @@ pub(crate) enum Release {
 pub(crate) struct DeviceWater {
     pub amount: Option<f64>,
     pub release: Release,
+    /// The figures of the export, if the source has the devices' reports.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub volumes: Option<Volumes>,
 }
 
 impl DeviceWater {
     /// `answer` is the device's own, final answer.
     pub fn from_answer(answer: StageAnswer) -> Self {
         let release = if answer.reason.is_none() { Release::Released } else { Release::Withheld };
-        Self { amount: answer.value, release }
+        Self { amount: answer.value, release, volumes: None }
     }
 }
 
 #[derive(Clone, Copy, Default, Serialize)]
 pub(crate) struct WaterSum {
     pub released: f64,
-    /// The known allocations of the devices whose delivery is unknown.
+    /// The known allocations of the devices whose release is unknown.
     pub unknown: f64,
     pub unknown_count: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub volumes: Option<Volumes>,
+}
+
+impl WaterSum {
+    pub fn add_volumes(&mut self, volumes: Volumes) {
+        *self.volumes.get_or_insert_default() += volumes;
+    }
 }
 
 #[derive(Clone)]
@@ -45,7 +57,7 @@ pub(crate) struct Delivery {
     /// When the round ran.
     pub time_s: f64,
     pub quota: Option<f64>,
-    /// By id, followed by the devices that have been retired since the round.
+    /// By id, followed by the devices that have been retired since the round, or were not in it.
     pub devices: Vec<DeviceWater>,
 }
 
@@ -56,7 +68,10 @@ impl Delivery {
 
     pub fn sum_water<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> WaterSum {
         let mut sum = WaterSum::default();
-        for DeviceWater { amount, release } in nodes.into_iter().map(|node| self.devices[node.to_index()]) {
+        for DeviceWater { amount, release, volumes } in
+            nodes.into_iter().map(|node| self.devices[node.to_index()])
+        {
+            volumes.into_iter().for_each(|volumes| sum.add_volumes(volumes));
             match release {
                 Release::Released => sum.released += amount.unwrap_or(0.0),
                 Release::Unknown => {

@@ -12,11 +12,12 @@ use rusqlite::limits::Limit;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
 
 use crate::LedgerError;
+use crate::reports::REPORT_SCHEMA;
 
 /// "NXML" in ASCII.
 const APPLICATION_ID: u32 = 0x4e58_4d4c;
-/// In version 1, `duration_s` cannot be NULL.
-const FORMAT_VERSION: u32 = 2;
+/// In version 1, `duration_s` cannot be NULL. Version 2 has no delivery reports, and its cycles have receipts.
+const FORMAT_VERSION: u32 = 3;
 /// The largest value is a manifest. SQLite applies the limit to a written row, which has a header too.
 const MAX_VALUE_BYTES: usize = MAX_MANIFEST_BYTES + 1024;
 /// SQLite loads all columns of a row at once. This limit is for all connections of the process together.
@@ -65,22 +66,31 @@ fn create_schema(connection: &mut Connection) -> rusqlite::Result<()> {
     let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
     if is_empty(&transaction)? {
         transaction.execute_batch(SCHEMA)?;
+        transaction.execute_batch(REPORT_SCHEMA)?;
         transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
         transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
     }
     transaction.commit()
 }
 
-/// Converts format version 1. SQLite removes a constraint by an edit of the schema's text, which rewrites no row.
+/// Converts an earlier format version in one transaction, which rewrites no row.
 fn upgrade_schema(connection: &mut Connection) -> rusqlite::Result<()> {
     let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-    let schema_version = read_number(&transaction, "PRAGMA schema_version")?;
-    transaction.execute_batch(
-        "PRAGMA writable_schema = ON;
-        UPDATE sqlite_schema SET sql = replace(sql, 'duration_s REAL NOT NULL', 'duration_s REAL') WHERE name = 'cycles';",
-    )?;
-    transaction.pragma_update(None, "schema_version", schema_version + 1)?;
-    transaction.pragma_update(None, "writable_schema", "reset")?;
+    // Another recorder may have converted the file meanwhile.
+    let version = read_number(&transaction, "PRAGMA user_version")?;
+    if version < 2 {
+        // SQLite removes a constraint by an edit of the schema's text.
+        let schema_version = read_number(&transaction, "PRAGMA schema_version")?;
+        transaction.execute_batch(
+            "PRAGMA writable_schema = ON;
+            UPDATE sqlite_schema SET sql = replace(sql, 'duration_s REAL NOT NULL', 'duration_s REAL') WHERE name = 'cycles';",
+        )?;
+        transaction.pragma_update(None, "schema_version", schema_version + 1)?;
+        transaction.pragma_update(None, "writable_schema", "reset")?;
+    }
+    if version < 3 {
+        transaction.execute_batch(REPORT_SCHEMA)?;
+    }
     transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
     transaction.commit()
 }
@@ -110,6 +120,11 @@ fn open_readable_file(path: &Path, lock_timeout: Duration) -> Result<Connection,
         }
         result => Ok(result.map(|_| connection)?),
     }
+}
+
+/// Returns whether the file has the tables of delivery reports. One that an earlier release has written last does not.
+pub(crate) fn has_report_tables(connection: &Connection) -> rusqlite::Result<bool> {
+    Ok(read_number(connection, "PRAGMA user_version")? >= 3)
 }
 
 /// Opens the ledger at `path`. A statement waits up to `lock_timeout` for another program's lock.
@@ -146,7 +161,7 @@ pub(crate) fn open_connection(
         connection.pragma_update(None, "synchronous", "extra")?;
         // A correction deletes and inserts a cycle's rows, which a user's foreign key must neither block nor cascade.
         connection.pragma_update(None, "foreign_keys", "off")?;
-        if version == 1 {
+        if version < i64::from(FORMAT_VERSION) {
             upgrade_schema(&mut connection)?;
         }
     } else {

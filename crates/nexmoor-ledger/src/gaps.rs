@@ -24,7 +24,10 @@ const TIME_TOLERANCE_S: f64 = 1e-3;
 pub enum GapState {
     /// The certificates prove that the mesh had no binding round, so nothing was handed out.
     NoRound,
-    /// The mesh may have had one.
+    /// A quorum of the devices state that no allocation reached them, and none states an offer or a claim. This follows
+    /// a round that a manifest switch has ended.
+    NoResult,
+    /// The mesh may have had a binding round with a result.
     NotRecorded,
 }
 
@@ -35,6 +38,8 @@ pub struct Gap {
     pub cycles: Range<u64>,
     /// The Unix time at which the first began.
     pub start_unix_s: f64,
+    /// The Unix time at which the last ended.
+    pub end_unix_s: f64,
     /// Why they are missing.
     pub state: GapState,
 }
@@ -134,7 +139,7 @@ fn convert_time(unix_s: f64) -> Duration {
 }
 
 /// Returns the first cycle that begins at or after `unix_s`, within the rounding error of such a time.
-fn find_first_cycle(mesh: &Mesh, unix_s: f64) -> u64 {
+pub(crate) fn find_first_cycle(mesh: &Mesh, unix_s: f64) -> u64 {
     mesh.get_policy().locate_cycle(convert_time(unix_s - TIME_TOLERANCE_S)).0.saturating_add(1)
 }
 
@@ -171,32 +176,60 @@ impl<'a> Span<'a> {
         first.max(self.cycles.start)..end.min(self.cycles.end)
     }
 
-    fn list_gaps(&self, log: &mut RoundLog<'_>, interval_s: &Range<f64>) -> Vec<Gap> {
+    /// Returns the meshes before and after `cycles`, if the ledger has both and some report about those cycles.
+    fn read_reporting_meshes(
+        &self,
+        ledger: &mut Ledger,
+        cycles: &Range<u64>,
+    ) -> Result<Option<[Arc<Mesh>; 2]>, LedgerError> {
+        let [Some(previous), Some(next)] = self.neighbors else { return Ok(None) };
+        if ledger.list_report_ids(cycles.clone())?.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some([
+            ledger.read_cycle_manifest(previous)?.mesh.clone(),
+            ledger.read_cycle_manifest(next)?.mesh.clone(),
+        ]))
+    }
+
+    fn list_gaps(&self, log: &mut RoundLog<'_>, interval_s: &Range<f64>) -> Result<Vec<Gap>, LedgerError> {
         let cycles = self.select_cycles(interval_s);
         if cycles.is_empty() {
-            return Vec::new();
+            return Ok(Vec::new());
         }
-        let build_gap = |cycles: Range<u64>, state| {
-            let start_unix_s = self.mesh.get_policy().get_cycle_start(cycles.start).as_secs_f64();
-            Gap { cycles, start_unix_s, state }
-        };
-        let is_short = cycles.end - cycles.start <= MAX_EXAMINED_CYCLE_COUNT;
-        // The lists of the next round number the cycles by its own schedule.
-        let has_same_numbers = |next: &&CycleRow| self.mesh.get_manifest().version == next.manifest_version;
-        let next = self.neighbors[1].filter(|next| is_short && has_same_numbers(next));
-        let Some(indexes) = next.and_then(|next| log.find_manifest_rows(next)) else {
-            return vec![build_gap(cycles, GapState::NotRecorded)];
-        };
-        let mut gaps = Vec::<Gap>::new();
-        for cycle in cycles {
-            let proof = log.prove_roundless(cycle, &indexes, self.neighbors[0]);
-            let state = proof.map_or(GapState::NotRecorded, |()| GapState::NoRound);
-            match gaps.last_mut().filter(|gap| gap.state == state) {
-                Some(gap) => gap.cycles.end += 1,
-                None => gaps.push(build_gap(cycle..cycle + 1, state)),
+        let mut ranges = Vec::<(Range<u64>, GapState)>::new();
+        if cycles.end - cycles.start > MAX_EXAMINED_CYCLE_COUNT {
+            ranges.push((cycles, GapState::NotRecorded));
+        } else {
+            // The lists of the next round number the cycles by its own schedule.
+            let has_same_numbers =
+                |next: &&CycleRow| self.mesh.get_manifest().version == next.manifest_version;
+            let indexes =
+                self.neighbors[1].filter(has_same_numbers).and_then(|next| log.find_manifest_rows(next));
+            let meshes = self.read_reporting_meshes(log.ledger, &cycles)?;
+            for cycle in cycles {
+                let proof = indexes
+                    .as_ref()
+                    .and_then(|indexes| log.prove_roundless(cycle, indexes, self.neighbors[0]));
+                let state = match &meshes {
+                    _ if proof.is_some() => GapState::NoRound,
+                    Some([earlier, later]) if log.ledger.is_cycle_missed(cycle, [earlier, later])? => {
+                        GapState::NoResult
+                    }
+                    _ => GapState::NotRecorded,
+                };
+                match ranges.last_mut().filter(|(_, last_state)| *last_state == state) {
+                    Some((cycles, _)) => cycles.end += 1,
+                    None => ranges.push((cycle..cycle + 1, state)),
+                }
             }
         }
-        gaps
+        let build_gap = |(cycles, state): (Range<u64>, _)| {
+            let [start_unix_s, end_unix_s] = [cycles.start, cycles.end]
+                .map(|cycle| self.mesh.get_policy().get_cycle_start(cycle).as_secs_f64());
+            Gap { cycles, start_unix_s, end_unix_s, state }
+        };
+        Ok(ranges.into_iter().map(build_gap).collect())
     }
 }
 
@@ -221,7 +254,10 @@ pub(crate) fn list_gaps(
     log.rows.sort_by_key(|row| (row.manifest_version, row.round));
     let open_end_s = (interval_s.end == f64::MAX).then(|| log.find_end_s(rows.last()?)).flatten();
     let interval_s = interval_s.start..open_end_s.unwrap_or(interval_s.end);
-    let gaps = spans.iter().flat_map(|span| span.list_gaps(&mut log, &interval_s)).collect();
+    let mut gaps = Vec::new();
+    for span in &spans {
+        gaps.extend(span.list_gaps(&mut log, &interval_s)?);
+    }
     Ok(gaps)
 }
 

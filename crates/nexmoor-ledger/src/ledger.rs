@@ -1,21 +1,22 @@
 //! The SQLite file. A cycle is written in one transaction, so it is there whole or not at all.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nexmoor_core::archive::{RETENTION_TIME, RoundReplay, read_manifest_version};
+use nexmoor_core::archive::{RoundReplay, read_manifest_version};
 use nexmoor_core::crypto::PublicKey;
 use nexmoor_core::manifest::Workflow;
 use nexmoor_core::stage::Registry;
-use nexmoor_core::wire::PartKey;
-use nexmoor_core::{NodeId, Reason, ZoneId};
+use nexmoor_core::{Reason, ZoneId};
 use rusqlite::types::Value;
 use rusqlite::{Connection, OptionalExtension, Params, Row, TransactionBehavior, params_from_iter};
 
-use crate::connection::open_connection;
+use crate::connection::{has_report_tables, open_connection};
+use crate::manifest::has_offers;
+use crate::receipts::{EMPTY_RECEIPTS, RECEIPT_REGION};
 use crate::rows::{CYCLE_COLUMNS, quote_columns, read_variant};
 use crate::{CycleRow, DeviceRow, LedgerError, LedgerManifest};
 
@@ -30,7 +31,7 @@ const MAX_CYCLE_BYTES: usize = 128 << 20;
 #[derive(Clone)]
 pub(crate) struct Evidence {
     pub certificates: Vec<u8>,
-    /// The receipts are stored as the region [`PartKey::RECEIPT_REGION`].
+    /// A cycle that an earlier release has recorded also has its receipts, as the region [`RECEIPT_REGION`].
     pub regions: Vec<(ZoneId, Vec<u8>)>,
 }
 
@@ -44,7 +45,8 @@ pub(crate) struct CycleRecord {
 
 /// An open ledger. Several processes may read and write one file. It holds no lock between calls.
 pub struct Ledger {
-    connection: Connection,
+    pub(crate) connection: Connection,
+    pub(crate) has_report_tables: bool,
     /// By the column `version`.
     manifests: BTreeMap<u64, Arc<LedgerManifest>>,
 }
@@ -87,7 +89,11 @@ impl Ledger {
             LedgerError::Database(cause) => LedgerError::Open { path: path.into(), cause },
             error => LedgerError::Open { path: path.into(), cause: error.to_string() },
         })?;
-        Ok(Self { connection, manifests: BTreeMap::new() })
+        Ok(Self {
+            has_report_tables: has_report_tables(&connection)?,
+            connection,
+            manifests: BTreeMap::new(),
+        })
     }
 
     /// Opens the ledger at `path`, which must exist.
@@ -223,7 +229,11 @@ impl Ledger {
         self.select_manifest(row.manifest_version, row.cycle)
     }
 
-    fn decode_manifest(&mut self, key: u64, version: u32) -> Result<Arc<LedgerManifest>, LedgerError> {
+    pub(crate) fn decode_manifest(
+        &mut self,
+        key: u64,
+        version: u32,
+    ) -> Result<Arc<LedgerManifest>, LedgerError> {
         if let Some(manifest) = self.manifests.get(&key) {
             return Ok(manifest.clone());
         }
@@ -281,8 +291,8 @@ impl Ledger {
         Ok(self.query_rows(query, [first_cycle], |row| Ok((row.get(0)?, row.get(1)?)))?.into_iter().collect())
     }
 
-    /// Returns the rows of `cycle`, whose manifest has `workflow`. The devices are in the manifest's order.
-    pub fn read_cycle(
+    /// Returns the rows of `cycle`, whose manifest has `workflow`, without the reports. The devices are in the manifest's order.
+    pub(crate) fn read_stored_cycle(
         &self,
         workflow: &Workflow,
         cycle: u64,
@@ -301,8 +311,8 @@ impl Ledger {
         ))
     }
 
-    /// Returns each reason for which a device is partial in `cycle`.
-    pub fn list_reasons(&self, cycle: u64) -> Result<Vec<Reason>, LedgerError> {
+    /// Returns each reason for which the round of `cycle` leaves a device partial.
+    pub(crate) fn list_reasons(&self, cycle: u64) -> Result<Vec<Reason>, LedgerError> {
         let query = "SELECT DISTINCT reason FROM devices WHERE cycle = ? AND reason IS NOT NULL";
         self.query_cycle_rows(query, cycle, |row| read_variant(row, 0))
     }
@@ -319,61 +329,6 @@ impl Ledger {
     ) -> Result<(Arc<LedgerManifest>, Vec<u8>), LedgerError> {
         let certificates = self.read_certificate_bytes(cycle)?;
         Ok((self.select_manifest(read_manifest_version(&certificates)?, cycle)?, certificates))
-    }
-
-    /// Removes the devices from `silent_nodes` that may have been retired while they kept their receipts of `cycle`.
-    /// No recorder can ask a retired device, so the lack of its receipt indicates no failure, unless it stayed absent.
-    pub(crate) fn remove_retired_nodes(
-        &mut self,
-        manifest: &LedgerManifest,
-        cycle: u64,
-        silent_nodes: &mut BTreeSet<NodeId>,
-    ) -> Result<(), LedgerError> {
-        let query = "SELECT later.cycle FROM cycles AS own JOIN cycles AS later ON later.round > own.round
-            WHERE own.cycle = ? ORDER BY min(later.start_unix_s - own.start_unix_s, ?) DESC, later.round LIMIT 1";
-        // Invalid certificates are a failure of their own cycle alone.
-        if !silent_nodes.is_empty()
-            && let Some(later_cycle) =
-                self.query_rows(query, (cycle, RETENTION_TIME.as_secs()), |row| row.get(0))?.pop()
-            && let Ok((later, _)) = self.read_certificates(later_cycle)
-        {
-            let later_nodes = manifest.mesh.get_manifest().map_nodes(later.mesh.get_manifest());
-            let retired_nodes =
-                silent_nodes.extract_if(.., |node| later_nodes[node.to_index()].is_none()).collect();
-            silent_nodes.extend(self.select_absent_nodes(manifest, (cycle, later_cycle), retired_nodes)?);
-        }
-        Ok(())
-    }
-
-    /// Returns those `nodes` of `manifest` that are certified absent in every stored round that has their key, and in at
-    /// least one. It reads the rounds strictly between those of the two `cycles`.
-    fn select_absent_nodes(
-        &mut self,
-        manifest: &LedgerManifest,
-        cycles: (u64, u64),
-        mut nodes: BTreeSet<NodeId>,
-    ) -> Result<BTreeSet<NodeId>, LedgerError> {
-        let query = "SELECT cycle FROM cycles WHERE round > (SELECT round FROM cycles WHERE cycle = ?)
-            AND round < (SELECT round FROM cycles WHERE cycle = ?) ORDER BY round";
-        let mut absent_nodes = BTreeSet::new();
-        let mut later_cycles = self.query_rows(query, cycles, |row| row.get(0))?.into_iter();
-        while !nodes.is_empty()
-            && let Some(cycle) = later_cycles.next()
-        {
-            let Ok((later, certificates)) = self.read_certificates(cycle) else { continue };
-            let Ok((round, _)) = later.verify_certificates(&certificates) else { continue };
-            let later_nodes = manifest.mesh.get_manifest().map_nodes(later.mesh.get_manifest());
-            nodes.retain(|node| {
-                let Some(later_node) = later_nodes[node.to_index()] else { return false };
-                let is_absent = round.absent.contains(later_node);
-                match is_absent {
-                    true => absent_nodes.insert(*node),
-                    false => absent_nodes.remove(node),
-                };
-                is_absent
-            });
-        }
-        Ok(absent_nodes)
     }
 
     /// Verifies the certificates of `cycle`, and returns them with their manifest.
@@ -393,7 +348,7 @@ impl Ledger {
 
     pub(crate) fn read_record(&mut self, cycle: u64) -> Result<CycleRecord, LedgerError> {
         let (manifest, certificates) = self.read_certificates(cycle)?;
-        let (row, devices) = self.read_cycle(&manifest.mesh.get_manifest().workflow, cycle)?;
+        let (row, devices) = self.read_stored_cycle(&manifest.mesh.get_manifest().workflow, cycle)?;
         let evidence = Evidence { certificates, regions: self.read_regions(cycle)? };
         Ok(CycleRecord { manifest, row, devices, evidence })
     }
@@ -410,35 +365,35 @@ impl Ledger {
         Ok(transaction.commit()?)
     }
 
-    /// Returns the encoded receipts of `cycle` unless all its devices are settled, so that it lacks no receipt or result.
-    pub fn read_incomplete_receipts(&self, cycle: u64) -> Result<Option<Vec<u8>>, LedgerError> {
-        let query = "SELECT content FROM regions WHERE cycle = ?1 AND region = ?2
-            AND EXISTS (SELECT * FROM devices WHERE cycle = ?1 AND state != 'settled')";
-        Ok(self.query_rows(query, (cycle, PartKey::RECEIPT_REGION.0), |row| row.get(0))?.pop())
+    /// Returns the encoded receipts of `cycle`, if an earlier release has recorded it.
+    pub(crate) fn read_receipts(&self, cycle: u64) -> Result<Option<Vec<u8>>, LedgerError> {
+        let query = "SELECT content FROM regions WHERE cycle = ? AND region = ?";
+        let receipts = self.query_rows(query, (cycle, RECEIPT_REGION.0), |row| row.get(0))?.pop();
+        // In a file that only those releases have written, a missing row states nothing, like an empty one.
+        if receipts.is_none() && !self.has_report_tables && has_offers(&self.read_certificate_bytes(cycle)?) {
+            return Ok(Some(EMPTY_RECEIPTS.into()));
+        }
+        Ok(receipts)
     }
 
-    /// Returns the size of the certificates and receipts of `cycle`, which grows with each result or receipt that a correction adds.
+    /// Returns the size of the certificates and receipts of `cycle`, which grows with each result that a correction adds.
     pub fn count_evidence_bytes(&self, cycle: u64) -> Result<u64, LedgerError> {
         let query = "SELECT length(content) FROM certificates WHERE cycle = ?1
             UNION ALL SELECT length(content) FROM regions WHERE cycle = ?1 AND region = ?2";
-        let lengths: Vec<u64> =
-            self.query_rows(query, (cycle, PartKey::RECEIPT_REGION.0), |row| row.get(0))?;
+        let lengths: Vec<u64> = self.query_rows(query, (cycle, RECEIPT_REGION.0), |row| row.get(0))?;
         Ok(lengths.into_iter().sum())
     }
 
-    /// Replaces the cycle of `record`. Returns `false` unless its stored certificates and receipts are the expected ones.
+    /// Replaces the cycle of `record`. Returns `false` unless its stored certificates are `expected_certificates`.
     pub(crate) fn replace_cycle(
         &mut self,
-        [expected_certificates, expected_receipts]: [&[u8]; 2],
+        expected_certificates: &[u8],
         record: &CycleRecord,
     ) -> Result<bool, LedgerError> {
         let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        let statement = "UPDATE certificates SET content = ?2 WHERE cycle = ?1 AND content IS ?3
-            AND EXISTS (SELECT * FROM regions WHERE cycle = ?1 AND region = ?4 AND content IS ?5)";
+        let statement = "UPDATE certificates SET content = ?2 WHERE cycle = ?1 AND content IS ?3";
         let (cycle, certificates) = (record.row.cycle, &record.evidence.certificates);
-        let parameters =
-            (cycle, certificates, expected_certificates, PartKey::RECEIPT_REGION.0, expected_receipts);
-        if transaction.execute(statement, parameters)? == 0 {
+        if transaction.execute(statement, (cycle, certificates, expected_certificates))? == 0 {
             return Ok(false);
         }
         for table in ["devices", "regions", "cycles"] {
@@ -449,9 +404,17 @@ impl Ledger {
         Ok(true)
     }
 
-    /// Deletes the cycles that began before `unix_s`.
+    /// Deletes the cycles that began before `unix_s`, and the reports that are only about those.
     pub fn delete_cycles(&mut self, unix_s: f64) -> Result<(), LedgerError> {
         let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let statement = "DELETE FROM delivery_ranges WHERE last_cycle <= (SELECT max(cycle) FROM cycles WHERE start_unix_s < ?)";
+        if transaction.execute(statement, [unix_s])? > 0 {
+            // The last number stays, since a recorder takes its decrease for the loss of the file.
+            transaction.execute_batch(
+                "DELETE FROM delivery_reports WHERE number NOT IN (SELECT report FROM delivery_ranges)
+                AND number < (SELECT max(number) FROM delivery_reports)",
+            )?;
+        }
         for table in ["devices", "regions", "certificates", "cycles"] {
             transaction.execute(
                 &format!(

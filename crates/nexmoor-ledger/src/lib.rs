@@ -1,6 +1,7 @@
-//! The record of a mesh's binding rounds. It is only an observer: no agent depends on it.
+//! The record of a mesh's binding rounds and deliveries. It is only an observer: no agent depends on it.
 //!
-//! A [`Recorder`] fetches each round through any agent, verifies and recomputes it, and stores it in a [`Ledger`].
+//! A [`Recorder`] fetches each round through any agent, verifies and recomputes it, and stores it in a [`Ledger`],
+//! together with the devices' signed reports of what they have delivered.
 
 mod connection;
 mod corrections;
@@ -13,20 +14,23 @@ mod manifest;
 mod receipts;
 mod record;
 mod recorder;
-mod region_receipts;
+mod report_fetch;
+mod report_verification;
+mod reports;
 mod result_fetch;
 mod rows;
 mod schema;
 mod source;
-mod spreadsheet;
 mod totals;
 mod verification;
+mod volumes;
 mod writer;
 
 use std::path::PathBuf;
 
 pub use self::export::{
-    ExportOptions, ExportReport, Grouping, UnconfirmedCycle, export_csv, format_time, parse_time,
+    BillingPeriod, ExportOptions, ExportReport, Grouping, UnconfirmedCycle, export_csv, format_time,
+    parse_time,
 };
 pub use self::gaps::{Gap, GapState, list_cycles_and_gaps};
 pub use self::ledger::Ledger;
@@ -36,6 +40,7 @@ pub use self::recorder::{POLL_INTERVAL, Recorder, RecorderEvent};
 pub use self::source::{AgentSource, ArchiveSource};
 pub use self::totals::{find_allocation_stage, is_input_stale};
 pub use self::verification::{Verification, verify_ledger};
+pub use self::volumes::{BilledCycle, UnlistedDevice, Volumes};
 pub use self::writer::list_pending_cycles;
 
 /// Why a ledger cannot be recorded or read.
@@ -68,4 +73,12 @@ pub enum LedgerError {
     Agent(#[from] nexmoor_agent::ClientError),
     #[error(transparent)]
     System(#[from] std::io::Error),
+}
+
+impl LedgerError {
+    /// Returns the start of the message, which may quote a stored value of any length.
+    fn format_failure(&self) -> String {
+        const MAX_CHARACTER_COUNT: usize = 500;
+        self.to_string().chars().take(MAX_CHARACTER_COUNT).collect()
+    }
 }

@@ -10,12 +10,12 @@ use nexmoor_core::stage::{Algorithm, Registry};
 
 use crate::{LedgerError, find_allocation_stage, format1};
 
-/// The first format of parts whose devices give receipts.
-const RECEIPT_FORMAT_VERSION: u8 = 3;
+/// The first format of parts whose rows follow from the devices' accusations and statements too.
+const OFFER_FORMAT_VERSION: u8 = 3;
 
-/// Returns whether the rows of the round with `certificates` follow from receipts and accusations too.
-pub(crate) fn has_receipts(certificates: &[u8]) -> bool {
-    certificates.first() >= Some(&RECEIPT_FORMAT_VERSION)
+/// Returns whether the devices that ran the round with `certificates` state their offers, in receipts or in reports.
+pub(crate) fn has_offers(certificates: &[u8]) -> bool {
+    certificates.first() >= Some(&OFFER_FORMAT_VERSION)
 }
 
 /// One verified manifest.
@@ -68,7 +68,7 @@ impl LedgerManifest {
             return Err(LedgerError::Invalid("the certificates belong to another cycle".into()));
         }
         // The first byte is not signed. No release without receipts can run a manifest with a placement version.
-        if !has_receipts(certificates) && self.mesh.get_manifest().lineage.placement_version > 0 {
+        if !has_offers(certificates) && self.mesh.get_manifest().lineage.placement_version > 0 {
             return Err(ReplayError::UnsupportedFormat(certificates[0]).into());
         }
         // Nothing certifies that a round was replaced. So a copy that omits phase results must not hide the allocation.
@@ -76,7 +76,7 @@ impl LedgerManifest {
         let has_result = |index: usize| !replay.is_stage_unfinished(index);
         let is_sufficient = match find_allocation_stage(workflow) {
             // Earlier releases did not recognize an allocation with a custom cost.
-            Some(index) if has_receipts(certificates) || workflow.stages[index].processor == "allocation" => {
+            Some(index) if has_offers(certificates) || workflow.stages[index].processor == "allocation" => {
                 has_result(index)
             }
             _ => (0..workflow.stages.len()).any(has_result),

@@ -1,6 +1,7 @@
 //! Derives a cycle's rows from its verified round. Recording and verification share this code.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use nexmoor_core::archive::{DeviceResult, ReplayError, RoundReplay};
 use nexmoor_core::manifest::WeakNodePolicy;
@@ -8,7 +9,10 @@ use nexmoor_core::robustness::find_robust_nodes;
 use nexmoor_core::{Mesh, NodeId, Reason};
 use serde::{Deserialize, Serialize};
 
-use crate::receipts::{OfferState, Offers};
+use crate::ledger::{CycleRecord, Evidence};
+use crate::manifest::has_offers;
+use crate::receipts::{OfferState, Offers, RECEIPT_REGION, read_offers};
+use crate::{LedgerManifest, Volumes};
 
 /// One binding round.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -39,7 +43,7 @@ pub enum DeviceState {
     Settled,
     /// It was present, but may not act on some stage.
     Partial,
-    /// No receipt shows that it got the result, as when it was silent in the round. Its last input counts.
+    /// It was silent in the round, and has not stated that it got the result. Its last input counts.
     Absent,
     /// Its input was dropped by the operator or by `absence_timeout`.
     Suspended,
@@ -80,6 +84,8 @@ pub struct DeviceRow {
     pub input: Vec<Option<f64>>,
     /// The value of each stage that the mesh settled.
     pub values: Vec<Option<Vec<f64>>>,
+    /// Its water. No column stores it, since it follows from the reports when the cycle is read.
+    pub volumes: Volumes,
 }
 
 impl DeviceRow {
@@ -141,6 +147,23 @@ fn apply_accusations(
             WeakNodePolicy::AlwaysPartial => Some(Reason::WeakTopology),
             WeakNodePolicy::PartialIfExposed => Some(Reason::CorruptNeighbor),
         };
+    }
+}
+
+impl CycleRecord {
+    /// Recomputes the rows of `cycle` from `replay`, which holds every region of `evidence`.
+    pub(crate) fn from_replay(
+        manifest: Arc<LedgerManifest>,
+        cycle: u64,
+        replay: RoundReplay,
+        evidence: Evidence,
+    ) -> Result<Self, ReplayError> {
+        let offers = match evidence.regions.iter().find(|(region, _)| *region == RECEIPT_REGION) {
+            Some((_, bytes)) => Some(read_offers(&manifest.mesh, replay.get_round(), bytes)?),
+            None => has_offers(&evidence.certificates).then(Offers::default),
+        };
+        let (row, devices) = compute_rows(&manifest.mesh, cycle, replay, offers.as_ref())?;
+        Ok(Self { manifest, row, devices, evidence })
     }
 }
 
@@ -207,6 +230,7 @@ pub(crate) fn compute_rows(
                 .filter(|age_s| *age_s != nexmoor_core::wire::UNKNOWN_AGE_S),
             input: (0..mesh.get_manifest().workflow.inputs.len()).map(get_field).collect(),
             values: values.into_iter().map(Result::ok).collect(),
+            volumes: Volumes::default(),
         }
     };
     Ok((cycle_row, mesh.get_nodes().zip(replay.recompute_round()?).map(build_row).collect()))

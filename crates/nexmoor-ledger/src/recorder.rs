@@ -1,4 +1,4 @@
-//! Records every cycle that the sites still hold and the ledger lacks, newest first.
+//! Records every cycle that the sites still hold and the ledger lacks, newest first, and the devices' reports.
 //!
 //! Invariant: nothing is stored that has not been verified and recomputed, so no agent or site member is trusted.
 
@@ -21,16 +21,14 @@ use serde::Serialize;
 use crate::corrections::Corrections;
 use crate::fetch::PartFetch;
 use crate::ledger::{CycleRecord, Evidence};
-use crate::manifest::has_receipts;
-use crate::receipts::{ReceiptFetch, Receipts};
-use crate::record::compute_rows;
+use crate::report_fetch::ReportRecorder;
 use crate::writer::LedgerWriter;
 use crate::{ArchiveSource, CycleRow, LedgerError, LedgerManifest, format1};
 
 /// The time between two calls of [`Recorder::advance_recording`].
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The versions before the agent's whose manifests are requested from it.
-const FORMER_VERSION_COUNT: usize = 32;
+pub(crate) const FORMER_VERSION_COUNT: usize = 32;
 
 /// What a recorder has to report.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -38,7 +36,7 @@ const FORMER_VERSION_COUNT: usize = 32;
 pub enum RecorderEvent {
     /// A cycle is in the ledger.
     Recorded(CycleRow),
-    /// Late receipts or results have been added to a cycle in the ledger, and its rows recomputed.
+    /// Late results have been added to a cycle in the ledger, and its rows recomputed.
     #[allow(missing_docs)]
     Corrected { cycle: u64 },
     /// A cycle's binding round cannot be fetched now. The recorder keeps trying while the sites may hold it.
@@ -47,6 +45,9 @@ pub enum RecorderEvent {
     /// The mesh had no binding round in these cycles, as when a round outlasts the period.
     #[allow(missing_docs)]
     NoRound { first_cycle: u64, last_cycle: u64 },
+    /// Delivery reports were not stored, since no device of a known manifest has signed them.
+    #[allow(missing_docs)]
+    ReportsRefused { report_count: usize },
     /// The file cannot be written now. The recorder keeps trying.
     #[allow(missing_docs)]
     FileUnavailable { cause: String },
@@ -62,10 +63,6 @@ struct RegionFetches {
     manifest: Arc<LedgerManifest>,
     replay: RoundReplay,
     evidence: Evidence,
-    /// `None` if the devices run a release without receipts.
-    receipts: Option<Receipts>,
-    /// The regions that `receipts` do not decide yet.
-    receipt_fetches: Vec<ReceiptFetch>,
 }
 
 impl RegionFetches {
@@ -129,6 +126,7 @@ pub struct Recorder {
     bound_cycles: BTreeSet<u64>,
     fetches: BTreeMap<u64, CycleFetch>,
     corrections: Corrections,
+    reports: ReportRecorder,
     events: VecDeque<RecorderEvent>,
 }
 
@@ -143,7 +141,7 @@ pub(crate) fn list_names(mesh: &Mesh, nodes: impl IntoIterator<Item = NodeId>) -
 }
 
 /// Returns the agent's copy of the manifest with `version`, if it has a valid one.
-fn read_former_manifest(
+pub(crate) fn read_former_manifest(
     source: &mut impl ArchiveSource,
     report: &ArchiveReport,
     version: u32,
@@ -206,6 +204,7 @@ impl Recorder {
             bound_cycles: BTreeSet::new(),
             fetches: BTreeMap::new(),
             corrections: Corrections::default(),
+            reports: ReportRecorder::default(),
             events: VecDeque::new(),
         })
     }
@@ -214,7 +213,7 @@ impl Recorder {
     fn follow_agent(
         &mut self,
         source: &mut impl ArchiveSource,
-    ) -> Result<(ArchiveReport, Arc<Mesh>), LedgerError> {
+    ) -> Result<(ArchiveReport, Arc<LedgerManifest>), LedgerError> {
         let report = source.read_archive()?;
         let manifest = match self.manifest.clone().filter(|manifest| report.has_manifest(&manifest.mesh)) {
             Some(manifest) => manifest,
@@ -226,6 +225,7 @@ impl Recorder {
                     self.former_holders = list_region_holders(&former.mesh, &latest, &report);
                 }
                 self.stored_holders = None;
+                self.reports.restart_fetch();
                 self.manifest.insert(manifest).clone()
             }
         };
@@ -234,7 +234,7 @@ impl Recorder {
         self.bound_cycles = self.bound_cycles.split_off(&self.first_cycle);
         self.roundless_cycles = self.roundless_cycles.split_off(&self.first_cycle);
         self.previous_cycles = self.previous_cycles.split_off(&self.first_cycle);
-        Ok((report, manifest.mesh.clone()))
+        Ok((report, manifest))
     }
 
     fn synchronize_file(&mut self) -> Result<(), LedgerError> {
@@ -392,16 +392,8 @@ impl Recorder {
             )
         };
         fetch.parts = round.holders.iter().map(create_fetch).collect();
-        let receipts = has_receipts(&certificates).then(Receipts::default);
-        let create_fetch = |(receipts, region)| {
-            ReceiptFetch::new((&manifest.mesh, round), region, &report.device.0, receipts)
-        };
-        let regions =
-            receipts.iter().flat_map(|receipts| round.holders.keys().map(move |region| (receipts, *region)));
-        let receipt_fetches = regions.filter_map(create_fetch).collect();
         let evidence = Evidence { certificates, regions: Vec::new() };
-        fetch.verified =
-            Some(Box::new(RegionFetches { manifest, replay, evidence, receipts, receipt_fetches }));
+        fetch.verified = Some(Box::new(RegionFetches { manifest, replay, evidence }));
         Ok(())
     }
 
@@ -425,9 +417,7 @@ impl Recorder {
         {
             fetch.parts.iter_mut().for_each(PartFetch::reset_failures);
         }
-        let Some(RegionFetches { manifest, replay, evidence, receipts, receipt_fetches }) =
-            fetch.verified.as_deref_mut()
-        else {
+        let Some(RegionFetches { replay, evidence, .. }) = fetch.verified.as_deref_mut() else {
             if *poll_budget == 0 || !fetch.parts[0].is_due(report.mesh_unix_s) {
                 return Ok(());
             }
@@ -461,19 +451,6 @@ impl Recorder {
             {
                 evidence.regions.push((region, bytes));
                 fetch.parts.remove(index);
-            }
-        }
-        let (Some(receipts), round) = (receipts, replay.get_round()) else { return Ok(()) };
-        let has_ended = report.latest_binding_cycle != round.binding_cycle
-            || Some(report.finished_cycle) > round.binding_cycle;
-        for index in (0..receipt_fetches.len()).rev() {
-            let receipt_fetch = &mut receipt_fetches[index];
-            let (unix_s, context) = (report.mesh_unix_s, (&*manifest.mesh, round));
-            let is_finished = *poll_budget > 0
-                && receipt_fetch.is_due(unix_s)
-                && receipt_fetch.poll_receipts(source, context, unix_s, (receipts, poll_budget))?;
-            if is_finished || receipt_fetch.is_overdue(unix_s, has_ended) {
-                receipt_fetches.remove(index);
             }
         }
         Ok(())
@@ -513,8 +490,8 @@ impl Recorder {
         )
     }
 
-    /// Advances the fetches until one is complete. Corrections get the polls that those leave. The polls for past cycles
-    /// without a known round do not count against them: such a cycle may never have had one, and only the probed one uses the radio.
+    /// Advances the fetches until one is complete. Corrections proceed only while no fetch does. The polls for past cycles
+    /// without a known round do not count: such a cycle may never have had one, and only the probed one uses the radio.
     fn poll_cycles(
         &mut self,
         (source, registry): (&mut impl ArchiveSource, &Registry),
@@ -539,19 +516,9 @@ impl Recorder {
             if cycle < report.finished_cycle && !self.has_known_round(cycle, report) {
                 speculative_poll_count += previous_budget - poll_budget;
             }
-            if let Some(verified) = fetch
-                .verified
-                .take_if(|verified| fetch.parts.is_empty() && verified.receipt_fetches.is_empty())
-            {
-                let RegionFetches { manifest, replay, mut evidence, receipts, .. } = *verified;
-                let offers = receipts
-                    .as_ref()
-                    .map(|receipts| receipts.list_offers(&manifest.mesh, replay.get_round()));
-                let (row, devices) = compute_rows(&manifest.mesh, cycle, replay, offers.as_ref())?;
-                evidence
-                    .regions
-                    .extend(receipts.map(|receipts| (PartKey::RECEIPT_REGION, receipts.encode_receipts())));
-                self.writer.enqueue_cycle(CycleRecord { manifest, row, devices, evidence });
+            if let Some(verified) = fetch.verified.take_if(|_| fetch.parts.is_empty()) {
+                let RegionFetches { manifest, replay, evidence } = *verified;
+                self.writer.enqueue_cycle(CycleRecord::from_replay(manifest, cycle, replay, evidence)?);
                 return self.synchronize_file();
             }
             let event = self.report_delay(cycle, &mut fetch);
@@ -559,15 +526,10 @@ impl Recorder {
             self.fetches.insert(cycle, fetch);
             result?;
         }
-        let absent_nodes =
-            self.latest_round.iter().flat_map(|latest| latest.absent.iter().chain(latest.suspended.iter()));
-        let is_idle = poll_budget + speculative_poll_count == MAX_DOWNLOAD_COUNT / 2;
-        self.corrections.poll_cycles(
-            (source, registry),
-            (report, &list_names(agent_mesh, absent_nodes).collect()),
-            (&self.writer, &mut self.events),
-            (poll_budget + speculative_poll_count.saturating_sub(1), is_idle),
-        )
+        if poll_budget + speculative_poll_count < MAX_DOWNLOAD_COUNT / 2 {
+            return Ok(());
+        }
+        self.corrections.poll_cycles((source, registry), report, (&self.writer, &mut self.events))
     }
 
     /// Returns the next event without polling, for a caller whose [`Self::advance_recording`] has failed.
@@ -584,13 +546,18 @@ impl Recorder {
     ) -> Result<Option<RecorderEvent>, LedgerError> {
         let agent = self.follow_agent(source);
         self.synchronize_file()?;
-        let (report, agent_mesh) = agent?;
+        let (report, manifest) = agent?;
         if self.stored_holders.is_none()
             && let Some(holders) = self.read_stored_holders(registry, &report)
         {
             self.stored_holders = Some([holders, read_planned_holders(source, &report)?].concat());
         }
-        self.poll_cycles((source, registry), &report, &agent_mesh)?;
+        self.poll_cycles((source, registry), &report, &manifest.mesh)?;
+        self.reports.poll_reports(
+            source,
+            (&report, &manifest, self.first_cycle),
+            (&mut self.writer, &mut self.events),
+        )?;
         Ok(self.events.pop_front())
     }
 }

@@ -1,6 +1,6 @@
 //! Fetches the results that a stored cycle lacks, since the holders that had them were unreachable when it was recorded.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use nexmoor_agent::types::ArchiveReport;
@@ -11,10 +11,12 @@ use nexmoor_core::wire::PartKey;
 
 use crate::fetch::{PartFetch, compute_pause_s};
 use crate::ledger::Evidence;
+use crate::manifest::has_offers;
+use crate::receipts::RECEIPT_REGION;
 use crate::recorder::list_names;
 use crate::{ArchiveSource, LedgerError, LedgerManifest};
 
-/// The copies without further results that end a fetch, unless a receipt proves one. Most such rounds were replaced.
+/// The copies without further results that end a fetch. Most such rounds were replaced.
 const SAMPLE_COUNT: usize = 3;
 
 pub(crate) struct ResultFetch {
@@ -40,23 +42,17 @@ fn list_unfinished_stages(manifest: &LedgerManifest, replay: &RoundReplay) -> Ve
 }
 
 impl ResultFetch {
-    /// Returns `None` if `stored` has the result of every stage. Some device has offered each of `offered_stages`.
-    pub fn new(
-        manifest: &LedgerManifest,
-        cycle: u64,
-        stored: &RoundReplay,
-        offered_stages: &BTreeSet<u16>,
-    ) -> Option<Self> {
+    /// Returns `None` if `stored` has the result of every stage.
+    pub fn new(manifest: &LedgerManifest, cycle: u64, stored: &RoundReplay) -> Option<Self> {
         stored.find_unfinished_stage()?;
         let mut nodes = Vec::from_iter(stored.get_round().holders.values().flatten().copied());
         nodes.sort_unstable();
         nodes.dedup();
         let unfinished_stages = list_unfinished_stages(manifest, stored);
-        let has_proof = offered_stages.iter().any(|index| unfinished_stages.contains(&usize::from(*index)));
         Some(Self {
             cycle,
             unfinished_stages,
-            remaining_count: if has_proof { nodes.len() } else { nodes.len().min(SAMPLE_COUNT) },
+            remaining_count: nodes.len().min(SAMPLE_COUNT),
             holders: list_names(&manifest.mesh, nodes).map(String::from).collect(),
             failure_count: 0,
             // Each holder gives one copy, and may still finish the round within its cycle.
@@ -82,15 +78,14 @@ impl ResultFetch {
         let stages = list_unfinished_stages(manifest, &replay);
         if stages == self.unfinished_stages
             || stages.iter().any(|index| !self.unfinished_stages.contains(index))
-            || certificates.first() != stored.certificates.first()
+            || has_offers(&certificates) != has_offers(&stored.certificates)
         {
             return;
         }
-        let (regions, outdated): (Vec<_>, Vec<_>) = stored
-            .regions
-            .iter()
-            .cloned()
-            .partition(|(region, bytes)| replay.insert_region(*region, bytes).is_ok());
+        let (regions, outdated): (Vec<_>, Vec<_>) =
+            stored.regions.iter().cloned().partition(|(region, bytes)| {
+                *region == RECEIPT_REGION || replay.insert_region(*region, bytes).is_ok()
+            });
         for (region, _) in outdated {
             let holders = replay.get_round().holders.get(&region).into_iter().flatten().copied();
             let key = PartKey { cycle: self.cycle, region: Some(region) };
@@ -99,14 +94,14 @@ impl ResultFetch {
         self.replacement = Some((replay, Evidence { certificates, regions }));
     }
 
-    /// Polls one holder, and returns the parts that replace the `stored` ones once all have arrived. Neither has receipts.
+    /// Polls one holder, and returns the round and the parts that replace the `stored` ones once all have arrived.
     pub fn poll_evidence(
         &mut self,
         (source, registry): (&mut impl ArchiveSource, &Registry),
         report: &ArchiveReport,
         (manifest, stored): (&LedgerManifest, &Evidence),
         poll_budget: &mut usize,
-    ) -> Result<Option<Evidence>, LedgerError> {
+    ) -> Result<Option<(RoundReplay, Evidence)>, LedgerError> {
         let unix_s = report.mesh_unix_s;
         if let Some((replay, evidence)) = &mut self.replacement {
             if let Some((region, part)) = self.parts.last_mut()
@@ -143,6 +138,6 @@ impl ResultFetch {
                 }
             }
         }
-        Ok(self.replacement.take_if(|_| self.parts.is_empty()).map(|(_, evidence)| evidence))
+        Ok(self.replacement.take_if(|_| self.parts.is_empty()))
     }
 }

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use crate::{CycleRow, DeviceRow};
+use crate::{CycleRow, DeviceRow, Volumes};
 
 pub(crate) const CYCLE_COLUMNS: [&str; 6] =
     ["cycle", "start_unix_s", "round", "manifest_version", "inputs_fixed_unix_s", "duration_s"];
@@ -17,7 +17,7 @@ const DEVICE_COLUMNS: [&str; 8] =
     ["cycle", "device_index", "device", "farm", "state", "reason", "input_state", "input_age_s"];
 
 /// SQLite ignores the case of names, so underscores are appended to one that would repeat another.
-fn join_columns(fixed: &[&str], added: impl Iterator<Item = String>) -> Vec<String> {
+pub(crate) fn join_columns(fixed: &[&str], added: impl Iterator<Item = String>) -> Vec<String> {
     let mut used = HashSet::new();
     let make_unique = |mut name: String| {
         while !used.insert(name.to_ascii_lowercase()) {
@@ -129,6 +129,7 @@ impl DeviceRow {
             values: (first_stage_index..row.as_ref().column_count())
                 .map(read_elements)
                 .collect::<Result<_>>()?,
+            volumes: Volumes::default(),
         })
     }
 }

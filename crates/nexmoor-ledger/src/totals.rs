@@ -3,7 +3,7 @@
 use nexmoor_agent::STALE_PERIOD_COUNT;
 use nexmoor_core::manifest::{Policy, Workflow};
 
-use crate::{DeviceRow, InputState};
+use crate::{DeviceRow, InputState, Volumes};
 
 /// Returns the index of the first stage that shares out a quota. One with a custom cost has its own processor's name.
 pub fn find_allocation_stage(workflow: &Workflow) -> Option<usize> {
@@ -26,10 +26,7 @@ pub(crate) struct Totals {
     pub state_counts: [usize; 5],
     pub no_input_count: usize,
     pub stale_input_count: usize,
-    /// What the round set aside for the devices.
-    pub allocated: f64,
-    /// The part of `allocated` whose devices may act on it.
-    pub released: f64,
+    pub volumes: Volumes,
 }
 
 impl Totals {
@@ -40,9 +37,6 @@ impl Totals {
         self.stale_input_count += usize::from(
             device.input_age_s.is_some_and(|age_s| is_input_stale(&workflow.policy, age_s as f64)),
         );
-        let allocation =
-            find_allocation_stage(workflow).and_then(|index| device.get_scalar(index)).unwrap_or(0.0);
-        self.allocated += allocation;
-        self.released += if device.can_act() { allocation } else { 0.0 };
+        self.volumes += device.volumes;
     }
 }

@@ -3,22 +3,21 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use nexmoor_core::archive::RETENTION_TIME;
 use nexmoor_core::crypto::PublicKey;
 use nexmoor_core::manifest::ManifestError;
 use nexmoor_core::stage::Registry;
-use nexmoor_core::wire::{PartKey, UsedCycles};
+use nexmoor_core::wire::UsedCycles;
 use rusqlite::types::Value;
 use serde::Serialize;
 
 use crate::gaps::list_gaps;
-use crate::manifest::has_receipts;
-use crate::receipts::{OfferState, Receipts, read_offers};
+use crate::manifest::has_offers;
+use crate::receipts::{OfferState, Offers, RECEIPT_REGION, read_offers};
 use crate::record::compute_rows;
+use crate::report_verification::verify_reports;
 use crate::schema::find_schema_fault;
 use crate::{CycleRow, DeviceRow, GapState, Ledger, LedgerError, LedgerManifest};
-
-/// A failure may quote a stored value of any length.
-const MAX_FAILURE_CHARACTERS: usize = 500;
 
 /// The result of [`verify_ledger`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -27,13 +26,20 @@ pub struct Verification {
     pub valid_cycle_count: usize,
     /// The first fault in each cycle that failed.
     pub failures: BTreeMap<u64, String>,
+    /// The number of delivery reports that passed.
+    pub valid_report_count: usize,
+    /// The first fault in each delivery report that failed, by its `number`.
+    pub report_failures: BTreeMap<i64, String>,
     /// The first and last cycle of each gap in which the mesh may have had a binding round.
     pub gaps: Vec<[u64; 2]>,
     /// The first and last cycle of each gap in which it provably had none.
     pub gaps_without_round: Vec<[u64; 2]>,
+    /// The first and last cycle of each gap with the state [`GapState::NoResult`].
+    pub gaps_without_result: Vec<[u64; 2]>,
     /// The valid cycles that lack the result of a stage after the allocation, as when the next round replaced them.
     pub unfinished_cycles: Vec<u64>,
-    /// Those of `unfinished_cycles` in the interval for which a receipt proves that the omitted result existed.
+    /// Those of `unfinished_cycles` in the interval for which a receipt proves that the omitted result existed. Like the
+    /// next three lists, it has only cycles of earlier releases.
     pub truncated_cycles: Vec<u64>,
     /// The valid cycles in which devices state that the result did not reach them before the cycle's end.
     pub late_cycles: Vec<u64>,
@@ -55,6 +61,31 @@ fn format_value(value: &Value) -> String {
         Value::Text(text) => format!("{text:?}"),
         Value::Blob(_) => "a blob".into(),
     }
+}
+
+/// Compares the column `name` of `subject`.
+pub(crate) fn compare_value(
+    (name, subject): (&str, &str),
+    value: &Value,
+    expected: &Value,
+) -> Result<(), LedgerError> {
+    if value == expected {
+        return Ok(());
+    }
+    let [value, expected] = [value, expected].map(format_value);
+    Err(LedgerError::Invalid(format!("{name} of {subject} is {value}; expected {expected}")))
+}
+
+/// Refuses a `manifest` of a former operator key that is no ancestor of `trusted`.
+pub(crate) fn check_ancestry(manifest: &LedgerManifest, trusted: &LedgerManifest) -> Result<(), LedgerError> {
+    let [stored, given] = [manifest, trusted].map(|manifest| manifest.mesh.get_manifest());
+    if stored.get_generation() < given.get_generation() && !given.descends_from(stored) {
+        return Err(LedgerError::Invalid(format!(
+            "its manifest, version {}, was signed with a former operator key and is no ancestor of the given one",
+            stored.version
+        )));
+    }
+    Ok(())
 }
 
 /// Compares every column of the rows of `cycle` in `table`. A column that is not among `columns` must be null.
@@ -86,14 +117,7 @@ fn compare_rows(
     }
     for (row, (subject, expected_row)) in rows.iter().zip(expected_rows) {
         for ((value, name), index) in row.iter().zip(&names).zip(&indexes) {
-            let expected = index.map_or(&Value::Null, |index| &expected_row[index]);
-            if value != expected {
-                return Err(LedgerError::Invalid(format!(
-                    "{name} of {subject} is {}; expected {}",
-                    format_value(value),
-                    format_value(expected)
-                )));
-            }
+            compare_value((name, subject), value, index.map_or(&Value::Null, |index| &expected_row[index]))?;
         }
     }
     Ok(())
@@ -106,6 +130,7 @@ struct VerifiedCycle {
     generation: u32,
     operator_key: PublicKey,
     used_cycles: UsedCycles,
+    has_offers: bool,
     has_receipts: bool,
     is_complete: bool,
     is_truncated: bool,
@@ -122,12 +147,13 @@ fn list_misplaced_cycles(
     given_generation: u32,
     given_key: &PublicKey,
 ) -> Vec<(u64, String)> {
-    let first_with_receipts = cycles.iter().find(|cycle| cycle.has_receipts);
+    let first_with_offers = cycles.iter().find(|cycle| cycle.has_offers);
+    let last_with_receipts = cycles.iter().rfind(|cycle| cycle.has_receipts);
     let has_trusted_key =
         |cycle: &&VerifiedCycle| cycle.generation < given_generation || cycle.operator_key == *given_key;
     let mut first_of_generations = Vec::from_iter(cycles.iter().filter(has_trusted_key));
     first_of_generations.dedup_by_key(|cycle| cycle.generation);
-    let find_cause = |VerifiedCycle { row, generation, has_receipts, .. }: &VerifiedCycle| {
+    let find_cause = |VerifiedCycle { row, generation, has_offers, has_receipts, .. }: &VerifiedCycle| {
         // A cycle that was bound while the clocks were ahead is in the list of every later round.
         let is_contradicted = |first: &&&VerifiedCycle| {
             first.generation > *generation
@@ -137,9 +163,22 @@ fn list_misplaced_cycles(
         if let Some(first) = first_of_generations.iter().find(is_contradicted) {
             return Some(format!("its operator key had been replaced by cycle {}", first.row.cycle));
         }
+        // After an upgrade, a recorder adds only those cycles of the earlier release that the sites still hold.
+        let is_much_later = |last: &&VerifiedCycle| {
+            last.row.round > row.round
+                && last.row.start_unix_s > row.start_unix_s + 2.0 * RETENTION_TIME.as_secs_f64()
+        };
+        if let Some(last) =
+            last_with_receipts.filter(|last| *has_offers && !has_receipts && is_much_later(last))
+        {
+            return Some(format!(
+                "it lacks its receipts, which were still recorded in cycle {}",
+                last.row.cycle
+            ));
+        }
         let is_earlier =
             |first: &&VerifiedCycle| first.row.round < row.round && first.row.start_unix_s < row.start_unix_s;
-        let first = first_with_receipts.filter(|first| !has_receipts && is_earlier(first))?;
+        let first = first_with_offers.filter(|first| !has_offers && is_earlier(first))?;
         Some(format!("it has the format of a release that had been replaced by cycle {}", first.row.cycle))
     };
     cycles.iter().filter_map(|cycle| Some((cycle.row.cycle, find_cause(cycle)?))).collect()
@@ -154,20 +193,17 @@ fn verify_cycle(
 ) -> Result<VerifiedCycle, LedgerError> {
     let (manifest, certificates) = ledger.read_certificates(cycle)?;
     let mut replay = manifest.start_replay(registry, cycle, &certificates)?;
-    let [stored, given] = [&*manifest, trusted].map(|manifest| manifest.mesh.get_manifest());
-    if stored.get_generation() < given.get_generation() && !given.descends_from(stored) {
-        return Err(LedgerError::Invalid(format!(
-            "its manifest, version {}, was signed with a former operator key and is no ancestor of the given one",
-            stored.version
-        )));
-    }
+    check_ancestry(&manifest, trusted)?;
+    let stored = manifest.mesh.get_manifest();
     let round = replay.get_round().clone();
-    let mut offers =
-        has_receipts(&certificates).then(|| Receipts::default().list_offers(&manifest.mesh, &round));
+    let (receipts, mut offers) =
+        (ledger.read_receipts(cycle)?, has_offers(&certificates).then(Offers::default));
+    if let Some((offers, receipts)) = offers.as_mut().zip(receipts.as_ref()) {
+        *offers = read_offers(&manifest.mesh, &round, receipts)?;
+    }
     for (region, content) in ledger.read_regions(cycle)? {
-        match offers.as_mut().filter(|_| region == PartKey::RECEIPT_REGION) {
-            Some(offers) => *offers = read_offers(&manifest.mesh, &round, &content)?,
-            None => _ = replay.insert_region(region, &content)?,
+        if region != RECEIPT_REGION || offers.is_none() {
+            replay.insert_region(region, &content)?;
         }
     }
     let workflow = &manifest.mesh.get_manifest().workflow;
@@ -207,7 +243,8 @@ fn verify_cycle(
         generation: stored.get_generation(),
         operator_key: stored.operator_key,
         used_cycles: round.used_cycles,
-        has_receipts: offers.is_some(),
+        has_offers: offers.is_some(),
+        has_receipts: receipts.is_some(),
         is_complete,
         is_truncated,
         is_late,
@@ -249,12 +286,11 @@ pub fn verify_ledger(
             Ok(verified) => cycles.push(verified),
             Err(error @ (LedgerError::Setting(_) | LedgerError::Locked)) => return Err(error),
             Err(error) => {
-                verification
-                    .failures
-                    .insert(cycle, error.to_string().chars().take(MAX_FAILURE_CHARACTERS).collect());
+                verification.failures.insert(cycle, error.format_failure());
             }
         }
     }
+    verify_reports(ledger, &trusted, &mut verification)?;
     cycles.sort_by_key(|cycle| cycle.row.round);
     let given = trusted.mesh.get_manifest();
     verification.failures.extend(list_misplaced_cycles(&cycles, given.get_generation(), &given.operator_key));
@@ -279,6 +315,7 @@ pub fn verify_ledger(
         match gap.state {
             _ if gap.cycles.clone().all(|cycle| verification.failures.contains_key(&cycle)) => {}
             GapState::NotRecorded => verification.gaps.push(bounds),
+            GapState::NoResult => verification.gaps_without_result.push(bounds),
             GapState::NoRound => verification.gaps_without_round.push(bounds),
         }
     }
@@ -304,6 +341,7 @@ mod tests {
             generation,
             operator_key,
             used_cycles: UsedCycles::default(),
+            has_offers: true,
             has_receipts: true,
             is_complete: true,
             is_truncated: false,
@@ -311,6 +349,14 @@ mod tests {
             is_unconfirmed: false,
             lacks_receipts: false,
         }
+    }
+
+    #[test]
+    fn only_the_cycles_around_an_upgrade_may_lack_their_receipts() {
+        let mut cycles = [0, 10_000, 15_000, 15_300].map(|cycle| build_cycle(cycle, 0, [0; 32]));
+        [0, 1, 3].into_iter().for_each(|index| cycles[index].has_receipts = false);
+        let [(cycle, cause)] = list_misplaced_cycles(&cycles, 0, &[0; 32]).try_into().unwrap();
+        assert!(cycle == 0 && cause.contains("lacks its receipts"), "{cause}");
     }
 
     #[test]

@@ -1,7 +1,8 @@
-//! Gets verified cycles into the file at the ledger's path, while other programs lock, move, replace or delete it.
+//! Gets verified cycles and reports into the file at the ledger's path, while other programs lock, move, replace or delete it.
 //!
 //! Invariant: a cycle is reported as recorded only once that file holds it. The file is opened anew for each
 //! access. A cycle that it cannot take waits in the directory `PATH.pending`, as a ledger of its own.
+//! Reports wait in memory, since later ones repeat their totals.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::ledger::CycleRecord;
+use crate::reports::VerifiedReport;
 use crate::{Ledger, LedgerError, LedgerManifest, RecorderEvent};
 
 /// A waiting writer blocks new readers, so it gives up soon.
@@ -19,6 +21,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 /// The calls of [`LedgerWriter::synchronize_file`] that leave the file alone after a failure.
 const RETRY_CALL_COUNT: u32 = 25;
 const MAX_MANIFEST_COUNT: usize = 4;
+const MAX_UNSAVED_REPORT_COUNT: usize = 1 << 18;
 
 pub(crate) struct LedgerWriter {
     path: PathBuf,
@@ -29,6 +32,10 @@ pub(crate) struct LedgerWriter {
     rounds: BTreeMap<u64, Option<u64>>,
     /// A cycle that is on no disk yet.
     unsaved_cycle: Option<CycleRecord>,
+    unsaved_reports: Vec<VerifiedReport>,
+    /// [`Ledger::find_last_report_number`] when the file was last written, and whether that has decreased since.
+    last_report_number: i64,
+    has_lost_reports: bool,
     /// The ledger's latest failure that has been reported, and whether the pending directory failed too.
     failure: Option<(String, bool)>,
     retry_countdown: u32,
@@ -75,6 +82,9 @@ impl LedgerWriter {
             manifests: BTreeMap::new(),
             rounds: BTreeMap::new(),
             unsaved_cycle: None,
+            unsaved_reports: Vec::new(),
+            last_report_number: 0,
+            has_lost_reports: false,
             failure: None,
             retry_countdown: 0,
         })
@@ -130,6 +140,21 @@ impl LedgerWriter {
     pub fn enqueue_cycle(&mut self, record: CycleRecord) {
         assert!(self.has_capacity(), "the previous cycle has not been saved");
         (self.unsaved_cycle, self.retry_countdown) = (Some(record), 0);
+    }
+
+    /// Returns whether more reports should be fetched.
+    pub fn has_report_capacity(&self) -> bool {
+        self.unsaved_reports.len() < MAX_UNSAVED_REPORT_COUNT
+    }
+
+    /// Takes a report for the next [`Self::synchronize_file`].
+    pub fn enqueue_report(&mut self, report: VerifiedReport) {
+        self.unsaved_reports.push(report);
+    }
+
+    /// Returns, once, whether the file has lost reports, as by the restore of a backup.
+    pub fn take_report_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_lost_reports)
     }
 
     fn write_pending_cycle(&self, record: &CycleRecord) -> Result<(), LedgerError> {
@@ -192,6 +217,7 @@ impl LedgerWriter {
             || previous_rounds.range(first_cycle..).any(|(cycle, _)| !self.rounds.contains_key(cycle))
         {
             events.push_back(RecorderEvent::FileReplaced);
+            self.has_lost_reports = true;
         }
         let event = match (&self.unsaved_cycle, self.list_pending_cycles().min()) {
             (Some(record), _) => {
@@ -205,10 +231,14 @@ impl LedgerWriter {
             self.rounds.insert(row.cycle, Some(row.round));
         }
         events.extend(event);
+        self.has_lost_reports |= ledger.find_last_report_number()? < self.last_report_number;
+        ledger.insert_reports(&self.unsaved_reports)?;
+        self.unsaved_reports.clear();
+        self.last_report_number = ledger.find_last_report_number()?;
         Ok(())
     }
 
-    /// Stores `manifest` and one waiting cycle, and reads which cycles the file holds from `first_cycle` on. It fails
+    /// Stores `manifest`, the waiting reports and one waiting cycle, and reads which cycles the file holds from `first_cycle` on. It fails
     /// only if the file belongs to another mesh.
     pub fn synchronize_file(
         &mut self,

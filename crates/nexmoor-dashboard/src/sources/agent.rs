@@ -110,7 +110,8 @@ fn apply_binding_answers(
         && let Some(allocation) =
             find_allocation_stage(layout.get_workflow()).and_then(|index| own_answers.get(index))
     {
-        delivery.devices[observer.to_index()] = DeviceWater::from_answer(*allocation);
+        let water = &mut delivery.devices[observer.to_index()];
+        *water = DeviceWater { volumes: water.volumes, ..DeviceWater::from_answer(*allocation) };
     }
     if observation.round.is_some() {
         let device = &mut observation.devices[observer.to_index()];

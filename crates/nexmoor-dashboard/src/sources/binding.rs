@@ -83,14 +83,17 @@ impl BindingRound {
             result.pending_count += usize::from(is_pending);
             let release = if is_pending { Release::Pending } else { Release::Unknown };
             let allocation = device.allocation.filter(|(answer_s, _)| *answer_s <= time_s);
-            water.push(allocation.map_or(DeviceWater { amount: None, release }, |(answer_s, answer)| {
-                let water = DeviceWater::from_answer(answer);
-                if answer_s < cycle_end_s {
-                    water
-                } else {
-                    DeviceWater { release: Release::Withheld, ..water }
-                }
-            }));
+            water.push(allocation.map_or(
+                DeviceWater { amount: None, release, volumes: None },
+                |(answer_s, answer)| {
+                    let water = DeviceWater::from_answer(answer);
+                    if answer_s < cycle_end_s {
+                        water
+                    } else {
+                        DeviceWater { release: Release::Withheld, ..water }
+                    }
+                },
+            ));
         }
         for node in membership.excluded.iter().chain(&membership.suspended) {
             let water = &mut water[node.to_index()];

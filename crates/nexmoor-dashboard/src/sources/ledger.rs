@@ -9,8 +9,8 @@ use nexmoor_agent::types::ArchiveReport;
 use nexmoor_core::stage::Registry;
 use nexmoor_core::{Mesh, Reason};
 use nexmoor_ledger::{
-    CycleRow, DeviceRow, DeviceState, Gap, GapState, InputState, Ledger, LedgerError, find_allocation_stage,
-    list_cycles_and_gaps,
+    BilledCycle, CycleRow, DeviceRow, DeviceState, Gap, GapState, InputState, Ledger, LedgerError,
+    UnlistedDevice, find_allocation_stage, list_cycles_and_gaps,
 };
 
 use crate::DashboardError;
@@ -28,8 +28,8 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Added to a time, so that a cycle's start lies in that cycle despite rounding errors.
 const TIME_TOLERANCE_S: f64 = 1e-3;
 
-/// A cycle with its [`Ledger::count_evidence_bytes`] and [`Ledger::read_incomplete_receipts`], which a correction changes.
-type CycleKey = (CycleRow, u64, Option<Vec<u8>>);
+/// A cycle with its [`Ledger::count_evidence_bytes`] and [`Ledger::count_report_ranges`], which grow as its figures change.
+type CycleKey = (CycleRow, [u64; 2]);
 
 pub(super) struct LedgerReader {
     path: PathBuf,
@@ -38,8 +38,8 @@ pub(super) struct LedgerReader {
     layout: Option<Arc<Layout>>,
     /// The cycle of `layout` that was read last.
     cached_cycle: Option<(CycleKey, Observation)>,
-    /// The reasons of the partial devices in the on-time history, by cycle, round and that size.
-    cached_failures: BTreeMap<(u64, u64, u64), Vec<Reason>>,
+    /// The reasons of the partial devices in the on-time history, by cycle, round and those counts.
+    cached_failures: BTreeMap<(u64, u64, [u64; 2]), Vec<Reason>>,
 }
 
 fn convert_water(row: &DeviceRow, stage_index: usize) -> DeviceWater {
@@ -51,7 +51,7 @@ fn convert_water(row: &DeviceRow, stage_index: usize) -> DeviceWater {
         _ if row.can_act() => Release::Released,
         _ => Release::Withheld,
     };
-    DeviceWater { amount, release }
+    DeviceWater { amount, release, volumes: Some(row.volumes) }
 }
 
 fn convert_device(row: &DeviceRow) -> DeviceObservation {
@@ -129,9 +129,23 @@ impl LedgerReader {
         self.layout.insert(Arc::new(layout)).clone()
     }
 
-    /// Returns the figures of `cycle`, without the detail of a failure.
-    fn read_figures(&self, layout: &Layout, cycle: u64) -> Result<Observation, LedgerError> {
-        let (row, devices) = self.ledger.read_cycle(layout.get_workflow(), cycle)?;
+    fn count_evidence(&self, cycle: u64) -> Result<[u64; 2], LedgerError> {
+        Ok([self.ledger.count_evidence_bytes(cycle)?, self.ledger.count_report_ranges(cycle)?])
+    }
+
+    /// Returns the figures of `cycle`, without the detail of a failure, and the devices with water that its round lacks.
+    fn read_figures(
+        &mut self,
+        layout: &Layout,
+        cycle: u64,
+    ) -> Result<(Observation, Vec<UnlistedDevice>), LedgerError> {
+        let BilledCycle { row, devices, unlisted_devices } =
+            self.ledger.read_billed_cycle(layout.get_workflow(), cycle)?;
+        let unlisted_water = unlisted_devices.iter().map(|device| DeviceWater {
+            amount: None,
+            release: Release::Withheld,
+            volumes: Some(device.volumes),
+        });
         if devices.len() != layout.mesh.get_node_count() {
             return Err(LedgerError::Invalid(format!(
                 "the rows of cycle {cycle} do not match its manifest; run `nexmoor verify`"
@@ -144,9 +158,13 @@ impl LedgerReader {
             cycle,
             time_s,
             quota: layout.find_quota(&row.parameters),
-            devices: devices.iter().map(|device| convert_water(device, stage_index)).collect(),
+            devices: devices
+                .iter()
+                .map(|device| convert_water(device, stage_index))
+                .chain(unlisted_water)
+                .collect(),
         });
-        Ok(Observation {
+        let observation = Observation {
             round: Some(ShownRound { time_s, is_binding: true }),
             devices: devices.iter().map(convert_device).collect(),
             failure: find_recorded_failure(layout, devices.iter().filter_map(|device| device.reason)),
@@ -158,19 +176,16 @@ impl LedgerReader {
             }),
             parameters: row.parameters,
             ..Observation::default()
-        })
+        };
+        Ok((observation, unlisted_devices))
     }
 
     fn read_cycle(&mut self, layout: &Layout, row: CycleRow) -> Result<Observation, LedgerError> {
-        let key = (
-            row.clone(),
-            self.ledger.count_evidence_bytes(row.cycle)?,
-            self.ledger.read_incomplete_receipts(row.cycle)?,
-        );
+        let key = (row.clone(), self.count_evidence(row.cycle)?);
         if let Some((_, observation)) = self.cached_cycle.as_ref().filter(|(cached, _)| *cached == key) {
             return Ok(observation.clone());
         }
-        let mut observation = self.read_figures(layout, row.cycle)?;
+        let (mut observation, _) = self.read_figures(layout, row.cycle)?;
         if let Some(failure) = &mut observation.failure {
             // The rows stay readable without the workflow's processors, which only the detail needs.
             let replay = self.ledger.start_replay(&self.registry, row.cycle).ok();
@@ -182,22 +197,37 @@ impl LedgerReader {
 
     /// Returns the water of `cycle`, which ran under `former_mesh`, with the ids of `layout`.
     fn read_former_delivery(
-        &self,
+        &mut self,
         layout: &Layout,
         former_mesh: Arc<Mesh>,
         cycle: u64,
     ) -> Result<Option<Delivery>, LedgerError> {
         let former_layout = Layout::new(former_mesh, "");
-        let Some(delivery) = self.read_figures(&former_layout, cycle)?.delivery else { return Ok(None) };
+        let Some(mut delivery) = self.read_figures(&former_layout, cycle)?.0.delivery else {
+            return Ok(None);
+        };
         let names = former_layout.mesh.get_manifest().devices.iter().map(|device| &device.name);
+        let unlisted_water = delivery.devices.split_off(names.len());
         let mut water_by_name = BTreeMap::from_iter(names.zip(delivery.devices));
         let mut devices = Vec::from_iter(layout.mesh.get_manifest().devices.iter().map(|device| {
-            water_by_name
-                .remove(&device.name)
-                .unwrap_or(DeviceWater { amount: None, release: Release::Withheld })
+            water_by_name.remove(&device.name).unwrap_or(DeviceWater {
+                amount: None,
+                release: Release::Withheld,
+                volumes: None,
+            })
         }));
-        devices.extend(water_by_name.into_values());
+        devices.extend(water_by_name.into_values().chain(unlisted_water));
         Ok(Some(Delivery { devices, ..delivery }))
+    }
+
+    /// Returns each reason for which a device is partial in the cycle of `row`.
+    fn list_reasons(&mut self, row: &CycleRow) -> Result<Vec<Reason>, LedgerError> {
+        let (manifest, mut reasons) = (self.ledger.read_cycle_manifest(row)?, Vec::new());
+        let (_, devices) = self.ledger.read_cycle(&manifest.mesh.get_manifest().workflow, row.cycle)?;
+        for reason in devices.into_iter().filter_map(|device| device.reason) {
+            reasons.extend((!reasons.contains(&reason)).then_some(reason));
+        }
+        Ok(reasons)
     }
 
     /// Returns the on-time history up to `time_s`, with the figures of the latest cycle from `first_cycle` on. If its
@@ -227,13 +257,12 @@ impl LedgerReader {
         };
         let history_s = layout.mesh.get_policy().period.as_secs_f64() * HISTORY_CYCLE_COUNT as f64;
         let cached_failures = std::mem::take(&mut self.cached_failures);
-        for CycleRow { cycle, round, duration_s, .. } in
-            self.ledger.list_cycles(time_s - history_s..time_s.next_up())?
-        {
-            let key = (cycle, round, self.ledger.count_evidence_bytes(cycle)?);
+        for row in self.ledger.list_cycles(time_s - history_s..time_s.next_up())? {
+            let CycleRow { cycle, round, duration_s, .. } = row;
+            let key = (cycle, round, self.count_evidence(cycle)?);
             let reasons = match cached_failures.get(&key) {
                 Some(reasons) => reasons.clone(),
-                None => self.ledger.list_reasons(cycle)?,
+                None => self.list_reasons(&row)?,
             };
             let failure = find_recorded_failure(layout, reasons.iter().copied());
             let result = observation.cycles.entry(cycle).or_default();
@@ -308,18 +337,23 @@ impl LedgerReader {
                 gaps.next_if(|gap| row.is_none_or(|row| gap.start_unix_s < row.start_unix_s))
             {
                 let outcome =
-                    if gap.state == GapState::NoRound { Outcome::NoRound } else { Outcome::Unknown };
+                    if gap.state == GapState::NotRecorded { Outcome::Unknown } else { Outcome::NoRound };
                 report.add_gap(gap.start_unix_s, gap.cycles.end - gap.cycles.start, outcome);
             }
             if let Some(row) = row {
                 let layout = self.read_layout(row)?;
-                let Observation { failure, delivery, devices, .. } = self.read_figures(&layout, row.cycle)?;
+                let (Observation { failure, delivery, devices, .. }, unlisted_devices) =
+                    self.read_figures(&layout, row.cycle)?;
                 let is_overdue =
                     devices.iter().any(|device| device.find_first_reason() == Some(Reason::RoundOverdue));
                 let result =
                     CycleResult { duration_s: row.duration_s, pending_count: 0, is_overdue, failure };
                 report.add_cycle(&layout, (row.cycle, false), &result, delivery.as_ref());
+                report.add_unlisted_devices(row.start_unix_s, &unlisted_devices);
             }
+        }
+        for (cycle, start_s) in self.ledger.list_unrecorded_cycles(&interval_s)? {
+            report.add_unlisted_devices(start_s, &self.ledger.read_unrecorded_cycle(cycle)?);
         }
         Ok(report)
     }

@@ -33,8 +33,7 @@ fn list_overdue_rounds(simulation: &mut Simulation, end_s: f64) -> BTreeSet<u64>
 }
 
 #[test]
-#[should_panic(expected = "are not recorded after a minute")]
-fn known_issue_recording_takes_over_a_minute_where_frames_collide() {
+fn recording_takes_under_a_minute_where_frames_collide() {
     let options = GenerateOptions {
         cycle_count: 1,
         medium: Medium::Hopping,

@@ -83,8 +83,14 @@ fn an_interval_without_a_recorded_cycle_exports_its_gap() {
     let file = record_first_cycle().1;
     let start_s = file.open_ledger().find_next_cycle(0.0).unwrap().unwrap().start_unix_s;
     let interval_s = start_s + 20.0..start_s + 60.0;
-    let options =
-        ExportOptions { grouping: Grouping::Farm, interval_s, farm: None, device: None, is_plain: true };
+    let options = ExportOptions {
+        grouping: Grouping::Farm,
+        total: None,
+        interval_s,
+        farm: None,
+        device: None,
+        is_plain: true,
+    };
     let line = ["released", "gap_state", "gap_cycle_count"].map(|name| file.export_column(&options, name));
     assert_eq!(line, [[""], ["not_recorded"], ["2"]]);
 }
@@ -111,7 +117,13 @@ fn a_ledger_continues_under_another_manifest_with_the_same_version() {
         assert_eq!((verification.valid_cycle_count, verification.failures.len()), (2, 0), "{verification:?}");
     }
     let (interval_s, farm) = (0.0..f64::MAX, Some("renamed".into()));
-    let options =
-        ExportOptions { grouping: Grouping::Device, interval_s, farm, device: None, is_plain: true };
+    let options = ExportOptions {
+        grouping: Grouping::Device,
+        total: None,
+        interval_s,
+        farm,
+        device: None,
+        is_plain: true,
+    };
     assert_eq!(file.export_column(&options, "device"), ["0"]);
 }

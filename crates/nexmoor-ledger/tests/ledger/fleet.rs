@@ -15,6 +15,7 @@ use crate::{TemporaryLedger, build_scenario, build_short_scenario};
 pub fn create_options(grouping: Grouping, farm: Option<&str>) -> ExportOptions {
     ExportOptions {
         grouping,
+        total: None,
         interval_s: 0.0..f64::MAX,
         farm: farm.map(Into::into),
         device: None,

@@ -1,13 +1,11 @@
 //! Files that would show other figures than those which `verify` has checked.
 
-use nexmoor_core::wire::PartKey;
 use nexmoor_core::{Mesh, NodeId};
 use nexmoor_ledger::{Verification, verify_ledger};
 use nexmoor_plan::{KeyRole, rotate_operator_key};
 use nexmoor_processors::build_registry;
 use nexmoor_testbed::simulator::Simulation;
 
-use crate::recording::truncate_phase_results;
 use crate::simulated_agent::SimulatedAgent;
 use crate::{TemporaryLedger, build_short_scenario};
 
@@ -100,46 +98,6 @@ fn a_manifest_of_a_former_operator_key_must_be_an_ancestor_of_the_given_one() {
         Vec::from_iter(rows.iter().filter(|row| row.manifest_version == 2).map(|row| row.cycle));
     assert!((1..rows.len()).contains(&forked_cycles.len()), "{rows:?}");
     assert_eq!((list_invalid_cycles(&first), list_invalid_cycles(&fork)), (forked_cycles, vec![]));
-}
-
-#[test]
-fn a_receipt_exposes_the_omission_of_a_later_stage() {
-    let (mut simulation, file) =
-        (Simulation::new(&build_short_scenario(9, 1, 20.0), 1).unwrap(), TemporaryLedger::new());
-    let corrupt_holders = simulation.get_mesh().get_nodes().collect();
-    SimulatedAgent {
-        simulation: &mut simulation,
-        node: NodeId(0),
-        corrupt_holders,
-        alter_part: truncate_phase_results::<1>,
-    }
-    .record_until(&mut file.create_recorder(), 19.0);
-    assert_eq!(file.verify_against(&simulation).unwrap().truncated_cycles, [simulation.get_first_cycle()]);
-}
-
-#[test]
-fn altered_or_deleted_receipts_do_not_pass_verification() {
-    let (simulation, file) = record_two_cycles();
-    let (cycle, connection) = (simulation.get_first_cycle(), rusqlite::Connection::open(&file.path).unwrap());
-    let condition = format!("WHERE cycle = {cycle} AND region = {}", PartKey::RECEIPT_REGION.0);
-    let deleted = file.copy_and_alter(&format!(
-        "DELETE FROM regions {condition}; UPDATE devices SET state = 'absent' WHERE cycle = {cycle}"
-    ));
-    assert_eq!(deleted.verify_against(&simulation).unwrap().unconfirmed_cycles, [cycle]);
-    let downgraded = file.copy_and_alter(&format!(
-        "DELETE FROM regions {condition};
-        UPDATE certificates SET content = unhex('02' || substr(hex(content), 3)) WHERE cycle = {cycle}"
-    ));
-    assert_eq!(downgraded.verify_against(&simulation).unwrap().valid_cycle_count, 1);
-    let original: Vec<u8> = connection
-        .query_row(&format!("SELECT content FROM regions {condition}"), [], |row| row.get(0))
-        .unwrap();
-    for index in 0..original.len() {
-        let mut altered = original.clone();
-        altered[index] ^= 1;
-        connection.execute(&format!("UPDATE regions SET content = ? {condition}"), [altered]).unwrap();
-        assert_eq!(file.verify_against(&simulation).unwrap().valid_cycle_count, 1, "byte {index}");
-    }
 }
 
 #[test]

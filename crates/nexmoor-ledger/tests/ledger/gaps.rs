@@ -15,8 +15,14 @@ use crate::{TemporaryLedger, build_short_scenario};
 
 /// Returns the lines of an export by cycle, as the offset from `first_cycle`, the gap's state and its length.
 fn export_gap_columns(file: &TemporaryLedger, interval_s: Range<f64>, first_cycle: u64) -> Vec<String> {
-    let options =
-        ExportOptions { grouping: Grouping::Cycle, interval_s, farm: None, device: None, is_plain: true };
+    let options = ExportOptions {
+        grouping: Grouping::Cycle,
+        total: None,
+        interval_s,
+        farm: None,
+        device: None,
+        is_plain: true,
+    };
     let [cycles, states, counts] =
         ["cycle", "gap_state", "gap_cycle_count"].map(|name| file.export_column(&options, name));
     let format_line = |index: usize| {
@@ -84,7 +90,11 @@ fn record_lossy_mesh(radio_profile: &str, cycle_duration_s: f64, duty_cycle_ppm:
     let recorded_rounds = BTreeSet::from_iter(rows.iter().map(|row| row.round));
     assert!(settled_rounds.is_subset(&recorded_rounds), "{settled_rounds:?}; recorded {recorded_rounds:?}");
     let verification = file.verify_against(&simulation).unwrap();
-    let gaps = verification.gaps.iter().chain(&verification.gaps_without_round);
+    let gaps = verification
+        .gaps
+        .iter()
+        .chain(&verification.gaps_without_round)
+        .chain(&verification.gaps_without_result);
     let gap_cycle_count: u64 = gaps.map(|[first, last]| last - first + 1).sum();
     assert_eq!(rows.len() as u64 + gap_cycle_count, rows.last().unwrap().cycle - rows[0].cycle + 1);
     settled_rounds.len()

@@ -1,21 +1,22 @@
 //! Records simulated meshes, and compares the ledger with what their devices reported.
 
+mod billing;
 mod clocks;
 mod delays;
-mod device_receipts;
 mod files;
 mod fleet;
 mod forgeries;
 mod format1;
 mod gaps;
 mod holders;
-mod late_receipts;
 mod offers;
 mod reading;
+mod receipts;
 mod recording;
 mod restarts;
 mod sharing;
 mod simulated_agent;
+mod switches;
 
 use std::path::PathBuf;
 

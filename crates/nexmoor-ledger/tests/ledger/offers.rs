@@ -82,18 +82,14 @@ fn a_round_that_ends_with_its_cycle_releases_no_water_of_a_device_that_it_missed
         );
         let offered = list_offered_devices(&simulation, 0);
         let released = list_released_devices(&file, &simulation, 0).unwrap();
-        // The sample can miss a few offered devices.
-        assert!(
-            released == offered || (released.is_empty() && offered.len() < 12),
-            "resumed at {resume_s} s"
-        );
+        assert!(released == offered, "resumed at {resume_s} s");
         split_count += usize::from((1..36).contains(&released.len()));
     }
     assert!(split_count > 0);
 }
 
 #[test]
-fn a_denial_makes_the_recorder_ask_every_device_of_its_region() {
+fn devices_that_miss_the_result_release_nothing() {
     let scenario = build_short_scenario(36, 1, 60.0);
     let pause_s = find_offer_time_s(&scenario, NodeId(0)) - 0.3;
     let (simulation, file) =
@@ -201,23 +197,7 @@ fn a_stage_with_a_quota_under_another_processor_name_is_the_allocation() {
     assert_eq!(find_allocation_stage(&workflow), Some(1));
 }
 
-#[test]
-fn a_device_that_fails_after_it_reported_does_not_count_as_released() {
-    let scenario = build_short_scenario(25, 1, 60.0);
-    let planned = Simulation::new(&scenario, 1).unwrap().get_mesh().get_first_configuration().clone();
-    let node = (1..25).map(NodeId).find(|node| !planned.regions[0].contains(*node)).unwrap();
-    let crash_s = find_offer_time_s(&scenario, node) - 0.2;
-    let (simulation, file) =
-        record_scenario(&scenario.add_fault(FaultKind::Crash, [node.0], crash_s, 61.0), 40.0..59.0);
-    assert!(
-        list_released_devices(&file, &simulation, 0)
-            .unwrap()
-            .is_subset(&list_offered_devices(&simulation, 0)),
-        "a device that was not offered its water counts as released"
-    );
-}
-
-/// The last device is a leaf, whose firmware is corrupt until 20 s into cycle 2. A region of 25 has a summary.
+/// The last device is a leaf, whose firmware is corrupt until 20 s into cycle 2.
 #[test]
 fn a_held_back_device_counts_if_its_neighbor_is_repaired_within_the_cycle() {
     for (node_count, start_s) in [(9, 110.0), (9, 185.0), (25, 110.0), (25, 185.0)] {

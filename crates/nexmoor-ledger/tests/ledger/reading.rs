@@ -97,7 +97,7 @@ fn refuses_a_foreign_database_and_a_later_format() {
     assert!(Ledger::open_for_reading(&file.path).is_err() && !file.path.exists());
     drop(file.create_recorder());
     for (statement, expected) in
-        [("PRAGMA application_id = 0", "not written by"), ("PRAGMA user_version = 3", "format version is 3")]
+        [("PRAGMA application_id = 0", "not written by"), ("PRAGMA user_version = 4", "format version is 4")]
     {
         let error = Ledger::open_for_writing(&file.copy_and_alter(statement).path).err().unwrap();
         assert!(error.to_string().contains(expected), "{error}");
@@ -114,6 +114,7 @@ fn each_grouping_adds_up_to_the_quota_and_keeps_names_as_text() {
     let start_s = file.open_ledger().find_cycle(f64::MAX).unwrap().unwrap().start_unix_s;
     let options = ExportOptions {
         grouping: Grouping::Device,
+        total: None,
         interval_s: start_s..f64::MAX,
         farm: None,
         device: None,

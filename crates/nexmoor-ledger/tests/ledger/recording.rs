@@ -211,7 +211,7 @@ fn records_the_allocation_of_a_round_that_is_replaced_during_an_iteration() {
 }
 
 /// Removes all but the first `COUNT` phase results from a round's certificates.
-pub fn truncate_phase_results<const COUNT: usize>(key: PartKey, bytes: &mut Vec<u8>) {
+fn truncate_phase_results<const COUNT: usize>(key: PartKey, bytes: &mut Vec<u8>) {
     type Part = (u8, u32, Vec<Certificate<Ballot>>, Certificate<Ballot>, Vec<Certificate<PhaseResult>>);
     if key.region.is_none() {
         let mut part: Part = decode_value(bytes).unwrap();
@@ -303,7 +303,7 @@ fn a_ledger_of_format_version_1_takes_a_cycle_without_a_duration() {
     simulation.disable_archive_writes();
     SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 100.0);
     let file = file.copy_and_alter(
-        "PRAGMA writable_schema = ON; PRAGMA user_version = 1;
+        "DROP TABLE delivery_reports; DROP TABLE delivery_ranges; PRAGMA writable_schema = ON; PRAGMA user_version = 1;
         UPDATE sqlite_schema SET sql = replace(sql, 'duration_s REAL', 'duration_s REAL NOT NULL');",
     );
     simulation.run_until(500.0);

@@ -9,6 +9,7 @@ use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
+use crate::billing::sum_volumes;
 use crate::offers::{find_offer_time_s, list_offered_devices, list_released_devices};
 use crate::simulated_agent::SimulatedAgent;
 use crate::{TemporaryLedger, build_options, build_short_scenario};
@@ -84,13 +85,15 @@ fn a_denial_outlasts_a_restart() {
 }
 
 #[test]
-fn a_start_in_the_last_seconds_of_a_cycle_leaves_no_device_unconfirmed() {
+fn a_start_in_the_last_seconds_of_a_cycle_bills_no_round_that_came_too_late() {
     let (scenario, mut late_count) = (build_short_scenario(4, 2, 60.0), 0);
     for start_s in (0..20).map(|index| 58.0 + 0.1 * f64::from(index)) {
         let scenario = scenario.clone().add_fault(FaultKind::Crash, 0..4, 0.0, start_s);
-        let (_, verification) =
-            record_complete_ledger(&mut Simulation::new(&scenario, 1).unwrap(), 70.0, 80.0);
-        late_count += verification.late_cycles.len();
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        let (file, _) = record_complete_ledger(&mut simulation, 70.0, 80.0);
+        assert_eq!(sum_volumes(&file).delivered, 0.0);
+        let is_recorded = list_released_devices(&file, &simulation, 0).is_some();
+        late_count += usize::from(is_recorded && list_offered_devices(&simulation, 0).is_empty());
     }
     assert!(late_count > 0);
 }

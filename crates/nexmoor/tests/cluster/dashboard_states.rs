@@ -8,7 +8,6 @@ use nexmoor::testbed::history::HistoryEvent;
 use nexmoor::testbed::scenario::Scenario;
 use nexmoor::testbed::simulator::Simulation;
 use nexmoor_core::NodeId;
-use nexmoor_core::wire::PartKey;
 use nexmoor_dashboard::{Dashboard, Source};
 use nexmoor_ledger::Ledger;
 use nexmoor_processors::build_registry;
@@ -231,10 +230,8 @@ fn a_cycle_that_is_shown_follows_its_correction() {
         concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/b809432/receipts/ledger.sqlite");
     std::fs::copy(corrected_path, &path).unwrap();
     let start_s = Ledger::open_for_reading(&path).unwrap().find_latest_cycle().unwrap().unwrap().start_unix_s;
-    let statements = format!(
-        "DELETE FROM regions WHERE region = {}; UPDATE devices SET state = 'absent'",
-        PartKey::RECEIPT_REGION.0
-    );
+    let statements =
+        format!("DELETE FROM regions WHERE region = {}; UPDATE devices SET state = 'absent'", u32::MAX);
     rusqlite::Connection::open(&path).unwrap().execute_batch(&statements).unwrap();
     let dashboard = start_dashboard(Source::from_ledger(&path, build_registry()).unwrap());
     let get_release = || get_snapshot(&dashboard, start_s)["water"]["devices"][0]["release"].clone();

@@ -95,6 +95,26 @@ fn the_ledger_of_commit_b809432_verifies_and_exports_the_same_figures() {
     check_stored_ledgers("b809432", &[("receipts", "manifest.bin", 3, &["device"])]);
 }
 
+/// Their rows rest on each device's receipt. They have no reports, so all their released water is unconfirmed.
+#[test]
+fn the_ledgers_of_commit_8b27465_with_receipts_export_the_same_figures() {
+    let groupings = &["device", "cycle"][..];
+    check_stored_ledgers(
+        "8b27465",
+        &[("receipts", "manifest.bin", 4, groupings), ("accusation", "manifest.bin", 4, groupings)],
+    );
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/8b27465/receipts/ledger.sqlite");
+    let output =
+        run_command(&["export", fixture.to_str().unwrap(), "--by=cycle", "--total=month", "--plain"]);
+    let text = String::from_utf8(output.stdout).unwrap();
+    let columns = parse_columns(&text);
+    let [allocated, released, unconfirmed] =
+        ["allocated", "released", "unconfirmed"].map(|name| columns[name][0].parse::<f64>().unwrap());
+    assert_eq!((&columns["month"][..], &columns["delivered"][..]), (&["2027-01"][..], &["0"][..]));
+    // One device has denied its offer, and one is silent.
+    assert!(released < unconfirmed && unconfirmed < allocated, "{text}");
+}
+
 /// Each of `ledgers` is a subdirectory of the fixture, its manifest, its number of cycles and its exported groupings.
 fn check_stored_ledgers(release: &str, ledgers: &[(&str, &str, u64, &[&str])]) {
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release);

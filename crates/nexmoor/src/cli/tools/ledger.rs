@@ -1,4 +1,4 @@
-//! `nexmoor record`, `export` and `verify`: the ledger of binding rounds.
+//! `nexmoor record`, `export` and `verify`: the ledger of binding rounds and deliveries.
 
 use std::fmt::Write as _;
 use std::io::Write as _;
@@ -9,9 +9,9 @@ use std::{fs, io};
 use anyhow::Context as _;
 use nexmoor_agent::ClientError;
 use nexmoor_ledger::{
-    AgentSource, ExportOptions, ExportReport, GapState, Grouping, Ledger, LedgerError, POLL_INTERVAL,
-    Recorder, RecorderEvent, UnconfirmedCycle, Verification, export_csv, format_time, list_pending_cycles,
-    parse_time,
+    AgentSource, BillingPeriod, ExportOptions, ExportReport, GapState, Grouping, Ledger, LedgerError,
+    POLL_INTERVAL, Recorder, RecorderEvent, UnconfirmedCycle, Verification, export_csv, format_time,
+    list_pending_cycles, parse_time,
 };
 
 use super::connection::ConnectionArguments;
@@ -43,11 +43,16 @@ fn format_event(event: &RecorderEvent) -> String {
             format!("recorded cycle {}, which began at {}", row.cycle, format_time(row.start_unix_s))
         }
         RecorderEvent::Corrected { cycle } => {
-            format!("corrected cycle {cycle} with late receipts or results")
+            format!("corrected cycle {cycle} with late results")
         }
         RecorderEvent::Delayed { cycle, cause } => format!("cycle {cycle} is delayed: {cause}"),
         RecorderEvent::NoRound { first_cycle, last_cycle } => {
             format_roundless_cycles([*first_cycle, *last_cycle])
+        }
+        RecorderEvent::ReportsRefused { report_count } => {
+            format!(
+                "warning: {report_count} delivery reports were refused, since no device of a known manifest has signed them"
+            )
         }
         RecorderEvent::FileUnavailable { cause } => format!("warning: {cause}"),
         RecorderEvent::VersionReissued { version } => {
@@ -108,6 +113,12 @@ enum GroupingArgument {
     Cycle,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum TotalArgument {
+    Day,
+    Month,
+}
+
 #[derive(clap::Args)]
 struct IntervalArguments {
     /// The start of the interval to cover, as a UTC date or time such as 2027-06-01 [default: the first cycle]
@@ -141,9 +152,12 @@ fn report_pending_cycles(ledger: &Path, interval_s: &Range<f64>) -> bool {
 pub(super) struct ExportArguments {
     /// The file that `nexmoor record` wrote
     ledger: PathBuf,
-    /// What one line covers, in one cycle
+    /// What one line covers: a device, a farm, or with `cycle` the whole mesh
     #[arg(long, value_enum, default_value = "device")]
     by: GroupingArgument,
+    /// Sum the volumes over each UTC day or month, instead of writing each cycle
+    #[arg(long, value_enum)]
+    total: Option<TotalArgument>,
     #[command(flatten)]
     interval: IntervalArguments,
     /// Only the devices of this farm
@@ -165,13 +179,17 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
             GroupingArgument::Farm => Grouping::Farm,
             GroupingArgument::Cycle => Grouping::Cycle,
         },
+        total: arguments.total.map(|total| match total {
+            TotalArgument::Day => BillingPeriod::Day,
+            TotalArgument::Month => BillingPeriod::Month,
+        }),
         interval_s: arguments.interval.get_interval()?,
         farm: arguments.farm,
         device: arguments.device,
         is_plain: arguments.plain,
     };
     let mut ledger = Ledger::open_for_reading(&arguments.ledger)?;
-    let ExportReport { gaps, unconfirmed_cycles } =
+    let ExportReport { volumes, gaps, unconfirmed_cycles } =
         match export_csv(&mut ledger, &context.registry, &options, io::stdout().lock()) {
             // Only an unwrapped I/O error is recognized as a closed pipe.
             Err(LedgerError::System(error)) => return Err(error.into()),
@@ -179,6 +197,19 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
         };
     let unrecorded = Vec::from_iter(gaps.iter().filter(|gap| gap.state == GapState::NotRecorded));
     let has_pending_cycles = report_pending_cycles(&arguments.ledger, &options.interval_s);
+    if volumes.unconfirmed > 0.0 {
+        eprintln!(
+            "note: the valves have reported {:.3}, and may have delivered up to {:.3} more; see the column unconfirmed",
+            volumes.delivered, volumes.unconfirmed
+        );
+    }
+    if volumes.recovered > 0.0 {
+        eprintln!(
+            "note: the ledger lacks the reports of {:.3} of the delivered volume, which counts in the cycle of each \
+             device's next report, and may also be unconfirmed in its own",
+            volumes.recovered
+        );
+    }
     for UnconfirmedCycle { cycle, devices, is_incomplete } in &unconfirmed_cycles {
         let count = devices.len();
         if *is_incomplete {
@@ -200,9 +231,10 @@ pub(super) fn export_ledger(arguments: ExportArguments, context: &Context) -> an
         });
     };
     eprintln!(
-        "the export is incomplete: the ledger lacks {} of its cycles, the first at {}; see the column gap_state",
+        "the export is incomplete: the ledger lacks {} of its cycles, the first at {}; see the column {}",
         unrecorded.iter().map(|gap| gap.cycles.end - gap.cycles.start).sum::<u64>(),
-        format_time(first.start_unix_s)
+        format_time(first.start_unix_s),
+        if options.total.is_some() { "not_recorded_count" } else { "gap_state" }
     );
     Ok(Outcome::Unmet)
 }
@@ -222,8 +254,11 @@ fn format_verification(verification: &Verification) -> String {
     let Verification {
         valid_cycle_count,
         failures,
+        valid_report_count,
+        report_failures,
         gaps,
         gaps_without_round,
+        gaps_without_result,
         unfinished_cycles,
         truncated_cycles,
         late_cycles,
@@ -239,6 +274,9 @@ fn format_verification(verification: &Verification) -> String {
     for (cycle, cause) in failures.iter().take(MAX_LISTED_COUNT) {
         let _ = writeln!(text, "cycle {cycle} is invalid: {cause}");
     }
+    for (number, cause) in report_failures.iter().take(MAX_LISTED_COUNT) {
+        let _ = writeln!(text, "delivery report {number} is invalid: {cause}");
+    }
     for bounds in gaps.iter().take(MAX_LISTED_COUNT) {
         let _ = writeln!(
             text,
@@ -248,6 +286,13 @@ fn format_verification(verification: &Verification) -> String {
     }
     for bounds in gaps_without_round.iter().take(MAX_LISTED_COUNT) {
         let _ = writeln!(text, "{}", format_roundless_cycles(*bounds));
+    }
+    for bounds in gaps_without_result.iter().take(MAX_LISTED_COUNT) {
+        let _ = writeln!(
+            text,
+            "{} ended without an allocation, as a quorum of the devices state, and no device has claimed one",
+            format_cycles(*bounds)
+        );
     }
     for cycle in unfinished_cycles.iter().take(MAX_LISTED_COUNT) {
         let _ = writeln!(
@@ -278,6 +323,11 @@ fn format_verification(verification: &Verification) -> String {
              not been reached since it ended, they were retired, or the receipts were deleted"
         );
     }
+    let _ = writeln!(
+        text,
+        "valid delivery reports: {valid_report_count}, invalid ones: {}",
+        report_failures.len()
+    );
     if let Some([first, last]) = interval_unix_s.map(|bounds| bounds.map(format_time)) {
         let _ = writeln!(text, "the first valid cycle began at {first}, and the last at {last}");
     }
@@ -305,6 +355,7 @@ pub(super) fn verify_ledger(arguments: VerifyArguments, context: &Context) -> an
         && verification.truncated_cycles.is_empty()
         && verification.incomplete_cycles.is_empty()
         && verification.failures.is_empty()
+        && verification.report_failures.is_empty()
         && verification.gaps.is_empty()
         && verification.damage.is_none();
     anyhow::ensure!(!is_valid || verification.valid_cycle_count > 0, "the ledger holds no cycle");

@@ -38,7 +38,7 @@ fn protect_start(text: &str) -> Cow<'_, str> {
 }
 
 /// Protects the start of `text`, and puts an apostrophe after each separator that a formula follows.
-pub(crate) fn protect_text(text: &str) -> String {
+pub(super) fn protect_text(text: &str) -> String {
     let is_formula = |part: &str| {
         part.trim_start_matches(|character: char| character.is_whitespace() || character == '"')
             .starts_with(FORMULA_PREFIXES)

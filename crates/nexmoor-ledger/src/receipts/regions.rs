@@ -1,14 +1,15 @@
-//! Reads the receipts that commit b809432 stored, of which a few stand for a whole region. No agent signs this form any more.
+//! Reads the receipts that commit b809432 stored, of which a few stand for a whole region.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nexmoor_core::archive::{CertifiedRound, Coverage, ReplayError};
+use nexmoor_core::archive::{CertifiedRound, ReplayError};
 use nexmoor_core::crypto::{Digest, Signature, SoftwareVerifier, Verifier, decode_value};
 use nexmoor_core::{Mesh, NodeId, Round};
 use serde::{Deserialize, Serialize};
 
-use crate::receipts::{OfferState, Offers, find_allocation_position, list_present_nodes};
+use super::encoding::Coverage;
+use super::{OfferState, Offers, find_allocation_position, list_present_nodes};
 
 const MAX_SAMPLE_SIZE: usize = 12;
 /// With a shorter period, the first confirmation or [`DENIAL_COUNT`] denials decide a region.
@@ -51,7 +52,7 @@ fn find_region_state(mesh: &Mesh, own_states: &OwnStates, present_nodes: &[NodeI
 }
 
 /// Verifies the receipts in `bytes`, and returns what they state.
-pub(crate) fn read_region_offers(
+pub(super) fn read_region_offers(
     mesh: &Mesh,
     round: &CertifiedRound,
     bytes: &[u8],
