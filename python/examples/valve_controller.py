@@ -1,18 +1,14 @@
-"""A valve controller beside one agent. It acts only on each cycle's binding round, and fails closed.
+"""A valve controller beside one agent. Replace FileDevice with your hardware's driver.
 
-Each cycle it submits a reading and waits. The valve closes if no binding allocation settles by the end of the
-cycle, or as soon as the sensor or the agent fails before the delivery. Replace FileDevice with your hardware's driver.
+Each cycle it submits a reading, claims its allocation, delivers it, and reports the metered volume, which the ledger
+bills. The agent grants a cycle only once, so no restart, second run or wrong clock delivers a grant twice.
+The valve closes early at the cycle's end, when the agent fails, and when the controller exits.
 
-It delivers a cycle at most once, and only within that cycle, under any restart, pause or clock. A cycle has one binding
-round, and each run delivers the rounds that reach the agent after its start, in ascending order. It delivers an earlier
-one only if a checkpoint in STATE_DIRECTORY proves that no run has.
-
-Usage: python valve_controller.py MOISTURE_FILE [--agent HOST:PORT] [--outage-m3 VOLUME] [--outage-after-s SECONDS]
+Usage: python valve_controller.py MOISTURE_FILE [--agent HOST:PORT] [--outage-m3-per-hour RATE] [--outage-after-s SECONDS]
 """
 
 import argparse
 import contextlib
-import copy
 import json
 import logging
 import math
@@ -20,420 +16,287 @@ import os
 import signal
 import sys
 import time
-from collections import deque
-from dataclasses import dataclass, field
+import uuid
+from dataclasses import dataclass
+from http import HTTPStatus
 from pathlib import Path
-from typing import Protocol
-from urllib.parse import quote
+from typing import NamedTuple, Protocol
 
 import nexmoor
 
 DEMAND_SETTINGS = {"priority": 1.0, "min_m3": 0.0, "max_m3": 4.0}
-RETRY_INTERVAL_S = 5.0
 REQUEST_TIMEOUT_S = 5.0
-# The last request of a cycle with outage water starts this long before its end, so that its timeout ends within it.
-OUTAGE_MARGIN_S = REQUEST_TIMEOUT_S + 1.0
-RECONNECT_INTERVAL_S = 1.0
-MAX_WRITE_DURATION_S = 0.5
-MAX_TIME_JITTER_S = 1.0
-INVALID_INPUT_STATUS = 422
-MAX_CYCLE_COUNT = 10_000
-DEVICE_PLACEHOLDER = "{device}"
-# All runs for one valve must share the checkpoint, so its path depends on no argument, user or environment variable.
-STATE_DIRECTORY = Path("/var/tmp")
+POLL_INTERVAL_S = 0.5
+# Outage water flows in this last part of a cycle, since the binding round may come until then.
+OUTAGE_FRACTION = 0.25
+# It paces the outage water until the agent has replied.
+DEFAULT_SCHEDULE = nexmoor.Schedule(period_s=300.0, schedule_offset_s=0.0, input_window_s=0.0)
 
 logger = logging.getLogger("valve_controller")
+
+
+def read_boot_clock() -> float:
+    """Returns seconds that no clock step changes, and that run on while this process is paused."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 class Device(Protocol):
     def read_moisture(self) -> float: ...
 
-    def deliver_water(self, volume_m3: float) -> None:
-        """Opens the valve, and returns at once. The valve must close by itself after `volume_m3`."""
+    def open_valve(self, volume_m3: float, duration_s: float) -> None:
+        """Returns at once. The hardware must close the valve by itself at the first of the two limits."""
 
-    def close_valve(self) -> None: ...
+    def is_valve_open(self) -> bool: ...
+
+    def close_valve(self) -> float:
+        """Returns the volume that has passed the meter since `open_valve`."""
 
 
 class FileDevice:
-    """Reads the moisture from a text file, and prints the valve's commands."""
+    """Reads the moisture from a text file, prints the valve's commands, and simulates a constant flow."""
 
-    def __init__(self, moisture_path: Path) -> None:
-        self.moisture_path = moisture_path
+    def __init__(self, moisture_path: Path, flow_m3_per_s: float) -> None:
+        self.moisture_path, self.flow_m3_per_s = moisture_path, flow_m3_per_s
+        self.start_s, self.limit_m3 = 0.0, 0.0
 
     def read_moisture(self) -> float:
         return float(self.moisture_path.read_text())
 
-    def deliver_water(self, volume_m3: float) -> None:
-        print(f"deliver {volume_m3:.3f} m3", flush=True)
+    def read_meter(self) -> float:
+        return min((read_boot_clock() - self.start_s) * self.flow_m3_per_s, self.limit_m3)
 
-    def close_valve(self) -> None:
-        print("close", flush=True)
+    def open_valve(self, volume_m3: float, duration_s: float) -> None:
+        self.start_s, self.limit_m3 = read_boot_clock(), min(volume_m3, duration_s * self.flow_m3_per_s)
+        print(f"open for {volume_m3:.3f} m3", flush=True)
+
+    def is_valve_open(self) -> bool:
+        return self.read_meter() < self.limit_m3
+
+    def close_valve(self) -> float:
+        volume_m3, self.limit_m3 = self.read_meter(), 0.0
+        print(f"close after {volume_m3:.3f} m3", flush=True)
+        return volume_m3
 
 
 @dataclass(frozen=True)
 class OutageSchedule:
-    """Delivers `volume_m3` in each cycle once there has been no binding round for `after_s`.
+    """Delivers `m3_per_hour`, in one portion each cycle, once there has been no binding round for `after_s`.
 
     It keeps a crop alive through a long outage. It is off by default because that water is outside the quota:
-    turn it on only with a volume that the cooperative has set aside. See journal/decisions/client-contract.md.
+    turn it on only with a rate that the cooperative has set aside. See journal/decisions/billing.md.
     """
 
-    volume_m3: float = 0.0
+    m3_per_hour: float = 0.0
     after_s: float = 6 * 3600.0
 
 
-class Checkpoint:
-    """A durable statement that no run has delivered water in `cycles`, except by a round up to `used_round`.
-
-    A missing, damaged or copied file states nothing. It names at most two cycles, so neither does an older disk image.
-    """
-
-    def __init__(self, path: Path | None = None, current_cycle: int = 0) -> None:
-        self.path, self.cycles, self.used_round = path, list[int](), math.inf
-        try:
-            if path:
-                cycles, used_round, change_s = json.loads(path.read_text())
-                # No copy can keep the inode's change time.
-                if abs(path.stat().st_ctime - change_s) < MAX_WRITE_DURATION_S:
-                    self.cycles, self.used_round = list(cycles), float(used_round)
-        except (FileNotFoundError, TypeError, ValueError):
-            pass
-        except OSError:
-            # A later run may read the file, so it blocks the cycles that it may name, and permits no round.
-            self.cycles, self.used_round = [current_cycle, current_cycle + 1], sys.float_info.max
-
-    def permits_round(self, answer: nexmoor.Answer, status: nexmoor.Status) -> bool:
-        """Returns whether the statement proves that no run before it has delivered the round of `answer`."""
-        used_round = self.used_round
-        if used_round == math.inf and status.catch_up_round is not None:
-            # The agent was catching up when the checkpoint was written.
-            used_round = status.catch_up_round - 1
-        return answer.binding_cycle in self.cycles and answer.round > used_round
-
-    def write_statement(self, cycles: list[int], used_round: float) -> None:
-        """Replaces the statement. If the disk fails, the former one stays, since a later run may read it."""
-        try:
-            if self.path:
-                # Unlike a write, the truncation succeeds on a full disk.
-                with self.path.open("w") as file:
-                    os.fsync(file)
-                self.cycles = []
-                with self.path.open("w") as file:
-                    json.dump([cycles, used_round, os.fstat(file.fileno()).st_ctime], file)
-                    file.flush()
-                    self.cycles, self.used_round = cycles, used_round
-                    os.fsync(file)
-        except OSError as error:
-            logger.warning("the checkpoint was not written, so a cycle may be skipped: %s", error)
+class Report(NamedTuple):
+    volume_m3: float
+    cycle: int | None
+    """The cycle of the grant, or None for outage water."""
+    boot_s: float
 
 
-class OutageState:
-    """What a run needs to deliver outage water before it has reached its agent, and so knows no cycle."""
+class ReportQueue:
+    """The reports that the agent has not stored yet. Their files let a later run send them, and permit nothing."""
 
-    def __init__(self, path: Path | None) -> None:
-        self.path, self.period_s = path, math.inf
-        self.may_have_delivered = False
-        """Whether such a delivery may lie in the current cycle."""
-        self.marker_path = ""
-        """A file whose existence states the same to the runs with another `path`."""
-        with contextlib.suppress(OSError, TypeError, ValueError):
-            if path:
-                period_s, self.may_have_delivered, *marker_paths = json.loads(path.read_text())
-                self.period_s, self.marker_path = float(period_s), "".join(marker_paths)
-
-    def record_delivery(self) -> None:
-        """Stores that a delivery follows. `may_have_delivered` tells whether that has succeeded."""
-        self.write_state(self.period_s, True, self.marker_path)
-        with contextlib.suppress(OSError), open(self.marker_path, "w") as file:
-            os.fsync(file)
-
-    def write_state(self, period_s: float, may_have_delivered: bool, marker_path: str) -> None:
-        """Replaces the state if it differs. If the disk fails, the former one stays."""
-        state = period_s, may_have_delivered, marker_path
-        try:
-            if self.path and state != (self.period_s, self.may_have_delivered, self.marker_path):
-                with self.path.open("w") as file:
-                    json.dump(state, file)
-                    file.flush()
-                    os.fsync(file)
-                self.period_s, self.may_have_delivered, self.marker_path = state
-        except OSError as error:
-            logger.warning("%s was not written, so outage water may be skipped: %s", self.path, error)
-
-
-@dataclass
-class MeshState:
-    """The mesh's time and rounds, as the agent last reported them. The device's wall clock is never read."""
-
-    mesh_id: str = ""
-    device_name: str = ""
-    offset_s: float = 0.0
-    used_round: float = math.inf
-    """No binding round up to this one is delivered. A previous run may have delivered any that the agent knew."""
-    checkpoint: Checkpoint = field(default_factory=Checkpoint)
-    inherited_checkpoint: Checkpoint = field(default_factory=Checkpoint)
-    """The previous run's statement, which this run may have replaced under a wrong time."""
-    was_catching_up: bool = False
-    """Whether the agent was catching up at the latest call of `read_status`."""
-    bound_cycle: int | None = None
-    """The latest cycle whose wait has seen a binding answer. A partial one, such as `infeasible`, is no outage either."""
-
-    def read_status(self, agent: nexmoor.Agent) -> nexmoor.Status:
-        # Reading the boot clock first keeps a delayed reply from making the time too early.
-        boot_s = time.clock_gettime(time.CLOCK_BOOTTIME)
-        status = agent.get_status()
-        self.device_name, self.offset_s = str(status.device), status.mesh_time_unix_s - boot_s
-        # An agent that has caught up knows every round that it has offered, in this boot or an earlier one.
-        # Its round falls only if the device has been installed in a new mesh.
-        if status.catch_up_round is not None:
-            if self.was_catching_up and self.used_round == math.inf:
-                # That round has reached the agent after this run's start.
-                self.used_round = status.catch_up_round - 1
-            self.used_round = min(self.used_round, status.round)
-        self.was_catching_up = status.catch_up_round is None
-        return status
-
-    def claim_round(self, agent: nexmoor.Agent, answer: nexmoor.Answer) -> bool:
-        """Marks the binding round of `answer` as used, and returns whether this run may deliver it."""
-        status, checkpoints = self.read_status(agent), (self.checkpoint, self.inherited_checkpoint)
-        is_undelivered = answer.round > self.used_round or any(
-            checkpoint.permits_round(answer, status) for checkpoint in checkpoints
-        )
-        self.used_round = max(self.used_round, answer.round)
-        # The ledger bills no round that a device has missed, and has fetched after a restart of its agent.
-        is_before_boot = answer.round < (status.catch_up_round or 0)
-        return is_undelivered and not (is_before_boot and status.device in answer.absent)
-
-    def get_time_s(self) -> float:
-        """Returns the mesh's Unix time. It keeps running while the agent is down, or this process is paused."""
-        return self.offset_s + time.clock_gettime(time.CLOCK_BOOTTIME)
-
-
-def submit_reading(agent: nexmoor.Agent, device: Device) -> bool:
-    """Returns whether the sensor works. If not, it withdraws the previous reading, which would still count."""
-    try:
-        # The scheduled round counts a stored input too, so no acknowledgment is needed.
-        agent.submit_input({"moisture": device.read_moisture(), **DEMAND_SETTINGS}, timeout_s=0)
-    except nexmoor.NoReplyError as error:
-        # An agent with a slow disk still offers the binding round, which counts this reading or the previous one.
-        logger.warning("the reading may not be stored: %s", error)
-    except (nexmoor.RefusedError, OSError, ValueError) as error:
-        if isinstance(error, nexmoor.RefusedError) and error.status != INVALID_INPUT_STATUS:
-            # The previous reading still counts, so the binding round may allocate water.
-            logger.warning("the reading was not confirmed: %s", error)
-            return True
-        logger.warning("no valid reading: %s", error)
-        with contextlib.suppress(nexmoor.RefusedError, nexmoor.NoReplyError):
-            agent.delete_input(timeout_s=0)
-        return False
-    return True
-
-
-def request_allocation(
-    agent: nexmoor.Agent,
-    device: Device | None,
-    schedule: nexmoor.Schedule,
-    cycle: int,
-    mesh: MeshState | None = None,
-    margin_s: float = 0.0,
-) -> float | None:
-    """Returns the volume to deliver in `cycle`, or None if its binding round did not reach this controller.
-
-    It waits until `margin_s` before the cycle's end, and uses no round that `mesh` marks as used.
-    Without a `device`, it submits no reading.
-    """
-    mesh = mesh or MeshState(used_round=0)
-    try:
-        mesh.read_status(agent)
-        if device and not submit_reading(agent, device):
-            return 0.0
-        # The wait also ends if the mesh's time steps back into an earlier cycle.
-        start_s = schedule.get_cycle_start(cycle) - MAX_TIME_JITTER_S
-        end_s = schedule.get_cycle_start(cycle + 1) - margin_s
-        is_waiting = True
-        while is_waiting:
-            # The last request follows the end of the wait, which a pause may have skipped.
-            is_waiting = start_s <= (now_s := mesh.get_time_s()) < end_s
-            timeout_s = min(end_s - now_s, schedule.period_s / 4, RETRY_INTERVAL_S) if is_waiting else 0.0
+    def __init__(self, directory: Path) -> None:
+        self.directory, self.reports = directory, dict[str, Report]()
+        for path in directory.glob("*.json"):
             try:
-                answer = agent.wait_for_binding_answer("allocation", timeout_s=timeout_s, min_cycle=cycle)
-            except nexmoor.WaitTimeoutError as error:
-                if error.answer.binding_cycle == cycle:
-                    mesh.bound_cycle = cycle
-                mesh.read_status(agent)
-            else:
-                mesh.bound_cycle = cycle
-                # A later cycle's allocation is delivered in that cycle.
-                if answer.binding_cycle != cycle or not mesh.claim_round(agent, answer):
-                    return 0.0
-                return answer.get_settled_scalar()
-        logger.warning("no binding allocation: %s", agent.get_answer("allocation").explanation)
-    except nexmoor.NexmoorError as error:
-        logger.warning("the agent failed: %s", error)
-        return None
-    return 0.0 if mesh.bound_cycle == cycle else None
+                volume_m3, cycle, unix_s = json.loads(path.read_text())
+                boot_s = read_boot_clock() - max(0.0, time.time() - unix_s)
+                self.reports[path.stem] = Report(float(volume_m3), cycle, boot_s)
+            except (OSError, TypeError, ValueError) as error:
+                logger.warning("the report %s cannot be read, so its water is not billed: %s", path, error)
 
-
-def wait_for_schedule(
-    agent: nexmoor.Agent, mesh: MeshState, device: Device, outage: OutageSchedule, state: OutageState
-) -> nexmoor.Schedule:
-    """Returns the agent's schedule. Until then, it delivers outage water once in each period of `state`."""
-    due_s = time.clock_gettime(time.CLOCK_BOOTTIME) + max(outage.after_s, state.period_s)
-    while True:
+    def add_report(self, claim_id: str, volume_m3: float, cycle: int | None) -> None:
+        self.reports[claim_id] = Report(volume_m3, cycle, read_boot_clock())
         try:
-            mesh.read_status(agent)
-            mesh.mesh_id = agent.get_mesh_id()
-            return agent.get_schedule()
+            self.directory.mkdir(exist_ok=True)
+            with (self.directory / f"{claim_id}.json").open("w") as file:
+                json.dump([volume_m3, cycle, time.time()], file)
+                file.flush()
+                os.fsync(file)
+        except OSError as error:
+            logger.warning("the report of %s m3 is kept only in memory: %s", volume_m3, error)
+
+    def send_reports(self, agent: nexmoor.Agent) -> None:
+        """Raises NexmoorError if a report remains."""
+        for claim_id, (volume_m3, cycle, boot_s) in list(self.reports.items()):
+            age_s = read_boot_clock() - boot_s if cycle is None else None
+            try:
+                agent.report_delivery(claim_id, volume_m3, cycle=cycle, age_s=age_s)
+            except nexmoor.RefusedError as error:
+                if error.status not in (HTTPStatus.CONFLICT, HTTPStatus.UNPROCESSABLE_ENTITY):
+                    raise
+                logger.error("the report of %s m3 in cycle %s was refused: %s", volume_m3, cycle, error)
+            del self.reports[claim_id]
+            with contextlib.suppress(OSError):
+                (self.directory / f"{claim_id}.json").unlink()
+
+
+class Controller:
+    def __init__(
+        self, agent: nexmoor.Agent, device: Device, outage: OutageSchedule, report_directory: Path
+    ) -> None:
+        self.agent, self.device, self.outage = agent, device, outage
+        self.queue = ReportQueue(report_directory)
+        self.schedule, self.mesh_offset_s = DEFAULT_SCHEDULE, 0.0
+        self.outage_start_s = read_boot_clock()
+
+    def get_mesh_time(self) -> float:
+        return read_boot_clock() + self.mesh_offset_s
+
+    def get_cycle(self) -> int:
+        return self.schedule.get_cycle(self.get_mesh_time())
+
+    def synchronize_agent(self) -> None:
+        """Reads the mesh's time and schedule, and sends the waiting reports."""
+        # Reading the boot clock first keeps a delayed reply from making the time too early.
+        boot_s = read_boot_clock()
+        offset_s = self.agent.get_status().mesh_time_unix_s - boot_s
+        self.schedule, self.mesh_offset_s = self.agent.get_schedule(), offset_s
+        if self.outage.m3_per_hour > 0:
+            # A hung agent must leave time for the outage water of a short cycle.
+            period_s = self.schedule.period_s
+            self.agent.timeout_s = min(period_s * OUTAGE_FRACTION / 2, REQUEST_TIMEOUT_S)
+        self.queue.send_reports(self.agent)
+
+    def submit_reading(self) -> bool:
+        """Returns whether the sensor works. If not, it withdraws the previous reading, which would still count."""
+        try:
+            # The scheduled round counts a stored input too, so no acknowledgment is needed.
+            self.agent.submit_input({"moisture": self.device.read_moisture(), **DEMAND_SETTINGS}, timeout_s=0)
+            return True
         except nexmoor.NexmoorError as error:
-            logger.warning("no schedule: %s", error)
-        if outage.volume_m3 > 0 and time.clock_gettime(time.CLOCK_BOOTTIME) >= due_s:
-            state.record_delivery()
-            if state.may_have_delivered:
-                device.deliver_water(outage.volume_m3)
-            due_s = time.clock_gettime(time.CLOCK_BOOTTIME) + state.period_s
-        time.sleep(RECONNECT_INTERVAL_S)
-
-
-def wait_for_cycle(
-    agent: nexmoor.Agent, mesh: MeshState, schedule: nexmoor.Schedule, previous_cycle: int | None
-) -> tuple[nexmoor.Schedule, int]:
-    """Returns the schedule, which a fleet change may extend, and the cycle, once that is not `previous_cycle`."""
-    while True:
+            logger.warning("the reading was not stored: %s", error)
+            # After any other failure, the round counts this reading or the previous one.
+            if getattr(error, "status", None) != HTTPStatus.UNPROCESSABLE_ENTITY:
+                return True
+        except (OSError, ValueError) as error:
+            logger.warning("no valid reading: %s", error)
         with contextlib.suppress(nexmoor.NexmoorError):
-            schedule = agent.get_schedule()
-            mesh.read_status(agent)
-        now_s = mesh.get_time_s()
-        if (cycle := schedule.get_cycle(now_s)) != previous_cycle:
-            return schedule, cycle
-        time.sleep(min(max(schedule.get_cycle_end(now_s) - now_s, 0.0), RETRY_INTERVAL_S))
+            self.agent.delete_input(timeout_s=0)
+        return False
 
+    def deliver_water(self, claim_id: str, volume_m3: float, end_boot_s: float, cycle: int | None) -> None:
+        """Delivers up to `volume_m3` until `end_boot_s`, and reports it. `cycle` is None for outage water."""
+        try:
+            if volume_m3 > 0 and (duration_s := end_boot_s - read_boot_clock()) > 0:
+                self.device.open_valve(volume_m3, duration_s)
+                while self.device.is_valve_open() and (duration_s := end_boot_s - read_boot_clock()) > 0:
+                    time.sleep(min(duration_s, POLL_INTERVAL_S))
+                    if cycle is not None:
+                        self.agent.get_status()
+            else:
+                volume_m3 = 0.0
+        except nexmoor.NexmoorError as error:
+            logger.warning("the agent failed, so the valve closes early: %s", error)
+        finally:
+            self.queue.add_report(claim_id, self.device.close_valve() if volume_m3 > 0 else 0.0, cycle)
+            with contextlib.suppress(nexmoor.NexmoorError):
+                self.queue.send_reports(self.agent)
 
-def compute_max_period_s(schedule: nexmoor.Schedule, cycle: int) -> float:
-    """Returns the length of the longest cycle from `cycle` on, including a planned change of the period."""
-    boundaries = [segment.first_cycle for segment in schedule.segments if segment.first_cycle > cycle]
-    cycles = [cycle, *boundaries, *(boundary - 1 for boundary in boundaries)]
-    return round(
-        max(schedule.get_cycle_start(other + 1) - schedule.get_cycle_start(other) for other in cycles), 3
-    )
+    def claim_cycle(self, cycle: int, end_s: float) -> nexmoor.Grant | None:
+        """Claims `cycle` until the mesh time `end_s`. Any sign of its binding round restarts the outage time."""
+        claim_id, is_waiting = uuid.uuid4().hex, True
+        while is_waiting and self.get_cycle() == cycle:
+            # The last request follows the end of the wait, which a pause may have skipped.
+            remaining_s = end_s - self.get_mesh_time()
+            is_waiting, timeout_s = remaining_s > 0, min(max(remaining_s, 0.0), REQUEST_TIMEOUT_S)
+            try:
+                # Outage water is reported first, so that the agent refuses a claim of the same cycle.
+                self.synchronize_agent()
+                grant = self.agent.claim_cycle(claim_id, cycle=cycle, timeout_s=timeout_s)
+            except nexmoor.WaitTimeoutError as error:
+                # A partial binding round, such as an infeasible one, is no outage.
+                if error.answer.binding_cycle == cycle:
+                    self.outage_start_s = read_boot_clock()
+            except nexmoor.NexmoorError as error:
+                logger.warning("cycle %s was not granted: %s", cycle, error)
+                status = getattr(error, "status", None)
+                if (
+                    status == HTTPStatus.INSUFFICIENT_STORAGE
+                    or getattr(error, "code", "") == "already_claimed"
+                ):
+                    self.outage_start_s = read_boot_clock()
+                if status == HTTPStatus.CONFLICT or self.get_mesh_time() >= end_s:
+                    break
+                time.sleep(min(timeout_s, POLL_INTERVAL_S))
+            else:
+                self.outage_start_s = read_boot_clock()
+                return grant
+        return None
 
-
-def run_controller(
-    agent: nexmoor.Agent,
-    device: Device,
-    outage: OutageSchedule,
-    checkpoint_path: Path | None = None,
-    outage_path: Path | None = None,
-) -> None:
-    """Runs until an exception. The mesh's id and the device's name replace `DEVICE_PLACEHOLDER` in `checkpoint_path`."""
-    try:
-        device.close_valve()
-        outage_state, outage_s = OutageState(outage_path), 0.0
-        mesh, delivered_cycles = MeshState(), deque[int](maxlen=MAX_CYCLE_COUNT)
-        schedule = wait_for_schedule(agent, mesh, device, outage, outage_state)
-        marker_path = ""
-        if checkpoint_path:
-            device_id = quote(f"{mesh.mesh_id[:16]}.{mesh.device_name}", safe="")
-            checkpoint_path = checkpoint_path.with_name(
-                checkpoint_path.name.replace(DEVICE_PLACEHOLDER, device_id)
+    def run_cycle(self, cycle: int, is_whole: bool) -> None:
+        """`is_whole` is whether this run has seen the start of `cycle`, so that no earlier run has delivered in it."""
+        start_s, end_s = map(self.schedule.get_cycle_start, (cycle, cycle + 1))
+        outage_m3 = min(self.outage.m3_per_hour * (end_s - start_s) / 3600, DEMAND_SETTINGS["max_m3"])
+        outage_s, previous_start_s = end_s - (end_s - start_s) * OUTAGE_FRACTION, self.outage_start_s
+        has_reading = self.submit_reading()
+        if outage_m3 > 0 and not is_whole and self.get_mesh_time() >= outage_s:
+            # An earlier run may have delivered outage water without reporting it.
+            return
+        is_outage_due = end_s - self.mesh_offset_s - self.outage_start_s >= self.outage.after_s
+        is_outage_due &= outage_m3 > 0 and is_whole and has_reading
+        if grant := self.claim_cycle(cycle, outage_s if is_outage_due else end_s):
+            # The first limit holds after a pause of this process, and the second after a step of the mesh's time.
+            end_boot_s = min(
+                grant.valid_until_unix_s - self.mesh_offset_s, read_boot_clock() + grant.valid_for_s
             )
-            marker_path = f"{checkpoint_path}.outage"
-        mesh.checkpoint = checkpoint = Checkpoint(checkpoint_path, schedule.get_cycle(mesh.get_time_s()))
-        mesh.inherited_checkpoint = copy.copy(checkpoint)
-        # The mesh time may be wrong during an outage, so the latest outage delivery is dated by the boot clock.
-        may_have_delivered = outage_state.may_have_delivered or os.path.exists(marker_path)
-        outage_boot_s = time.clock_gettime(time.CLOCK_BOOTTIME) if may_have_delivered else None
+            self.deliver_water(grant.claim_id, grant.granted if has_reading else 0.0, end_boot_s, grant.cycle)
+        elif (
+            is_outage_due
+            and self.outage_start_s == previous_start_s
+            and outage_s <= self.get_mesh_time() < end_s
+        ):
+            self.deliver_water(uuid.uuid4().hex, outage_m3, end_s - self.mesh_offset_s, None)
 
-        def has_delivery(cycle: int) -> bool:
-            return cycle in delivered_cycles or (
-                outage_boot_s is not None and schedule.get_cycle(mesh.offset_s + outage_boot_s) == cycle
-            )
-
-        # Shortly before a cycle's end, a previous run may have delivered its outage water, so that cycle is skipped.
-        now_s = mesh.get_time_s()
-        cycle: int | None = schedule.get_cycle(now_s)
-        if outage.volume_m3 == 0 or schedule.get_cycle_end(now_s) - now_s > OUTAGE_MARGIN_S:
-            cycle = None
+    def run_cycles(self) -> None:
+        """Runs until an exception."""
+        self.device.close_valve()
+        previous_cycle = None
         while True:
-            previous_cycle, (schedule, cycle) = cycle, wait_for_cycle(agent, mesh, schedule, cycle)
-            start_s, end_s = schedule.get_cycle_start(cycle), schedule.get_cycle_start(cycle + 1)
-            if outage.volume_m3 > 0:
-                # The timeout stays below `margin_s`, so that the last request ends within a short cycle too.
-                agent.timeout_s = min((end_s - start_s) / 5, REQUEST_TIMEOUT_S)
-            if outage.volume_m3 > 0 or outage_state.period_s < math.inf:
-                is_delivered = outage_state.may_have_delivered and has_delivery(cycle)
-                outage_state.write_state(compute_max_period_s(schedule, cycle), is_delivered, marker_path)
-            if not has_delivery(cycle):
-                with contextlib.suppress(OSError):
-                    os.remove(marker_path)
-            cycles = [other for other in (cycle, cycle + 1) if not has_delivery(other)]
-            # A previous run's statement on this cycle has an earlier round, so it stays until the wait has ended.
-            is_inherited = previous_cycle is None and cycle in checkpoint.cycles
-            if not is_inherited:
-                checkpoint.write_statement(cycles, mesh.used_round)
-            # After its start, a pause or a step of the time, this controller has not watched the whole cycle.
-            is_watched = previous_cycle == cycle - 1
-            outage_s += (end_s - start_s) * is_watched
-            is_outage_due = outage.volume_m3 > 0 and is_watched and outage_s >= outage.after_s
-            # Outage water is delivered shortly before the cycle's end, since the binding round may come until then.
-            margin_s = min((end_s - start_s) / 4, OUTAGE_MARGIN_S) * is_outage_due
-            volume_m3 = request_allocation(agent, device, schedule, cycle, mesh, margin_s)
-            is_closed = volume_m3 is None and not is_outage_due
-            if is_closed:
-                device.close_valve()
-            # An agent that restarts within the cycle still offers its round, and the ledger bills that water.
-            while volume_m3 is None and start_s <= (now_s := mesh.get_time_s()) < end_s - margin_s:
-                time.sleep(min(RECONNECT_INTERVAL_S, end_s - margin_s - now_s))
-                volume_m3 = request_allocation(agent, device, schedule, cycle, mesh, margin_s)
-            if volume_m3 is None and mesh.bound_cycle != cycle and is_outage_due:
-                volume_m3 = outage.volume_m3
-            if cycle in checkpoint.cycles and (volume_m3 or cycle + 1 not in checkpoint.cycles):
-                checkpoint.write_statement([other for other in cycles if other > cycle], mesh.used_round)
-            is_blocked = has_delivery(cycle) or cycle in checkpoint.cycles
-            if volume_m3 and not is_blocked and schedule.get_cycle(mesh.get_time_s()) == cycle:
-                device.deliver_water(volume_m3)
-                if mesh.bound_cycle == cycle:
-                    delivered_cycles.append(cycle)
-                else:
-                    outage_boot_s = time.clock_gettime(time.CLOCK_BOOTTIME)
-            elif not is_closed:
-                device.close_valve()
-            # After a failure of the sensor, the binding round still decides whether this cycle is an outage.
-            if outage.volume_m3 > 0 and volume_m3 == 0 and mesh.bound_cycle != cycle:
-                request_allocation(agent, None, schedule, cycle, mesh)
-            if mesh.bound_cycle == cycle:
-                outage_s = 0.0
-    finally:
-        device.close_valve()
+            with contextlib.suppress(nexmoor.NexmoorError):
+                self.synchronize_agent()
+            if (cycle := self.get_cycle()) != previous_cycle:
+                self.run_cycle(cycle, is_whole=previous_cycle == cycle - 1)
+                previous_cycle = cycle
+            else:
+                remaining_s = self.schedule.get_cycle_start(cycle + 1) - self.get_mesh_time()
+                time.sleep(min(max(remaining_s, 0.0), REQUEST_TIMEOUT_S))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description="Opens a valve by the mesh's binding allocation.")
     parser.add_argument("moisture_file", type=Path, help="a text file that holds the moisture, from 0 to 1")
     parser.add_argument("--agent", default="127.0.0.1:7411", help="the agent's HOST:PORT")
+    parser.add_argument("--flow-m3-per-s", type=float, default=0.1, help="the flow of the simulated valve")
     parser.add_argument(
-        "--outage-m3",
+        "--outage-m3-per-hour",
         type=float,
-        default=OutageSchedule.volume_m3,
-        help="the volume of each cycle in a long outage, outside the quota",
+        default=OutageSchedule.m3_per_hour,
+        help="the water in a long outage, outside the quota",
     )
     parser.add_argument(
         "--outage-after-s",
         type=float,
         default=OutageSchedule.after_s,
-        help="the time without a binding round until --outage-m3 applies",
+        help="the time without a binding round until --outage-m3-per-hour applies",
     )
+    # Otherwise the former option --outage-m3, a volume for each cycle, would pass as an abbreviation.
+    parser.allow_abbrev = False
     arguments = parser.parse_args()
-    outage = OutageSchedule(arguments.outage_m3, arguments.outage_after_s)
-    if not (0 <= outage.volume_m3 <= DEMAND_SETTINGS["max_m3"] and 0 <= outage.after_s < math.inf):
+    outage = OutageSchedule(arguments.outage_m3_per_hour, arguments.outage_after_s)
+    if not (0 <= outage.m3_per_hour < math.inf and outage.after_s >= 0 and arguments.flow_m3_per_s > 0):
         parser.error(
-            f"--outage-m3 must be from 0 to {DEMAND_SETTINGS['max_m3']}, and --outage-after-s at least 0"
+            "--outage-m3-per-hour and --outage-after-s must be at least 0, and --flow-m3-per-s above 0"
         )
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     agent = nexmoor.Agent(arguments.agent, timeout_s=REQUEST_TIMEOUT_S)
-    device = FileDevice(arguments.moisture_file)
-    checkpoint_path = STATE_DIRECTORY / f"valve.{DEVICE_PLACEHOLDER}.checkpoint"
-    outage_path = Path(f"{arguments.moisture_file}.{agent.address}.outage")
-    run_controller(agent, device, outage, checkpoint_path, outage_path)
+    device = FileDevice(arguments.moisture_file, arguments.flow_m3_per_s)
+    Controller(agent, device, outage, Path(f"{arguments.moisture_file}.unreported")).run_cycles()
 
 
 if __name__ == "__main__":

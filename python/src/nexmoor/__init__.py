@@ -5,7 +5,19 @@
 
 from .agent import Agent
 from .deployment import Deployment
-from .documents import Answer, Delivery, DeviceName, Neighbor, Problem, Receipt, Schedule, Status, Version
+from .documents import (
+    Answer,
+    Delivery,
+    DeliveryReceipt,
+    DeviceName,
+    Grant,
+    Neighbor,
+    Problem,
+    Receipt,
+    Schedule,
+    Status,
+    Version,
+)
 from .errors import CommandError, NexmoorError, NoReplyError, RefusedError, WaitTimeoutError
 from .local_mesh import LocalMesh
 from .simulation import SimulatedAnswer, SimulationResult, simulate
@@ -16,8 +28,10 @@ __all__ = [
     "Answer",
     "CommandError",
     "Delivery",
+    "DeliveryReceipt",
     "Deployment",
     "DeviceName",
+    "Grant",
     "LocalMesh",
     "Neighbor",
     "NexmoorError",

@@ -8,7 +8,17 @@ from pathlib import Path
 from urllib.parse import quote, urlencode
 
 from .binary import run_command
-from .documents import Answer, Delivery, DeviceName, Receipt, Schedule, Status, Version
+from .documents import (
+    Answer,
+    Delivery,
+    DeliveryReceipt,
+    DeviceName,
+    Grant,
+    Receipt,
+    Schedule,
+    Status,
+    Version,
+)
 from .errors import RefusedError
 from .transport import Transport, encode_value
 from .values import InputValues, flatten_input
@@ -172,6 +182,29 @@ class Agent:
         query = urlencode({"timeout_s": timeout_s, "min_cycle": min_cycle})
         path = f"{format_path('binding', stage)}/wait?{query}"
         return Answer.from_json(self._transport.request_json("POST", path, wait_s=timeout_s))
+
+    def claim_cycle(self, claim_id: str, *, cycle: int | None = None, timeout_s: float = 30.0) -> Grant:
+        """Waits for the binding allocation of `cycle`, by default the current one, and claims it.
+
+        Use a new random `claim_id` for each delivery, and the same one to retry after NoReplyError. Raises
+        WaitTimeoutError without a settled allocation, and RefusedError with the status 409 if this caller must not
+        deliver the cycle, as when another `claim_id` has it.
+        """
+        body = encode_value({"claim_id": claim_id} | ({} if cycle is None else {"cycle": cycle}))
+        path = f"/v1/claims?{urlencode({'timeout_s': timeout_s})}"
+        return Grant.from_json(self._transport.request_json("POST", path, body, wait_s=timeout_s))
+
+    def report_delivery(
+        self, claim_id: str, delivered: float, *, cycle: int | None = None, age_s: float | None = None
+    ) -> DeliveryReceipt:
+        """Reports the final volume of `claim_id`, which the ledger bills. Repeating the call is harmless.
+
+        Pass the grant's `cycle`. For water without a grant, pass a new `claim_id`, and `age_s`, the time since
+        the delivery.
+        """
+        fields = {"claim_id": claim_id, "delivered": delivered, "cycle": cycle, "age_s": age_s}
+        body = encode_value({name: value for name, value in fields.items() if value is not None})
+        return DeliveryReceipt.from_json(self._transport.request_json("POST", "/v1/deliveries", body))
 
     def stream_answers(self) -> Generator[Answer, None, None]:
         """Yields the current answer of each stage, and then each change. A slow reader skips some."""

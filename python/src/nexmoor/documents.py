@@ -74,6 +74,41 @@ class Answer:
 
 
 @dataclass(frozen=True)
+class Grant:
+    """The permission to deliver up to `granted` once, within `cycle`. It requires one report, even of 0."""
+
+    claim_id: str
+    stage: str
+    cycle: int
+    round: int
+    allocated: float
+    granted: float
+    """At most `allocated`, and at most what the device's latest stored input allows."""
+    valid_until_unix_s: float
+    """The cycle's end, in the time of `Status.mesh_time_unix_s`."""
+    valid_for_s: float
+    """The rest of the cycle when the agent replied."""
+
+    @classmethod
+    def from_json(cls, document: dict[str, Any]) -> Self:
+        return cls(**select_fields(cls, document))
+
+
+@dataclass(frozen=True)
+class DeliveryReceipt:
+    """A report that the agent has stored durably. `granted` is None for water without a grant."""
+
+    claim_id: str
+    cycle: int
+    delivered: float
+    granted: float | None
+
+    @classmethod
+    def from_json(cls, document: dict[str, Any]) -> Self:
+        return cls(**select_fields(cls, document))
+
+
+@dataclass(frozen=True)
 class Neighbor:
     """One neighbor, as a device sees it."""
 
