@@ -12,6 +12,8 @@ mod replica;
 mod replication;
 mod report;
 mod summary;
+#[cfg(test)]
+mod tests;
 
 use core::task::Poll;
 

@@ -54,16 +54,27 @@ impl TestMesh {
     }
 
     pub fn with_settings(device_count: usize, settings: &[(&str, &str)]) -> Self {
+        Self::with_addresses(&Self::select_addresses(device_count), settings)
+    }
+
+    pub fn with_workflow(device_count: usize, workflow: &str) -> Self {
+        Self::plan_ring(&Self::select_addresses(device_count), workflow, &[])
+    }
+
+    fn select_addresses(device_count: usize) -> Vec<SocketAddr> {
         // A random loopback address keeps parallel tests from taking a port while its agent is down.
         let [second, third, ..] = nexmoor::agent::generate_secret().unwrap();
         let sockets: Vec<_> = (0..device_count)
             .map(|_| UdpSocket::bind(format!("127.{second}.{third}.2:0")).unwrap())
             .collect();
-        let addresses: Vec<_> = sockets.into_iter().map(|socket| socket.local_addr().unwrap()).collect();
-        Self::with_addresses(&addresses, settings)
+        sockets.into_iter().map(|socket| socket.local_addr().unwrap()).collect()
     }
 
     pub fn with_addresses(addresses: &[impl std::fmt::Display], settings: &[(&str, &str)]) -> Self {
+        Self::plan_ring(addresses, WORKFLOW, settings)
+    }
+
+    fn plan_ring(addresses: &[impl std::fmt::Display], workflow: &str, settings: &[(&str, &str)]) -> Self {
         let (directory, device_count) = (TestDirectory::new(), addresses.len());
         let write_file = |name, content: &str| std::fs::write(directory.get_path(name), content).unwrap();
         let nodes = (0..).zip(addresses).map(|(name, address)| format!("{name},{address}\n"));
@@ -71,7 +82,7 @@ impl TestMesh {
         let link_count = if device_count > 2 { device_count } else { device_count - 1 };
         let links = (0..link_count).map(|index| format!("{index},{},0,1\n", (index + 1) % device_count));
         write_file("links.csv", &format!("node_a,node_b,loss,delay_ms\n{}", links.collect::<String>()));
-        write_file("workflow.toml", WORKFLOW);
+        write_file("workflow.toml", workflow);
         let settings: Vec<_> =
             settings.iter().map(|(key, value)| (key.to_string(), value.to_string())).collect();
         let deployment = Deployment::read_directory(&directory.get_path("."), &settings).unwrap();

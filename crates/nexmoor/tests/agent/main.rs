@@ -5,6 +5,7 @@ mod addresses;
 mod answers;
 mod archive_files;
 mod arrival_time;
+mod claims;
 mod command_history;
 mod command_recovery;
 mod commands;

@@ -30,7 +30,8 @@ use crate::handle::AgentHandle;
 pub(crate) const MAX_CONNECTION_COUNT: usize = 256;
 const RESERVE_CONNECTION_COUNT: usize = 64;
 /// `nexmoor set-parameter` reads the status before it submits, and `nexmoor suspend` the mesh too.
-const RESERVE_PATHS: [&str; 5] = ["/v1/input", "/v1/parameters", "/v1/suspension", "/v1/status", "/v1/mesh"];
+const RESERVE_PATHS: [&str; 6] =
+    ["/v1/input", "/v1/deliveries", "/v1/parameters", "/v1/suspension", "/v1/status", "/v1/mesh"];
 /// How long a client must have read nothing before its connection may be replaced.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds a request's header, and what is queued for a slow reader in the process and in the kernel.
