@@ -65,6 +65,7 @@ class Schedule:
         if isinstance(mesh, PlainMesh):
             for device in self.deployment.members:
                 mesh.start_agent(device)
+            mesh.start_log(self.deployment.members[0])
         for device in self.deployment.members:
             self.clients.submit_input(device, self.generator, waits=False)
         self.clients.submit_quota(0, self.generator)

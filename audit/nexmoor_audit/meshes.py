@@ -66,6 +66,17 @@ class PlainMesh:
         self.api_addresses[device] = read_document(process)["api_address"]
         self.record.end_outage("stopped", device)
 
+    def start_log(self, device: int) -> None:
+        """Runs `nexmoor start` at the agent of `device`."""
+        command = [
+            str(self.binary),
+            "start",
+            str(self.directory / "plan"),
+            "--agent",
+            self.api_addresses[device],
+        ]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
     def kill_agent(self, device: int, signal_number: int = signal.SIGKILL) -> None:
         self.record.begin_outage("stopped", device)
         self.processes[device].send_signal(signal_number)

@@ -34,7 +34,6 @@ static CONFIG: LazyLock<AgentConfig> = LazyLock::new(|| {
         node: NodeId(index as u32),
         keys: identity.keys,
         stored_state: Some(state),
-        is_first_start: false,
         seed: [1; 32],
         verifier: Arc::new(SoftwareVerifier),
     }

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use nexmoor_agent::CachingVerifier;
 use nexmoor_core::agent::harness::{Harness, Stimulus};
-use nexmoor_core::crypto::{Digest, PublicKey, Signature, SoftwareVerifier, Verifier};
 use nexmoor_core::command::{Assignment, OperatorCommand};
+use nexmoor_core::crypto::{Digest, PublicKey, Signature, SoftwareVerifier, Verifier};
+use nexmoor_core::founding::{CouncilDisks, SignedStart, StartPlan, plan_start};
 use nexmoor_core::pubsub::TagValue;
 use nexmoor_core::{AgentConfig, Answer, Event, Instant, NodeId};
 use nexmoor_plan::{KeySource, Plan, build_plan};
@@ -62,6 +63,8 @@ impl Trace {
 pub struct Recording {
     /// The plan.
     pub plan: Plan,
+    /// The start, which every device gets first.
+    start: Arc<SignedStart>,
     /// The parameter that device 0 submits.
     pub quota: OperatorCommand,
     /// The trace of each device.
@@ -70,6 +73,32 @@ pub struct Recording {
 
 static RECORDINGS: LazyLock<[Recording; 2]> =
     LazyLock::new(|| ["jacobi", "direct"].map(Recording::record_run));
+
+fn build_config(plan: &Plan, node: NodeId, corrupt_nodes: &[NodeId]) -> AgentConfig {
+    let devices = &plan.mesh.get_manifest().devices;
+    let keys = corrupt_nodes.iter().map(|node| devices[node.to_index()].signing_key);
+    AgentConfig {
+        mesh: plan.mesh.clone(),
+        signed_manifest: plan.signed_manifest.clone(),
+        stages: plan.stages.clone(),
+        node,
+        keys: plan.device_keys[node.to_index()].clone(),
+        stored_state: None,
+        seed: [node.0 as u8; 32],
+        verifier: Arc::new(CorruptKeys(keys.collect())),
+    }
+}
+
+/// Returns the start of `plan`. A device's nonce follows from its seed, so every run has the same.
+fn sign_start(plan: &Plan) -> Arc<SignedStart> {
+    let describe_disk =
+        |node| (node, Harness::new(&build_config(plan, node, &[]), Duration::ZERO).unwrap().describe_disk());
+    let disks = CouncilDisks { reports: plan.mesh.get_nodes().map(describe_disk).collect() };
+    let Ok(StartPlan::Sign(list)) = plan_start(&plan.mesh, None, &disks) else {
+        panic!("the disks are not empty")
+    };
+    Arc::new(SignedStart::sign(list, plan.mesh.get_manifest(), &plan.operator_key))
+}
 
 impl Recording {
     /// Returns the recording of one method of the last stage, and one of its devices.
@@ -80,24 +109,12 @@ impl Recording {
 
     /// Returns the configuration of `node`, which accepts any signature of `corrupt_nodes`.
     pub fn build_config(&self, node: NodeId, corrupt_nodes: &[NodeId]) -> AgentConfig {
-        let devices = &self.plan.mesh.get_manifest().devices;
-        let keys = corrupt_nodes.iter().map(|node| devices[node.to_index()].signing_key);
-        AgentConfig {
-            mesh: self.plan.mesh.clone(),
-            signed_manifest: self.plan.signed_manifest.clone(),
-            stages: self.plan.stages.clone(),
-            node,
-            keys: self.plan.device_keys[node.to_index()].clone(),
-            stored_state: None,
-            is_first_start: true,
-            seed: [node.0 as u8; 32],
-            verifier: Arc::new(CorruptKeys(keys.collect())),
-        }
+        build_config(&self.plan, node, corrupt_nodes)
     }
 
     fn list_first_stimuli(&self, node: NodeId) -> Vec<Stimulus> {
-        let mut stimuli =
-            Vec::from_iter((0..self.plan.mesh.get_neighbors(node).len()).map(Stimulus::Connection));
+        let mut stimuli = vec![Stimulus::Start(self.start.clone())];
+        stimuli.extend((0..self.plan.mesh.get_neighbors(node).len()).map(Stimulus::Connection));
         stimuli.extend([
             Stimulus::Input(vec![0.2 + 0.02 * f64::from(node.0), 1.0, 1.0, 4.0]),
             Stimulus::Publication("tag", TagValue { is_json: true, bytes: [b'1'].into() }),
@@ -159,9 +176,15 @@ impl Recording {
         let registry = nexmoor_processors::build_registry();
         let plan =
             build_plan(&create_scenario(method).deployment, &registry, KeySource::Seeded(SEED)).unwrap();
-        let log_id = nexmoor_core::LogId::from_earlier_release(plan.mesh.get_manifest());
-        let quota = OperatorCommand::sign(&plan.operator_key, log_id, 0, Assignment::Parameter("quota_m3".into(), Some(12.0)));
-        let recording = Self { plan, quota, traces: Vec::new() };
+        let start = sign_start(&plan);
+        let log_id = start.list.compute_log_id();
+        let quota = OperatorCommand::sign(
+            &plan.operator_key,
+            log_id,
+            0,
+            Assignment::Parameter("quota_m3".into(), Some(12.0)),
+        );
+        let recording = Self { plan, start, quota, traces: Vec::new() };
         let traces = recording.run_mesh(&[], |_, bytes| vec![bytes]);
         let is_settled = |trace: &Trace| trace.settled_answers.iter().any(|answer| answer.stage_index == 2);
         assert!(traces.iter().all(is_settled), "the recording of {method} did not settle");

@@ -1,25 +1,43 @@
 # The first start
 
-**Problem.** Release 7fad743 could not tell a new disk from a wiped one. With 9 of 10 devices wiped, they started the rounds anew in 5 of 13 runs, and settled without the acknowledged inputs.
+**Problem.** An agent cannot tell a new disk from a wiped one. In release 7fad743, 9 wiped devices of 10 started the rounds anew in 5 of 13 runs, and settled without the acknowledged inputs.
+
+## What failed first: tokens
+
+Up to 8b27465, `plan` wrote a token with each new key, and the agent deleted it with its first write. We had rejected an operator's command, because it adds a step that ends up in reinstallation scripts.
+That guess was wrong in two ways. A token is copied far more easily than a command is repeated: 9 of 10 devices that were reinstalled from the plan founded a second log in 8 of 8 runs.
+And a command can refuse its own repetition, which a file cannot.
+
+Tokens also needed more and more machinery: neighbors that race to send a decision to a marked device, a list of unheard members in every proposal, a check of the device's entry for older logs,
+the founders in every manifest, `init`, and commands that delete the plan's tokens. Epochs had a second mechanism, unsigned invitations, and a mesh of two a third, in which one member remembered for the other.
+Each left a bug open: [copied tokens](../bugs/rounds/K-A3.md), [a forged invitation](../bugs/rounds/K-B6.md) and [a round decided again](../bugs/rounds/K-B2.md).
 
 | option | why not |
 | --- | --- |
 | Ask the neighbors whether a round has run. | It rests on a timeout: the one intact device may be slow or cut off. |
-| Mark the device directory once the agent has run. | It may be read-only, and the meshes of earlier releases have no mark. |
-| Require `nexmoor init` on every device. | It adds a step to every deployment, which ends up in the script that also reinstalls lost devices. |
-| Delete a token, and then write the state. | A crash between the two turns a new disk into a lost one, and a power failure during commissioning can do that to a whole council. |
+| Let tokens expire. | It rests on a clock, and a quick reinstallation still passes. |
+| Found the log only with every device present. | One dead device stops an installation, and reinstalling all of them still founds a second log. |
+| Sign nonces that the disks store. | An image from before the start repeats its nonce, and the replayed list admits it. The model check then finds two decisions of the first round, with three members. |
+| List every device. | At 4,000 devices the list has 32 kB, and would cross every link. Only the council's 16 members must vote before a round can confirm a disk. |
+| Start from `update-manifest` or the first `set-parameter`. | A copy of the plan directory from before the start would then start a second log as a side effect. |
+| Let added devices vote in a log migration without the operator. | With three members and three added devices: two members miss the decision, the added devices are reinstalled, and together they decide the migration again. |
+| Give each epoch a new log id. | An epoch without empty disks has no list to hash, and ledgers and signed commands would each need a chain of ids. |
+| Put the log id into every proposal. | It costs bytes in every round, and an ordinary device holds no decision, so it would still need the flood. |
 
-**Chosen.** `plan` writes a token with each new key. The first write stores the state, deletes the token durably, and only then reports success. No vote precedes that report, so a token proves that
-the device has not voted, and every crash leaves the token or the state. A token that the agent cannot delete does not count.
+## Chosen
 
-**Cost.** A never-started plan of an earlier release looks exactly like a mesh whose disks were all wiped, so it needs `nexmoor init` or a new epoch. A copy of a token that is
-installed again is a rolled-back disk: 9 of 10 devices that were reinstalled from the plan founded a second log in 8 of 8 runs. Their disks equal those of a first start, so no agent can
-tell, and there are two defenses. A neighbor with a decision sends it when a marked device connects, which is a race. And the operator's commands delete the plan's tokens once a round has acknowledged
-an order, which leaves only backups and meshes that never get an order. Tokens that expire would make a slow rollout need a new epoch, and founding by the whole council would let one dead device stop a new mesh.
+`nexmoor start` polls the council for nonces that exist only in memory, and the operator signs that list ([F1](../../docs/protocol.md#empty-disks)). The same list admits the empty disks of an epoch,
+and the added devices of a plan whose council needs them. The plan directory records the start before the list leaves the command, so an interrupted command sends the same list again.
 
-## A council without a spare
+A hello already had a hash of the flooded state. The start is mixed into that hash, so a running mesh sends no further byte.
 
-One search seed in 50,000 decided a round twice: of two devices, one had an empty disk and the other an old copy. No disk remembered the later rounds, so that state
-equals one in which a single disk was emptied and nothing else happened. Either the mesh recovers from both, or from neither. We kept the recovery, since an emptied disk is
-the common fault. The planner had reported that such a council tolerates one rolled-back disk, so the seed was inside the stated assumptions. It now reports none.
-The search still rolls back one disk of two, as long as the other is intact.
+The simulator's operator hands the start to the devices directly, by the product's rules, so a run begins at the moment of its start. Tests of the poll and the flood use `Simulation::start_mesh`.
+
+## Costs
+
+- Every deployment has one more command, and so has every epoch.
+- A mesh of one or two devices needs an epoch after a lost disk. The former recovery could not be told from the history that decided a round twice.
+- A council member that was not listed votes only after a round has confirmed it. If the listed members lose their quorum before that, the installation needs an epoch.
+- A device outside the council cannot know that its disk is the first, so it replies 503 in place of 202 until its first round.
+- An upgraded mesh has no signed start. A disk that joins it later assumes the id that follows from the recovery key, but gives that up for a signed start, since a corrupt neighbor could have withheld one.
+  So only the disks that took part in the upgrade, or in a later start, report a second start of such a mesh as a conflict.

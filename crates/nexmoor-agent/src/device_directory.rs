@@ -62,7 +62,7 @@ struct OperatorKeyFile {
     operator_secret: [u8; 32],
 }
 
-/// A directory that holds `manifest.bin` and `device.key`, and until the first start, the token `first-start`.
+/// A directory that holds `manifest.bin` and `device.key`.
 #[derive(Clone, Debug)]
 pub struct DeviceDirectory {
     path: PathBuf,
@@ -233,4 +233,14 @@ fn write_temporary_file(path: &Path, content: &[u8], mode: u32) -> io::Result<Na
 pub(crate) fn replace_file(path: &Path, content: &[u8], mode: u32) -> Result<(), FileError> {
     let file = write_temporary_file(path, content, mode).map_err(|error| FileError::new(path, error))?;
     file.persist(path).map(drop).map_err(|error| FileError::new(path, error.error))
+}
+
+pub(crate) fn replace_file_durably(path: &Path, content: &[u8], mode: u32) -> Result<(), FileError> {
+    let write_file = || {
+        let file = write_temporary_file(path, content, mode)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        fs::File::open(get_parent_directory(path))?.sync_all()
+    };
+    write_file().map_err(|error| FileError::new(path, error))
 }

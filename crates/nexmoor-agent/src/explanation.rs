@@ -18,7 +18,7 @@ pub fn explain_reason(reason: Reason) -> Explanation {
     let (cause, remedy) = match reason {
         Reason::CatchingUp => (
             "The agent has started and waits for a decided round that confirms it.",
-            "Wait for that round. If it persists, read the problems in `nexmoor status`.",
+            "Wait for that round. A new mesh needs `nexmoor start` first. If it persists, read the problems in `nexmoor status`.",
         ),
         Reason::NoRound => (
             "The round has not started, or its result has not arrived yet.",

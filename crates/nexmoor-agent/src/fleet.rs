@@ -376,7 +376,6 @@ impl Fleet {
             node,
             keys,
             stored_state: None,
-            is_first_start: false,
             seed,
             verifier,
         })

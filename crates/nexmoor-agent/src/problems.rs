@@ -33,7 +33,7 @@ pub(crate) fn find_problems(
             "switch_pending",
             format!("The manifest's first decision waits for some of these devices: {names}."),
             "If this lasts, restore them, or plan a new epoch with `--lost` for them and for the earlier lost devices. \
-             A wiped device joins an epoch once `nexmoor update-manifest` has reached an agent that still runs.",
+             Added and wiped members of the council vote only after `nexmoor start`.",
         );
     }
     if !members_with_disk_faults.is_empty() {
@@ -131,7 +131,18 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
                  by itself, so no round starts.",
                 status.manifest_version
             ),
-            "Turn the retired and replaced devices off. Then run `nexmoor plan --new-epoch` and `nexmoor update-manifest`.",
+            "Turn the retired and replaced devices off. Then run `nexmoor plan --new-epoch`, `nexmoor update-manifest` and \
+             `nexmoor start`.",
+        );
+    }
+    if status.log_id.is_none() {
+        return add_problem(
+            "not_started",
+            "The mesh has not been started, or this device has an empty disk and has not heard of the start."
+                .into(),
+            "If the mesh is new, run `nexmoor start PLAN_DIRECTORY` once its agents run. If it has run before, check \
+             this device's links. If it has lost all of its disks, start a new epoch: `nexmoor plan --new-epoch`, then \
+             `nexmoor update-manifest` and `nexmoor start`.",
         );
     }
     // A wiped council member is out of contact for as long as the log stalls, whatever its radio does.
@@ -163,10 +174,11 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
             "log_stalled",
             format!(
                 "No round is being decided. The council ({names}) may have lost its quorum of {quorum}: a member \
-                 cannot vote if it is dead, cut off from this device, or has a full or wiped disk or no first-start token."
+                 cannot vote if it is dead, cut off from this device, or has a full or wiped disk."
             ),
-            "Restore the members' power and links. If that cannot give a quorum with intact disks, start a new epoch: \
-             `nexmoor plan --new-epoch`, with `--lost` for the dead devices, and then `nexmoor update-manifest`.",
+            "Restore the members' power and links. After a new epoch, or a plan that adds members, run `nexmoor start`. If \
+             that cannot give a quorum, start a new epoch: `nexmoor plan --new-epoch`, with `--lost` for the dead \
+             devices, then `nexmoor update-manifest` and `nexmoor start`.",
         );
     }
     if status.is_airtime_exhausted {
@@ -217,6 +229,16 @@ fn find_neighbor_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
                 "neighbor_unresponsive",
                 format!("Neighbor {name} does not respond."),
                 "Check its power, its agent and the radio link.",
+            );
+        } else if let Some(log_id) = &neighbor.conflicting_log_id {
+            add_problem(
+                "log_conflict",
+                format!(
+                    "Neighbor {name} belongs to log {log_id} by another start than this device, so their link is unused. \
+                     The mesh was started twice, from two copies of its plan directory."
+                ),
+                "Stop every agent of the start that you give up, and empty their data directories. If the others have no \
+                 quorum, start a new epoch from the plan directory that recorded their start.",
             );
         } else if !neighbor.manifest_conflicts.is_empty() {
             let (version, parts) = (status.manifest_version, neighbor.manifest_conflicts.join(", "));

@@ -20,7 +20,6 @@ use tracing::info;
 use crate::api::{self, AccessPolicy};
 use crate::archive_files::ArchiveWriter;
 use crate::driver::Driver;
-use crate::first_start::FirstStartTokens;
 use crate::fleet::Fleet;
 use crate::handle::AgentHandle;
 use crate::storage::{Store, Writer};
@@ -126,13 +125,9 @@ impl AgentServer {
         options.device_directory.warn_about_exposed_key();
         let (store, recovery) = Store::open(&options.data_directory)?;
         let device = DeviceName(identity.name.clone());
-        let tokens =
-            FirstStartTokens::find([options.device_directory.get_path(), &options.data_directory], &identity);
-        let is_first_start = !tokens.is_empty() && !recovery.has_completed_write;
         let mut fleet = Fleet::new(&options, identity, registry);
         let (newest, manifest_damage) = fleet.read_newest_manifest(&options.device_directory)?;
-        let config =
-            AgentConfig { stored_state: recovery.state, is_first_start, ..fleet.build_config(newest)? };
+        let config = AgentConfig { stored_state: recovery.state, ..fleet.build_config(newest)? };
         let (mesh, node) = (config.mesh.clone(), config.node);
         let links = bind_links(options.udp_address.clone(), &hooks, &mesh, node)?;
         if options.udp_address.is_none() && hooks.get_address(&mesh, node) == NoHooks.get_address(&mesh, node)
@@ -154,7 +149,7 @@ impl AgentServer {
         hooks.configure_agent(&mut agent, &mesh, node);
         let hook_routes = hooks.build_routes();
         let initial_state = agent.poll_write().expect("every start stores its boot id");
-        let writer = Writer::spawn(store, tokens, initial_state.clone())?;
+        let writer = Writer::spawn(store)?;
         let archive_writer = ArchiveWriter::spawn(options.data_directory, fleet.get_recovery_key())?;
         let mut driver = Driver::new(agent, fleet, links, (writer, archive_writer), Box::new(hooks));
         driver.start_write(initial_state);

@@ -3,10 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nexmoor_core::manifest::{
-    Committee, CycleReset, Epoch, KeyHistory, KeyPrefix, Lineage, ParameterHistory,
-};
-use nexmoor_core::wire::{FormerCommittee, NodeSet, Threshold};
+use nexmoor_core::manifest::{CycleReset, Epoch, KeyHistory, KeyPrefix, Lineage, ParameterHistory};
+use nexmoor_core::wire::{NodeSet, Threshold};
 use nexmoor_core::{Manifest, Mesh, NodeId};
 
 use crate::PlanError;
@@ -62,13 +60,6 @@ pub(crate) fn build_lineage(
     let added =
         (0..manifest.devices.len() as u32).map(NodeId).filter(|node| !continuing.contains(*node)).collect();
     let parameter_history = ParameterHistory::from_predecessor(previous, manifest);
-    // A manifest of release 0.3.0 names no founders, so its endorsers stand for them.
-    let mut founders = previous.lineage.founders.clone().unwrap_or_else(|| FormerCommittee {
-        members: incumbents.iter().copied().filter(|node| !previous.lineage.added.contains(*node)).collect(),
-        ..(&Committee::new(incumbents.clone())).into()
-    });
-    founders.members =
-        founders.members.iter().filter_map(convert_node).filter(|node| !lost.contains(*node)).collect();
     let epoch_version = previous.lineage.epoch.map_or(0, |epoch| epoch.first_version);
     let formerly_lost = (previous.lineage.formerly_lost.iter().copied())
         .chain(previous.lineage.lost.iter().map(|node| (node, epoch_version)))
@@ -87,7 +78,7 @@ pub(crate) fn build_lineage(
         lost,
         epoch,
         parameter_history,
-        founders: Some(founders),
+        founders: None,
         avoided,
         formerly_lost,
         cycle_reset,

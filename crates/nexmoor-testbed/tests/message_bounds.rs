@@ -54,7 +54,6 @@ fn deliver_bytes(plan: &Plan, bytes: Vec<u8>) -> usize {
         node: RECEIVER,
         keys: plan.device_keys[RECEIVER.to_index()].clone(),
         stored_state: None,
-        is_first_start: true,
         seed: [1; 32],
         verifier: Arc::new(SoftwareVerifier),
     };

@@ -82,7 +82,7 @@ fn a_first_plan_writes_private_keys_and_shares_the_manifest() {
     let entries = project.get_path("mesh/devices/17").read_dir().unwrap();
     let mut names = Vec::from_iter(entries.map(|entry| entry.unwrap().file_name()));
     names.sort();
-    assert_eq!(names, ["device.key", "first-start", "manifest.bin"]);
+    assert_eq!(names, ["device.key", "manifest.bin"]);
     let secret = read_operator_key(&project.get_path("mesh/operator.key")).unwrap().to_bytes();
     let secret_hex: String = secret.iter().map(|byte| format!("{byte:02x}")).collect();
     assert!(

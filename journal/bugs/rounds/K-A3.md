@@ -1,4 +1,4 @@
-# Copied first-start tokens found a second log (open)
+# Copied first-start tokens found a second log
 
 **Found by** a model's review; see [the first start](../../decisions/first-start.md). Two thirds of the council are installed again from a copy of their device directories that still has the tokens. They found a second log, and settle without the acknowledged inputs.
 
@@ -21,3 +21,5 @@ Every file and message of the nine is the same in both, so they act alike. Only 
 | Have the operator found the log with a command. | It adds a step to every deployment, which a reinstallation script would repeat. |
 
 **Test.** `known_issue_copied_tokens_found_no_log_while_every_intact_device_is_off`.
+
+**Closed** by [`nexmoor start`](../../decisions/first-start.md), which replaces the tokens. The test is now `reinstalled_devices_found_no_log_while_every_intact_device_is_off`.

@@ -1,6 +1,6 @@
-# Two devices decide a round again after one empty and one old disk (open)
+# Two devices decide a round again after one empty and one old disk
 
-**Found by** the fault search, in one seed of 50,000; see [the first start](../../decisions/first-start.md#a-council-without-a-spare).
+**Found by** the fault search, in one seed of 50,000; see [the first start](../../decisions/first-start.md).
 
 **Cause.** In a council of two, an empty disk votes on the memory of the other, which may be an old copy.
 
@@ -15,3 +15,5 @@ No disk remembers the later rounds, so both devices hold the same bytes in both.
 We kept the recovery from the single fault, which `a_needed_member_with_an_empty_disk_gets_the_whole_decision` requires. Skipping round numbers fails too, since a second restore of S would skip to the same ones.
 
 **Test.** `known_issue_an_empty_disk_and_an_old_one_of_two_decide_no_round_again` runs that schedule on every build. The fault search still leaves it out, where it would only hide other failures.
+
+**Closed** by [`nexmoor start`](../../decisions/first-start.md): an empty disk of two abstains until an epoch admits it. The test is now an ordinary one, and the fault search includes the schedule.

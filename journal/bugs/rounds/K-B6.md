@@ -13,3 +13,5 @@
 **Test.** `a_wiped_member_does_not_vote_for_a_replayed_succession_of_an_epoch`.
 
 **Cost.** 8 bytes for each empty disk in one proposal, and a field in the stored state. A member whose report is too late for the locked proposal does not vote on it.
+
+**Closed** by [`nexmoor start`](../../decisions/first-start.md): invitations are gone, and only the operator's signature on a nonce admits an empty disk.

@@ -139,6 +139,8 @@ class Status:
 
     device: DeviceName
     manifest_version: int
+    log_id: str | None
+    """The id of the mesh's log, or None until this device has learned of `nexmoor start`."""
     mesh_time_unix_s: float
     """The time by which the agent tells the cycle. Unlike the device's clock, it follows the other devices."""
     round: int

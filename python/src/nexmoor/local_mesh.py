@@ -53,6 +53,8 @@ class LocalMesh:
             validate_device_names(self._device_directories, deployment.graph)
             for node in deployment.graph:
                 self.start_agent(node)
+            address = next(iter(self.agents.values())).address
+            run_command("start", self._directory / "plan", f"--agent={address}")
         except BaseException:
             self.stop_mesh()
             raise

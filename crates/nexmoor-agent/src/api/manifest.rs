@@ -10,6 +10,7 @@ use axum::http::{StatusCode, header};
 use http_body_util::BodyExt;
 use nexmoor_core::crypto::PublicKey;
 use nexmoor_core::distribution::UpdateError;
+use nexmoor_core::founding::needs_start;
 use nexmoor_core::manifest::{
     ChunkVerifier, MAX_MANIFEST_BYTES, ManifestError, ManifestHeader, SignedManifest,
 };
@@ -112,7 +113,11 @@ fn report_manifest(driver: &Driver, version: u32) -> ManifestReport {
             .then(|| list_last_values(&status, |value| value.is_unknown)),
     };
     let activation_in_s = driver.report_update().and_then(|update| update.activation_in_s);
-    ManifestReport { version, activation_in_s, values_before_epoch }
+    let needs_start = match driver.fleet.get_pending_mesh() {
+        Some(next) => needs_start(next, Some(running)),
+        None => !driver.agent.is_manifest_decided() && needs_start(driver.get_mesh(), None),
+    };
+    ManifestReport { version, activation_in_s, values_before_epoch, needs_start }
 }
 
 impl From<ManifestError> for ApiError {

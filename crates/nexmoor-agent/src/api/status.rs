@@ -59,6 +59,10 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         is_caught: neighbor.has_sent_corrupt_data,
         has_key_mismatch: !neighbor.is_responsive && driver.agent.has_rejected_handshake(neighbor.node),
         other_link_version: neighbor.link.other_link_version.filter(|_| !neighbor.is_responsive),
+        conflicting_log_id: driver
+            .agent
+            .find_conflicting_log_id(neighbor.node)
+            .map(|log_id| log_id.to_string()),
         manifest_conflicts: driver
             .agent
             .list_manifest_conflicts(neighbor.node)

@@ -164,6 +164,11 @@ async fn wait_for_receipt(
         },
     };
     if needs_decision && receipt == Receipt::Stored {
+        if handle.call_driver(|driver| driver.agent.get_log_id()).await?.is_none() {
+            let message = "the mesh has not been started, or this device has not heard of it; run `nexmoor start` if the \
+                           mesh is new. The input counts unless the agent restarts first, so submit it again";
+            return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_started", message));
+        }
         let message = "the data directory was empty or damaged, and no round has confirmed this device since; the input \
                        counts unless the agent restarts before that round, so submit it again";
         return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "disk_unconfirmed", message));

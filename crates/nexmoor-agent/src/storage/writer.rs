@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 
 use super::Store;
-use crate::first_start::FirstStartTokens;
 
 /// The outcome of one write.
 pub(crate) struct WriteResult {
@@ -26,27 +25,14 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    /// Until `tokens` are removed, only `initial_state`, which holds no submission, is written. So a failed removal
-    /// leaves nothing on the disk that was reported as refused.
-    pub fn spawn(mut store: Store, mut tokens: FirstStartTokens, initial_state: Vec<u8>) -> io::Result<Self> {
-        let mut initial_state = Some(initial_state).filter(|_| !tokens.is_empty());
+    pub fn spawn(mut store: Store) -> io::Result<Self> {
         let (states, mut state_receiver) = mpsc::unbounded_channel::<Vec<u8>>();
         let (result_sender, results) = mpsc::unbounded_channel();
         let thread = thread::Builder::new().name("storage".into()).spawn(move || {
             while let Some(state) = state_receiver.blocking_recv() {
                 let start = Instant::now();
-                let mut write_state = || {
-                    if let Some(initial) = &initial_state {
-                        store.write_state(initial)?;
-                        tokens.remove_files()?;
-                    }
-                    if initial_state.take().is_some_and(|initial| initial == state) {
-                        Ok(())
-                    } else {
-                        store.write_state(&state)
-                    }
-                };
-                let (result, may_hold_refused_state) = (write_state(), store.may_hold_refused_state);
+                let (result, may_hold_refused_state) =
+                    (store.write_state(&state), store.may_hold_refused_state);
                 let _ = result_sender.send(WriteResult {
                     result,
                     duration: start.elapsed(),

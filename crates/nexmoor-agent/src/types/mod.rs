@@ -7,6 +7,7 @@ mod command;
 mod device_name;
 mod mesh;
 mod pubsub;
+mod start;
 mod status;
 mod submission;
 mod update;
@@ -28,6 +29,7 @@ pub use self::pubsub::{
     DeliveryReport, PublicationReport, ReadOptions, SubscriptionReport, TagList, TagReport, ValueEncoding,
     VersionReport,
 };
+pub use self::start::{DeviceDiskReport, DiskPollOptions, DiskPollReport, LogReport, StartRequest};
 pub use self::status::{
     CommitteeReport, CommitteeRole, NeighborReport, OperatorReport, ParameterReport, Problem, RefusalReport,
     StatusReport, StorageReport, SuspensionReport,

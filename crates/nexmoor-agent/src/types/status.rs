@@ -205,6 +205,9 @@ pub struct NeighborReport {
     /// The parts that differ, such as `links`, if the neighbor runs another manifest with the same version.
     #[serde(default)]
     pub manifest_conflicts: Vec<String>,
+    /// The id of the neighbor's log if it has had another start than this device, or null.
+    #[serde(default)]
+    pub conflicting_log_id: Option<String>,
     /// The smoothed round-trip time.
     pub round_trip_ms: f64,
     /// The estimated fraction of the frames to the neighbor that are lost, collisions included.

@@ -28,6 +28,9 @@ pub struct ManifestReport {
     /// The last values that the agent has seen, if an epoch makes them unknown, and otherwise null.
     #[serde(default)]
     pub values_before_epoch: Option<Vec<super::AssignmentReport>>,
+    /// Whether `nexmoor start` has to follow: the manifest begins an epoch, or adds over a third of its council.
+    #[serde(default)]
+    pub needs_start: bool,
 }
 
 /// How to treat a submitted manifest.

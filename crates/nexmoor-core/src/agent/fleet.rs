@@ -41,7 +41,7 @@ impl Agent {
     }
 
     /// Spreads `manifest` and schedules its activation. It must be durable and signed by this mesh's operator.
-    /// Repeating the running manifest makes this the operator's agent, which invites the empty disks to an epoch.
+    /// Repeating the running manifest makes this the operator's agent, which names the devices that a switch waits for.
     pub fn accept_manifest(
         &mut self,
         now: Instant,
@@ -220,7 +220,7 @@ impl Agent {
             (runtime.environment.mesh.get_manifest(), runtime.transport.forwarder.neighbors.as_slice());
         let incumbents = neighbors
             .iter()
-            .map(|neighbor| neighbor.has_complete_disk && !manifest.lineage.added.contains(neighbor.node));
+            .map(|neighbor| neighbor.is_incumbent && !manifest.lineage.added.contains(neighbor.node));
         let is_adopted = !runtime.is_awaiting_log_migration()
             || (runtime.get_member_state().complete_from.is_none()
                 && self.distribution.poll_adoption(incumbents));

@@ -1,9 +1,11 @@
 //! One device's protocol without its links, so that a fuzzer spends its time on messages and not on handshakes.
 
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::{AgentConfig, Event, StartError};
 use crate::command::OperatorCommand;
+use crate::founding::{DiskReport, SignedStart};
 use crate::protocol::Protocol;
 use crate::pubsub::TagValue;
 use crate::time::Duration;
@@ -17,12 +19,14 @@ pub enum Stimulus {
     Connection(usize),
     /// The neighbor at this index sends these bytes as a message.
     Message(usize, Vec<u8>),
+    /// The operator submits a valid start.
+    Start(Arc<SignedStart>),
     /// A client submits a valid input.
     Input(Vec<f64>),
     /// A client submits a valid parameter.
     Command(OperatorCommand),
     /// A client publishes a value under this tag.
-    OutboundRequest(&'static str, TagValue),
+    Publication(&'static str, TagValue),
     /// A client subscribes to a tag of this publisher.
     Subscription(NodeId, &'static str),
     /// Only time passes.
@@ -53,9 +57,10 @@ impl Harness {
                 let message = Message::decode(&environment.mesh, &bytes).ok();
                 protocol.handle_message(index, message);
             }
+            Stimulus::Start(start) => _ = protocol.starting.submit_start(&mut protocol.runtime, &start),
             Stimulus::Input(values) => _ = protocol.submit_input(Some(values)),
             Stimulus::Command(command) => _ = store.submit_command(environment.mesh.get_manifest(), command),
-            Stimulus::OutboundRequest(tag, value) => {
+            Stimulus::Publication(tag, value) => {
                 _ = protocol.pubsub.publisher.insert_value(environment, tag, value)
             }
             Stimulus::Subscription(publisher, tag) => {
@@ -70,6 +75,11 @@ impl Harness {
             protocol.advance_state();
         }
         protocol.runtime.environment.outbox.drain(..).collect()
+    }
+
+    /// Returns what the device replies to a poll of the disks.
+    pub fn describe_disk(&self) -> DiskReport {
+        self.protocol.starting.describe_disk(&self.protocol.runtime)
     }
 
     /// Returns when to apply [`Stimulus::Timeout`].

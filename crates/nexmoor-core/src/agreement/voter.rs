@@ -68,25 +68,23 @@ impl<V: PartialEq> Voter<V> {
     }
 }
 
-/// What a member's disk and the other devices show about the votes that the member may have cast before.
+/// From which round on a member's disk has every vote that the member has cast. An empty disk has neither field.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct DiskHistory {
-    /// Whether the disk was marked as the device's first.
-    pub is_founder: bool,
-    /// The disk has every vote of the member in this round and later ones.
+    /// The first round of the operator's start that lists the nonce of one of this disk's boots.
+    pub admitted_round: Option<crate::Round>,
+    /// The round after the first decision that holds one of its boots.
     pub complete_from: Option<crate::Round>,
-    /// Whether the latest decision, or its table, shows that the log has never heard the member. Otherwise a mark may be a copy.
-    pub is_unstarted: bool,
-    /// Whether every quorum holds another member whose disk is complete, and so remembers for this one.
-    pub is_remembered: bool,
 }
 
 impl DiskHistory {
-    /// Returns whether the member may vote in `round`, whose predecessor's decision it holds. No number of empty disks may
-    /// decide `first_round` again.
-    pub fn allows_vote(self, round: crate::Round, first_round: crate::Round) -> bool {
-        self.complete_from.is_some_and(|complete_from| complete_from <= round)
-            || (round == first_round && self.is_founder)
-            || (round > first_round && (self.is_remembered || (self.is_founder && self.is_unstarted)))
+    /// Returns the first round in which the member may vote.
+    pub fn get_first_round(self) -> Option<crate::Round> {
+        self.admitted_round.or(self.complete_from)
+    }
+
+    /// Returns whether the member may vote in `round`, whose predecessor's decision it holds.
+    pub fn allows_vote(self, round: crate::Round) -> bool {
+        self.get_first_round().is_some_and(|first_round| first_round <= round)
     }
 }

@@ -109,8 +109,6 @@ pub(crate) struct OfferLog {
     has_unsaved_offers: bool,
     /// Whether the offers of earlier boots have been added.
     is_restored: bool,
-    /// Whether no earlier boot can have offered anything.
-    pub is_first_boot: bool,
     /// The first call of [`Self::record_offer`].
     start: Option<Instant>,
     /// The cycle at the latest call of [`Self::record_offer`].
@@ -190,9 +188,7 @@ impl OfferLog {
             (environment.get_mesh_time(), environment.mesh.get_policy().get_window_end(cycle));
         let uptime = environment.now - self.start.unwrap_or(environment.now);
         time.saturating_sub(RETENTION_TIME) <= window_end
-            && (self.is_first_boot
-                || self.first_complete_cycle == Some(cycle)
-                || time.saturating_sub(uptime) <= window_end)
+            && (self.first_complete_cycle == Some(cycle) || time.saturating_sub(uptime) <= window_end)
     }
 
     /// Makes the offer of `cycle` final if it has ended, so that it stays a denial of the other stages after a restart.

@@ -9,8 +9,8 @@ use alloc::vec::Vec;
 
 use super::locks::MAX_BALLOT_COUNT;
 use super::proposal::verify_report;
+use super::publish_request;
 use super::selection::{Inheritance, ReportSet};
-use super::{is_inviting, publish_request};
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::runtime::{Runtime, Verdict};
@@ -148,7 +148,7 @@ impl ReportCollector {
 }
 
 fn request_report(runtime: &mut Runtime, node: NodeId, ballots: Vec<Arc<Certificate<Ballot>>>) -> &mut Slot {
-    let request = LogMigrationRequest::Report { is_invitation: is_inviting(runtime), ballots };
+    let request = LogMigrationRequest::Report { ballots };
     let id = Digest::compute("report request", &request);
     publish_request(runtime, Topic::Report(node), id, Audience::Each, request, Vec::from([node]))
 }

@@ -23,7 +23,7 @@ use self::deriver::Deriver;
 use self::leader::LogMigrationLeader;
 use self::locks::is_lock_void;
 pub(crate) use self::proposal::{REQUIRED_SITE_COUNT, verify_log_migration};
-use self::report::{build_report, get_next_round};
+use self::report::build_report;
 pub use self::selection::{Inheritance, ReportSet};
 use crate::NodeId;
 use crate::crypto::Digest;
@@ -64,19 +64,9 @@ fn is_operator_agent(runtime: &Runtime) -> bool {
     runtime.get_device_state().submitted_version == runtime.environment.mesh.get_manifest().version
 }
 
-/// Returns whether the operator has handed the running manifest to this disk, which knows no decision of its epoch.
-fn is_inviting(runtime: &Runtime) -> bool {
-    is_operator_agent(runtime)
-        && runtime
-            .environment
-            .mesh
-            .get_manifest()
-            .is_epoch_pending(get_next_round(runtime.get_member_state()))
-}
-
 /// A device's parts in the log migration, for as long as it lacks the decision.
 pub(crate) struct LogMigrationRoles {
-    /// The revision of the store that first had the running manifest, and the invitation if there is one.
+    /// The revision of the store that first had the running manifest.
     switch_revision: u64,
     collector: ReportCollector,
     leader: LogMigrationLeader,
@@ -98,31 +88,16 @@ impl LogMigrationRoles {
         self.collector.list_awaited_devices()
     }
 
-    /// Sends this device's report, once its disk shows that it has left the earlier manifests. An empty disk takes part
-    /// in an epoch only by invitation, since it cannot tell whether that epoch has begun long ago.
+    /// Sends this device's report, once its disk shows that it has left the earlier manifests.
     fn send_report(
         &mut self,
         runtime: &mut Runtime,
         recipient: NodeId,
-        is_invitation: bool,
         ballots: &[Arc<Certificate<Ballot>>],
     ) -> Verdict {
         let (mesh, member) = (runtime.environment.mesh.clone(), runtime.get_member_state());
         let is_lock_void = is_lock_void(&runtime.environment, member, ballots);
         let (mut report, checkpoints) = build_report(&mesh, runtime.environment.node, member, is_lock_void);
-        if mesh.get_manifest().is_epoch_pending(report.next_round) && report.complete_from.is_none() {
-            let is_invited = member.is_invited || is_invitation;
-            if !is_invited && mesh.get_manifest().starts_epoch() {
-                return Verdict::Deferred;
-            }
-            if member.disk_nonce.is_none() || member.is_invited != is_invited {
-                let nonce = u64::from_le_bytes(runtime.environment.generate_random());
-                let member = &mut runtime.store.modify_state().member;
-                (member.is_invited, member.disk_nonce) = (is_invited, member.disk_nonce.or(Some(nonce)));
-                self.switch_revision = runtime.store.request_durability();
-            }
-            report.disk_nonce = runtime.get_member_state().disk_nonce;
-        }
         if runtime.store.get_durable_revision() < self.switch_revision {
             runtime.store.request_durability();
             return Verdict::Deferred;
@@ -162,8 +137,8 @@ impl LogMigrationRoles {
             _ => return Verdict::Deferred,
         };
         match request {
-            LogMigrationRequest::Report { is_invitation, ballots } => {
-                return self.send_report(runtime, header.author, *is_invitation, ballots);
+            LogMigrationRequest::Report { ballots } => {
+                return self.send_report(runtime, header.author, ballots);
             }
             LogMigrationRequest::FetchTable(id) => self.deriver.handle_fetch(runtime, header, *id),
             LogMigrationRequest::Derive(plan) => self.deriver.handle_plan(runtime, header, plan, true),
@@ -187,7 +162,7 @@ impl LogMigrationRoles {
     pub fn advance_roles(&mut self, runtime: &mut Runtime) {
         self.deriver.advance_jobs(runtime);
         self.leader.advance_log_migration(runtime, &mut self.collector);
-        // The operator's agent collects the reports too, which invites the empty disks and names the missing devices.
+        // The operator's agent collects the reports too, which names the missing devices.
         if is_operator_agent(runtime) {
             self.collector.request_reports(runtime);
         }

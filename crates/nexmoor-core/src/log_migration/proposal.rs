@@ -92,11 +92,7 @@ pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, table
         used_cycles: UsedCycles::from_intervals(policy, elapsed).merge_cycles(&checkpoint.used_cycles),
         missing_since: inheritance.missing_for.clone(),
         operator_values: inherit_values(mesh, inheritance),
-        extension: ProposalExtension {
-            empty_disks: inheritance.empty_disks.clone(),
-            input_clock: inheritance.input_clock.clone(),
-            ..Default::default()
-        },
+        extension: ProposalExtension { input_clock: inheritance.input_clock.clone(), ..Default::default() },
         ..Proposal::clone(mesh.get_initial_proposal())
     }
 }

@@ -114,7 +114,7 @@ fn list_site_members(
 }
 
 /// Returns the round after the latest decision of the earlier logs in `member`, or round 0.
-pub(super) fn get_next_round(member: &MemberState) -> Round {
+fn get_next_round(member: &MemberState) -> Round {
     member.earlier_logs.iter().filter_map(|log| log.decided_round).max().map_or(Round(0), Round::get_next)
 }
 
@@ -161,15 +161,13 @@ pub(super) fn build_report(
     });
     let report = Report {
         node,
-        complete_from: if member.is_founder && next_round == Round(0) {
-            Some(Round(0))
-        } else {
-            member.complete_from
-        },
+        // A start of the running manifest says nothing about the votes in the earlier logs.
+        complete_from: member
+            .get_complete_from()
+            .filter(|_| member.admitted_round != Some(mesh.get_base_round())),
         next_round,
         councils: councils.into_iter().collect(),
         latest: held_ids.into_iter().nth_back(is_lock_void.into()),
-        disk_nonce: None,
         checkpoints: checkpoints.iter().map(|checkpoint| checkpoint.compute_id()).collect(),
         has_unlogged_state: member.earlier_logs.iter().any(|log| log.has_unlogged_state),
         tables: member.earlier_logs.iter().flat_map(|log| &log.tables).map(describe_table).collect(),

@@ -32,8 +32,6 @@ pub struct Inheritance {
     pub has_latest_values: bool,
     /// Whether the log migration starts an epoch.
     pub starts_epoch: bool,
-    /// The empty disks of the first council that may vote for it.
-    pub empty_disks: Vec<u64>,
     /// The latest [`Report::latest_change`].
     pub latest_change: Round,
     /// The [`Report::unlogged_parameters`] of all reports.
@@ -90,17 +88,9 @@ impl<'a> ReportSet<'a> {
         self.reports.iter().map(|report| report.next_round).max().unwrap_or_default()
     }
 
-    /// Returns whether the manifest starts an epoch, or inherits one of which no reporter knows a decision. The latter
-    /// takes a council whose empty disks vote only by invitation.
+    /// Returns whether the manifest starts an epoch, or inherits one of which no reporter knows a decision. Only then may
+    /// the log migration proceed without a proven checkpoint, since a council that does not report may still run.
     fn starts_epoch(&self) -> bool {
-        let (manifest, council) = (self.mesh.get_manifest(), &self.mesh.get_first_configuration().council);
-        manifest.starts_epoch()
-            || (council.get_spare_count() > 0 && manifest.is_epoch_pending(self.get_next_round()))
-    }
-
-    /// Returns whether the log migration may proceed without a proven checkpoint. Only an epoch allows that, since a council
-    /// that does not report may still run, even if it is retired.
-    fn is_recovery(&self) -> bool {
         self.mesh.get_manifest().is_epoch_pending(self.get_next_round())
     }
 
@@ -114,7 +104,7 @@ impl<'a> ReportSet<'a> {
 
     /// Returns the endorsers, the first council and the devices that `mention_count` reports name, except lost ones. In a
     /// recovery no council member may remain to name the earlier sites, so the planned ones are added, whose reports name
-    /// those of their regions. So are the founders, while no report knows a decision.
+    /// those of their regions.
     pub(super) fn list_named_devices(&self, mention_count: usize) -> NodeSet {
         let list_mentions = |report: &&Report| {
             let councils = report.councils.iter().map(|council| &council.members);
@@ -127,12 +117,9 @@ impl<'a> ReportSet<'a> {
             .filter(|equal| equal.len() >= mention_count)
             .map(|equal| equal[0]);
         let Configuration { council, regions, .. } = &**self.mesh.get_first_configuration();
-        let sites = self.is_recovery().then_some(regions).into_iter().flatten().flat_map(|sites| &sites.0);
-        let founders = self.mesh.get_manifest().lineage.founders.iter();
-        let founders = founders.filter(|_| self.get_next_round() == Round(0));
+        let sites = self.starts_epoch().then_some(regions).into_iter().flatten().flat_map(|sites| &sites.0);
         named
             .chain(sites.chain([council]).flat_map(|committee| committee.members.iter().copied()))
-            .chain(founders.flat_map(|founders| founders.members.iter()))
             .chain(self.get_endorsers().members.iter())
             .filter(|node| !self.mesh.get_manifest().lineage.lost.contains(*node))
             .collect()
@@ -258,11 +245,8 @@ impl<'a> ReportSet<'a> {
     fn proves_checkpoint(self, candidate: Option<CheckpointId>) -> bool {
         let (mesh, reports) = (self.mesh, self.retain_consistent(candidate));
         let is_attested_by = |root: &FormerCommittee| reports.is_attested_by(root, candidate);
-        let is_endorsed = is_attested_by(&reports.get_endorsers());
-        match candidate {
-            Some(_) => is_endorsed || is_attested_by(&(&mesh.get_first_configuration().council).into()),
-            None => is_endorsed && mesh.get_manifest().lineage.founders.iter().all(is_attested_by),
-        }
+        is_attested_by(&reports.get_endorsers())
+            || is_attested_by(&(&mesh.get_first_configuration().council).into())
     }
 
     /// Returns the value of `get_field` for `checkpoint` if its reporters alone would attest `checkpoint`, or else the default.
@@ -382,7 +366,7 @@ impl<'a> ReportSet<'a> {
         // The earliest is preferred, since a proposal that was not decided may use up a cycle.
         let selected = collect_unique_ids(candidates.chain([None]))
             .into_iter()
-            .filter(|candidate| !(self.is_recovery() && self.has_later_log(*candidate)))
+            .filter(|candidate| !(self.starts_epoch() && self.has_later_log(*candidate)))
             .find(|candidate| self.clone().proves_checkpoint(*candidate));
         let (checkpoint, recovery_sources) = match selected {
             Some(id) => {
@@ -395,7 +379,7 @@ impl<'a> ReportSet<'a> {
             }
             None => {
                 let named = self.list_named_devices(1);
-                (self.is_recovery() && self.has_all_reports(&named)).then_some((None, Some(named)))?
+                (self.starts_epoch() && self.has_all_reports(&named)).then_some((None, Some(named)))?
             }
         };
         let plan_region = |region: &ZoneId| {
@@ -403,15 +387,11 @@ impl<'a> ReportSet<'a> {
         };
         let plans = self.mesh.get_regions().iter().map(plan_region).collect::<Option<_>>()?;
         let is_complete = checkpoint.is_some() || recovery_sources.is_none();
-        let (starts_epoch, council) = (self.starts_epoch(), &self.mesh.get_first_configuration().council);
-        let voters = self.reports.iter().filter(|report| starts_epoch && council.contains(report.node));
-        let empty_disks = voters.filter_map(|report| report.disk_nonce).collect();
         Some(Inheritance {
             checkpoint,
             is_complete,
             has_latest_values: selected.is_some(),
-            starts_epoch,
-            empty_disks,
+            starts_epoch: self.starts_epoch(),
             latest_change: self.reports.iter().map(|report| report.latest_change).max().unwrap_or_default(),
             unlogged_parameters: self
                 .reports

@@ -43,7 +43,7 @@ impl OperatorCertificate {
         version / VERSIONS_PER_GENERATION == self.generation
     }
 
-    pub(super) fn verify_signature(&self, verifier: &dyn Verifier) -> bool {
+    pub(crate) fn verify_signature(&self, verifier: &dyn Verifier) -> bool {
         let digest = compute_certificate_digest(&self.operator_key, self.generation);
         verifier.verify_signature(&self.recovery_key, digest, &self.signature)
     }

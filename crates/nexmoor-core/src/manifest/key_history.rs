@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Lineage, Manifest, VERSIONS_PER_GENERATION};
+use super::{Manifest, VERSIONS_PER_GENERATION};
 use crate::NodeId;
 use crate::crypto::Digest;
 
@@ -64,16 +64,6 @@ impl KeyHistory {
             history.ancestors.push(previous.compute_state_id());
         }
         history
-    }
-}
-
-impl Lineage {
-    /// Returns whether the key of `node` is known to have been in version 1. After a change of the keys, that is known
-    /// only of the first council.
-    pub(crate) fn has_original_key(&self, node: NodeId) -> bool {
-        self.key_history.first_version == 1
-            && (self.key_history.ancestors.is_empty()
-                || self.founders.as_ref().is_some_and(|founders| founders.members.contains(node)))
     }
 }
 

@@ -63,8 +63,7 @@ pub struct Lineage {
     /// How the parameters and the suspension list continue.
     #[serde(skip)]
     pub parameter_history: ParameterHistory,
-    /// What remains of the council of the mesh's first manifest. Only it can show that no round was ever decided, since
-    /// any other device may have been added afterwards. It is `None` in that manifest, and in those of release 0.3.0.
+    /// Unused. The digest of a manifest of release 0.4.0 covers it.
     #[serde(skip)]
     pub founders: Option<FormerCommittee>,
     /// Devices that were down when the manifest was planned. They are members of no committee.
@@ -158,7 +157,7 @@ impl Manifest {
         self.version > 1 || self.lineage.predates_tables
     }
 
-    /// Returns whether the operator attests that the lost devices are stopped, and that the empty disks may take part.
+    /// Returns whether the operator attests that the lost devices are stopped.
     /// An epoch of an earlier release has had its log migration.
     pub(crate) fn starts_epoch(&self) -> bool {
         !self.lineage.predates_tables

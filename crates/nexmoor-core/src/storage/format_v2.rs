@@ -283,11 +283,12 @@ fn convert_member(member: Member, index: &Index, fields: &[String]) -> Option<fo
     };
     Some(format_v4::Member {
         earlier_logs: Vec::from([log]),
-        is_founder: is_first_round && member.complete_from.is_none(),
         // The checkpoint before the first decision has the base round, in which nothing was signed.
-        complete_from: (member.complete_from).map(|round| {
-            if is_first_round && round == index.base_round.get_next() { index.base_round } else { round }
-        }),
+        complete_from: (member.complete_from)
+            .map(|round| {
+                if is_first_round && round == index.base_round.get_next() { index.base_round } else { round }
+            })
+            .or(is_first_round.then_some(Round(0))),
         ..Default::default()
     })
 }

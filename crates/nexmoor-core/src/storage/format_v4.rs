@@ -14,6 +14,7 @@ use super::{DeviceState, EarlierLog, ManifestIndex, MemberState, StoredIteration
 use crate::agreement::{AcceptorState, Chain};
 use crate::command::{CommandStore, VersionedCommand, VersionedParameter};
 use crate::crypto::{Digest, PublicKey, Signature, decode_value};
+use crate::founding::LogIdentity;
 use crate::manifest::{Committee, Configuration, KeyPrefix};
 use crate::table::TableStore;
 use crate::time::Duration;
@@ -183,6 +184,7 @@ fn convert_device(device: Device, order_extension: Option<OrderExtension>) -> De
             device.orders.into_iter().chain(revoked_orders).map(convert_order),
         ),
         submitted_version: device.submitted_version,
+        log_identity: LogIdentity::Unknown,
     }
 }
 
@@ -214,13 +216,20 @@ fn convert_log(log: Log) -> EarlierLog {
 }
 
 fn convert_member(member: Member, iterations: StoredIterations) -> MemberState {
+    let latest = member.chain.get_latest_decision().map(|decision| &decision.content.proposal);
+    // A decided epoch that lists the nonce of an invited disk is younger than that disk.
+    let listing = latest.filter(|latest| {
+        member.is_invited
+            && member.disk_nonce.is_some_and(|nonce| latest.extension.legacy_admissions.1.contains(&nonce))
+    });
+    // A first-start token may be a copy, so it counts only for a disk that has voted by it.
+    let is_admitted = member.is_founder && member.complete_from == Some(Round(1));
+    let admitted_round = is_admitted.then_some(Round(0)).or(listing.map(|listing| listing.round));
     MemberState {
         earlier_logs: member.earlier_logs.into_iter().map(convert_log).collect(),
         chain: member.chain,
-        is_founder: member.is_founder,
+        admitted_round,
         complete_from: member.complete_from,
-        is_invited: member.is_invited,
-        disk_nonce: member.disk_nonce,
         earlier_ballot: member.earlier_ballot,
         council_keys: member.council_keys,
         acceptor: member.acceptor,
@@ -234,5 +243,9 @@ pub(super) fn convert_state(state: State) -> (StoredState, ManifestIndex) {
     let (later_state, iterations) = state.later_state.into_parts();
     let device = convert_device(state.device, state.order_extension);
     let member = convert_member(state.member, iterations);
-    (StoredState { device, member, later_state }, convert_index(state.index))
+    let mut converted = StoredState { device, member, later_state };
+    if converted.has_joined_log() {
+        converted.device.log_identity = LogIdentity::EarlierRelease;
+    }
+    (converted, convert_index(state.index))
 }

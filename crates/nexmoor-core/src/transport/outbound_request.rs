@@ -31,6 +31,7 @@ pub(crate) enum ProbeTarget {
 pub(crate) enum Topic {
     Record,
     Clock,
+    ReadDisk(NodeId),
     FetchOutcome,
     FetchTable(Digest),
     FetchComputation(Digest),

@@ -124,8 +124,6 @@ pub struct Report {
     pub node: NodeId,
     /// The first round from which the disk has all that the device signed, or `None` if it is empty.
     pub complete_from: Option<Round>,
-    /// A random number that an empty disk has stored for an epoch. A proposal that lists it is younger than that disk.
-    pub disk_nonce: Option<u64>,
     /// The round after the latest decision on the disk.
     pub next_round: Round,
     /// The councils that may decide that round or a later one.
@@ -250,8 +248,6 @@ pub struct LogMigration {
 pub enum LogMigrationRequest {
     /// Asks any device for its [`Report`].
     Report {
-        /// Whether the operator has handed the running manifest to the author.
-        is_invitation: bool,
         /// Locks and decisions of an earlier log, of which one may show that the recipient's lock is void.
         ballots: Vec<Arc<Certificate<Ballot>>>,
     },

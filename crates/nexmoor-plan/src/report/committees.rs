@@ -37,12 +37,6 @@ fn survives_removal(
     })
 }
 
-/// Returns how many members may be corrupt or on a rolled-back disk beside any number of empty disks. Without a spare
-/// member, an empty disk votes on the others' memory.
-fn get_state_tolerance(committee: &Committee) -> usize {
-    if committee.get_spare_count() == 0 { 0 } else { committee.get_fault_tolerance() }
-}
-
 /// Returns the tolerances of a committee that signs with the `smallest` and with the `largest` threshold. The first
 /// limits the corrupt members, and the second the unavailable ones. `has_state` says that its quorums must intersect.
 fn compute_tolerances(
@@ -51,7 +45,7 @@ fn compute_tolerances(
     [smallest, largest]: [Threshold; 2],
     has_state: bool,
 ) -> [usize; 2] {
-    let corrupt_limit = if has_state { get_state_tolerance(committee) } else { usize::MAX };
+    let corrupt_limit = if has_state { committee.get_fault_tolerance() } else { usize::MAX };
     let removed_counts = 1..=committee.members.len().saturating_sub(largest.count);
     let survived =
         removed_counts.take_while(|count| survives_removal(mesh, &largest, &committee.members, 0, *count));
@@ -85,7 +79,7 @@ pub(super) fn list_committee_reports(mesh: &Mesh) -> Vec<CommitteeReport> {
         (root, compute_tolerances(mesh, root, thresholds, true))
     });
     let council = &configuration.council;
-    let council_tolerances = [get_state_tolerance(council), council.get_spare_count()];
+    let council_tolerances = [council.get_fault_tolerance(), council.get_spare_count()];
     let site_count = configuration.regions.iter().map(|Sites(sites)| sites.len()).min().unwrap_or(0);
     let reports = [
         build_report("site", site_count, sites),

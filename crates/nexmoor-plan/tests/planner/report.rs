@@ -83,8 +83,7 @@ fn committees_are_listed_with_what_they_tolerate() {
         list_tolerances(&report),
         [("site", [1, 16, 2, 5]), ("root", [1, 16, 3, 5]), ("council", [1, 16, 5, 5])]
     );
-    // An empty disk of two votes on the other's memory, so that one must not be an old copy.
-    assert_eq!(list_tolerances(&build_report(2, build_clique(2)))[2], ("council", [1, 2, 0, 0]));
+    assert_eq!(list_tolerances(&build_report(2, build_clique(2)))[2], ("council", [1, 2, 1, 0]));
     assert_eq!(list_tolerances(&build_report(3, build_clique(3)))[0], ("site", [1, 3, 0, 1]));
     assert_eq!(list_tolerances(&build_report(3, build_chain(3)))[0], ("site", [1, 3, 0, 0]));
 }

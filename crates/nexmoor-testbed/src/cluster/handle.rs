@@ -43,6 +43,8 @@ pub(super) struct Shared {
     /// The real Unix time of time 0, once it is known.
     pub epoch_s: watch::Sender<Option<f64>>,
     pub exits: watch::Sender<Vec<UnexpectedExit>>,
+    /// Whether this launcher has done its part in the log's start.
+    pub is_started: watch::Sender<bool>,
     pub is_stopping: watch::Sender<bool>,
 }
 

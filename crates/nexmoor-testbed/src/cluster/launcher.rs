@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nexmoor_agent::{Client, DeviceDirectory};
+use nexmoor_agent::{Client, DeviceDirectory, get_start_timeout};
 use nexmoor_core::NodeId;
 use nexmoor_core::crypto::SigningKey;
 use tokio::runtime::Runtime;
@@ -21,6 +21,7 @@ use super::handle::{Device, Shared};
 use super::history_file::{HistoryWriter, remove_fragments};
 use super::planning::{PreparedRun, prepare_run};
 use super::protocol::{PROTOCOL_VERSION, Setup};
+use super::start::start_log;
 use super::supervisor::supervise_device;
 use super::traffic::report_traffic;
 use super::work_directory::{RunState, WorkDirectory};
@@ -155,6 +156,7 @@ impl Cluster {
             },
             epoch_s: watch::Sender::new(run.previous_epoch_s),
             exits: watch::Sender::default(),
+            is_started: watch::Sender::new(false),
             is_stopping: watch::Sender::new(false),
             options,
         };
@@ -229,6 +231,13 @@ impl Cluster {
                 Ok(())
             });
         }
+        let operator_key = self.run.operator_key.clone();
+        self.spawn_task(|shared| async move {
+            tokio::select! {
+                result = start_log(&shared, &operator_key) => result.map(|()| _ = shared.is_started.send_replace(true)),
+                () = shared.wait_for_stop() => Ok(()),
+            }
+        });
         let cycle_count = scenario.cycle_count;
         self.spawn_task(|shared| async move { report_traffic(&shared, cycle_count, reported).await });
         Ok(())
@@ -264,14 +273,40 @@ impl Cluster {
         })?
     }
 
-    fn fix_epoch(&self) -> Result<(), ClusterError> {
-        let (options, run) = (&self.shared.options, &self.run);
+    /// Waits for the log's start, unless faults or a fixed start time delay it. It then continues in the background.
+    fn wait_for_start(&mut self) -> Result<(), ClusterError> {
+        let shared = self.handle.shared.clone();
+        let council = &shared.mesh.get_first_configuration().council;
+        let is_running = |node: &&NodeId| {
+            shared.get_device(**node).is_some_and(|device| device.process.borrow().0 == ProcessState::Running)
+        };
+        if shared.options.start_time_s.is_some()
+            || council.members.iter().filter(is_running).count() < council.quorum.into()
+        {
+            return Ok(());
+        }
+        self.run_checked(async {
+            let mut receiver = shared.is_started.subscribe();
+            let _ = tokio::time::timeout(
+                get_start_timeout(&shared.mesh),
+                receiver.wait_for(|is_started| *is_started),
+            )
+            .await;
+        })
+    }
+
+    /// Begins the warm-up. The run becomes resumable only after the start, which an interruption could leave incomplete.
+    fn fix_epoch(&mut self) -> Result<(), ClusterError> {
         let is_resumable = !self.work_directory.is_temporary();
         if is_resumable {
             self.work_directory.sync_files(&self.shared.devices)?;
         }
+        let options = &self.shared.options;
         let epoch_s = options.start_time_s.unwrap_or_else(|| get_unix_time_s() + options.warm_up_s);
+        self.shared.epoch_s.send_replace(Some(epoch_s));
+        self.wait_for_start()?;
         if is_resumable {
+            let run = &self.run;
             let (identity, ports) = (run.identity.clone(), run.ports.numbers.clone());
             self.work_directory.write_state(&RunState {
                 identity,
@@ -280,7 +315,6 @@ impl Cluster {
                 ports,
             })?;
         }
-        self.shared.epoch_s.send_replace(Some(epoch_s));
         Ok(())
     }
 

@@ -30,6 +30,7 @@ mod options;
 mod planning;
 mod process;
 mod protocol;
+mod start;
 mod supervisor;
 mod traffic;
 mod work_directory;

@@ -54,14 +54,6 @@ pub(super) fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
-/// An agent may remove its first-start token at any time, so a file that is gone is no error.
-fn sync_existing_file(path: &Path) -> io::Result<()> {
-    match File::open(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        file => file?.sync_all(),
-    }
-}
-
 impl Drop for WorkDirectory {
     /// Closing the file is not enough: a child that another thread has forked shares the lock until its `exec`.
     fn drop(&mut self) {
@@ -128,12 +120,7 @@ impl WorkDirectory {
     pub fn sync_files(&self, devices: &[Device]) -> Result<(), ClusterError> {
         let directories = devices.iter().map(|device| &device.directory);
         let paths = directories.flat_map(|directory| {
-            [
-                directory.get_key_path(),
-                directory.get_first_start_path(),
-                directory.get_manifest_path(),
-                directory.get_path().into(),
-            ]
+            [directory.get_key_path(), directory.get_manifest_path(), directory.get_path().into()]
         });
         let root_paths = [
             DeviceDirectory::new(&self.path).get_manifest_path(),
@@ -141,7 +128,9 @@ impl WorkDirectory {
             self.path.join(".."),
         ];
         let paths: Vec<_> = paths.chain(root_paths).collect();
-        paths.par_iter().try_for_each(|path| sync_existing_file(path).map_err(describe_path(path)))
+        paths.par_iter().try_for_each(|path| {
+            File::open(path).and_then(|file| file.sync_all()).map_err(describe_path(path))
+        })
     }
 
     pub fn write_state(&self, run: &RunState) -> Result<(), ClusterError> {
@@ -159,6 +148,7 @@ impl WorkDirectory {
             _ => Ok(()),
         };
         ignore_absence(fs::remove_dir_all(self.path.join("devices")))?;
+        ignore_absence(fs::remove_file(self.path.join("start.json")))?;
         for (role, key) in &plan.issued_keys {
             let path = self.path.join(role.get_file_name());
             ignore_absence(fs::remove_file(&path))?;
@@ -172,28 +162,8 @@ impl WorkDirectory {
             let (name, keys) = (device.name.to_string(), plan.device_keys[index].clone());
             let identity = DeviceIdentity { name, keys, recovery_key: manifest.get_recovery_key() };
             directory.write_identity(&identity)?;
-            directory.write_first_start_token(&identity)?;
             directory.link_manifest(&root.get_manifest_path(), plan.signed_manifest.get_bytes())?;
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_file_that_is_removed_concurrently_fails_no_sync() {
-        let directory = TempDir::new().unwrap();
-        let path = directory.path().join("first-start");
-        std::thread::scope(|scope| {
-            let remover = scope.spawn(|| {
-                (0..2000).for_each(|_| File::create(&path).and_then(|_| fs::remove_file(&path)).unwrap())
-            });
-            while !remover.is_finished() {
-                sync_existing_file(&path).unwrap();
-            }
-        });
     }
 }

@@ -18,18 +18,12 @@ pub fn are_faults_tolerated(mesh: &Mesh, faults: &[Fault]) -> bool {
     let faulty_nodes =
         &corrupt_nodes | &collect_nodes(faults, |kind| matches!(kind, FaultKind::StaleDisk { .. }));
     let Configuration { council, roots, regions } = &**mesh.get_first_configuration();
-    // Where a quorum is the whole council, an empty disk votes on the others' memory, so one of those must be intact.
-    let lost_nodes = &faulty_nodes | &collect_nodes(faults, FaultKind::is_disk_loss);
-    let has_no_memory = council.get_spare_count() == 0
-        && council.members.iter().all(|node| lost_nodes.contains(node))
-        && council.members.iter().any(|node| faulty_nodes.contains(node));
-    !has_no_memory
-        && regions.iter().flat_map(|sites| &sites.0).chain(roots).chain([council]).all(|committee| {
-            let count_members =
-                |nodes: &BTreeSet<NodeId>| nodes.iter().filter(|node| committee.contains(**node)).count();
-            count_members(&faulty_nodes) <= committee.get_fault_tolerance()
-                && count_members(&corrupt_nodes) < mesh.get_policy().witness_count.into()
-        })
+    regions.iter().flat_map(|sites| &sites.0).chain(roots).chain([council]).all(|committee| {
+        let count_members =
+            |nodes: &BTreeSet<NodeId>| nodes.iter().filter(|node| committee.contains(**node)).count();
+        count_members(&faulty_nodes) <= committee.get_fault_tolerance()
+            && count_members(&corrupt_nodes) < mesh.get_policy().witness_count.into()
+    })
 }
 
 /// Returns whether `voters` hold a quorum of the council.

@@ -64,11 +64,8 @@ impl<'a> Recovery<'a> {
         lost_nodes.extend(mesh.get_nodes().filter(|node| !members.contains(node)));
         let voters: Vec<_> =
             members.iter().copied().filter(|node| has_votes(case, simulation, *node)).collect();
-        // Where no member can be spared, the others remember for an empty one, if they have a decision.
-        let is_remembered = configuration.council.get_spare_count() == 0
-            && voters.iter().any(|node| is_confirmed_after(simulation, *node, 0.0));
         (members.len() as f64 >= quorum * mesh.get_node_count() as f64 - 1e-9
-            && has_council_quorum(&configuration, if is_remembered { &members } else { &voters })
+            && has_council_quorum(&configuration, &voters)
             && has_signers(mesh, &configuration, &members)
             && !may_lose_table(mesh, &configuration, &lost_nodes))
         .then_some(Self { case, mesh, simulation, start_s, members, evidence_start_s })

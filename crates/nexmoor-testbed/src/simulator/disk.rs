@@ -15,8 +15,6 @@ const WRITE_LATENCY_US: std::ops::Range<Microseconds> = 2_000..6_000;
 pub(super) struct Disk {
     generator: Generator,
     pub stored_state: Option<Vec<u8>>,
-    /// Whether the disk has the mark of a first start, which its first write or its loss removes.
-    pub is_unused: bool,
     unsynced_state: Option<Vec<u8>>,
     /// The copies for stale disk faults, by fault index.
     snapshots: BTreeMap<usize, (Option<Vec<u8>>, StoredArchive)>,
@@ -33,7 +31,6 @@ impl Disk {
         Self {
             generator,
             stored_state: None,
-            is_unused: true,
             unsynced_state: None,
             snapshots: BTreeMap::new(),
             archive: StoredArchive::default(),
@@ -52,7 +49,7 @@ impl Disk {
 
     pub fn complete_write(&mut self, is_durable: bool) {
         if let Some(state) = self.unsynced_state.take().filter(|_| is_durable) {
-            (self.stored_state, self.is_unused) = (Some(state), false);
+            self.stored_state = Some(state);
         }
     }
 
@@ -87,7 +84,7 @@ impl Disk {
             self.archive = StoredArchive::default();
         }
         match (kind, &mut self.stored_state) {
-            (FaultKind::WipeDisk, state) => (*state, self.is_unused) = (None, false),
+            (FaultKind::WipeDisk, state) => *state = None,
             (FaultKind::StaleDisk { .. }, state) => {
                 if let Some(snapshot) = self.snapshots.remove(&fault_index) {
                     (*state, self.archive) = snapshot;

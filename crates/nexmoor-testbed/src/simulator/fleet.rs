@@ -34,7 +34,7 @@ impl Fleet {
         Arc::new(Self { plan, devices, nodes })
     }
 
-    fn get_version(&self) -> u32 {
+    pub fn get_version(&self) -> u32 {
         self.plan.mesh.get_manifest().version
     }
 
@@ -232,6 +232,7 @@ impl Simulation {
     /// Hands the manifest with `version` to the agent of `device`. Returns `None` if it is killed or paused.
     pub fn submit_manifest(&mut self, device: NodeId, version: u32) -> Option<Result<(), UpdateError>> {
         let fleet = self.environment.fleets.find_version(version);
+        self.schedule_start(fleet.clone());
         let result = self.scheduler.update_device(device, self.now, |device| device.store_manifest(fleet));
         if self.keeps_values && matches!(result, Some(Ok(()))) {
             self.keep_values(device, version);
@@ -242,16 +243,16 @@ impl Simulation {
     /// Puts `state`, as another release has stored it, on the disk of `device`, whose agent must be killed.
     pub fn install_state(&mut self, device: NodeId, state: Option<Vec<u8>>) {
         self.scheduler.update_device(device, self.now, |device| {
-            (device.disk.stored_state, device.disk.is_unused) = (state, false);
+            device.disk.stored_state = state;
         });
     }
 
-    /// Gives `device`, whose agent must be killed, an empty disk with a copy of its first-start token.
+    /// Gives `device`, whose agent must be killed, an empty disk.
     pub fn reinstall_device(&mut self, device: NodeId) {
         self.scheduler.update_device(device, self.now, |device| {
             // A write in progress must not reach the new disk.
             device.disk.complete_write(false);
-            (device.disk.stored_state, device.disk.is_unused) = (None, true);
+            device.disk.stored_state = None;
         });
     }
 

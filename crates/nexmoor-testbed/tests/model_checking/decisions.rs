@@ -13,6 +13,8 @@ const MAX_VIEW_COUNT: usize = 3;
 /// The binding cycle of each of a round's two proposals.
 const BINDING_CYCLES: [Option<u64>; 2] = [Some(7), None];
 
+const ADMITTED_DISK: DiskHistory = DiskHistory { admitted_round: Some(Round(0)), complete_from: None };
+
 /// The index of a proposal in [`BINDING_CYCLES`].
 type Proposal = usize;
 /// Whether a member has voted, by round, view and proposal.
@@ -24,14 +26,12 @@ enum DiskFault {
     Empty,
     /// The oldest copy, on which the member votes as if it had signed nothing.
     Rollback,
-    /// An empty disk with a copy of the first-start token. A neighbor hands it the decision that the lost disk held.
-    CopiedToken,
-    /// Weakens F1: as `CopiedToken`, and a token allows a vote in any round.
-    CopiedTokenInAnyRound,
-    /// Weakens the abstention: any other member remembers for an empty one, even if it is empty too.
-    EmptyRememberedByAny,
-    /// Weakens F1: an empty disk counts as the device's first.
-    EmptyAsFounder,
+    /// Weakens F1: a disk image repeats the nonce that the start lists.
+    ImageWithStoredNonce,
+    /// Weakens F1: an empty disk that holds a decision votes in the next round.
+    EmptyWithDecision,
+    /// Weakens F1: the operator signs a second list for the same log.
+    EmptyWithSecondStart,
     /// Weakens the abstention: a round that was decided before the loss confirms the empty disk.
     EmptyWithStaleConfirmation,
 }
@@ -40,7 +40,7 @@ enum DiskFault {
 struct Council {
     committee: Committee,
     corrupt_count: usize,
-    /// The members that first start after round 0 is decided.
+    /// The members that the start does not list. Round 0 may confirm their boots.
     late_count: usize,
     disk_fault: DiskFault,
     /// The most members that lose their disks.
@@ -58,10 +58,9 @@ struct Member {
     /// Whether round 0 can hold the member's boot, which it cannot if it was decided before that boot.
     is_confirmable: bool,
     has_lost_disk: bool,
-    /// Whether the decision of round 0 lists it as unstarted.
+    /// Whether the start lists the nonce of the member's boot. It may arrive at any time, and again after a disk loss.
+    is_listed: bool,
     is_late: bool,
-    /// Whether the others have told this disk that theirs are complete. They may have lost them since.
-    is_remembered: bool,
     /// What it has sent, which outlives its disk.
     prepares: Votes,
     commits: Votes,
@@ -80,6 +79,7 @@ type State = Vec<Member>;
 enum Action {
     Prepare { view: usize, proposal: Proposal, lock_view: Option<u64> },
     Commit { view: usize, proposal: Proposal },
+    ReceiveStart,
     ReceiveDecision(Proposal),
     LoseDisk,
 }
@@ -99,10 +99,6 @@ impl Council {
 
     fn add_disk_faults(self, disk_fault: DiskFault, disk_fault_count: usize) -> Self {
         Self { disk_fault, disk_fault_count, ..self }
-    }
-
-    fn copies_tokens(&self) -> bool {
-        matches!(self.disk_fault, DiskFault::CopiedToken | DiskFault::CopiedTokenInAnyRound)
     }
 
     fn is_quorum(&self, state: &State, has_signed: impl Fn(&Member) -> bool) -> bool {
@@ -127,10 +123,10 @@ impl Council {
         let (round, mut actions) = (member.get_round(), Vec::new());
         let lost_count = state.iter().filter(|other| other.has_lost_disk).count();
         actions.extend(
-            (!member.has_lost_disk
-                && lost_count < self.disk_fault_count
-                && (round > 0 || !self.copies_tokens()))
-            .then_some(Action::LoseDisk),
+            (!member.has_lost_disk && lost_count < self.disk_fault_count).then_some(Action::LoseDisk),
+        );
+        actions.extend(
+            (member.is_listed && member.disk.get_first_round().is_none()).then_some(Action::ReceiveStart),
         );
         if round + 1 < self.view_counts.len() {
             actions.extend(
@@ -139,13 +135,8 @@ impl Council {
                     .map(Action::ReceiveDecision),
             );
         }
-        let disk = DiskHistory {
-            is_unstarted: member.is_late || self.disk_fault == DiskFault::CopiedTokenInAnyRound,
-            is_remembered: self.committee.get_spare_count() == 0
-                && (member.is_remembered || self.disk_fault == DiskFault::EmptyRememberedByAny),
-            ..member.disk
-        };
-        if (member.is_late && round == 0) || !disk.allows_vote(Round(round as u64), Round(0)) {
+        let is_trusted = self.disk_fault == DiskFault::EmptyWithDecision && round > 0;
+        if !is_trusted && !member.disk.allows_vote(Round(round as u64)) {
             return actions;
         }
         for (view, proposal) in (0..self.view_counts[round]).flat_map(|view| [(view, 0), (view, 1)]) {
@@ -170,11 +161,10 @@ impl Model for Council {
     type Action = (usize, Action);
 
     fn init_states(&self) -> Vec<State> {
-        let disk = DiskHistory { is_founder: true, ..DiskHistory::default() };
-        let founder = Member { disk, is_confirmable: true, ..Member::default() };
-        let late = Member { is_late: true, is_confirmable: false, ..founder.clone() };
+        let late = Member { is_late: true, is_confirmable: true, ..Member::default() };
+        let listed = Member { is_listed: true, disk: ADMITTED_DISK, is_late: false, ..late.clone() };
         let early_count = self.committee.members.len() - self.corrupt_count - self.late_count;
-        vec![[vec![founder; early_count], vec![late; self.late_count]].concat()]
+        vec![[vec![listed; early_count], vec![late; self.late_count]].concat()]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
@@ -199,25 +189,21 @@ impl Model for Council {
                 (member.decision, member.voter) = (Some(proposal), Voter::default());
                 member.disk.complete_from = member.is_confirmable.then_some(Round(1));
             }
-            Action::LoseDisk if self.copies_tokens() => {
-                member.disk = DiskHistory { is_founder: true, ..DiskHistory::default() };
-                (member.voter, member.has_lost_disk) = (Voter::default(), true);
-            }
+            Action::ReceiveStart => member.disk = ADMITTED_DISK,
             Action::LoseDisk => {
-                member.is_remembered = false;
-                let is_founder = matches!(self.disk_fault, DiskFault::Rollback | DiskFault::EmptyAsFounder);
-                member.disk = DiskHistory { is_founder, ..DiskHistory::default() };
+                member.is_listed = match self.disk_fault {
+                    DiskFault::ImageWithStoredNonce => member.is_listed,
+                    fault => fault == DiskFault::EmptyWithSecondStart,
+                };
+                member.disk = if self.disk_fault == DiskFault::Rollback {
+                    ADMITTED_DISK
+                } else {
+                    DiskHistory::default()
+                };
                 member.is_confirmable =
                     matches!(self.disk_fault, DiskFault::Rollback | DiskFault::EmptyWithStaleConfirmation)
                         || !(0..2).any(|proposal| self.is_decided(state, 0, proposal));
                 (member.decision, member.voter, member.has_lost_disk) = (None, Voter::default(), true);
-            }
-        }
-        if self.committee.get_spare_count() == 0 {
-            let is_complete = |member: &Member| member.disk.complete_from.is_some();
-            let incomplete_count = next.iter().filter(|member| !is_complete(member)).count();
-            for member in next.iter_mut().filter(|member| member.has_lost_disk && !is_complete(member)) {
-                member.is_remembered |= incomplete_count == 1;
             }
         }
         next.sort_by_cached_key(|member| compute_hash(member));
@@ -242,7 +228,7 @@ impl Model for Council {
                 state.iter().any(|member| member.is_late && member.voter.has_voted())
             }));
         }
-        if self.disk_fault_count > 0 && self.view_counts.len() > 1 && !self.copies_tokens() {
+        if self.disk_fault_count > 0 && self.view_counts.len() > 1 {
             properties
                 .push(Property::<Self>::sometimes("a member votes again after a lost disk", |_, state| {
                     state.iter().any(|member| member.has_lost_disk && member.voter.has_voted())
@@ -274,7 +260,7 @@ fn two_rounds_have_one_decision_each_if_every_disk_is_emptied() {
 }
 
 #[test]
-fn one_of_two_members_remembers_for_an_empty_one() {
+fn two_rounds_have_one_decision_each_if_one_of_two_disks_is_emptied() {
     assert_invariants(Council::new(2, 0, &[2, 2]).add_disk_faults(DiskFault::Empty, 1));
     assert_invariants(Council::new(2, 0, &[2]).add_disk_faults(DiskFault::Empty, 2));
 }
@@ -285,22 +271,26 @@ fn two_rounds_have_one_decision_each_if_both_of_two_disks_are_emptied() {
 }
 
 #[test]
-fn the_checker_finds_two_decisions_if_an_empty_disk_remembers_for_another() {
-    let council = Council::new(2, 0, &[1, 1]).add_disk_faults(DiskFault::EmptyRememberedByAny, 2);
-    assert_counterexample(council, ONE_DECISION);
+fn the_checker_finds_two_decisions_if_a_decision_alone_admits_an_empty_disk() {
+    for member_count in [2, 4] {
+        let council = Council::new(member_count, 0, &[1, 1]).add_disk_faults(DiskFault::EmptyWithDecision, 2);
+        assert_counterexample(council, ONE_DECISION);
+    }
 }
 
 #[test]
-fn a_late_member_votes_beside_a_corrupt_one_or_beside_copies_of_every_token() {
+fn a_late_member_votes_beside_a_corrupt_one_or_beside_reinstalled_ones() {
     assert_invariants(Council { late_count: 1, ..Council::new(4, 1, &[1, 2]) });
     let council = Council { late_count: 1, ..Council::new(4, 0, &[1, 2]) };
-    assert_invariants(council.add_disk_faults(DiskFault::CopiedToken, 4));
+    assert_invariants(council.add_disk_faults(DiskFault::Empty, 4));
 }
 
 #[test]
-fn the_checker_finds_two_decisions_if_a_token_allows_a_vote_in_any_round() {
-    let council = Council { late_count: 1, ..Council::new(4, 0, &[1, 1]) };
-    assert_counterexample(council.add_disk_faults(DiskFault::CopiedTokenInAnyRound, 4), ONE_DECISION);
+fn the_checker_finds_two_decisions_if_a_disk_image_repeats_its_nonce() {
+    assert_counterexample(
+        Council::new(3, 0, &[1]).add_disk_faults(DiskFault::ImageWithStoredNonce, 3),
+        ONE_DECISION,
+    );
 }
 
 #[test]
@@ -311,9 +301,9 @@ fn the_checker_finds_two_decisions_with_a_weakened_quorum() {
 }
 
 #[test]
-fn the_checker_finds_two_decisions_if_empty_disks_found_the_log() {
+fn the_checker_finds_two_decisions_if_the_operator_starts_the_log_twice() {
     assert_counterexample(
-        Council::new(4, 0, &[1]).add_disk_faults(DiskFault::EmptyAsFounder, 4),
+        Council::new(4, 0, &[1]).add_disk_faults(DiskFault::EmptyWithSecondStart, 4),
         ONE_DECISION,
     );
 }

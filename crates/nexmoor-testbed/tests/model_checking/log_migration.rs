@@ -351,8 +351,7 @@ impl Model for Change {
         for (index, member) in state.members.iter().enumerate() {
             if member.decision == Some(previous)
                 && council.contains(self.get_node(index))
-                && (DiskHistory { is_remembered: council.get_spare_count() == 0, ..member.disk })
-                    .allows_vote(Round(state.round as u64), Round(0))
+                && member.disk.allows_vote(Round(state.round as u64))
             {
                 actions.extend((0..2).flat_map(|proposal| {
                     [Action::Prepare(index, proposal), Action::Commit(index, proposal)]

@@ -6,16 +6,14 @@ use clap::{Parser, Subcommand};
 use nexmoor_core::stage::Registry;
 
 use super::{
-    Cli, Context, Outcome, agent, answer, claim, init, publish, report, report_outcome, status, submit,
-    subscribe, update_manifest,
+    Cli, Context, Outcome, agent, answer, claim, publish, report, report_outcome, status, submit, subscribe,
+    update_manifest,
 };
 
 #[derive(Subcommand)]
 pub(super) enum DeviceCommand {
     /// Run one device
     Agent(agent::Arguments),
-    /// Mark a device of a new mesh that has never run, if its plan has no first-start token. Never use it after a lost disk
-    Init(agent::DirectoryArguments),
     /// Submit a device's input to its agent
     Submit(submit::Arguments),
     /// Print an agent's answers, or wait for settled ones
@@ -38,7 +36,6 @@ impl DeviceCommand {
     pub fn run_command(self, context: &Context) -> anyhow::Result<Outcome> {
         match self {
             Self::Agent(arguments) => agent::run_command(arguments, context),
-            Self::Init(arguments) => init::run_command(arguments, context),
             Self::Submit(arguments) => submit::run_command(arguments, context),
             Self::Answer(arguments) => answer::run_command(arguments, context),
             Self::Claim(arguments) => claim::run_command(arguments, context),

@@ -9,7 +9,6 @@ mod claim;
 mod connection;
 mod device;
 mod epoch_values;
-mod init;
 mod publish;
 mod report;
 mod status;

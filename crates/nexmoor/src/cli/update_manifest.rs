@@ -55,6 +55,10 @@ fn format_summary(Summary { report, signed_values }: &Summary) -> String {
         ),
         None => format!("the agent runs manifest version {}", report.version),
     };
+    let progress = match report.needs_start && signed_values.is_none() {
+        true => format!("{progress}\nNow run `nexmoor start` with the plan directory."),
+        false => progress,
+    };
     match (signed_values.as_deref(), &report.values_before_epoch) {
         (Some([]), _) => format!("{progress}\nno value is unknown, so none was signed"),
         (Some(values), _) => {
@@ -80,6 +84,11 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     let report = connection.call_agent(async |client| {
         let report =
             client.submit_manifest(bytes, ManifestOptions { renumber, restore_devices, start_epoch }).await?;
+        if report.needs_start && recovery.is_some() {
+            eprintln!(
+                "run `nexmoor start` meanwhile; until then, council members with empty disks do not vote"
+            );
+        }
         let Some(delay_s) = report.activation_in_s.filter(|_| wait) else { return anyhow::Ok(report) };
         eprintln!("manifest version {} is stored; waiting {delay_s:.0} s for the switch", report.version);
         let describe_failure =

@@ -30,6 +30,7 @@ async fn requests_from_web_pages_are_refused() {
 #[tokio::test]
 async fn a_token_guards_every_route() {
     let mesh = TestMesh::new(1);
+    mesh.admit_devices();
     std::fs::write(mesh.get_path("token"), format!("{TOKEN}\n")).unwrap();
     let agent =
         TestAgent::spawn(mesh.build_command(BINARY).args(["agent", "0", "--json", "--token-file", "token"]));

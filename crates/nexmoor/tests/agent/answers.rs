@@ -209,6 +209,7 @@ async fn a_restart_after_a_switch_keeps_the_binding_answer() {
     let command = format!("plan . --out plan --set schedule_offset={offset_s}s");
     mesh.run_checked(&command, 0, "Wrote plan");
     let mut agents = [0, 1, 2].map(|name| mesh.install_device(&name.to_string(), &format!("device{name}")));
+    mesh.start_mesh("plan", &agents[0]);
     agents[0].submit_moisture(0.25).await;
     let wait_for_binding = |agent: &crate::harness::TestAgent| {
         let response = agent.post_json("/v1/binding/mean/wait?timeout_s=50", "");

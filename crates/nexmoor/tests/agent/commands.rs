@@ -71,6 +71,7 @@ async fn a_wait_for_all_stages_prints_one_round() {
     std::fs::write(mesh.get_path("workflow.toml"), workflow).unwrap();
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
     let agent = mesh.install_device("0", "device0");
+    mesh.start_mesh("plan", &agent);
     // Without any weight, only the first stage settles.
     agent.submit_moisture(0.0).await;
     agent.wait_for_fresh_answer().await;

@@ -61,11 +61,23 @@ impl TestDirectory {
         self.start_device(directory)
     }
 
-    /// Submits the manifest at `path` to the first of `agents`, and waits until all run `expected_version`.
+    /// Runs `nexmoor start` with the plan directory at `path`.
+    #[track_caller]
+    pub fn start_mesh(&self, path: &str, agent: &TestAgent) {
+        self.run_checked(&format!("start {path} --agent {}", agent.address), 0, " log ");
+    }
+
+    /// Submits the manifest at `path` to the first of `agents`, and waits until all run `expected_version`. If the
+    /// reply asks for `nexmoor start`, that follows.
     pub async fn update_manifest(&self, path: &str, agents: &[TestAgent], expected_version: u32) {
-        self.run_checked(&format!("update-manifest {path} --agent {}", agents[0].address), 0, "is stored");
+        let output = self.run_command(&format!("update-manifest {path} --agent {}", agents[0].address));
+        let text = String::from_utf8_lossy(&output.stdout);
+        assert!(output.status.success() && text.contains("is stored"), "{output:?}");
         for agent in agents {
             agent.wait_for_status(|status| status.manifest_version == expected_version).await;
+        }
+        if text.contains("nexmoor start") {
+            self.start_mesh(path, &agents[0]);
         }
         self.sign_unknown_values(path, agents).await;
     }

@@ -1,10 +1,11 @@
-//! Only devices that have never run found the log.
+//! Only `nexmoor start` starts a log, and only once.
 
 use std::fs;
 
-use nexmoor::agent::types::WaitOptions;
+use nexmoor::agent::types::{StatusReport, WaitOptions};
+use serde_json::{Value, json};
 
-use crate::harness::{BINARY, TestAgent, TestMesh, assert_settled, has_problem};
+use crate::harness::{TestAgent, TestMesh, assert_settled, has_problem};
 
 /// Asserts that every agent names the council and the remedy, and that none is settled.
 async fn assert_log_stalls(agents: &[TestAgent]) {
@@ -23,6 +24,35 @@ async fn assert_log_stalls(agents: &[TestAgent]) {
     }
 }
 
+/// Asserts that every agent names the command and the epoch, and that none is settled.
+async fn assert_not_started(agents: &[TestAgent]) {
+    let options = WaitOptions { fresh: true, timeout_s: 5.0, min_round: 0 };
+    agents[0].client.wait_for_answer("mean", options).await.unwrap_err();
+    for agent in agents {
+        let status = agent.client.get_status().await.unwrap();
+        let problem = status.problems.iter().find(|problem| problem.code == "not_started").unwrap();
+        assert!(problem.remedy.contains("nexmoor start") && problem.remedy.contains("--new-epoch"));
+        assert_eq!(status.log_id, None);
+    }
+    let response = agents[0].post_json("/v1/input?timeout_s=0", r#"{"moisture": 0.25}"#);
+    response.assert_error(503, "not_started");
+    assert!(response.body.contains("nexmoor start"));
+    assert_never_settled(agents).await;
+}
+
+fn format_start(plan_path: &str, agent: &TestAgent) -> String {
+    format!("start {plan_path} --agent {}", agent.address)
+}
+
+fn read_record(mesh: &TestMesh, plan_path: &str) -> Value {
+    serde_json::from_slice(&fs::read(mesh.get_path(&format!("{plan_path}/start.json"))).unwrap()).unwrap()
+}
+
+/// Installs the devices with `names` from `plan`, each in a new directory whose name begins with `prefix`.
+fn install_devices(mesh: &TestMesh, prefix: &str, names: std::ops::Range<u32>) -> Vec<TestAgent> {
+    names.map(|name| mesh.install_device(&name.to_string(), &format!("{prefix}{name}"))).collect()
+}
+
 async fn assert_never_settled(agents: &[TestAgent]) {
     for agent in agents {
         let status = agent.client.get_status().await.unwrap();
@@ -35,7 +65,7 @@ async fn nine_wiped_disks_of_ten_stall_the_log_until_a_new_epoch() {
     check_nine_wiped_disks(false).await;
 }
 
-/// No neighbor tells the nine of the log, so only their lack of tokens keeps them from founding another.
+/// No neighbor tells the nine of the log, so only the lack of a start keeps them from founding another.
 #[tokio::test]
 async fn nine_wiped_disks_of_ten_stall_the_log_while_the_tenth_device_is_off() {
     check_nine_wiped_disks(true).await;
@@ -55,22 +85,28 @@ async fn check_nine_wiped_disks(is_survivor_off: bool) {
         fs::remove_dir_all(mesh.get_path(&format!("device{index}/data"))).unwrap();
         *agent = mesh.start_device(&format!("device{index}"));
     }
-    agents[1].store_unconfirmed_moisture(1.0);
     if is_survivor_off {
-        assert_log_stalls(&agents[1..]).await;
+        assert_not_started(&agents[1..]).await;
         agents[0] = mesh.start_device("device0");
     }
+    agents[1].wait_for_status(|status| status.log_id.is_some()).await;
+    agents[1].store_unconfirmed_moisture(1.0);
     assert_log_stalls(&agents).await;
     assert_never_settled(&agents[1..]).await;
 
+    mesh.run_checked(&format_start("plan", &agents[1]), 1, "already started");
+    let log_id = read_record(&mesh, "plan")["log_id"].clone();
+
     mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
-    mesh.update_manifest("plan", &agents, 2).await;
+    mesh.run_checked(&format!("update-manifest plan --agent {}", agents[0].address), 0, "nexmoor start");
+    mesh.run_checked(&format_start("plan", &agents[0]), 0, "Empty disks admitted: 9");
+    assert_eq!(json!(agents[5].client.get_status().await.unwrap().log_id), log_id);
     agents[1].submit_moisture(0.25).await;
     assert_settled(&agents[5].wait_for_fresh_answer().await, 0.25, 10);
 }
 
 #[tokio::test]
-async fn devices_that_are_reinstalled_with_copied_tokens_learn_of_the_log_from_the_remaining_one() {
+async fn devices_that_are_reinstalled_learn_of_the_log_from_the_remaining_one() {
     let mesh = TestMesh::new(10);
     let mut agents = mesh.install_devices();
     agents[5].submit_moisture(0.25).await;
@@ -80,24 +116,26 @@ async fn devices_that_are_reinstalled_with_copied_tokens_learn_of_the_log_from_t
     let reinstalled: Vec<_> = (1..10).map(reinstall_device).collect();
     assert_log_stalls(&reinstalled).await;
     assert_never_settled(&reinstalled).await;
+    fs::remove_file(mesh.get_path("plan/start.json")).unwrap();
+    mesh.run_checked(&format_start("plan", &reinstalled[4]), 1, "--new-epoch");
 }
 
 #[tokio::test]
 async fn devices_that_are_all_reinstalled_from_the_plan_of_an_operated_mesh_do_not_start_anew() {
     let mesh = TestMesh::new(4);
-    let agents = mesh.install_devices();
-    let set_quota = format!("set-parameter quota_m3=2 --key plan/daily.key --agent {}", agents[0].address);
-    mesh.run_checked(&set_quota, 0, "saved");
-    // The token of a device that no running manifest has yet stays.
-    mesh.copy_directory("plan", "earlier_plan");
-    mesh.run_checked("plan . --out plan --replace 2", 0, "Replaced: 2");
-    mesh.run_checked(&set_quota, 0, "saved");
-    assert!(mesh.get_path("plan/devices/2/first-start").exists());
-    drop(agents);
-    let agents = [0, 1, 2, 3].map(|name| mesh.start_device(&format!("earlier_plan/devices/{name}")));
-    agents[0].store_unconfirmed_moisture(0.25);
+    mesh.install_devices()[0].submit_moisture(0.25).await;
+    let agents = install_devices(&mesh, "new", 0..4);
+    mesh.run_checked(&format_start("plan", &agents[0]), 1, "--new-epoch");
+    let replay = json!({ "signed_start": read_record(&mesh, "plan")["signed_start"] }).to_string();
+    assert_not_started(&agents).await;
+    let response = agents[0].send_request("PUT /v1/start", "Content-Type: application/json\r\n", &replay);
+    assert_eq!(response.status, 200);
     assert_log_stalls(&agents).await;
     assert_never_settled(&agents).await;
+    drop(agents);
+    mesh.run_checked("plan . --out plan", 0, "Manifest version 2");
+    let agents = install_devices(&mesh, "newer", 0..4);
+    mesh.run_checked(&format_start("plan", &agents[0]), 1, "--new-epoch");
 }
 
 #[tokio::test]
@@ -110,9 +148,7 @@ async fn a_mesh_whose_disks_are_all_wiped_or_damaged_does_not_start_anew() {
     for path in ["3/data/state.0", "3/data/state.1"] {
         fs::write(mesh.get_path(path), [0x5a; 8192]).unwrap();
     }
-    let agents = mesh.start_agents();
-    assert_log_stalls(&agents).await;
-    assert_never_settled(&agents).await;
+    assert_not_started(&mesh.start_agents()).await;
 }
 
 #[tokio::test]
@@ -128,83 +164,84 @@ async fn a_dead_council_is_named_by_the_remaining_agents() {
 }
 
 #[tokio::test]
-async fn a_crash_at_any_step_of_the_first_start_still_founds_the_log() {
+async fn a_mesh_runs_only_after_its_start_and_refuses_a_second_one() {
     let mesh = TestMesh::new(3);
-    // Device 0 crashes inside its first write, device 1 before it removes the token, and device 2 after that.
-    fs::create_dir(mesh.get_path("0/data")).unwrap();
-    fs::write(mesh.get_path("0/data/state.0"), [0x5a; 100]).unwrap();
-    let token = fs::read(mesh.get_path("1/first-start")).unwrap();
-    for index in [1, 2] {
-        mesh.start_agent(index).store_moisture(0.25);
-        assert!(!mesh.get_path(&format!("{index}/first-start")).exists());
-    }
-    fs::write(mesh.get_path("1/first-start"), token).unwrap();
-    let agents = mesh.start_agents();
-    agents[0].submit_moisture(0.25).await;
-    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 3);
-    assert!(["0/first-start", "1/first-start"].iter().all(|path| !mesh.get_path(path).exists()));
-}
-
-#[tokio::test]
-async fn a_plan_without_tokens_starts_only_after_init() {
-    let mesh = TestMesh::new(3);
-    // The token of another device does not count.
-    fs::copy(mesh.get_path("0/first-start"), mesh.get_path("1/first-start")).unwrap();
-    fs::rename(mesh.get_path("0/first-start"), mesh.get_path("2/first-start")).unwrap();
-    let agents = mesh.start_agents();
-    assert_log_stalls(&agents).await;
-    assert_never_settled(&agents).await;
-    drop(agents);
-    mesh.run_checked("init 0", 1, "an agent has already run");
-    let start_device = |index| {
-        let arguments = format!("{index} --data-directory state{index}");
-        mesh.run_checked(&format!("init {arguments}"), 0, "first");
-        mesh.start_device(&arguments)
-    };
-    let agents = [0, 1, 2].map(start_device);
-    agents[0].submit_moisture(0.25).await;
-    assert!(!mesh.get_path("state0/first-start").exists());
-}
-
-#[tokio::test]
-async fn a_plan_issues_a_token_only_with_new_keys() {
-    let mesh = TestMesh::new(3);
-    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.run_checked("plan . --out plan", 0, "nexmoor start");
     // A mesh that has never run may be planned again.
     mesh.run_checked("plan . --out plan", 0, "Manifest version 2");
-    let agents = ["0", "1", "2"].map(|name| mesh.start_device(&format!("plan/devices/{name}")));
+    let agents = install_devices(&mesh, "device", 0..3);
+    assert_not_started(&agents).await;
+    mesh.run_checked(&format_start(".", &agents[0]), 1, "not the plan's manifest");
+    mesh.run_checked(&format_start("plan", &agents[0]), 0, "3 of the council's 3 members");
+    assert_settled(&agents[1].wait_for_fresh_answer().await, 0.25, 1);
     for agent in &agents {
-        agent.submit_moisture(0.25).await;
+        let status = agent.client.get_status().await.unwrap();
+        assert_eq!(json!(status.log_id), read_record(&mesh, "plan")["log_id"]);
+        assert!(!has_problem(&status, "not_started"));
     }
-    drop(agents);
-    mesh.run_checked("plan . --out plan --replace 2", 0, "Replaced: 2");
-    let has_token = |name| mesh.get_path(&format!("plan/devices/{name}/first-start")).exists();
-    assert_eq!([0, 1, 2].map(has_token), [false, false, true]);
+    mesh.run_checked(&format_start("plan", &agents[2]), 1, "already started");
 }
 
 #[tokio::test]
-async fn a_token_in_a_read_only_directory_counts_only_once_it_is_moved() {
-    let mesh = TestMesh::new(1);
-    let build_command = |script: &str| {
-        let mut command = mesh.build_command("unshare");
-        let script = format!("mount --bind -o ro 0 0 && {script}");
-        command.args(["--map-root-user", "--mount", "sh", "-c", &script, BINARY]);
-        command.env("PATH", std::env::var_os("PATH").unwrap_or_default());
-        command
-    };
-    if !build_command("true").status().is_ok_and(|status| status.success()) {
-        return eprintln!("skipped: mount namespaces are not available");
-    }
-    let start_agent = |data_directory: &str| {
-        TestAgent::spawn(&mut build_command(&format!(
-            r#"exec "$0" agent 0 --json --data-directory {data_directory} "$@""#
-        )))
-    };
-    let agents = [start_agent("lost")];
-    assert_log_stalls(&agents).await;
-    assert_never_settled(&agents).await;
+async fn a_start_without_a_quorum_signs_nothing_and_a_later_member_joins_by_a_round() {
+    let mesh = TestMesh::new(3);
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    let mut agents = install_devices(&mesh, "device", 0..1);
+    mesh.run_checked(&format!("{} --timeout-s 0", format_start("plan", &agents[0])), 1, "did not reply");
+    assert!(!mesh.get_path("plan/start.json").exists());
+    agents.extend(install_devices(&mesh, "device", 1..2));
+    mesh.run_checked(&format_start("plan", &agents[0]), 0, "2 of the council's 3 members");
+    // The start survives a power failure.
     drop(agents);
-    fs::create_dir(mesh.get_path("new")).unwrap();
-    fs::rename(mesh.get_path("0/first-start"), mesh.get_path("new/first-start")).unwrap();
-    start_agent("new").submit_moisture(0.25).await;
+    let mut agents = Vec::from(["device0", "device1"].map(|directory| mesh.start_device(directory)));
+    agents.extend(install_devices(&mesh, "device", 2..3));
+    agents[2].submit_moisture(0.25).await;
+    agents[0].kill_process();
+    agents[2].submit_moisture(0.5).await;
+}
+
+#[tokio::test]
+async fn a_second_start_from_a_copy_of_the_plan_is_a_conflict_at_both_ends_of_a_link() {
+    let mesh = TestMesh::new(4);
+    mesh.run_checked("plan . --out plan", 0, "Wrote plan");
+    mesh.copy_directory("plan", "copy");
+    let agents = install_devices(&mesh, "device", 0..4);
+    mesh.start_mesh("plan", &agents[0]);
+    agents[0].submit_moisture(0.25).await;
+    drop(agents);
+    let reinstalled = install_devices(&mesh, "new", 1..4);
+    mesh.start_mesh("copy", &reinstalled[0]);
+    let survivor = mesh.start_device("device0");
+    let has_conflict = |status: &StatusReport| has_problem(status, "log_conflict");
+    reinstalled[0].wait_for_status(has_conflict).await;
+    reinstalled[0].submit_moisture(0.75).await;
+    let status = survivor.wait_for_status(has_conflict).await;
+    assert_eq!(json!(status.log_id), read_record(&mesh, "plan")["log_id"]);
+    assert_never_settled(std::slice::from_ref(&survivor)).await;
+    mesh.run_checked(&format_start("plan", &reinstalled[0]), 1, "belongs to log");
+
+    let submit_start = |signed_start: &Value| {
+        let body = json!({ "signed_start": signed_start }).to_string();
+        survivor.send_request("PUT /v1/start", "Content-Type: application/json\r\n", &body)
+    };
+    submit_start(&read_record(&mesh, "copy")["signed_start"]).assert_error(409, "log_conflict");
+    submit_start(&json!("00")).assert_error(422, "invalid_start");
+    let other_mesh = TestMesh::new(1);
+    other_mesh.start_agents();
+    submit_start(&read_record(&other_mesh, ".")["signed_start"]).assert_error(403, "bad_signature");
+}
+
+#[tokio::test]
+async fn a_mesh_of_two_needs_an_epoch_after_the_loss_of_a_disk_and_keeps_its_input() {
+    let mesh = TestMesh::new(2);
+    let workflow = fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
+    fs::write(mesh.get_path("workflow.toml"), workflow.replace("\"1h\"", "\"10s\"")).unwrap();
+    let mut agents = mesh.install_devices();
+    agents[1].submit_moisture(0.25).await;
+    agents.truncate(1);
+    agents.extend(install_devices(&mesh, "new", 1..2));
+    assert_log_stalls(&agents).await;
+    mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
+    mesh.update_manifest("plan", &agents, 2).await;
+    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
 }

@@ -39,6 +39,7 @@ async fn devices_are_retired_replaced_added_and_moved_without_losing_inputs() {
     agents.push(mesh.install_device("5", "device5"));
     let update = format!("update-manifest plan --wait --agent {}", agents[1].address);
     mesh.run_checked(&update, 0, "the agent runs manifest version 2");
+    mesh.start_mesh("plan", &agents[1]);
 
     assert_eq!(agents[0].wait_for_exit().await.code(), Some(4));
     mesh.run_checked("agent device0", 4, "device 0 is retired: manifest version 2 does not list it");
@@ -140,6 +141,7 @@ async fn a_different_manifest_of_the_same_version_is_diagnosed() {
     }
     mesh.run_checked("plan . --out plan", 0, "Wrote plan");
     mesh.update_manifest("plan", &agents, 3).await;
+    mesh.start_mesh("plan", &agents[0]);
     agents[1].submit_moisture(0.5).await;
     agents[1].wait_for_status(|status| status.problems.is_empty()).await;
 }
@@ -200,7 +202,7 @@ async fn a_new_epoch_continues_without_a_quorum() {
     mesh.run_checked("plan . --out plan --new-epoch --lost 2 3 4 5", 1, "common neighbor");
     // An epoch waits for every device that is not declared lost, and the operator's agent names them.
     mesh.run_checked("plan . --out plan --new-epoch --lost 3", 0, "New epoch");
-    mesh.update_manifest("plan", &agents, 2).await;
+    mesh.run_checked(&format!("update-manifest plan --agent {}", agents[0].address), 0, "is stored");
     let is_expected =
         |problem: &Problem| problem.code == "switch_pending" && problem.explanation.ends_with(": 4 5.");
     agents[0].wait_for_status(|status| status.problems.iter().any(is_expected)).await;
@@ -217,6 +219,7 @@ async fn a_plan_whose_new_period_has_begun_is_refused_until_it_is_planned_again(
     let mesh = TestMesh::with_settings(3, &[]);
     mesh.run_checked("plan . --out plan --set period=1s", 0, "Wrote plan");
     let agents = ["0", "1", "2"].map(|name| mesh.install_device(name, &format!("device{name}")));
+    mesh.start_mesh("plan", &agents[0]);
     mesh.run_checked("plan . --out plan --set period=2s --schedule-delay 0s", 0, "the period of 2 s starts");
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     let update = format!("update-manifest plan --agent {}", agents[0].address);

@@ -4,11 +4,14 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::ops::Deref;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use nexmoor::agent::types::{AnswerReport, StatusReport, SubmissionReceipt, SubmissionReport, WaitOptions};
 use nexmoor::agent::{Client, ClientError, DeviceDirectory, DeviceIdentity, StartReport, write_operator_key};
 use nexmoor::plan::{Deployment, KeySource, Plan, build_plan};
+use nexmoor_core::crypto::encode_value;
+use nexmoor_core::founding::{SignedStart, StartList};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -46,6 +49,7 @@ field = "moisture"
 pub struct TestMesh {
     directory: TestDirectory,
     pub plan: Plan,
+    is_started: AtomicBool,
 }
 
 impl TestMesh {
@@ -87,32 +91,73 @@ impl TestMesh {
             settings.iter().map(|(key, value)| (key.to_string(), value.to_string())).collect();
         let deployment = Deployment::read_directory(&directory.get_path("."), &settings).unwrap();
         let plan = build_plan(&deployment, &nexmoor::build_registry(), KeySource::Random).unwrap();
-        let mesh = Self { directory, plan };
+        let mesh = Self { directory, plan, is_started: AtomicBool::new(false) };
         write_operator_key(&mesh.get_path("operator.key"), &mesh.plan.operator_key).unwrap();
+        DeviceDirectory::new(mesh.get_path("."))
+            .write_manifest(mesh.plan.signed_manifest.get_bytes())
+            .unwrap();
         for (index, keys) in mesh.plan.device_keys.iter().cloned().enumerate() {
             let recovery_key = mesh.plan.mesh.get_manifest().get_recovery_key();
             let device_directory = DeviceDirectory::new(mesh.get_path(&index.to_string()));
             let identity = DeviceIdentity { name: index.to_string(), keys, recovery_key };
             device_directory.write_identity(&identity).unwrap();
-            device_directory.write_first_start_token(&identity).unwrap();
             device_directory.write_manifest(mesh.plan.signed_manifest.get_bytes()).unwrap();
         }
         mesh
     }
 
+    /// Starts the agent of one device of the started mesh.
     pub fn start_agent(&self, index: usize) -> TestAgent {
+        self.admit_devices();
         self.start_device(&index.to_string())
     }
 
-    /// Plans the mesh into `plan`, with new keys, and starts each device from `deviceNAME`.
+    /// Starts the mesh unless that has been done, and leaves every agent stopped. No frame is delivered meanwhile, so no
+    /// round is decided.
+    pub fn admit_devices(&self) {
+        if self.is_started.swap(true, Ordering::Relaxed) {
+            return;
+        }
+        let start_device = |index| self.start_device(&format!("{index} --udp-address 127.0.0.1:0"));
+        let agents = Vec::from_iter((0..self.plan.device_keys.len()).map(start_device));
+        let (mesh, manifest) = (&self.plan.mesh, self.plan.mesh.get_manifest());
+        let list = StartList {
+            manifest_version: manifest.version,
+            manifest_digest: mesh.get_digest(),
+            continued_log_id: None,
+            nonces: agents.iter().map(|agent| agent.read_nonce().unwrap()).collect(),
+        };
+        let start = encode_value(&SignedStart::sign(list, manifest, &self.plan.operator_key));
+        let body = json!({ "signed_start": hex::encode(start) }).to_string();
+        for agent in &agents {
+            assert_eq!(
+                agent.send_request("PUT /v1/start", "Content-Type: application/json\r\n", &body).status,
+                200
+            );
+            assert_eq!(agent.read_nonce(), None);
+        }
+    }
+
+    /// Plans the mesh into `plan`, with new keys, starts each device from `deviceNAME`, and starts the log.
     pub fn install_devices(&self) -> Vec<TestAgent> {
         self.run_checked("plan . --out plan", 0, "Wrote plan");
         let names = 0..self.plan.device_keys.len();
-        names.map(|name| self.install_device(&name.to_string(), &format!("device{name}"))).collect()
+        let agents = Vec::from_iter(
+            names.map(|name| self.install_device(&name.to_string(), &format!("device{name}"))),
+        );
+        self.start_mesh("plan", &agents[0]);
+        agents
     }
 
+    /// Starts every agent, and the first time runs `nexmoor start`.
     pub fn start_agents(&self) -> Vec<TestAgent> {
-        (0..self.plan.device_keys.len()).map(|index| self.start_agent(index)).collect()
+        let agents = Vec::from_iter(
+            (0..self.plan.device_keys.len()).map(|index| self.start_device(&index.to_string())),
+        );
+        if !self.is_started.swap(true, Ordering::Relaxed) {
+            self.start_mesh(".", &agents[0]);
+        }
+        agents
     }
 }
 
@@ -251,6 +296,18 @@ impl TestAgent {
         read_response(self.send_text(&format!(
             "{head} HTTP/1.1\r\n{host}{headers}Connection: close\r\nContent-Length: {length}\r\n\r\n{body}"
         )))
+    }
+
+    /// Returns the nonce of an agent that has no link, once its own reply to a poll of the disks has arrived.
+    fn read_nonce(&self) -> Option<u64> {
+        let start = Instant::now();
+        loop {
+            let report = self.send_request("POST /v1/start/poll?timeout_s=0", "", "").parse_body();
+            if let Some(disk) = report["disks"].get(0) {
+                return disk["nonce"].as_str().map(|text| u64::from_str_radix(text, 16).unwrap());
+            }
+            assert!(start.elapsed() < TIMEOUT, "the agent does not reply to its own poll");
+        }
     }
 
     pub fn read_metric(&self, name: &str) -> u64 {

@@ -73,7 +73,8 @@ async fn an_empty_or_damaged_disk_gives_a_202_only_once_a_restart_keeps_the_inpu
             }
         }
         for _ in 0..2 {
-            mesh.start_agent(0).store_unconfirmed_moisture(0.5);
+            let reply = mesh.start_agent(0).post_json("/v1/input?timeout_s=0", r#"{"moisture": 0.5}"#);
+            reply.assert_error(503, "not_started");
         }
         let mut agents = mesh.start_agents();
         agents[0].wait_for_status(|status| !status.is_catching_up).await;

@@ -91,6 +91,7 @@ async fn a_rotation_frees_the_cycles_that_a_stolen_key_has_used() {
     mesh.run_checked("plan . --out plan --set period=2s", 0, "Wrote plan");
     mesh.copy_directory("plan", "stolen");
     let agents = [mesh.install_device("0", "device0")];
+    mesh.start_mesh("plan", &agents[0]);
     agents[0].submit_moisture(0.25).await;
     wait_for_binding(&agents[0], 1);
     // An epoch uses up the current cycle, which the thief has made long.
@@ -129,6 +130,7 @@ async fn check_continued_schedule(rotation_options: &str) {
     mesh.run_checked("plan . --out plan --set period=4s", 0, "Wrote plan");
     mesh.copy_directory("plan", "stolen");
     let agents = [mesh.install_device("0", "device0")];
+    mesh.start_mesh("plan", &agents[0]);
     agents[0].submit_moisture(0.25).await;
     mesh.run_checked("plan . --out stolen --set period=1s --schedule-delay 0s", 0, "Wrote stolen");
     run_at_agent(&mesh, &agents[0], "update-manifest stolen --renumber --wait", 0, "runs manifest version 2");
@@ -460,6 +462,7 @@ async fn a_device_takes_a_manifest_without_its_schedule_once_its_bound_cycle_has
         mesh.copy_directory(format!("installed/{name}"), &directory);
         mesh.install_device(name, &directory)
     });
+    mesh.start_mesh("plan", &agents[0]);
     agents[0].submit_moisture(0.25).await;
     mesh.run_checked("plan . --out plan --set period=1s --running-version 1", 0, "Wrote plan");
     wait_for_binding(&agents[0], wait_for_binding(&agents[0], 1) + 1);

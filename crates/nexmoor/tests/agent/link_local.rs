@@ -80,6 +80,7 @@ fn check_traffic(interfaces: [&str; 2], addresses: [&str; 2], recreation_count: 
         command.args(["agent", "--json"]).arg(mesh.get_path(&index.to_string()));
         TestAgent::spawn(command.args((index == 1).then(|| format!("--udp-address={}", addresses[1]))))
     });
+    namespaces[0].run_command(BINARY, &format!("start {}", mesh.get_path(".").display()));
     for iteration in 0..=recreation_count {
         if iteration > 0 {
             namespaces[0].run_command("ip", &format!("link delete {}", interfaces[0]));

@@ -16,27 +16,36 @@ async fn a_new_device_acknowledges_nothing_before_the_switch() {
     let plan = "plan . --out plan --set input_replicas=0";
     mesh.run_checked(plan, 0, "Wrote plan");
     let mut agents = ["0", "1", "2", "3"].map(|name| mesh.install_device(name, &format!("device{name}")));
+    mesh.start_mesh("plan", &agents[0]);
     agents[0].submit_moisture(0.25).await;
     agents[0].wait_for_fresh_answer().await;
     agents[3].kill_process();
     mesh.run_checked(&format!("{plan} --replace 3"), 0, "Replaced: 3");
     agents[3] = mesh.install_device("3", "replacement3");
-    assert_eq!(post_input(&agents[3]), 202);
+    assert_eq!(post_input(&agents[3]), 503);
     mesh.update_manifest("plan", &agents, 2).await;
     assert_settled(&agents[0].wait_for_fresh_answer().await, 0.375, 2);
     agents[3].submit_moisture(0.5).await;
 }
 
-#[test]
-fn a_device_of_the_first_plan_acknowledges_alone_if_it_is_installed_from_a_later_one() {
+#[tokio::test]
+async fn a_device_of_the_first_plan_acknowledges_alone_if_it_is_installed_from_a_later_one() {
     // Of 20 devices, some are outside the first council.
     for (device_count, options) in [(20, ""), (4, " --replace 0")] {
         let mesh = TestMesh::new(device_count);
         let plan = "plan . --out plan --set input_replicas=0";
         mesh.run_checked(plan, 0, "Wrote plan");
         mesh.run_checked(&format!("{plan}{options}"), 0, "Manifest version 2");
+        let install_device = |name: usize| mesh.install_device(&name.to_string(), &format!("device{name}"));
+        let agents = Vec::from_iter((0..device_count).map(install_device));
+        assert_eq!(post_input(&agents[1]), 503);
+        mesh.start_mesh("plan", &agents[0]);
+        for agent in &agents {
+            agent.wait_for_status(|status| !status.is_catching_up).await;
+        }
+        drop(agents);
         for name in 1..device_count {
-            let agent = mesh.install_device(&name.to_string(), &format!("device{name}"));
+            let agent = mesh.start_device(&format!("device{name}"));
             let reply = agent.post_json("/v1/input?timeout_s=10", r#"{"moisture": 0.5}"#);
             assert_eq!(reply.status, 200, "device {name} of {device_count}");
         }

@@ -29,6 +29,7 @@ async fn a_mesh_of_150_agents_with_default_settings_settles_within_30_s() {
     };
 
     let agents = start_agents();
+    directory.start_mesh("plan", &agents[0]);
     let mut submissions = JoinSet::new();
     for agent in &agents {
         let client = agent.client.clone().with_acknowledgment_timeout(TIMEOUT);

@@ -98,13 +98,11 @@ async fn agents_of_4e73ac9_keep_their_values_under_the_stored_manifest_and_the_n
 }
 
 #[tokio::test]
-async fn a_stored_plan_that_never_ran_starts_after_init() {
+async fn a_stored_plan_that_never_ran_starts_after_the_command() {
     let (_lock, directory) = copy_fixture("7fad743");
-    let start_agent = |number| {
-        directory.run_checked(&format!("init plan/devices/V-{number}"), 0, "first");
-        directory.start_device(&format!("plan/devices/V-{number}"))
-    };
+    let start_agent = |number| directory.start_device(&format!("plan/devices/V-{number}"));
     let agents: Vec<_> = (1..=DEVICE_COUNT).map(start_agent).collect();
+    directory.start_mesh("plan", &agents[0]);
     let submission =
         format!("submit moisture=0.5 priority=1 min_m3=1 max_m3=9 --agent {}", agents[0].address);
     directory.run_checked(&submission, 0, "saved");

@@ -24,7 +24,7 @@ pub(super) fn get_requested_round(runtime: &Runtime, index: usize) -> Round {
 
 pub(super) fn describe_proof(runtime: &Runtime) -> HelloCause {
     let length = runtime.get_chain().get_proof_length(&runtime.environment.mesh);
-    HelloCause::Proof(runtime.get_device_state().commands.hash_pending(), length as u32)
+    HelloCause::Proof(super::hash_flooded_state(runtime), length as u32)
 }
 
 /// If the `hello` of the neighbor at `index` states the length of a proof, fetches a shorter one or offers this device's.

@@ -1,17 +1,32 @@
-//! A device that first starts after the log's first round votes at once, and a copied token or an empty disk does not.
+//! An empty disk votes only if the operator's start lists it, or once a decision holds its boot.
 
 use nexmoor_core::NodeId;
-use nexmoor_core::wire::Item;
+use nexmoor_core::founding::StartRefusal;
+use nexmoor_plan::NewEpoch;
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
 use super::PERMANENT_S;
-use crate::schedules::{SETTLE_S, acknowledge_input, drop_items, get_total, inject_fault, isolate_nodes};
+use crate::schedules::{SETTLE_S, acknowledge_input, get_total, inject_fault, isolate_nodes};
 use crate::support::{create_ring, create_scenario};
 
+/// Submits a new epoch at device 1, which the operator then starts, and waits until that device has caught up under it.
+fn start_epoch(simulation: &mut Simulation, scenario: &Scenario) {
+    let mut deployment = scenario.deployment.clone();
+    let is_off = |node: &NodeId| simulation.get_agent(*node).is_none();
+    let lost = simulation.get_mesh().get_nodes().filter(is_off).map(|node| node.0.to_string()).collect();
+    deployment.new_epoch = Some(NewEpoch { unix_time: simulation.get_unix_time(), lost });
+    simulation.plan_update(&deployment, &[]).unwrap();
+    simulation.submit_manifest(NodeId(1), 2).unwrap().unwrap();
+    assert!(simulation.wait_until(10.0 * SETTLE_S, |mesh| {
+        mesh.get_manifest_version(NodeId(1)) == 2 && !mesh.get_status(NodeId(1)).unwrap().is_catching_up
+    }));
+}
+
+/// The late devices cannot be told from reinstalled ones.
 #[test]
-fn devices_that_start_after_a_failure_restore_the_quorum() {
+fn devices_that_start_after_a_failure_restore_the_quorum_by_an_epoch() {
     for (node_count, early_count) in [(5, 4), (6, 4), (9, 6)] {
         let scenario = create_ring(node_count)
             .add_readings(0, |_| vec![1.0])
@@ -22,11 +37,13 @@ fn devices_that_start_after_a_failure_restore_the_quorum() {
         assert_eq!(get_total(&simulation, NodeId(1)), Some(early_count.into()));
         assert_eq!(simulation.get_stored_state(NodeId(early_count)), None);
         simulation.run_until(101.0);
+        assert!(!settles_new_input(&mut simulation, NodeId(1)));
+        start_epoch(&mut simulation, &scenario);
         acknowledge_input(&mut simulation, NodeId(1), 2.0);
     }
 }
 
-/// Installs `nodes` again with copies of their tokens. They start after 5 s.
+/// Installs `nodes` again from the plan directory. They start after 5 s.
 fn reinstall_devices(simulation: &mut Simulation, nodes: &[NodeId]) {
     inject_fault(simulation, FaultKind::Crash, nodes, 5.0);
     simulation.run_for(1.0);
@@ -45,12 +62,13 @@ fn start_mesh(scenario: Scenario, seed: u64) -> Simulation {
 /// Returns whether `node` settles on a new input within four times the promised time.
 fn settles_new_input(simulation: &mut Simulation, node: NodeId) -> bool {
     simulation.submit_input(node, &[3.0]).unwrap();
+    simulation.run_for(0.1);
     simulation.wait_until(4.0 * SETTLE_S, |mesh| mesh.is_settled(node))
 }
 
 /// The remaining device has missed the round with the input 5, so the others would decide that round again.
 #[test]
-fn copied_tokens_do_not_vote_once_the_log_has_seen_their_devices() {
+fn reinstalled_devices_do_not_vote_once_the_log_has_seen_their_devices() {
     for seed in 1..6 {
         let mut simulation = start_mesh(create_ring(10), seed);
         isolate_nodes(&mut simulation, &[NodeId(0)], 20.0);
@@ -61,36 +79,29 @@ fn copied_tokens_do_not_vote_once_the_log_has_seen_their_devices() {
     }
 }
 
-/// See `journal/bugs/rounds/K-A3.md`.
 #[test]
-#[should_panic(expected = "the copies have founded a second log")]
-fn known_issue_copied_tokens_found_no_log_while_every_intact_device_is_off() {
+fn reinstalled_devices_found_no_log_while_every_intact_device_is_off() {
     let mut simulation = start_mesh(create_ring(10), 1);
     inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(0)], PERMANENT_S);
     reinstall_devices(&mut simulation, &Vec::from_iter((1..10).map(NodeId)));
     assert!(!settles_new_input(&mut simulation, NodeId(2)), "the copies have founded a second log");
+    assert!(matches!(simulation.start_mesh(NodeId(2)), Err(StartRefusal::SecondStart(_))));
 }
 
-/// Device 0 has only the decision that device 1 has sent it, so neither remembers the votes in the next round.
 #[test]
 fn two_empty_disks_of_two_decide_no_round() {
     let mut simulation = start_mesh(create_scenario(2, [(0, 1)]), 1);
-    inject_fault(&mut simulation, FaultKind::WipeDisk, &[NodeId(0)], 0.1);
-    simulation.run_for(0.101);
-    drop_items(&mut simulation, |item| matches!(item, Item::Vote(_)));
-    simulation.run_for(SETTLE_S);
     let round = simulation.get_status(NodeId(1)).unwrap().round;
-    assert_eq!(simulation.get_status(NodeId(0)).unwrap().round, round);
-    inject_fault(&mut simulation, FaultKind::WipeDisk, &[NodeId(1)], 0.1);
-    drop_items(&mut simulation, |_| false);
-    simulation.run_for(4.0 * SETTLE_S);
-    assert_eq!(simulation.get_status(NodeId(0)).unwrap().round, round);
+    for node in [NodeId(0), NodeId(1)] {
+        inject_fault(&mut simulation, FaultKind::WipeDisk, &[node], 0.1);
+        simulation.run_for(4.0 * SETTLE_S);
+        let status = simulation.get_status(node).unwrap();
+        assert!(status.round <= round && status.is_catching_up);
+    }
 }
 
-/// See `journal/bugs/rounds/K-B2.md`.
 #[test]
-#[should_panic(expected = "a round was decided again")]
-fn known_issue_an_empty_disk_and_an_old_one_of_two_decide_no_round_again() {
+fn an_empty_disk_and_an_old_one_of_two_decide_no_round_again() {
     let scenario = create_scenario(2, [(0, 1)]).add_fault(FaultKind::WipeDisk, [0], 40.0, 41.0).add_fault(
         FaultKind::StaleDisk { snapshot_at_s: 19.0 },
         [1],
@@ -104,4 +115,52 @@ fn known_issue_an_empty_disk_and_an_old_one_of_two_decide_no_round_again() {
     let is_repeated =
         |mesh: &Simulation| mesh.is_settled(NodeId(0)) && mesh.get_status(NodeId(0)).unwrap().round <= round;
     assert!(!simulation.wait_until(SETTLE_S, is_repeated), "a round was decided again");
+}
+
+/// The image precedes the start, and the survivor then sends the start that lists the earlier boots.
+#[test]
+fn disk_images_from_before_the_start_are_not_admitted_by_its_replay() {
+    let scenario = create_ring(5).add_readings(0, |_| vec![1.0]).add_fault(
+        FaultKind::StaleDisk { snapshot_at_s: 1.0 },
+        1..5,
+        40.0,
+        41.0,
+    );
+    let options = SimulationOptions { starts_mesh: false, ..SimulationOptions::new(1) };
+    let mut simulation = Simulation::with_options(&scenario, options).unwrap();
+    simulation.run_until(2.0);
+    let log_id = simulation.start_mesh(NodeId(0)).unwrap();
+    simulation.run_until(39.0);
+    assert_eq!(get_total(&simulation, NodeId(1)), Some(5.0));
+    simulation.run_until(42.0);
+    assert!(!settles_new_input(&mut simulation, NodeId(1)));
+    assert_eq!(simulation.get_agent(NodeId(2)).unwrap().get_log_id(), Some(log_id));
+}
+
+#[test]
+fn a_start_at_an_ordinary_device_reaches_the_council_and_a_device_that_was_off() {
+    let scenario = create_ring(60).add_readings(0, |_| vec![1.0]);
+    let options = SimulationOptions { starts_mesh: false, ..SimulationOptions::new(1) };
+    let mut simulation = Simulation::with_options(&scenario, options).unwrap();
+    assert!(!settles_new_input(&mut simulation, NodeId(0)));
+    let configuration = simulation.get_mesh().get_first_configuration().clone();
+    let others = Vec::from_iter((1..60).map(NodeId).filter(|node| !configuration.has_member(*node)));
+    inject_fault(&mut simulation, FaultKind::Crash, &others[..1], 20.0);
+    let log_id = simulation.start_mesh(others[others.len() - 1]).unwrap();
+    assert!(simulation.wait_until(4.0 * SETTLE_S, |mesh| get_total(mesh, others[0]) == Some(60.0)));
+    assert!((0..60).all(|index| simulation.get_agent(NodeId(index)).unwrap().get_log_id() == Some(log_id)));
+}
+
+#[test]
+fn a_needed_member_with_an_empty_disk_gets_its_acknowledged_input_by_an_epoch() {
+    for (node, outage_s) in [0, 1].map(NodeId).into_iter().flat_map(|node| [(node, 0.1), (node, 10.0)]) {
+        let scenario = create_scenario(2, [(0, 1)]);
+        let mut simulation = start_mesh(scenario.clone(), 1);
+        acknowledge_input(&mut simulation, node, 2.0);
+        inject_fault(&mut simulation, FaultKind::WipeDisk, &[node], outage_s);
+        simulation.run_for(outage_s + 0.1);
+        start_epoch(&mut simulation, &scenario);
+        let has_totals = |mesh: &Simulation| (0..2).all(|node| get_total(mesh, NodeId(node)) == Some(3.0));
+        assert!(simulation.wait_until(5.0, has_totals), "node {node:?} after {outage_s} s");
+    }
 }

@@ -177,20 +177,21 @@ fn a_device_that_missed_an_epoch_does_not_repeat_it_with_empty_disks() {
 }
 
 #[test]
-fn two_wiped_disks_of_four_need_an_epoch_which_any_agent_can_be_handed_again() {
+fn two_wiped_disks_of_four_need_an_epoch_which_any_agent_can_start() {
     let scenario = create_small_scenario(4);
     let mut simulation = start_simulation(&scenario, 9);
     wipe_disks(&mut simulation, 2..4);
     simulation.run_until(100.0);
     assert!((0..4).all(|device| simulation.get_status(NodeId(device)).unwrap().is_log_stalled));
-    // The agent that got the epoch loses its disk before it has switched.
+    // The agent that got the epoch loses its disk before it has switched, and the operator's start ends with it.
     start_epoch(&mut simulation, &scenario.deployment, 0..0);
     simulation.run_for(5.0);
     assert_eq!(simulation.get_manifest_version(NodeId(0)), 1);
     wipe_disks(&mut simulation, 0..1);
+    simulation.delete_start_record();
     simulation.run_until(200.0);
     assert!(check_settled_values(&simulation, 2, 1.5).is_empty());
-    assert_eq!(simulation.submit_manifest(NodeId(1), 2), Some(Ok(())));
+    simulation.start_mesh(NodeId(1)).unwrap();
     wait_for_value(&mut simulation, 2, 1.5, 30.0);
 }
 

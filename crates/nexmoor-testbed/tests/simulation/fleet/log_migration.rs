@@ -266,10 +266,11 @@ fn a_switch_at_any_moment_of_a_decision_keeps_the_input_that_it_acknowledges() {
 }
 
 #[test]
-fn a_mesh_of_two_changes_its_manifest_with_one_empty_disk() {
+fn a_mesh_of_two_starts_an_epoch_with_one_empty_disk() {
     let scenario = create_small_scenario(2);
     let mut simulation = start_simulation(&scenario, 12);
-    simulation.plan_update(&scenario.deployment, &[]).unwrap();
+    let new_epoch = Some(nexmoor_plan::NewEpoch { unix_time: simulation.get_unix_time(), lost: Vec::new() });
+    simulation.plan_update(&Deployment { new_epoch, ..scenario.deployment }, &[]).unwrap();
     add_fault(&mut simulation, FaultKind::WipeDisk, 1, 1.0);
     restart_under_manifest(&mut simulation, 2, 0..1);
     simulation.run_for(1.0);

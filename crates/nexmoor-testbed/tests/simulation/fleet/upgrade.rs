@@ -64,7 +64,10 @@ fn create_simulation_at(release: &str, unix_s: u64) -> (Simulation, Deployment) 
     };
     let scenario = Scenario::new(deployment.clone()).add_fault(FaultKind::Crash, 0..device_count, 0.0, 1.0);
     let options = SimulationOptions { earliest_epoch: Duration::from_secs(unix_s), ..options };
-    (Simulation::with_plan(&scenario, plan, options).unwrap(), deployment)
+    let mut simulation = Simulation::with_plan(&scenario, plan, options).unwrap();
+    // The plan directory of an earlier release has no record.
+    simulation.delete_start_record();
+    (simulation, deployment)
 }
 
 pub(super) fn start_upgrade(release: &str) -> (Simulation, Deployment) {
@@ -203,7 +206,7 @@ fn several_regions_of_4e73ac9_continue_under_a_replaced_council_and_take_a_plan(
 }
 
 /// Upgrades a mesh of release 0.3.0 in which devices 6 and 7 have never started. At 100 s, device 5 fails and they start.
-fn start_late_devices(has_new_manifest: bool) -> Simulation {
+fn start_late_devices(has_new_manifest: bool) -> (Simulation, Deployment) {
     let release = "4e73ac9/partial";
     let (mut simulation, deployment) = create_simulation(release);
     (0..6).for_each(|device| simulation.install_state(NodeId(device), Some(read_state(release, device))));
@@ -221,23 +224,41 @@ fn start_late_devices(has_new_manifest: bool) -> Simulation {
     add_fault(&mut simulation, FaultKind::Crash, 5, 1e6);
     simulation.run_until(101.0);
     simulation.submit_input(NodeId(6), &[0.7, 1.0, 1.0, 9.0]).unwrap();
+    (simulation, deployment)
+}
+
+/// Asserts that the late devices do not vote before an epoch, which gets `version`.
+fn restore_quorum(has_new_manifest: bool, version: u32) -> Simulation {
+    let (mut simulation, deployment) = start_late_devices(has_new_manifest);
+    simulation.run_for(60.0);
+    assert!(!is_acknowledged(&simulation, 6));
+    let lost = vec![deployment.devices[5].name.clone()];
+    let new_epoch = Some(nexmoor_plan::NewEpoch { unix_time: simulation.get_unix_time(), lost });
+    submit_update(&mut simulation, &Deployment { new_epoch, ..deployment }, 0);
+    wait_for_value(&mut simulation, version, 0.4, 120.0);
     simulation
 }
 
 #[test]
-fn devices_that_first_start_after_an_upgrade_and_a_new_manifest_restore_the_quorum() {
-    wait_for_value(&mut start_late_devices(true), 2, 0.4, 60.0);
+fn devices_that_first_start_after_an_upgrade_and_a_new_manifest_restore_the_quorum_by_an_epoch() {
+    restore_quorum(true, 3);
 }
 
 #[test]
-fn devices_that_first_start_after_an_upgrade_restore_the_quorum() {
-    wait_for_value(&mut start_late_devices(false), 1, 0.4, 60.0);
+fn devices_that_first_start_after_an_upgrade_restore_the_quorum_by_an_epoch() {
+    let simulation = restore_quorum(false, 2);
+    let log_id = nexmoor_core::LogId::from_earlier_release(simulation.get_mesh().get_manifest());
+    assert!(
+        [0, 6]
+            .iter()
+            .all(|device| simulation.get_agent(NodeId(*device)).unwrap().get_log_id() == Some(log_id))
+    );
 }
 
 #[test]
-fn copied_tokens_do_not_restore_the_quorum_after_an_upgrade() {
-    let mut simulation = start_late_devices(false);
-    wait_for_value(&mut simulation, 1, 0.4, 60.0);
+fn reinstalled_devices_do_not_restore_the_quorum_after_an_upgrade() {
+    let mut simulation = restore_quorum(false, 2);
+    add_fault(&mut simulation, FaultKind::Crash, 4, 1e6);
     for device in 6..8 {
         add_fault(&mut simulation, FaultKind::Crash, device, 1.0);
         simulation.reinstall_device(NodeId(device));

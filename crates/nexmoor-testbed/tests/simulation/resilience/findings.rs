@@ -11,7 +11,7 @@ use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
 use super::{PERIOD_S, assert_total, create_ring, create_scenario, list_settled_answers, start_settled_mesh};
-use crate::schedules::{SETTLE_S, acknowledge_input, drop_items, get_total, inject_fault, isolate_nodes};
+use crate::schedules::{SETTLE_S, acknowledge_input, drop_items, inject_fault, isolate_nodes};
 
 /// Returns the irrigation workflow with 4 cycles of 120 s, an input window of 1 s, and no fault.
 fn create_irrigation(topology: Topology, node_count: usize, settings: &[(&str, &str)]) -> Scenario {
@@ -138,37 +138,6 @@ fn an_iteration_runs_again_when_a_needed_signer_has_lost_its_disk() {
     restart_nodes(&mut simulation, FaultKind::WipeDisk, &[NodeId(0)]);
     assert!(simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled));
     assert_safety(&scenario, &mut simulation);
-}
-
-/// Wipes each member of a mesh of two, and asserts that both settle within `timeout_s` of its return.
-fn assert_wiped_member_settles(timeout_s: f64) {
-    for (node, outage_s) in [0, 1].map(NodeId).into_iter().flat_map(|node| [(node, 0.1), (node, 10.0)]) {
-        let mut simulation = start_settled_mesh(&create_scenario(2, [(0, 1)]));
-        inject_fault(&mut simulation, FaultKind::WipeDisk, &[node], outage_s);
-        simulation.run_for(outage_s + 0.1);
-        let has_totals = |mesh: &Simulation| (0..2).all(|node| get_total(mesh, NodeId(node)) == Some(2.0));
-        assert!(simulation.wait_until(timeout_s, has_totals), "the mesh is unsettled after {timeout_s} s");
-    }
-}
-
-#[test]
-fn a_needed_member_with_an_empty_disk_gets_the_whole_decision() {
-    assert_wiped_member_settles(SETTLE_S);
-}
-
-#[test]
-fn a_needed_member_with_an_empty_disk_settles_within_five_seconds() {
-    assert_wiped_member_settles(5.0);
-}
-
-#[test]
-fn a_needed_member_with_an_empty_disk_gets_its_acknowledged_input() {
-    for node in [0, 1].map(NodeId) {
-        let mut simulation = start_settled_mesh(&create_scenario(2, [(0, 1)]));
-        acknowledge_input(&mut simulation, node, 2.0);
-        restart_nodes(&mut simulation, FaultKind::WipeDisk, &[node]);
-        assert_total(&mut simulation, 0..2, 3.0);
-    }
 }
 
 #[test]

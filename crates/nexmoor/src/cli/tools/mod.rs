@@ -12,13 +12,13 @@ mod ledger;
 mod offline_signing;
 mod plan;
 mod plan_directory;
-mod plan_tokens;
 mod rotate_key;
 mod search;
 mod set_parameter;
 mod simulate;
 mod solve;
 mod spinner;
+mod start;
 mod suspend;
 
 use std::process::ExitCode;
@@ -32,6 +32,8 @@ use super::{Cli, Context, Outcome, connection, device, report_outcome};
 enum Command {
     /// Build keys, a signed manifest and one directory per device from nodes.csv and links.csv
     Plan(plan::Arguments),
+    /// Start a new mesh once its agents run, or admit the empty disks of an epoch. Never script it with a reinstallation
+    Start(start::Arguments),
     #[command(flatten)]
     Device(device::DeviceCommand),
     /// Sign a parameter, such as the quota, and submit it at any agent
@@ -72,6 +74,7 @@ impl Command {
     fn run_command(self, context: &Context) -> anyhow::Result<Outcome> {
         match self {
             Self::Plan(arguments) => plan::run_command(arguments, context),
+            Self::Start(arguments) => start::run_command(arguments, context),
             Self::Device(command) => command.run_command(context),
             Self::SetParameter(arguments) => set_parameter::run_command(arguments, context),
             Self::Suspend(arguments) => suspend::run_command(suspend::Change::Suspend, arguments, context),

@@ -4,7 +4,6 @@
 //! directory, one rename commits them, and they then move to their final paths. Old keys move to the archive only after the
 //! commit. The next command finishes an interrupted move.
 
-use std::collections::HashSet;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
@@ -166,14 +165,9 @@ impl PlanDirectory {
             }));
         }
         let manifest = plan.mesh.get_manifest();
-        let used_keys: HashSet<_> =
-            previous.iter().flat_map(|previous| &previous.devices).map(|device| device.signing_key).collect();
         let identities = plan.list_device_keys().map(|(device, keys)| {
             let (name, recovery_key) = (device.name.to_string(), manifest.get_recovery_key());
-            (
-                DeviceIdentity { name, keys: keys.clone(), recovery_key },
-                !used_keys.contains(&device.signing_key),
-            )
+            DeviceIdentity { name, keys: keys.clone(), recovery_key }
         });
         self.commit_files(&plan.signed_manifest, &plan.issued_keys, identities, &markers)?;
         self.link_manifests(&plan.signed_manifest, &manifest.devices)
@@ -206,12 +200,11 @@ impl PlanDirectory {
         Ok(archive_path)
     }
 
-    /// Each of `identities` comes with whether its keys are new. Only those get a first-start token.
     fn commit_files(
         &self,
         manifest: &SignedManifest,
         keys: &[(KeyRole, SigningKey)],
-        identities: impl Iterator<Item = (DeviceIdentity, bool)>,
+        identities: impl Iterator<Item = DeviceIdentity>,
         markers: &[PathBuf],
     ) -> anyhow::Result<()> {
         let staging_path = self.path.join(STAGING_NAME);
@@ -222,14 +215,11 @@ impl PlanDirectory {
         for (role, key) in keys {
             write_operator_key(&staging_path.join(role.get_file_name()), key)?;
         }
-        for (identity, is_new) in identities {
+        for identity in identities {
             let existing = DeviceDirectory::from_plan(&self.path, &identity.name).read_identity();
             let staged = DeviceDirectory::from_plan(&staging_path, &identity.name);
             if !existing.is_ok_and(|existing| existing == identity) {
                 staged.write_identity(&identity)?;
-            }
-            if is_new {
-                staged.write_first_start_token(&identity)?;
             }
         }
         for marker in markers {

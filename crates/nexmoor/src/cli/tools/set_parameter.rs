@@ -7,7 +7,6 @@ use nexmoor_core::command::Assignment;
 
 use super::connection::{AcknowledgmentArguments, ConnectionArguments, parse_assignment};
 use super::offline_signing::{SigningArguments, print_command};
-use super::plan_tokens::remove_plan_tokens;
 use super::{Context, Outcome};
 
 #[derive(clap::Args)]
@@ -46,7 +45,6 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             (None, Some(value)) => client.set_parameter(&key, &name, value).await?,
             (None, None) => client.reset_parameter(&key, &name).await?,
         };
-        remove_plan_tokens(&client, &arguments.key, &report).await;
         anyhow::Ok(report)
     })?;
     arguments.acknowledgment.print_submission(&report, context)

@@ -13,7 +13,6 @@ use serde::Serialize;
 
 use super::connection::{AcknowledgmentArguments, ConnectionArguments};
 use super::offline_signing::{SigningArguments, print_command};
-use super::plan_tokens::remove_plan_tokens;
 use super::{Context, Outcome};
 use crate::cli::answer::format_devices;
 
@@ -135,7 +134,6 @@ pub(super) fn run_command(
             None if is_complete => (client.set_suspension(&key, &listed).await?, listed),
             None => client.update_suspension(&key, edit_list).await?,
         };
-        remove_plan_tokens(&client, &arguments.key, &report).await;
         Ok(Summary { report, suspended: suspended.into_iter().map(DeviceName).collect() })
     })?;
     context.print_result(&summary, || {

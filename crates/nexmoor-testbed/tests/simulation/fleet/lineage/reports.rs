@@ -38,10 +38,8 @@ fn a_wiped_member_does_not_vote_for_a_replayed_succession_of_an_epoch() {
     restart_under_manifest(&mut simulation, 2, 0..3);
     let (base_round, recorded) =
         (nexmoor_core::Round(ROUNDS_PER_MANIFEST), Arc::<Mutex<Vec<Item>>>::default());
-    // Device 0 has sent its invitation as it started, before any firmware could record it, and need not repeat it.
-    let invitation = LogMigrationRequest::Report { is_invitation: true, ballots: Vec::new() };
-    let statement = Digest::compute("report request", &invitation);
-    let request = Request { author: NodeId(0), statement, body: RequestBody::LogMigration(invitation) };
+    let body = RequestBody::LogMigration(LogMigrationRequest::Report { ballots: Vec::new() });
+    let request = Request { author: NodeId(0), statement: Digest::compute("report request", &body), body };
     let (mesh, keys) =
         (simulation.get_agent(NodeId(0)).unwrap().get_mesh(), &simulation.get_plan().device_keys[0]);
     recorded.lock().unwrap().push(Item::Request(Arc::new(Signed::sign(
@@ -53,13 +51,7 @@ fn a_wiped_member_does_not_vote_for_a_replayed_succession_of_an_epoch() {
         let recorded = recorded.clone();
         install_firmware(&mut simulation, device, move |_, message| {
             if let Message::Routed(Envelope { item: item @ Item::Request(signed), .. }) = &message {
-                let is_replayed = match &signed.content.body {
-                    RequestBody::LogMigration(LogMigrationRequest::Report { is_invitation, .. }) => {
-                        *is_invitation
-                    }
-                    RequestBody::Commit(lock) => lock.content.proposal.round == base_round,
-                    _ => false,
-                };
+                let is_replayed = matches!(&signed.content.body, RequestBody::Commit(lock) if lock.content.proposal.round == base_round);
                 recorded.lock().unwrap().extend(is_replayed.then(|| item.clone()));
             }
             vec![message]
@@ -67,7 +59,7 @@ fn a_wiped_member_does_not_vote_for_a_replayed_succession_of_an_epoch() {
     }
     wait_for_value(&mut simulation, 2, 1.5, 60.0);
 
-    // Device 3 has voted in later rounds. Its next disk hears nothing but the recorded requests.
+    // Device 3 has voted in later rounds. Its next disk hears nothing but the start and the recorded requests.
     add_fault(&mut simulation, FaultKind::Crash, 3, 1.0);
     simulation.run_for(0.5);
     simulation.install_state(NodeId(3), None);
@@ -87,6 +79,7 @@ fn a_wiped_member_does_not_vote_for_a_replayed_succession_of_an_epoch() {
                 };
                 [message].into_iter().chain(items.iter().map(wrap_item)).collect()
             }
+            Message::Start(_) => vec![message],
             _ if neighbor == NodeId(3) => Vec::new(),
             message => vec![message],
         });
@@ -101,7 +94,8 @@ fn a_wiped_member_does_not_vote_for_a_replayed_succession_of_an_epoch() {
     });
     simulation.run_for(60.0);
     let items = Vec::from_iter(sent_items.try_iter());
-    assert!(items.iter().any(|item| matches!(item, Item::LogMigration(_))), "the invitation did not arrive");
+    assert!(items.iter().any(|item| matches!(item, Item::LogMigration(_))), "the requests did not arrive");
+    assert!(simulation.get_agent(NodeId(3)).unwrap().describe_disk().has_start);
     assert!(!items.iter().any(|item| matches!(item, Item::Vote(_))), "the wiped member has voted");
 }
 

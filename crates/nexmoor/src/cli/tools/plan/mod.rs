@@ -67,6 +67,8 @@ struct Summary {
     derived_wells_file: Option<String>,
     /// `None` for a mesh's first plan.
     changes: Option<FleetChanges>,
+    /// Whether `nexmoor start` has to follow `nexmoor update-manifest`.
+    needs_start: bool,
     /// The Unix time from which the cycles of a new epoch have binding rounds.
     epoch_start_s: Option<u64>,
     /// `None` in a dry run.
@@ -95,12 +97,17 @@ impl Summary {
             );
         }
         text + &match &self.output_directory {
+            Some(directory) if self.needs_start => format!(
+                "Wrote {directory}. Start the added and replaced devices from {directory}/devices/NAME, then run\n\
+                 `nexmoor update-manifest {directory}` and `nexmoor start {directory}` at any other agent."
+            ),
             Some(directory) if self.changes.is_some() => format!(
                 "Wrote {directory}. Start the added and replaced devices from {directory}/devices/NAME, then run\n\
                  `nexmoor update-manifest {directory}` at any other agent."
             ),
             Some(directory) => format!(
                 "Wrote {directory}. Each device needs only its own directory, {directory}/devices/NAME.\n\
+                 Once the agents run, start the mesh with `nexmoor start {directory}`.\n\
                  Back up {directory}/operator.key and never copy it to a device."
             ),
             None => "Dry run: nothing was written.".into(),
@@ -195,6 +202,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         input_notes,
         derived_wells_file: derived_wells.map(|file| file.path.display().to_string()),
         changes,
+        needs_start: previous.is_some() && nexmoor_core::founding::needs_start(&plan.mesh, None),
         epoch_start_s: (plan.mesh.get_manifest().lineage.epoch)
             .filter(|_| new_epoch)
             .map(|epoch| epoch.start_time.as_secs()),
