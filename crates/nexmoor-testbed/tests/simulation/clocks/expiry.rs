@@ -347,6 +347,27 @@ fn a_record_that_waits_for_its_batch_loses_no_age() {
     }
 }
 
+/// The device cannot check its clock, so the site would take the delay of its first record for a clock error.
+#[test]
+fn an_input_ages_while_its_restarted_device_is_cut_off() {
+    for isolation_s in [200.0, 215.0, 225.0] {
+        let (mut simulation, node) = (start_settled_mesh(&limit_input_age(create_ring(7))), NodeId(6));
+        isolate_nodes(&mut simulation, &[node], isolation_s);
+        inject_fault(&mut simulation, FaultKind::Crash, &[node], 0.1);
+        simulation.run_for(15.0);
+        let submitted_s = simulation.get_time_s();
+        simulation.submit_input(node, &[50.0]).unwrap();
+        simulation.run_for(isolation_s - 16.0);
+        // Only the record that waits for the link arrives.
+        let first = std::sync::OnceLock::new();
+        drop_items(&mut simulation, move |item| {
+            matches!(item, Item::Record { record, .. } if record.content.node == node
+                && *first.get_or_init(|| record.content.record_version) != record.content.record_version)
+        });
+        assert_lifetime(&mut simulation, node, submitted_s + MAX_AGE_S, 10.0);
+    }
+}
+
 #[test]
 fn a_step_adds_nothing_to_the_age_in_the_status_of_a_running_device() {
     for offset_s in [7200.0, -7200.0] {

@@ -1,6 +1,7 @@
 //! Seeded histories of submissions, restarts, pauses, partitions and clock steps, checked against each input's true age.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use nexmoor_core::NodeId;
 use nexmoor_testbed::fault::FaultKind;
@@ -16,8 +17,8 @@ const NODE_COUNT: u32 = 7;
 const SEED_COUNT: u64 = 8;
 /// Each device owns one digit of the total in this base, which is 0 while its input does not count.
 const BASE: u64 = 16;
-/// Bounds the time from the read of a round to its first answer.
-const LATENCY_S: f64 = 10.0;
+/// Bounds the rounding of dates to seconds, and the differences between mesh times.
+const TOLERANCE_S: f64 = 3.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Clocks {
@@ -40,6 +41,8 @@ struct History {
     simulation: Simulation,
     generator: Generator,
     clocks: Clocks,
+    /// Each error that all clocks have shared, the current one last.
+    offsets_s: Vec<f64>,
     submissions: Vec<Vec<Submission>>,
     checked_rounds: BTreeSet<nexmoor_core::Round>,
     /// How often a round has counted an input, and how often it has dropped one.
@@ -50,7 +53,7 @@ impl History {
     fn submit_input(&mut self, node: NodeId) {
         let submissions = &mut self.submissions[node.to_index()];
         let (digit, time_s) = (submissions.len() as u64 % (BASE - 1) + 1, self.simulation.get_time_s());
-        if self.simulation.get_agent(node).is_some() {
+        if self.simulation.update_agent(node, |_, _| ()).is_some() {
             self.simulation.submit_input(node, &[(digit * BASE.pow(node.0)) as f64]).unwrap();
             submissions.push(Submission { digit, time_s, acknowledged_s: None, is_boot_over: false });
         }
@@ -65,31 +68,45 @@ impl History {
         }
     }
 
+    /// Returns the latest simulated time at which the clocks may have shown `unix_time`.
+    fn find_true_time_s(&self, unix_time: Duration) -> f64 {
+        let now_s = self.simulation.get_time_s();
+        let shown_s = now_s + unix_time.as_secs_f64() - self.simulation.get_unix_time().as_secs_f64();
+        let times_s = self.offsets_s.iter().map(|offset_s| shown_s - offset_s);
+        times_s
+            .filter(|time_s| *time_s <= now_s + TOLERANCE_S)
+            .reduce(f64::max)
+            .expect("no clock has shown that time")
+    }
+
     /// Checks the first answer of each round.
     fn check_answer(&mut self, observer: NodeId) -> Option<()> {
-        let (total, now_s) = (get_total(&self.simulation, observer)? as u64, self.simulation.get_time_s());
+        let total = get_total(&self.simulation, observer)? as u64;
         let answer = &self.simulation.get_agent(observer)?.get_answers()[0];
         self.checked_rounds.insert(answer.round).then_some(())?;
+        let read_s = self.find_true_time_s(answer.inputs_fixed_at.unwrap());
         // An unchecked wrong clock costs the input window and two round timeouts.
         let round_timeout_s = self.simulation.get_mesh().get_round_timeout().as_secs_f64();
-        let margin_s = if self.clocks == Clocks::Correct { 2.0 } else { 7.0 + 2.0 * round_timeout_s };
+        let margin_s =
+            TOLERANCE_S + if self.clocks == Clocks::Correct { 0.0 } else { 5.0 + 2.0 * round_timeout_s };
         for (index, submissions) in (0..).zip(&self.submissions) {
             let digit = total / BASE.pow(index) % BASE;
-            let context = format!("device {index} in round {:?} at {now_s} s", answer.round);
+            let context = format!("device {index} in round {:?} at {read_s} s", answer.round);
             if digit > 0 {
                 let counted = submissions.iter().rfind(|submission| submission.digit == digit).unwrap();
                 assert!(
-                    now_s - counted.time_s <= MAX_AGE_S + LATENCY_S,
+                    read_s - counted.time_s <= MAX_AGE_S + TOLERANCE_S,
                     "{context} counts from {} s",
                     counted.time_s
                 );
                 self.counts[0] += 1;
-            } else if let Some(start) = submissions.iter().rposition(|submission| {
-                submission.acknowledged_s.is_some_and(|time_s| time_s < now_s - LATENCY_S)
-            }) {
+            } else if let Some(start) = submissions
+                .iter()
+                .rposition(|submission| submission.acknowledged_s.is_some_and(|time_s| time_s < read_s))
+            {
                 // The stored date of a pending input lacks the time for which its device was off.
                 let may_expire = |submission: &Submission| {
-                    now_s - submission.time_s > MAX_AGE_S - margin_s
+                    read_s - submission.time_s > MAX_AGE_S - margin_s
                         || (submission.is_boot_over && submission.acknowledged_s.is_none())
                 };
                 assert!(
@@ -153,7 +170,10 @@ impl History {
                 );
                 self.submit_input(node);
             }
-            16..18 if self.clocks == Clocks::Stepping => step_clocks(&mut self.simulation, &nodes, offset_s),
+            16..18 if self.clocks == Clocks::Stepping => {
+                step_clocks(&mut self.simulation, &nodes, offset_s);
+                self.offsets_s.push(self.offsets_s.last().unwrap() + offset_s);
+            }
             _ => {}
         }
     }
@@ -170,6 +190,7 @@ fn check_histories(clocks: Clocks) {
             simulation: Simulation::new(&scenario, seed).unwrap(),
             generator: create_generator(seed, "ages", 0),
             clocks,
+            offsets_s: vec![0.0],
             submissions: (0..NODE_COUNT).map(|_| Vec::new()).collect(),
             checked_rounds: BTreeSet::new(),
             counts,
