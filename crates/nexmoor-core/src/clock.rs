@@ -12,6 +12,7 @@ use crate::environment::Environment;
 use crate::manifest::Committee;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
 use crate::time::Duration;
+use crate::timer::Timer;
 use crate::transport::{Audience, OutboundRequest, Topic};
 use crate::wire::{Proposal, RequestBody};
 use crate::{Instant, Mesh, NodeId, ZoneId};
@@ -289,7 +290,9 @@ impl Clock {
         let delay = timeout * 2;
         is_outdated
             || environment.is_clock_poll_requested
-            || self.disagreement_start.is_some_and(|start| environment.poll_deadline(start + delay))
+            || self
+                .disagreement_start
+                .is_some_and(|start| environment.poll_deadline(Timer::ClockDisagreement, start + delay))
     }
 
     fn start_poll(&mut self, runtime: &mut Runtime) {
@@ -326,7 +329,7 @@ impl Clock {
         let has_doubt = self.poll_doubt(runtime);
         if (has_doubt || runtime.clock_checks.is_check_requested)
             && self.poll.is_none()
-            && runtime.environment.poll_deadline(self.backoff.0)
+            && runtime.environment.poll_deadline(Timer::ClockPollBackoff, self.backoff.0)
         {
             self.start_poll(runtime);
         }
@@ -342,7 +345,8 @@ impl Clock {
                 ..OutboundRequest::new(Audience::Each, poll.committee.members.clone(), item)
             },
         );
-        let is_final = slot.is_finished() || runtime.environment.poll_deadline(poll.start + timeout * 2);
+        let is_final = slot.is_finished()
+            || runtime.environment.poll_deadline(Timer::ClockPollTimeout, poll.start + timeout * 2);
         let preferred_us =
             if is_for_site { self.local_offset_us } else { Self::find_tie_breaker_us(runtime) };
         let (median_us, environment) =

@@ -31,6 +31,20 @@ fn only_the_simulator_applies_a_medium_and_a_cpu_profile() {
 }
 
 #[test]
+fn the_simulator_prints_timer_expiries_on_request() {
+    let directory = tempfile::tempdir().unwrap();
+    assert!(run_nexmoor(directory.path(), "generate ideal --nodes 4 --cycles 1 --out mesh").status.success());
+    let read_output = |arguments| String::from_utf8(run_nexmoor(directory.path(), arguments).stdout).unwrap();
+    assert!(!read_output("simulate mesh").contains("CycleBoundary"));
+    assert!(read_output("simulate mesh --timers").contains("20.000 s  device 3  CycleBoundary"));
+    let parse_line = |line| serde_json::from_str::<Value>(line).unwrap();
+    let output = read_output("--json simulate mesh --timers");
+    assert!(
+        output.lines().map(parse_line).any(|line| line["timer"] == "CycleBoundary" && line["device"] == "3")
+    );
+}
+
+#[test]
 fn the_check_allows_a_dropped_input_only_after_max_input_age() {
     let directory = tempfile::tempdir().unwrap();
     let get_code = |arguments| run_nexmoor(directory.path(), arguments).status.code();

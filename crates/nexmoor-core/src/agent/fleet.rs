@@ -278,6 +278,9 @@ impl Agent {
         let Runtime { store, environment, .. } = &self.protocol.runtime;
         let config = AgentConfig { stored_state: Some(store.get_state().encode(environment)), ..config };
         let mut successor = Self::from_config(config, now, unix_time)?;
+        if environment.timer_trace.is_some() {
+            successor.enable_timer_trace();
+        }
         successor.run_protocol(now, |agent| {
             let Protocol { runtime, participant, .. } = &mut agent.protocol;
             runtime.store.inherit_tickets(store);

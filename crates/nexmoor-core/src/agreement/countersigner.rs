@@ -7,6 +7,7 @@ use alloc::collections::BTreeSet;
 
 use crate::manifest::Committee;
 use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::timer::Timer;
 use crate::transport::Topic;
 use crate::wire::{Ballot, Certified, ConfirmationStatus, RequestBody, Statement, Threshold};
 use crate::{Instant, NodeId, Round};
@@ -85,7 +86,10 @@ impl Countersigner {
             return None;
         };
         // The later proposers stand in for a corrupt one.
-        runtime.environment.poll_deadline(self.start + timeout * rank).then_some(())?;
+        runtime
+            .environment
+            .poll_deadline(Timer::CountersignTurn, self.start + timeout * rank)
+            .then_some(())?;
         let build_body = || RequestBody::Countersign { round, view: ballot.view };
         let certified = runtime.poll_certificate(
             Topic::Countersign(index),

@@ -11,6 +11,7 @@ use crate::chunks::Chunks;
 use crate::pipeline::Outcomes;
 use crate::runtime::Runtime;
 use crate::time::Duration;
+use crate::timer::Timer;
 use crate::wire::{Chunk, Item, PartKey};
 use crate::{Instant, Mesh, NodeId};
 
@@ -71,7 +72,8 @@ pub(crate) fn poll_pause(runtime: &mut Runtime, is_binding_round_complete: bool)
     let environment = &mut runtime.environment;
     let (policy, elapsed) = (environment.mesh.get_policy(), environment.get_cycle_position().elapsed);
     let end = (policy.input_window + environment.timing.get_round_timeout()).min(policy.period * 2 / 3);
-    !is_binding_round_complete && !environment.poll_deadline(environment.now + end.saturating_sub(elapsed))
+    !is_binding_round_complete
+        && !environment.poll_deadline(Timer::ArchivePause, environment.now + end.saturating_sub(elapsed))
 }
 
 impl Downloads {
@@ -127,10 +129,14 @@ impl Downloads {
     /// Drops idle downloads, fails those whose holder is silent, and returns the number of outstanding requests.
     fn expire_requests(&mut self, runtime: &mut Runtime) -> usize {
         let Runtime { environment, transport, .. } = runtime;
-        self.downloads.retain(|_, download| !environment.poll_deadline(download.last_poll + IDLE_TIMEOUT));
+        self.downloads.retain(|_, download| {
+            !environment.poll_deadline(Timer::DownloadIdle, download.last_poll + IDLE_TIMEOUT)
+        });
         for ((_, holder), Download { chunks, chunk_count, .. }) in &mut self.downloads {
             chunks.expire_requests(|index, _| index >= *chunk_count);
-            let expired = chunks.expire_requests(|_, request| environment.poll_deadline(request.deadline));
+            let expired = chunks.expire_requests(|_, request| {
+                environment.poll_deadline(Timer::ChunkTimeout, request.deadline)
+            });
             // A holder that has sent nothing may be behind a silent relay, so another is the better retry.
             let max_request_count = if chunks.has_any_chunk() { MAX_REQUEST_COUNT } else { 1 };
             let is_complete = (0..*chunk_count).all(|index| chunks.get_chunk(index).is_some());
@@ -157,7 +163,9 @@ impl Downloads {
             });
         if let Some(((key, holder), index, chunks)) = unrequested
             .min_by_key(|((key, _), index, _)| (Reverse((!key.has_reports()).then_some(key.cycle)), *index))
-            && self.next_request_time.is_none_or(|time| runtime.environment.poll_deadline(time))
+            && self
+                .next_request_time
+                .is_none_or(|time| runtime.environment.poll_deadline(Timer::ChunkRateLimit, time))
         {
             let Runtime { environment, transport, .. } = runtime;
             let timeout = transport.estimate_transit_time(environment, &[holder]) * 4

@@ -14,6 +14,7 @@ use crate::environment::Environment;
 use crate::pipeline::Outcomes;
 use crate::runtime::Runtime;
 use crate::time::Duration;
+use crate::timer::Timer;
 use crate::transport::Audience;
 use crate::wire::{Chunk, Item, NodeSet, PartKey, Signable, Signed};
 use crate::{Instant, NodeId, Round};
@@ -96,7 +97,7 @@ impl Collection {
         if self.summary.is_none()
             && self.unasked_nodes.is_empty()
             && (self.awaited_nodes.iter().all(|node| !transport.is_reachable(environment, *node))
-                || environment.poll_deadline(self.reply_deadline))
+                || environment.poll_deadline(Timer::ReceiptTimeout, self.reply_deadline))
         {
             let build_group = |((round, stage_indexes, is_final), nodes)| OfferGroup {
                 round,
@@ -156,13 +157,18 @@ impl Summaries {
 
     /// Asks the next few devices for their receipts of the newest cycle, if that is due.
     pub fn advance_collections(&mut self, runtime: &mut Runtime, outcomes: &Outcomes) {
-        self.collections
-            .retain(|_, collection| !runtime.environment.poll_deadline(collection.last_poll + IDLE_TIMEOUT));
+        self.collections.retain(|_, collection| {
+            !runtime
+                .environment
+                .poll_deadline(Timer::ReceiptCollectionIdle, collection.last_poll + IDLE_TIMEOUT)
+        });
         let unfinished =
             self.collections.iter_mut().rfind(|(_, collection)| !collection.unasked_nodes.is_empty());
         if let Some((&cycle, collection)) = unfinished
             && !poll_pause(runtime, outcomes.find_complete_cycle(runtime).is_some())
-            && self.next_request_time.is_none_or(|time| runtime.environment.poll_deadline(time))
+            && self
+                .next_request_time
+                .is_none_or(|time| runtime.environment.poll_deadline(Timer::ReceiptRateLimit, time))
         {
             let first_index = collection.unasked_nodes.len().saturating_sub(RECEIPTS_PER_CHUNK as usize);
             let nodes = collection.unasked_nodes.split_off(first_index);

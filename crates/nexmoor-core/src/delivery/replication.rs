@@ -12,6 +12,7 @@ use crate::archive::{CHUNK_BYTES, get_chunk_interval, poll_pause};
 use crate::crypto::{Digest, encode_value};
 use crate::runtime::Runtime;
 use crate::time::Duration;
+use crate::timer::Timer;
 use crate::transport::{Audience, OutboundRequest, Topic};
 use crate::wire::{Confirmation, ConfirmationStatus, Item};
 use crate::{Instant, Mesh, NodeId};
@@ -171,8 +172,11 @@ impl Deliveries {
         let delay = get_spread_time(&mesh) / 256 * (environment.node.0.wrapping_mul(0x9e37_79b9) >> 24);
         let budget_delay = (replication.budget_time - now).saturating_sub(interval * (MAX_BURST_COUNT - 1));
         let is_due = self.is_retiring
-            || (environment.poll_deadline(now + budget_delay)
-                && environment.poll_deadline(*replication.due_time.get_or_insert(now) + delay));
+            || (environment.poll_deadline(Timer::DeliveryReportRateLimit, now + budget_delay)
+                && environment.poll_deadline(
+                    Timer::DeliveryReportDelay,
+                    *replication.due_time.get_or_insert(now) + delay,
+                ));
         // A volume that this disk may lose would be reported again under another boot.
         if !is_due || is_write_pending {
             return None;
@@ -222,7 +226,7 @@ impl Deliveries {
         let replication = &mut self.replication;
         if replication.handover.is_none()
             && !is_paused
-            && runtime.environment.poll_deadline(replication.next_handover_time)
+            && runtime.environment.poll_deadline(Timer::DeliveryHandover, replication.next_handover_time)
         {
             replication.handover = Some(Transfer::new(collect_batch(replica.list_reports().cloned())));
         }

@@ -6,6 +6,7 @@ use alloc::vec::Vec;
 use crate::crypto::Digest;
 use crate::pipeline::has_quorum;
 use crate::runtime::Runtime;
+use crate::timer::Timer;
 use crate::transport::Audience;
 use crate::wire::{Item, Membership, RequestBody};
 use crate::{Instant, NodeId, Round};
@@ -82,7 +83,7 @@ impl DiskMonitor {
         }) {
             self.is_slow = environment.now >= previous + limit;
         }
-        self.is_slow |= start.is_some_and(|start| environment.poll_deadline(start + limit));
+        self.is_slow |= start.is_some_and(|start| environment.poll_deadline(Timer::SlowWrite, start + limit));
         self.is_slow
     }
 
@@ -117,7 +118,7 @@ impl DiskMonitor {
     /// States a member's fault once in each round, and its end. `membership` is that of the latest outcome.
     pub fn advance_monitor(&mut self, runtime: &mut Runtime, membership: Option<&Membership>) {
         if let Some(time) = find_write_deadline(runtime) {
-            runtime.environment.poll_deadline(time);
+            runtime.environment.poll_deadline(Timer::WriteTimeout, time);
         }
         let (round, has_write_failed) = (runtime.get_next_round(), has_write_failed(runtime));
         runtime.transport.disk_faults.drop_expired(round);
@@ -138,7 +139,7 @@ impl DiskMonitor {
         // The others no longer ask for a write, so only a test shows that the disk works again.
         if (is_member || has_write_failed)
             && runtime.store.is_idle()
-            && runtime.environment.poll_deadline(self.next_test)
+            && runtime.environment.poll_deadline(Timer::DiskTest, self.next_test)
         {
             self.next_test = runtime.environment.now + runtime.environment.timing.get_round_timeout();
             runtime.store.modify_state();

@@ -13,6 +13,7 @@ use crate::agreement::Proposer;
 use crate::crypto::Digest;
 use crate::runtime::{Runtime, Verdict};
 use crate::time::Duration;
+use crate::timer::Timer;
 use crate::transport::{Audience, Topic};
 use crate::wire::{
     DerivationCertificate, DerivationPlan, DerivationRequest, Item, Justification, LogMigration,
@@ -102,7 +103,7 @@ impl LogMigrationLeader {
     fn poll_stall(&mut self, runtime: &mut Runtime) -> bool {
         let (now, first_timeout) = (runtime.environment.now, runtime.environment.timing.get_round_timeout());
         let (deadline, timeout) = *self.stall.get_or_insert((now + first_timeout, first_timeout));
-        let is_stalled = runtime.environment.poll_deadline(deadline);
+        let is_stalled = runtime.environment.poll_deadline(Timer::DerivationTimeout, deadline);
         if is_stalled {
             self.stall = Some((now + timeout * 2, timeout * 2));
             runtime.environment.request_pass();
@@ -141,8 +142,8 @@ impl LogMigrationLeader {
         let proposers = configuration.list_proposers();
         let Some(rank) = runtime.find_rank(&proposers) else { return };
         let interval = runtime.environment.timing.get_round_timeout() * 2;
-        let turn =
-            runtime.environment.poll_interval_count(self.start_time, interval) % proposers.len() as u32;
+        let turn = runtime.environment.poll_interval_count(Timer::MigrationTurn, self.start_time, interval)
+            % proposers.len() as u32;
         if ![0, turn].contains(&rank) {
             return;
         }

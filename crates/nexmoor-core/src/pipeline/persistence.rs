@@ -8,6 +8,7 @@ use super::region::list_iteration_keys;
 use crate::crypto::encode_value;
 use crate::runtime::Runtime;
 use crate::storage::StoredComputation;
+use crate::timer::Timer;
 
 /// A larger computation is not stored, since the tables need the rest of a state's 1 MiB.
 const MAX_STORED_BYTES: usize = 100_000;
@@ -94,6 +95,8 @@ impl Computations {
             && computation.snapshot.header.binding_cycle
                 == Some(runtime.environment.get_cycle_position().cycle)
             && !computation.evaluator.is_complete()
-            && !runtime.environment.poll_deadline(computation.get_stall_time(&runtime.environment))
+            && !runtime
+                .environment
+                .poll_deadline(Timer::ComputationStall, computation.get_stall_time(&runtime.environment))
     }
 }

@@ -11,6 +11,7 @@ use crate::founding::{
     CouncilDisks, DiskPoll, DiskReport, LogIdentity, Merge, SignedStart, SubmitStartError,
 };
 use crate::runtime::{RequestHeader, Runtime, Verdict};
+use crate::timer::Timer;
 use crate::transport::{Audience, OutboundRequest, Topic};
 use crate::wire::{Message, RequestBody};
 use crate::{AgentConfig, Instant, LogId, Round};
@@ -208,7 +209,7 @@ impl Starting {
         let Some(poll) = self.poll.as_ref().filter(|poll| !poll.is_finished(runtime.environment.now)) else {
             return;
         };
-        runtime.environment.poll_deadline(poll.deadline);
+        runtime.environment.poll_deadline(Timer::StartPollTimeout, poll.deadline);
         for member in &poll.awaited_members {
             runtime.publish_request(
                 Topic::ReadDisk(*member),

@@ -17,6 +17,7 @@ use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
 use crate::runtime::Runtime;
 use crate::time::Duration;
+use crate::timer::Timer;
 use crate::transport::{Audience, OutboundRequest};
 use crate::wire::{Item, PubsubBody, PubsubMessage};
 use crate::{Instant, NodeId, Version};
@@ -154,7 +155,7 @@ impl Publisher {
     /// Returns whether the pacing allows a new value of `slot`, and otherwise arms the timer for that.
     fn poll_send_time(&self, environment: &mut Environment, slot: &TagSlot) -> bool {
         let interval = environment.timing.get_hop_time(1).mul_f32(MIN_TAG_INTERVAL_HOPS);
-        environment.poll_deadline(self.value_release.max(slot.last_sent + interval))
+        environment.poll_deadline(Timer::ValueRateLimit, self.value_release.max(slot.last_sent + interval))
     }
 
     /// Delays the next message by the airtime that `item` takes to `targets`, and returns that airtime.
@@ -233,8 +234,8 @@ impl Publisher {
             let slot = self.slots.get(&lease.tag)?;
             let is_new =
                 lease.sent_sequence < slot.sequence && self.poll_send_time(&mut runtime.environment, slot);
-            let is_repeated =
-                is_overdue(runtime, lease) && runtime.environment.poll_deadline(self.value_release);
+            let is_repeated = is_overdue(runtime, lease)
+                && runtime.environment.poll_deadline(Timer::ValueRateLimit, self.value_release);
             (is_new || is_repeated).then_some((slot.last_sent, &lease.tag))
         });
         due.min().map(|(_, tag)| tag.clone())
@@ -246,7 +247,7 @@ impl Publisher {
         self.leases.entries.retain(|lease| {
             let slot = lease.topic.and_then(|topic| runtime.transport.get_slot(topic));
             slot.is_none_or(|slot| slot.get_timeout_count() + u32::from(slot.is_due(now)) < MAX_TIMEOUT_COUNT)
-                && !runtime.environment.poll_deadline(lease.start + LEASE_DURATION)
+                && !runtime.environment.poll_deadline(Timer::LeaseExpiry, lease.start + LEASE_DURATION)
         });
         self.update_value_release(&runtime.environment);
         if self.release <= now {
@@ -260,7 +261,7 @@ impl Publisher {
             }
         }
         if self.poll_due_tag(runtime).is_some() || !self.requests.is_empty() {
-            runtime.environment.poll_deadline(self.release);
+            runtime.environment.poll_deadline(Timer::PublisherRateLimit, self.release);
         }
         let response_time = Duration::from_millis(self.get_acknowledgment_interval_ms().into());
         for lease in &self.leases.entries {

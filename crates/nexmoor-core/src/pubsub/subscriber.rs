@@ -17,6 +17,7 @@ use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::runtime::{Runtime, Verdict};
 use crate::time::Duration;
+use crate::timer::Timer;
 use crate::transport::{Audience, OutboundRequest, Topic};
 use crate::wire::{PubsubBody, PubsubMessage, Stamp};
 use crate::{Event, Instant, Manifest, NodeId, Version};
@@ -102,9 +103,9 @@ impl Subscription {
 
     /// Sends the acknowledgment if it is due, and keeps the unanswered request published.
     fn send_messages(&mut self, runtime: &mut Runtime, boot: u64, key @ (publisher, tag): &Key) {
-        if let Some(stamp) =
-            self.unacknowledged.take_if(|_| runtime.environment.poll_deadline(self.next_acknowledgment))
-        {
+        if let Some(stamp) = self.unacknowledged.take_if(|_| {
+            runtime.environment.poll_deadline(Timer::ValueAcknowledgment, self.next_acknowledgment)
+        }) {
             self.next_acknowledgment =
                 runtime.environment.now + self.acknowledgment_interval.max(MIN_ACKNOWLEDGMENT_INTERVAL);
             send_acknowledgment(runtime, boot, key, stamp, Some(self.get_held_sequence(stamp)));
@@ -283,12 +284,12 @@ impl Subscriber {
     /// Ends the expired subscriptions, and starts the oldest due requests that fit in their publisher's window.
     pub(super) fn advance_subscriptions(&mut self, runtime: &mut Runtime) {
         let environment = &mut runtime.environment;
-        self.subscriptions.retain(|_, subscription| !environment.poll_deadline(subscription.expiry));
-        let mut due = Vec::from_iter(
-            self.subscriptions
-                .iter_mut()
-                .filter(|(_, subscription)| environment.poll_deadline(subscription.next_request)),
-        );
+        self.subscriptions.retain(|_, subscription| {
+            !environment.poll_deadline(Timer::SubscriptionExpiry, subscription.expiry)
+        });
+        let mut due = Vec::from_iter(self.subscriptions.iter_mut().filter(|(_, subscription)| {
+            environment.poll_deadline(Timer::SubscriptionRenewal, subscription.next_request)
+        }));
         due.sort_by_key(|(key, subscription)| {
             (key.0, subscription.request.is_none(), subscription.next_request)
         });

@@ -13,4 +13,5 @@ mod resilience;
 mod schedules;
 mod simulator;
 mod support;
+mod timers;
 mod workload;

@@ -21,6 +21,7 @@ use crate::pipeline::has_quorum;
 use crate::runtime::Runtime;
 use crate::table::{Entry, Table, TableStore};
 use crate::time::Duration;
+use crate::timer::Timer;
 use crate::transport::{Audience, OutboundRequest, Topic};
 use crate::wire::{
     Batch, BatchHeader, ChunkId, Dependency, Item, NodeSet, Notice, RecordChunk, RequestBody, RoundTrigger,
@@ -306,7 +307,8 @@ impl Drafts {
         if self.announced_trigger < trigger && trigger < RoundTrigger::Client {
             self.send_notice(runtime, trigger);
         }
-        (self.latest.is_none() || self.is_certified()) && runtime.environment.poll_deadline(time)
+        (self.latest.is_none() || self.is_certified())
+            && runtime.environment.poll_deadline(Timer::BatchClose, time)
     }
 
     /// Returns the devices that are present in `table`, although neither `is_confirmed` nor a current full poll has heard them.
@@ -463,9 +465,9 @@ impl Drafts {
             return;
         }
         let nodes = sites.list_members().into_iter().filter(|member| is_suspect(*member)).collect();
-        if runtime.environment.poll_deadline(self.next_report) {
+        if runtime.environment.poll_deadline(Timer::SuspectReport, self.next_report) {
             self.next_report = runtime.environment.now + runtime.environment.timing.get_phase_timeout();
-            runtime.environment.poll_deadline(self.next_report);
+            runtime.environment.poll_deadline(Timer::SuspectReport, self.next_report);
             let request =
                 runtime.sign_request(Digest::default(), RequestBody::Suspects { round: self.round, nodes });
             runtime.send_item(Audience::Any, &runtime.partition_proposers().concat(), &request);

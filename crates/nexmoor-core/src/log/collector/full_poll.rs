@@ -2,6 +2,7 @@
 
 use super::{Collector, FullPoll};
 use crate::crypto::Digest;
+use crate::timer::Timer;
 
 use crate::log::rank::find_ended_cycle;
 use crate::manifest::Sites;
@@ -130,11 +131,9 @@ impl Collector {
     pub(super) fn poll_devices(&self, runtime: &mut Runtime, is_first_member: bool) {
         let (mesh, round, previous) =
             (runtime.environment.mesh.clone(), self.attempt.round, runtime.get_latest_proposal().clone());
-        let is_open = self
-            .attempt
-            .full_poll
-            .as_ref()
-            .is_some_and(|full_poll| runtime.environment.poll_deadline(full_poll.poll_time));
+        let is_open = self.attempt.full_poll.as_ref().is_some_and(|full_poll| {
+            runtime.environment.poll_deadline(Timer::FullPollStart, full_poll.poll_time)
+        });
         let membership = previous
             .get_header()
             .map(|header| &header.membership)
@@ -193,7 +192,7 @@ impl Collector {
     pub(super) fn poll_full_poll(&mut self, runtime: &mut Runtime) -> Option<bool> {
         let FullPoll { poll_time, end, .. } =
             *self.attempt.full_poll.as_ref().filter(|full_poll| !full_poll.is_closed)?;
-        if !runtime.environment.poll_deadline(end) {
+        if !runtime.environment.poll_deadline(Timer::FullPollEnd, end) {
             return Some(false);
         }
         let (transit_time, previous) =
@@ -227,10 +226,14 @@ impl Collector {
             absent_count,
             has_provisional,
         );
-        if grace.is_some_and(|grace| runtime.environment.poll_deadline(end + grace)) {
+        if grace.is_some_and(|grace| runtime.environment.poll_deadline(Timer::FullPollGrace, end + grace)) {
             return Some(true);
         }
-        if has_provisional && !runtime.environment.poll_deadline(deadline.max(end + transit_time * 3)) {
+        if has_provisional
+            && !runtime
+                .environment
+                .poll_deadline(Timer::ProvisionalRecordTimeout, deadline.max(end + transit_time * 3))
+        {
             return Some(false);
         }
         // Otherwise a second round would take far longer than a repeated poll. A finished poll has no further timeout.
@@ -238,7 +241,10 @@ impl Collector {
             .transport
             .get_slot(Topic::Poll(self.region))
             .is_some_and(|slot| slot.is_finished() || slot.get_timeout_count() >= POLL_TIMEOUT_COUNT);
-        Some(!has_awaited || (runtime.environment.poll_deadline(deadline) && is_repeated))
+        Some(
+            !has_awaited
+                || (runtime.environment.poll_deadline(Timer::FullPollTimeout, deadline) && is_repeated),
+        )
     }
 
     /// Starts the scheduled full poll at the first reachable member, so that it does not depend on the path from the

@@ -20,6 +20,7 @@ use crate::environment::Environment;
 use crate::pubsub::TagValue;
 use crate::runtime::{RequestHeader, Runtime};
 use crate::stage::{IterationStart, Member, Payload, StageError};
+use crate::timer::Timer;
 use crate::wire::Iterate;
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
@@ -209,7 +210,7 @@ impl Hosting {
                     && plan.placement.is_per_device()
                     && !plan.moves.is_empty()
                     && !self.declined.contains_key(&phase.id)
-                    && runtime.environment.poll_deadline(deadline)
+                    && runtime.environment.poll_deadline(Timer::UnitDecline, deadline)
                 {
                     let configuration = runtime.find_configuration(&evaluator.header);
                     let sign_empty_commit = |unit| {

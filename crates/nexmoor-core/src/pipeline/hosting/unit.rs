@@ -16,6 +16,7 @@ use crate::pipeline::evaluator::Evaluator;
 use crate::runtime::Runtime;
 use crate::stage::{Context, Iteration, IterationPlan, Member, Payload, Sample, StageError, sanitize_result};
 use crate::time::Duration;
+use crate::timer::Timer;
 use crate::transport::{Audience, OutboundRequest, Topic};
 use crate::wire::{Commit, Item, Iterate, Message, Phase};
 use crate::{Instant, NodeId, Round, Version, ZoneId};
@@ -196,7 +197,9 @@ impl Unit {
             self.peers.iter().filter_map(|peer| self.find_value(&host.inbox, peer).filter(is_usable));
         let has_new_value = host.inbox.serial > self.seen_serial
             && freshest.clone().any(|held| held.serial > self.seen_serial);
-        if !((self.is_update_pending || has_new_value) && environment.poll_deadline(self.next_update)) {
+        if !((self.is_update_pending || has_new_value)
+            && environment.poll_deadline(Timer::UnitUpdate, self.next_update))
+        {
             return false;
         }
         let samples: Vec<Sample<'_>> = freshest
@@ -223,7 +226,7 @@ impl Unit {
             self.next_update = environment.now + environment.timing.get_hop_time(1);
         }
         if self.is_update_pending {
-            environment.poll_deadline(self.next_update);
+            environment.poll_deadline(Timer::UnitUpdate, self.next_update);
         }
         for publication in update.publications {
             self.peers
@@ -300,7 +303,8 @@ impl Unit {
         context: &Context<'_>,
         build_members: impl FnOnce(&Environment) -> Result<Vec<Member<'a>>, StageError>,
     ) -> bool {
-        let is_due = self.is_estimate_stale && environment.poll_deadline(self.next_estimate);
+        let is_due =
+            self.is_estimate_stale && environment.poll_deadline(Timer::UnitEstimate, self.next_estimate);
         if is_due {
             let (now, interval) = (environment.now, environment.timing.get_hop_time(ESTIMATE_INTERVAL_HOPS));
             (self.is_estimate_stale, self.next_estimate) =
@@ -349,7 +353,9 @@ impl Unit {
             // Hosts learn of the phase at different times, and the collecting leader waits for a whole timeout longer.
             self.deadline + runtime.environment.timing.get_phase_timeout() / 2
         };
-        if self.commit.is_none() && (is_converged || runtime.environment.poll_deadline(deadline)) {
+        if self.commit.is_none()
+            && (is_converged || runtime.environment.poll_deadline(Timer::UnitCommit, deadline))
+        {
             self.commit = self.sign_commit(runtime, host, running);
         }
         if let Some(commit) = &mut self.commit {

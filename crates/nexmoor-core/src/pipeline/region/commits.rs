@@ -16,6 +16,7 @@ use crate::pipeline::computation::Computation;
 use crate::pipeline::hosting::{find_host, list_units};
 use crate::runtime::{Runtime, Verdict};
 use crate::stage::{IterationPlan, Payload};
+use crate::timer::Timer;
 use crate::transport::{Audience, OutboundRequest, Topic};
 use crate::wire::{Commit, CommitBatch, Item, Phase, RequestBody, Signed};
 use crate::{Instant, NodeId, ZoneId};
@@ -209,7 +210,9 @@ impl CommitCollector {
         };
         let is_reachable =
             |(host, _): &(NodeId, u32)| runtime.transport.is_reachable(&runtime.environment, *host);
-        if !self.awaited.iter().any(is_reachable) || runtime.environment.poll_deadline(deadline) {
+        if !self.awaited.iter().any(is_reachable)
+            || runtime.environment.poll_deadline(Timer::CommitTimeout, deadline)
+        {
             if !self.unsent.commits.is_empty() {
                 self.forward_batch(runtime, store, members);
             }

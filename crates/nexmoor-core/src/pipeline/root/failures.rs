@@ -12,6 +12,7 @@ use super::proposal::repair_configuration;
 use crate::crypto::Digest;
 use crate::manifest::{Committee, Configuration, PathSearch, Repair};
 use crate::runtime::Runtime;
+use crate::timer::Timer;
 use crate::transport::{Audience, OutboundRequest, ProbeTarget, Topic};
 use crate::wire::{
     FailureEvidence, FailureReport, Item, NodeSet, RequestBody, RoundTrigger, Signed, Threshold,
@@ -142,7 +143,7 @@ impl FailureDetector {
     /// Probes for the other root members, and reports the results. An honest one asks only for devices that it has not
     /// heard, so the number that answer is limited.
     pub fn advance_tasks(&mut self, runtime: &mut Runtime) {
-        self.tasks.retain(|_, task| !runtime.environment.poll_deadline(task.expiry));
+        self.tasks.retain(|_, task| !runtime.environment.poll_deadline(Timer::ProbeTaskExpiry, task.expiry));
         for (author, WitnessTask { suspects, unreachable, prober, is_reply_due, .. }) in &mut self.tasks {
             // When an outage ends, the replies to every witness would congest the recovery. The author asks again if it has to.
             let is_reachable = |node: &NodeId| runtime.transport.is_reachable(&runtime.environment, *node);
@@ -285,7 +286,8 @@ impl FailureDetector {
         };
         let members = configuration.list_committees().flat_map(|committee| &committee.members).copied();
         self.reported_regions.retain(|_, (round, expiry)| {
-            *round == runtime.get_next_round() && !runtime.environment.poll_deadline(*expiry)
+            *round == runtime.get_next_round()
+                && !runtime.environment.poll_deadline(Timer::SuspectReportExpiry, *expiry)
         });
         let regions =
             BTreeSet::from_iter(stalled_regions.iter().chain(self.reported_regions.keys()).copied());

@@ -6,6 +6,7 @@
 use alloc::collections::BTreeMap;
 
 use crate::runtime::Runtime;
+use crate::timer::Timer;
 use crate::wire::Proposal;
 use crate::{Instant, NodeId, Round};
 
@@ -56,7 +57,10 @@ impl RoundLimiter {
         let (count, round, time) = self.proposers.entry(proposer).or_default();
         if *round != proposal.round
             && (*count < BURST_COUNT
-                || environment.poll_deadline(*time + environment.timing.get_round_timeout() * 2))
+                || environment.poll_deadline(
+                    Timer::UnproductiveRoundLimit,
+                    *time + environment.timing.get_round_timeout() * 2,
+                ))
         {
             (*count, *round, *time) = (*count + 1, proposal.round, environment.now);
         }

@@ -9,6 +9,7 @@ use super::driver::Driver;
 use crate::crypto::Digest;
 use crate::pipeline::computation::Computation;
 use crate::runtime::Runtime;
+use crate::timer::Timer;
 
 /// The driver, with the digest of its input snapshot.
 #[derive(Default)]
@@ -30,7 +31,7 @@ impl Rerun {
                 environment.timing.get_phase_timeout() + environment.timing.get_local_timeout() * rank;
             runtime
                 .environment
-                .poll_deadline(fetch_time.max(computation.last_progress) + delay)
+                .poll_deadline(Timer::BindingRoundRerun, fetch_time.max(computation.last_progress) + delay)
                 .then_some(())?;
             self.0 = Some((computation.digest, Driver::default()));
         }

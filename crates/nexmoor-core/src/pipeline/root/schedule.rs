@@ -12,6 +12,7 @@ use crate::environment::Environment;
 use crate::log::build_input_clock;
 use crate::runtime::Runtime;
 use crate::time::Duration;
+use crate::timer::Timer;
 use crate::timing::MAX_BUDGET_WAIT;
 use crate::wire::RoundTrigger;
 use crate::{Instant, ZoneId};
@@ -158,7 +159,10 @@ impl Schedule {
         self.last_trigger = triggering.map(find_time).fold(self.last_command.1, Instant::max);
         let has_command = previous.snapshot.is_some()
             && values != previous.operator_values
-            && environment.poll_deadline(self.last_command.1 + mesh.get_policy().min_round_interval);
+            && environment.poll_deadline(
+                Timer::CommandDebounce,
+                self.last_command.1 + mesh.get_policy().min_round_interval,
+            );
         let timeout_s = mesh.get_policy().absence_timeout.unwrap_or_default().as_secs();
         let (decided_s, absences) = previous.list_absences();
         let has_expired = absences.iter().any(|(since_s, nodes)| {
@@ -166,7 +170,8 @@ impl Schedule {
             previous.get_header().is_some_and(|header| {
                 decided_s < Some(end_s)
                     && !nodes.iter().all(|node| header.membership.suspended.contains(node))
-            }) && environment.poll_deadline(runtime.absence_clock.compute_instant(end_s))
+            }) && environment
+                .poll_deadline(Timer::AbsenceTimeout, runtime.absence_clock.compute_instant(end_s))
         });
         let follows_log_migration = previous.snapshot.is_none() && mesh.get_manifest().has_earlier_log();
         let triggers = summaries.list_summaries().map(|held| {
@@ -225,7 +230,9 @@ impl Schedule {
         let has_time =
             (position.is_in_window && trigger > RoundTrigger::Straggler && environment.poll_spare_time())
                 || ((!position.is_in_window || is_carried_over) && environment.fits_before_scheduled_round());
-        let is_admitted = trigger > RoundTrigger::None && has_time && environment.poll_deadline(start);
+        let is_admitted = trigger > RoundTrigger::None
+            && has_time
+            && environment.poll_deadline(Timer::RoundAdmission, start);
         if is_admitted {
             self.overdraft_count = if budget_time > environment.now { self.overdraft_count + 1 } else { 0 };
         }
@@ -240,7 +247,10 @@ impl Schedule {
         member_trigger: RoundTrigger,
         earliest_starts: [Instant; 2],
     ) -> Option<Plan> {
-        let is_retry = self.retry.due_time.is_some_and(|time| runtime.environment.poll_deadline(time));
+        let is_retry = self
+            .retry
+            .due_time
+            .is_some_and(|time| runtime.environment.poll_deadline(Timer::MissingDeviceRetry, time));
         let trigger = self.poll_trigger(runtime, summaries).max(if is_retry {
             RoundTrigger::Recovery
         } else {

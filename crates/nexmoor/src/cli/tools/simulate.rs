@@ -13,7 +13,7 @@ use nexmoor_testbed::check::{
     CheckOptions, OnTimeCounts, OnTimeShares, check_history, is_irrigation_workflow,
 };
 use nexmoor_testbed::history::{HistoryEvent, HistoryFormat};
-use nexmoor_testbed::simulator::{CycleSummary, MessageCounts, Simulation, SimulationOptions};
+use nexmoor_testbed::simulator::{CycleSummary, MessageCounts, Simulation, SimulationOptions, TimerExpiry};
 use serde::Serialize;
 
 use super::input_files::InputArguments;
@@ -46,6 +46,16 @@ pub(super) struct Arguments {
     /// Also list the bytes that agents hand to their links, by kind of message
     #[arg(long)]
     messages: bool,
+    /// Also print each expiry of an agent's timer, with its time and device
+    #[arg(long)]
+    timers: bool,
+}
+
+#[derive(Serialize)]
+struct TimerReport<'a> {
+    time_s: f64,
+    device: &'a str,
+    timer: nexmoor_core::Timer,
 }
 
 #[derive(Serialize)]
@@ -77,6 +87,15 @@ struct RunReport {
     violations: Vec<String>,
 }
 
+fn print_timer_expiries(simulation: &mut Simulation, context: &Context) -> anyhow::Result<()> {
+    for TimerExpiry { time_s, node, timer } in simulation.take_timer_expiries() {
+        let device = simulation.get_mesh().get_manifest().devices[node.to_index()].name.as_str();
+        let report = TimerReport { time_s, device, timer };
+        context.print_result(&report, || format!("{time_s:10.3} s  device {device}  {timer:?}"))?;
+    }
+    Ok(())
+}
+
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
     let start = Instant::now();
     let mut scenario = arguments.input.read_scenario(&arguments.scenario)?;
@@ -89,6 +108,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         thread_count: arguments.threads.map_or(default_thread_count, usize::from),
         panics_on_violation: false,
         counts_messages: arguments.messages,
+        traces_timers: arguments.timers,
         has_waiting_clients: true,
         ..SimulationOptions::new(arguments.seed)
     };
@@ -114,6 +134,9 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         while simulation.get_time_s() < end_s {
             simulation.run_until(end_s.min(simulation.get_time_s() + 1.0));
             progress.set_position(simulation.get_time_s() as u64);
+            if arguments.timers {
+                progress.suspend(|| print_timer_expiries(&mut simulation, context))?;
+            }
         }
         if cycle + 1 == scenario.cycle_count {
             simulation.run_to_end();
