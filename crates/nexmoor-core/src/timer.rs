@@ -201,12 +201,6 @@ pub enum Timer {
     ChunkTimeout,
     /// The next chunk may be requested.
     ChunkRateLimit,
-    /// A summary of receipts stops waiting for replies.
-    ReceiptTimeout,
-    /// A collection of receipts without a client is dropped.
-    ReceiptCollectionIdle,
-    /// The next devices may be asked for their receipts.
-    ReceiptRateLimit,
     /// The budget allows the next delivery report.
     DeliveryReportRateLimit,
     /// This device's turn to send its delivery report begins.

@@ -52,9 +52,9 @@ async fn get_signed_manifest(State(handle): State<AgentHandle>) -> Result<Bytes,
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct PartOptions {
-    /// The zone index of a region, for its records, 4294967295 for the device's own receipt, 4294967293 for its
-    /// region's summary of receipts, or 4294967294 for the
-    /// agent's own copy of the recent manifest whose version is in `cycle`. Without it, the part holds the round's certificates.
+    /// The zone index of a region, for its records. 4294967294 is the agent's own copy of the recent manifest whose version
+    /// is in `cycle`. 4294967292 is the index of the device's delivery reports from the serial number in `cycle` on, and
+    /// 4294967291 a selection of those reports. Without it, the part holds the round's certificates.
     region: Option<u32>,
 }
 

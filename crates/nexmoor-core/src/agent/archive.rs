@@ -14,7 +14,7 @@ use crate::{Instant, NodeId};
 const MAX_HOLDER_CONFIGURATION_COUNT: usize = 8;
 
 impl Agent {
-    /// Returns the size of the past rounds that this device keeps as a site member, and of its own offers.
+    /// Returns the size of the past rounds that this device keeps as a site member.
     pub fn count_archive_bytes(&self) -> usize {
         self.protocol.archive.count_bytes()
     }
@@ -58,7 +58,7 @@ impl Agent {
         }
         if holder == self.get_node() {
             self.protocol.runtime.environment.now = now;
-            let part = self.protocol.archive.poll_part(&mut self.protocol.runtime.environment, key);
+            let part = self.protocol.archive.find_part(&self.protocol.runtime.environment, key);
             return part.map_or(PartStatus::Unavailable, |bytes| PartStatus::Complete(bytes.into()));
         }
         self.run_protocol(now, |agent| {

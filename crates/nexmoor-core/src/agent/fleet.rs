@@ -281,6 +281,10 @@ impl Agent {
         if environment.timer_trace.is_some() {
             successor.enable_timer_trace();
         }
+        let Protocol { deliveries, runtime, .. } = &mut successor.protocol;
+        deliveries.inherit_state(&mut self.protocol.deliveries, &mut runtime.store);
+        successor.protocol.archive = core::mem::take(&mut self.protocol.archive);
+        successor.protocol.archive.set_running_manifest(now, successor.distribution.get_running_manifest());
         successor.run_protocol(now, |agent| {
             let Protocol { runtime, participant, .. } = &mut agent.protocol;
             runtime.store.inherit_tickets(store);
@@ -300,14 +304,6 @@ impl Agent {
         let stages = successor.get_mesh().get_manifest().workflow.stages.iter().enumerate();
         successor.previous_settled =
             stages.filter_map(|(index, stage)| Some((index, find_settled(stage)?))).collect();
-        self.protocol
-            .archive
-            .offers
-            .add_announcers(&self.protocol.runtime, &self.protocol.participant.outcomes);
-        let Protocol { deliveries, runtime, .. } = &mut successor.protocol;
-        deliveries.inherit_state(&mut self.protocol.deliveries, &mut runtime.store);
-        successor.protocol.archive = core::mem::take(&mut self.protocol.archive);
-        successor.protocol.archive.set_running_manifest(now, successor.distribution.get_running_manifest());
         let binding = (self.get_binding_mesh().clone(), self.get_binding_answers().to_vec());
         successor.set_previous_binding(binding, self.get_mesh_time(now));
         successor.run_protocol(now, |agent| agent.inherit_links(now, self));

@@ -24,8 +24,8 @@ const MAX_OUTSTANDING_COUNT: usize = 96;
 const CERTIFICATE_BYTES: usize = 3600;
 const RECORD_BYTES: usize = 20;
 const REPORT_BYTES: usize = 135;
-/// The receipts, each with its route, that take the airtime of one chunk.
-pub(super) const RECEIPTS_PER_CHUNK: u32 = 6;
+/// The index pages that count as one chunk. Most are nearly empty, and the reports of a full one take ten chunks.
+const INDEX_PAGES_PER_CHUNK: u32 = 6;
 const MAX_REQUEST_COUNT: u32 = 3;
 
 /// The progress of fetching one part from one device.
@@ -58,7 +58,7 @@ fn estimate_chunk_count(mesh: &Mesh, key: PartKey) -> u16 {
     if key.region == Some(PartKey::REPORT_REGION) {
         return ((key.cycle as u32).count_ones() as usize * REPORT_BYTES).div_ceil(CHUNK_BYTES).max(1) as u16;
     }
-    if key.is_volatile() {
+    if key.has_reports() {
         return 1;
     }
     let region = key.region.filter(|region| mesh.has_zone(*region));
@@ -107,7 +107,7 @@ impl Downloads {
             }
             Some(chunks) => {
                 let bytes = chunks.concat();
-                if key.is_volatile() {
+                if key.has_reports() {
                     self.downloads.remove(&(key, holder));
                 }
                 PartStatus::Complete(bytes)
@@ -149,7 +149,7 @@ impl Downloads {
         self.downloads.values().flat_map(|download| download.chunks.list_requests()).count()
     }
 
-    /// Requests the next chunk, if one is due: of the newest cycle, from its parts in turn.
+    /// Requests the next chunk, if one is due: of the newest cycle, from its parts in turn, and then of delivery reports.
     pub fn advance_downloads(&mut self, runtime: &mut Runtime, outcomes: &Outcomes) {
         if self.downloads.is_empty()
             || self.expire_requests(runtime) >= MAX_OUTSTANDING_COUNT
@@ -171,11 +171,8 @@ impl Downloads {
             let timeout = transport.estimate_transit_time(environment, &[holder]) * 4
                 + environment.timing.get_local_timeout();
             chunks.record_request(index, environment.now + timeout, ());
-            let divisor = if key.is_volatile() && key.region != Some(PartKey::REPORT_REGION) {
-                RECEIPTS_PER_CHUNK
-            } else {
-                1
-            };
+            let divisor =
+                if key.region == Some(PartKey::REPORT_INDEX_REGION) { INDEX_PAGES_PER_CHUNK } else { 1 };
             self.next_request_time = Some(environment.now + get_chunk_interval(&environment.mesh) / divisor);
             environment.request_pass();
             runtime.send_reply(holder, &Item::FetchChunk(key, index));

@@ -7,7 +7,6 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::Offer;
 use super::binding::StoredBinding;
 use crate::crypto::{Digest, decode_value, encode_value};
 use crate::delivery::ReplicaChange;
@@ -39,7 +38,8 @@ pub struct StoredArchive {
 #[derive(Serialize, Deserialize)]
 pub(super) enum LogEntry {
     Part(EncodedPart),
-    Offer(Offer),
+    /// Release 0.4.0 wrote its offers under this tag. They have a content, so they do not decode and are skipped.
+    Reserved,
     Binding(StoredBinding),
     Replica(ReplicaChange),
 }

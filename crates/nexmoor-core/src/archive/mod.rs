@@ -1,20 +1,16 @@
-//! Keeps the recent binding rounds at the regions' sites and each device's offers, and fetches them for an observer.
+//! Keeps the recent binding rounds at the regions' sites, and fetches them and the delivery reports for an observer.
 //!
 //! Invariant: no round depends on this layer, and it sends nothing until an observer asks.
 
 mod binding;
 mod download;
 mod log;
-mod offers;
 mod store;
-mod summaries;
 
 pub use self::download::PartStatus;
 pub(crate) use self::download::{Downloads, poll_pause};
 pub use self::log::{ArchiveWrite, StoredArchive};
-pub use self::offers::{Coverage, Offer, OfferReceipt};
 pub(crate) use self::store::Archive;
-pub use self::summaries::{OfferGroup, OfferSummary};
 use crate::Mesh;
 use crate::manifest::Medium;
 pub use crate::pipeline::{
@@ -25,7 +21,7 @@ use crate::time::Duration;
 
 /// How long a site member keeps a binding round. It exceeds an hour by the time that fetching an hour can take.
 pub const RETENTION_TIME: Duration = Duration::from_secs(90 * 60);
-/// The most bytes of parts and offers that one agent keeps.
+/// The most bytes of parts that one agent keeps.
 pub const MAX_ARCHIVE_BYTES: usize = 2 << 20;
 /// The most bytes of former manifests that one agent keeps for an observer, each for [`RETENTION_TIME`].
 const MAX_FORMER_MANIFEST_BYTES: usize = 16 << 20;

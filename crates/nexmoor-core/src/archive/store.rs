@@ -9,8 +9,6 @@ use alloc::vec::Vec;
 
 use super::binding::BindingLog;
 use super::log::{LogEntry, decode_entries, encode_entry};
-use super::offers::OfferLog;
-use super::summaries::Summaries;
 use super::{
     ArchiveWrite, CHUNK_BYTES, MAX_ARCHIVE_BYTES, MAX_FORMER_MANIFEST_BYTES, MAX_MANIFEST_COUNT,
     RETENTION_TIME, StoredArchive, get_chunk_interval,
@@ -41,9 +39,7 @@ pub(crate) struct Archive {
     /// The provisional parts of this boot that the driver has not taken yet.
     provisional_parts: BTreeMap<PartKey, EncodedPart>,
     capture: RoundCapture,
-    pub offers: OfferLog,
     pub binding: BindingLog,
-    pub summaries: Summaries,
     pub replica: Replica,
     /// The running manifest, and whether the driver has taken it.
     running_manifest: Option<(Arc<SignedManifest>, bool)>,
@@ -61,7 +57,6 @@ impl Archive {
 
     pub fn count_bytes(&self) -> usize {
         self.parts.iter().map(|part| size_of::<Part>() + part.content.bytes.len()).sum::<usize>()
-            + self.offers.count_bytes()
     }
 
     /// Stores `content`, unless the stored version of that part states at least as much.
@@ -99,8 +94,6 @@ impl Archive {
     pub fn set_running_manifest(&mut self, now: Instant, manifest: &Arc<SignedManifest>) {
         if let Some((former, _)) = self.running_manifest.replace((manifest.clone(), false)) {
             self.insert_former_manifest(now, former);
-            // The ids in a collection belong to the former manifest.
-            self.summaries = Summaries::default();
         }
     }
 
@@ -129,17 +122,16 @@ impl Archive {
 
     /// Adds what earlier boots have written. It expires [`RETENTION_TIME`] from now, since the clock may have been reset.
     pub fn restore_archive(&mut self, environment: &Environment, mut stored: StoredArchive) {
-        let (mut offers, mut changes) = (Vec::new(), Vec::new());
+        let mut changes = Vec::new();
         for entry in decode_entries(environment, &mut stored.log) {
             match entry {
                 LogEntry::Part(part) => self.insert_part(environment.now, part, true),
-                LogEntry::Offer(offer) => offers.push(offer),
+                LogEntry::Reserved => {}
                 LogEntry::Binding(binding) => self.binding.restored = Some(binding),
                 LogEntry::Replica(change) => changes.push(change),
             }
         }
         self.replica.restore_changes(environment.now, changes);
-        self.offers.restore_offers(environment.now, offers);
         stored
             .manifests
             .into_iter()
@@ -165,8 +157,7 @@ impl Archive {
 
     /// Returns what has changed since the previous call, whose write must have ended.
     pub fn poll_write(&mut self, environment: &Environment) -> Option<ArchiveWrite> {
-        let mut entries = Vec::from_iter(self.offers.take_unsaved_offers().into_iter().map(LogEntry::Offer));
-        entries.extend(self.binding.unsaved.take().map(LogEntry::Binding));
+        let mut entries = Vec::from_iter(self.binding.unsaved.take().map(LogEntry::Binding));
         entries.extend(core::mem::take(&mut self.provisional_parts).into_values().map(LogEntry::Part));
         if core::mem::take(&mut self.has_unsaved_parts) {
             for part in self.parts.iter_mut().filter(|part| !part.is_saved) {
@@ -185,22 +176,8 @@ impl Archive {
         (!core::mem::replace(is_saved, true)).then(|| ArchiveWrite::Manifest(manifest.clone()))
     }
 
-    /// Returns the part `key`. For a summary, it starts the collection, if this device holds its own region's part.
-    pub fn poll_part(&mut self, environment: &mut Environment, key: PartKey) -> Option<Cow<'_, [u8]>> {
-        if key.region != Some(PartKey::SUMMARY_REGION) {
-            return self.find_part(environment, key);
-        }
-        self.find_part(
-            environment,
-            PartKey { region: Some(environment.mesh.get_node_region(environment.node)), ..key },
-        )?;
-        Some(self.summaries.poll_summary(environment, key.cycle).into())
-    }
-
-    fn find_part(&self, environment: &Environment, key: PartKey) -> Option<Cow<'_, [u8]>> {
-        if key.region == Some(PartKey::RECEIPT_REGION) {
-            return Some(self.offers.build_receipt(environment, key.cycle).into());
-        }
+    /// Returns the part `key`.
+    pub fn find_part(&self, environment: &Environment, key: PartKey) -> Option<Cow<'_, [u8]>> {
         if key.region == Some(PartKey::REPORT_INDEX_REGION) {
             return Some(encode_value(&self.replica.build_index_page(key.cycle)).into());
         }
@@ -221,7 +198,7 @@ impl Archive {
             return;
         }
         self.budget_time = Some(budget_time + interval);
-        let part = self.poll_part(&mut runtime.environment, key).unwrap_or_default();
+        let part = self.find_part(&runtime.environment, key).unwrap_or_default();
         let mut chunks = part.chunks(CHUNK_BYTES);
         let (chunk_count, bytes) = (chunks.len() as u16, chunks.nth(index.into()).unwrap_or_default().into());
         runtime.send_reply(requester, &Item::Chunk(Chunk { key, index, chunk_count, bytes }));

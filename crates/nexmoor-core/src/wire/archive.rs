@@ -16,31 +16,18 @@ pub struct PartKey {
 }
 
 impl PartKey {
-    /// The `region` that names the asked device's own [`OfferReceipt`](crate::archive::OfferReceipt). No zone has this id.
-    pub const RECEIPT_REGION: ZoneId = ZoneId(u32::MAX);
     /// The `region` that names a recent manifest, whose version is in `cycle`. An agent serves it only to its own clients.
     pub const MANIFEST_REGION: ZoneId = ZoneId(u32::MAX - 1);
-    /// The `region` that names the [`OfferSummary`](crate::archive::OfferSummary) of the asked holder's own region.
-    pub const SUMMARY_REGION: ZoneId = ZoneId(u32::MAX - 2);
     /// The `region` that names a page of the asked holder's delivery reports, from the serial number in `cycle` on.
     pub const REPORT_INDEX_REGION: ZoneId = ZoneId(u32::MAX - 3);
     /// The `region` that names some of those reports. The upper half of `cycle` is a serial number, and the lower half a
     /// bit mask of the offsets from it.
     pub const REPORT_REGION: ZoneId = ZoneId(u32::MAX - 4);
 
-    /// Returns whether the part is about delivery reports, so that `cycle` names no cycle.
+    /// Returns whether the part is about delivery reports, so that `cycle` names no cycle, and the content may
+    /// differ when it is fetched again.
     pub(crate) fn has_reports(self) -> bool {
         matches!(self.region, Some(Self::REPORT_INDEX_REGION | Self::REPORT_REGION))
-    }
-
-    /// Returns whether the part is small, and may differ when it is fetched again.
-    pub(crate) fn is_volatile(self) -> bool {
-        matches!(
-            self.region,
-            Some(
-                Self::RECEIPT_REGION | Self::SUMMARY_REGION | Self::REPORT_INDEX_REGION | Self::REPORT_REGION
-            )
-        )
     }
 }
 
