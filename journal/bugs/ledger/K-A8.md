@@ -36,3 +36,5 @@ Three tests in `recording.rs` relied on a restart erasing the archive, for a mis
 
 A new kind of file, with format version 1. The logs take at most about 8 MiB and the manifests four times their size. Every device makes one to three appends of about 50 bytes in a cycle, each with an fsync, and a holder also
 appends its parts. A former manifest stays in memory for 90 minutes after a switch or a start. No message changes.
+
+**Closed.** A gap no longer loses a delivered volume, since [reports](../../decisions/billing.md) are cumulative: `a_long_absence_of_the_recorder_loses_no_volume_and_a_new_ledger_bills_none_of_the_earlier_ones`.

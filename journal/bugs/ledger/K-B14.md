@@ -28,3 +28,5 @@ In the last two rows, every excess was in a cycle in which devices were paused o
 **`duration_s` rests on one member's word.** No certificate can prove a time, and no sum depends on it.
 
 **A cycle without a round can be `not_recorded`.** That is the safe side. It needs a change of the manifest or an unrecorded round beside the gap, where no certificate excludes a round.
+
+**Closed.** Only a device's own [reports](../../decisions/billing.md) count, and its silence is unconfirmed: `a_device_that_fails_after_its_reading_is_unconfirmed_and_not_billed`.

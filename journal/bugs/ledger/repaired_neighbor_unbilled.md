@@ -13,3 +13,5 @@ Found by a model tester on running agents. A corrupt leaf held back its neighbor
 **Remaining.** A device that only a neighbor confirms still follows the round's accusations. A device whose latest fetched receipt is withheld stays held back until a later one arrives, and `export` does not list it meanwhile.
 
 **Cost.** One byte in a receipt. Each cycle with such a device is corrected at least once, also if its rows stay the same.
+
+**Closed.** The ledger bills [reports](../../decisions/billing.md), and a held-back device without one is unconfirmed: `a_held_back_device_is_unconfirmed_until_its_own_report_arrives`.

@@ -1,4 +1,4 @@
-# An absent device offers water after a restart, and is not billed (open)
+# An absent device offers water after a restart, and is not billed
 
 Found by a model tester on running agents. An agent restarted during a link outage, and the link returned after the binding round. The example valve, which kept running, delivered that round's water. The ledger released 0, and `export` and `verify` exited with 0.
 
@@ -16,3 +16,5 @@ Found by a model tester on running agents. An agent restarted during a link outa
 The agent sees the same requests, so no receipt can differ. Billing the offer only moves the error to history 1, in which the client follows the rules. Not offering the round breaks the promise that a device which restarts within a cycle still gets it. A fix needs clients that report their deliveries, and the API has no such request.
 
 **Test.** `known_issue_an_absent_device_counts_for_a_round_that_it_offers_after_a_restart` is expected to fail.
+
+**Closed.** The ledger bills [reports](../../decisions/billing.md): `an_absent_device_counts_for_a_round_that_it_offers_after_a_restart`.

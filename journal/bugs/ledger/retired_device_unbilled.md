@@ -26,3 +26,5 @@ A model found this after the fix, in three runs of 20 agents with 8 s cycles, ab
 **Why it stays.** A device that has restarted after the round sends the same announcement, and its valve [must skip that round](restarted_absent_device_unbilled.md). So the neighbors' receipts are equal in two histories that need different bills. Only the device's own receipt differs, and handing that over needs the new message. Exiting with 3 for every absent device that is retired would fail the export after each replacement of a dead one.
 
 **Test.** `known_issue_an_absent_device_that_gets_the_result_and_is_retired_is_unbilled` is expected to fail.
+
+**Closed.** Other devices hold the [reports](../../decisions/billing.md) of a retired one: `an_absent_device_that_gets_the_result_and_is_retired_is_billed`.

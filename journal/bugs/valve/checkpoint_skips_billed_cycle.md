@@ -32,3 +32,5 @@ A device boots in the window without a statement on that cycle, reports, and reb
 The former statement is outdated in both, so carrying its round over would deliver history 2 twice. The agent's receipt lacks the offer in both. Telling them apart needs an offer that waits for the agent's disk, and then a full disk would stop that device's water. A missed delivery is preferred to a second one.
 
 **Test.** `test_a_reboot_during_the_catch_up_skips_no_billed_cycle` is expected to fail.
+
+**Closed.** The agent grants each cycle once, and the ledger bills [reports](../../decisions/billing.md), so the checkpoint is gone. That test now passes.

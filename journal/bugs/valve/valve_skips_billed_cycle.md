@@ -19,3 +19,5 @@ The ledger now also bills an absent device for the round in which it caught up, 
 A controller that is down for a whole cycle beside a running agent is still billed, since the ledger records offers.
 
 **A changed test.** The pause in `test_a_reply_that_a_pause_has_outdated_is_not_delivered` now starts a cycle later, since the controller serves its first cycle. Its assertion is the same, and a second model checked the change.
+
+**Closed.** The ledger bills [reports](../../decisions/billing.md), so a cycle without a controller is not billed: `a_mesh_without_valves_is_billed_nothing`.

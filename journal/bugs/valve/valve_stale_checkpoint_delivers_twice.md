@@ -21,3 +21,5 @@ The same sequence delivered twice if the manual run had its sensor file in anoth
 **Tests.** The three `test_a_run_with_another_directory_*`, and `test_the_checkpoint_of_another_mesh_permits_no_delivery`. All failed before. On six running agents, the sequence delivered twice before the fix, and once after it.
 
 **Cost.** One request at the start, through the new `Agent.get_mesh_id`. Runs must see the same `/var/tmp`, which separate containers do not: `test_a_run_with_another_state_directory_causes_no_second_delivery` is expected to fail. The last run sees the same files and replies whether or not the other one took place. Where a reboot erases it, a round that arrived meanwhile is skipped.
+
+**Closed.** The agent grants each cycle once, and the example has [no checkpoint](../../decisions/billing.md). That test now passes.

@@ -11,3 +11,5 @@ A lead from a model's reading, reproduced in virtual time only. After a change o
 **Cost.** An outage that begins before the change has the longer interval from its start.
 
 **Limit.** A controller cannot follow a change that is planned after its last contact with the agent: it has the same files and gets no reply, with and without that change.
+
+**Closed.** Outage water is now [a rate](../../decisions/billing.md), which no period changes: `test_the_outage_water_of_an_hour_does_not_depend_on_the_period`.
