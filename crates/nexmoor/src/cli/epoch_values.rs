@@ -54,7 +54,7 @@ impl Recovery {
         let (start, mut signed) = (Instant::now(), Vec::new());
         loop {
             match client.recover_values(&self.key, self.kind).await {
-                Err(ClientError::Undecided(_)) => {}
+                Err(ClientError::Undecided(_) | ClientError::NotStarted) => {}
                 result => signed.extend(result?),
             }
             let status = client.get_status().await?;

@@ -179,6 +179,7 @@ async fn an_epoch_keeps_a_quota_of_a_former_key_that_one_of_three_devices_holds(
     agents[2].wait_for_status(|status| status.manifest_version == 3).await;
     (0..2).for_each(|name| agents[name] = mesh.start_device(&format!("device{name}")));
     agents[2].submit_moisture(0.25).await;
+    mesh.sign_unknown_values("plan", &agents).await;
     acknowledge_command(&mesh, &agents[2], "suspend 3 4 5 6 7 8", "plan/daily.key");
     assert_eq!(fetch_parameter(&agents, "quota_m3").await, Some(2.0));
 }

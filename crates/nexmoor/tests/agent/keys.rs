@@ -183,5 +183,7 @@ async fn a_device_that_a_stolen_key_retired_needs_only_the_new_manifest() {
     let rotation = "rotate-key operator plan --recovery-key offline.key";
     mesh.run_checked(&format!("{rotation} --drop-parameters"), 0, "Wrote manifest version 100001");
     fs::copy(mesh.get_path("plan/manifest.bin"), mesh.get_path("device0/manifest.bin")).unwrap();
-    assert_quota(&[mesh.start_device("device0")], None).await;
+    let agents = [mesh.start_device("device0")];
+    mesh.sign_unknown_values("plan", &agents).await;
+    assert_quota(&agents, None).await;
 }

@@ -100,13 +100,19 @@ async fn a_rotation_frees_the_cycles_that_a_stolen_key_has_used() {
         0,
         "Wrote stolen",
     );
-    run_at_agent(&mesh, &agents[0], "update-manifest stolen --renumber --wait", 0, "runs manifest version 2");
+    run_at_agent(
+        &mesh,
+        &agents[0],
+        "update-manifest stolen --renumber --keep-values",
+        0,
+        "runs manifest version 2",
+    );
     agents[0].wait_for_fresh_answer().await;
     run_at_agent(&mesh, &agents[0], "rotate-key operator plan", 0, "version 100001");
     run_at_agent(
         &mesh,
         &agents[0],
-        "update-manifest plan --renumber --wait",
+        "update-manifest plan --renumber --keep-values",
         0,
         "runs manifest version 100001",
     );
@@ -180,7 +186,7 @@ async fn a_plan_starts_the_epoch_of_an_unsubmitted_one_only_on_request() {
     run_at_agent(
         &mesh,
         &agents[0],
-        "update-manifest plan --start-epoch --wait",
+        "update-manifest plan --start-epoch --keep-values",
         0,
         "runs manifest version 3",
     );
@@ -528,6 +534,7 @@ async fn a_rotation_that_lacks_the_running_epoch_is_refused_until_it_has_read_an
     run_at_agent(&mesh, &agents[0], OFFLINE_ROTATION, 0, "version 200001");
     run_at_agent(&mesh, &agents[0], "update-manifest backup --wait", 0, "version 200001");
     let _others = start_devices(&mesh, 1..4);
+    mesh.sign_unknown_values("backup", &agents).await;
     assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
 }
 

@@ -148,17 +148,13 @@ async fn after_an_epoch_answers_are_partial_until_the_printed_values_are_signed_
     let (mesh, agents) = plan_epoch_after_loss().await;
     let command = format!("update-manifest plan --agent {}", agents[0].address);
     mesh.run_checked(&command, 0, "had last seen: quota_m3=2, cap_m3 unset, suspended 3");
+    mesh.start_mesh("plan", &agents[0]);
     let status =
         agents[0].wait_for_status(|status| json!(status.answers[0].reason) == "unknown_values").await;
     assert_eq!(json!(status.answers[0].parameters), json!({"quota_m3": null, "cap_m3": null}));
     assert!(has_problem(&status, "unknown_values"));
     let options = format!("--key plan/daily.key --agent {}", agents[0].address);
     mesh.run_checked(&format!("suspend 2 {options}"), 1, "unknown since the epoch");
-    mesh.run_checked(
-        &format!("update-manifest plan --keep-values --agent {}", agents[1].address),
-        1,
-        "has not seen",
-    );
     mesh.run_checked(&format!("{command} --keep-values"), 0, "signed and in force: quota_m3=2");
     let answer = agents[1].wait_for_fresh_answer().await;
     assert_eq!(json!([answer.parameters, answer.suspended]), json!([{"quota_m3": 2.0, "cap_m3": 9.0}, [3]]));
@@ -169,6 +165,7 @@ async fn reset_values_signs_the_defaults_of_the_values_that_are_still_unknown() 
     let (mesh, agents) = plan_epoch_after_loss().await;
     let agent_option = format!("--agent {}", agents[1].address);
     mesh.run_checked(&format!("update-manifest plan --wait {agent_option}"), 0, "are unknown");
+    mesh.start_mesh("plan", &agents[1]);
     mesh.run_checked(
         &format!("set-parameter quota_m3=5 --key plan/daily.key --timeout-s 60 {agent_option}"),
         0,
@@ -178,4 +175,21 @@ async fn reset_values_signs_the_defaults_of_the_values_that_are_still_unknown() 
     mesh.run_checked(&format!("update-manifest plan --reset-values {agent_option}"), 0, expected_text);
     let answer = agents[0].wait_for_fresh_answer().await;
     assert_eq!(json!([answer.parameters, answer.suspended]), json!([{"quota_m3": 5.0, "cap_m3": 9.0}, []]));
+}
+
+#[tokio::test]
+async fn keep_values_guesses_nothing_at_an_agent_whose_disk_was_emptied() {
+    let mesh = TestMesh::new(1);
+    let agents = mesh.install_devices();
+    let command = format!("set-parameter quota_m3=2 --key plan/daily.key --agent {}", agents[0].address);
+    mesh.run_checked(&command, 0, "saved");
+    drop(agents);
+    fs::remove_dir_all(mesh.get_path("device0/data")).unwrap();
+    let agent = mesh.start_device("device0");
+    mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
+    let command = format!("update-manifest plan --agent {}", agent.address);
+    mesh.run_checked(&command, 0, "This agent has not seen them");
+    mesh.start_mesh("plan", &agent);
+    mesh.run_checked(&format!("{command} --keep-values"), 1, "has not seen the last value of quota_m3");
+    assert_eq!(agent.client.get_status().await.unwrap().operator.unknown_parameters, ["quota_m3"]);
 }
