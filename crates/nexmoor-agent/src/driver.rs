@@ -159,6 +159,7 @@ impl Driver {
             // A channel wakes this thread only if it was empty when last polled, so a message allows no sleep.
             let has_message = self.handle_storage_results(context)?
                 | (!is_draining && self.run_commands(&mut commands, context));
+            let timeout = self.links.check_interface(now).map_or(timeout, |check| check.min(timeout));
             due_pass_count = if timeout <= now { due_pass_count.saturating_add(1) } else { 0 };
             let sleep = match due_pass_count > MAX_DUE_PASS_COUNT {
                 _ if has_message => Duration::ZERO,

@@ -12,13 +12,15 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::time::Duration;
 
-use nexmoor_core::NodeId;
+use nexmoor_core::{Instant, NodeId};
 use tokio::net::lookup_host;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 const RESOLVE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const RESOLVE_REFRESH_INTERVAL: Duration = Duration::from_secs(120);
+/// How long an idle agent can miss frames after its interface was created again.
+const INTERFACE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) struct UdpLinks {
     /// `None` once it is closed.
@@ -26,6 +28,7 @@ pub(crate) struct UdpLinks {
     local_address: SocketAddr,
     /// The text of the bound address, if it has a zone.
     zoned_address: Option<String>,
+    next_interface_check: Instant,
     neighbors: Vec<(NodeId, watch::Receiver<Option<SocketAddr>>)>,
     /// The addresses that earlier manifests gave the neighbors.
     former_addresses: Vec<(NodeId, watch::Receiver<Option<SocketAddr>>)>,
@@ -122,12 +125,25 @@ impl UdpLinks {
         Ok(Self {
             local_address: socket.local_addr()?,
             zoned_address: split_zoned_address(address).map(|_| address.into()),
+            next_interface_check: Instant(0),
             socket: Some(socket),
             neighbors: Vec::new(),
             former_addresses: Vec::new(),
             learned_addresses: BTreeMap::new(),
             resolvers: JoinSet::new(),
         })
+    }
+
+    /// Follows the zone's interface, and returns when to call this again. A socket whose interface was deleted reports
+    /// no error while it only receives, and an accepted frame does not prove that the interface exists.
+    pub fn check_interface(&mut self, now: Instant) -> Option<Instant> {
+        self.zoned_address.as_ref()?;
+        if now >= self.next_interface_check {
+            self.next_interface_check = now + INTERFACE_CHECK_INTERVAL;
+            // If the interface or its address is still missing, the next check retries.
+            let _ = self.rebind_socket();
+        }
+        Some(self.next_interface_check)
     }
 
     /// Binds again if the zone's interface has a new index, as it does after its radio's daemon restarts.
@@ -210,10 +226,6 @@ impl UdpLinks {
         let mut is_sent = false;
         for address in self.get_address(neighbor).iter().chain(self.learned_addresses.get(&neighbor)) {
             is_sent |= self.socket.as_ref().is_some_and(|socket| socket.send_to(frame, address).is_ok());
-        }
-        if !is_sent {
-            // If the interface or its address is still missing, the next frame retries.
-            let _ = self.rebind_socket();
         }
         is_sent
     }

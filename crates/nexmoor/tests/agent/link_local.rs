@@ -85,6 +85,9 @@ fn check_traffic(interfaces: [&str; 2], addresses: [&str; 2], recreation_count: 
         if iteration > 0 {
             namespaces[0].run_command("ip", &format!("link delete {}", interfaces[0]));
             add_interfaces(&namespaces, interfaces, ips);
+            // The first agent has nothing to send, and this round needs its vote.
+            let output = namespaces[1].run_command(BINARY, "answer mean --fresh --json");
+            assert_eq!(serde_json::from_slice::<Value>(&output).unwrap()["label"], "settled");
         }
         let expected = 0.25 * f64::from(iteration + 1);
         for (namespace, moisture) in namespaces.iter().zip([expected - 0.125, expected + 0.125]) {

@@ -293,8 +293,17 @@ impl FailureDetector {
             BTreeSet::from_iter(stalled_regions.iter().chain(self.reported_regions.keys()).copied());
         let stalled =
             regions.iter().flat_map(|region| configuration.get_sites(&mesh, *region).list_members());
-        let suspects =
-            members.filter(is_silent).chain(stalled).chain(self.candidates.1.iter().copied()).collect();
+        // No round lists a suspended member as absent, so only a probe shows whether it can still vote.
+        let is_suspended = |node: &NodeId| {
+            previous.get_header().is_some_and(|header| header.membership.suspended.contains(*node))
+        };
+        let reserves = configuration.council.members.iter().copied().filter(is_suspended);
+        let suspects = members
+            .filter(is_silent)
+            .chain(reserves)
+            .chain(stalled)
+            .chain(self.candidates.1.iter().copied())
+            .collect();
         let has_results = self.prober.poll_probes(runtime, ProbeTarget::AbsentMembers, &suspects, usize::MAX);
         self.request_reports(runtime, root);
 

@@ -7,7 +7,7 @@ use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
 
 use super::{PERIOD_S, PERMANENT_S, drop_clock_polls, get_time_error_s, start_settled_mesh, step_clocks};
-use crate::schedules::{acknowledge_input, drop_items, get_total, inject_fault, run_fresh_round};
+use crate::schedules::{acknowledge_input, get_total, inject_fault, run_fresh_round};
 use crate::support::create_scenario;
 
 const MAX_AGE_S: f64 = 600.0;
@@ -33,7 +33,7 @@ fn an_unconfirmed_step_of_an_area_expires_no_input() {
         simulation.run_for(PERIOD_S);
         assert!((get_time_error_s(&mut simulation, area[2]) - offset_s).abs() < 2.0);
         assert_eq!(run_fresh_round(&mut simulation, NodeId(5)), 27.0, "offset_s {offset_s}");
-        drop_items(&mut simulation, |_| false);
+        crate::schedules::clear_edits(&mut simulation);
         simulation.run_until(MAX_AGE_S - PERIOD_S / 2.0);
         assert_eq!(get_total(&simulation, NodeId(5)), Some(27.0), "offset_s {offset_s}");
         acknowledge_input(&mut simulation, NodeId(5), 5.0);

@@ -64,7 +64,7 @@ fn wrong_clocks_at_the_leaders_expire_no_input() {
     simulation.update_agent(nodes[0], |agent, now| agent.request_fresh_round(now));
     simulation.run_for(15.0);
     assert_contributor_count(&simulation, 16);
-    drop_items(&mut simulation, |_| false);
+    crate::schedules::clear_edits(&mut simulation);
     assert_eq!(run_fresh_round(&mut simulation, nodes[0]), 20.0);
     assert_contributor_count(&simulation, 16);
 }
@@ -324,7 +324,7 @@ fn a_step_keeps_an_input_that_its_running_device_has_yet_to_deliver() {
         simulation.run_for(MAX_AGE_S / 2.0);
         step_all_clocks(&mut simulation, offset_s);
         simulation.run_for(2.0 * PERIOD_S);
-        drop_items(&mut simulation, |_| false);
+        crate::schedules::clear_edits(&mut simulation);
         assert_lifetime(&mut simulation, NodeId(6), submitted_s + MAX_AGE_S, 10.0);
     }
 }

@@ -14,7 +14,7 @@ use nexmoor_testbed::simulator::Simulation;
 
 use super::{PERIOD_S, PERMANENT_S, limit_input_age, start_settled_mesh};
 use crate::schedules::injector::Injector;
-use crate::schedules::{acknowledge_input, drop_items, inject_fault};
+use crate::schedules::{acknowledge_input, drop_items, inject_fault, observe_items};
 use crate::support::create_scenario;
 
 fn create_complete_graph() -> Scenario {
@@ -26,9 +26,8 @@ fn a_site_signs_no_summary_with_a_false_time() {
     let mut simulation = start_settled_mesh(&create_complete_graph().add_readings(0, |_| vec![1.0]));
     let (corrupt, items) = (NodeId(6), Arc::new(Mutex::new(Vec::new())));
     let recorded = items.clone();
-    drop_items(&mut simulation, move |item| {
+    observe_items(&mut simulation, move |item| {
         recorded.lock().unwrap().push(item.clone());
-        false
     });
     let injector = Injector::install_filter(&mut simulation, corrupt);
     acknowledge_input(&mut simulation, NodeId(0), 2.0);
@@ -76,9 +75,8 @@ fn a_site_signs_no_batch_with_a_false_time() {
     let nodes = mesh.get_first_configuration().regions[0].0[0].members.clone();
     let (corrupt, items) = (nodes[5], Arc::new(Mutex::new(Vec::new())));
     let (injector, recorded) = (Injector::install_filter(&mut simulation, corrupt), items.clone());
-    drop_items(&mut simulation, move |item| {
+    observe_items(&mut simulation, move |item| {
         recorded.lock().unwrap().push(item.clone());
-        false
     });
     injector.restore_filter(&mut simulation);
     simulation.run_until(PERIOD_S + 15.0);

@@ -138,14 +138,13 @@ fn members_with_wrong_clocks_and_a_lying_neighbor_move_no_mesh_time_and_cause_fe
     simulation.run_for(5.0);
     let poll_count = Arc::new(AtomicU32::new(0));
     let counter = poll_count.clone();
-    edit_messages(&mut simulation, (1..36).map(NodeId), move |message| {
+    crate::schedules::observe_messages(&mut simulation, (1..36).map(NodeId), move |message| {
         if let Message::Routed(Envelope { item: Item::Request(signed), trail, .. }) = message
             && trail.is_empty()
             && matches!(signed.content.body, RequestBody::ReadClock { .. })
         {
             counter.fetch_add(1, Ordering::Relaxed);
         }
-        true
     });
     edit_messages(&mut simulation, [NodeId(0)], |message| {
         if let Message::Echo(echo) = message {

@@ -19,7 +19,7 @@ use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
 
-use crate::schedules::{SETTLE_S, acknowledge_input, drop_items, get_total, inject_fault};
+use crate::schedules::{SETTLE_S, acknowledge_input, get_total, inject_fault};
 use crate::support::create_scenario;
 
 const PERIOD_S: f64 = 60.0;
@@ -105,7 +105,7 @@ fn step_clocks(simulation: &mut Simulation, nodes: &[NodeId], offset_s: f64) {
 
 /// Makes every running agent lose its clock polls, so that its mesh time stays the median of its neighborhood.
 pub fn drop_clock_polls(simulation: &mut Simulation) {
-    drop_items(
+    crate::schedules::drop_items_if_sent(
         simulation,
         |item| matches!(item, Item::Request(signed) if matches!(signed.content.body, RequestBody::ReadClock { .. })),
     );

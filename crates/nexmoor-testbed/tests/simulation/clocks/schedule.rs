@@ -40,7 +40,7 @@ fn prepare_full_poll_in_window(lead_s: f64) -> Simulation {
     simulation.update_agent(NodeId(0), |agent, now| agent.request_fresh_round(now));
     assert!(simulation.wait_until(11.0, |_| is_prepared.load(Ordering::Relaxed)));
     simulation.run_until(PERIOD_S + WINDOW_S + 0.2);
-    drop_items(&mut simulation, |_| false);
+    crate::schedules::clear_edits(&mut simulation);
     simulation
 }
 

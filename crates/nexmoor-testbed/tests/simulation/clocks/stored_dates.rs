@@ -8,7 +8,7 @@ use super::{
     MAX_AGE_S, PERIOD_S, assert_expired_inputs, assert_lifetime, drop_clock_polls, limit_input_age,
     list_devices, start_settled_mesh, step_clocks,
 };
-use crate::schedules::{acknowledge_input, drop_items, inject_fault, isolate_nodes, run_fresh_round};
+use crate::schedules::{acknowledge_input, inject_fault, isolate_nodes, run_fresh_round};
 use crate::support::{create_ring, create_scenario};
 
 /// After `delay_s`, makes device 6 boot isolated with a clock error of `offset_s`, store the input 5, and restart. Then runs a period.
@@ -83,7 +83,7 @@ fn saved_clocks_do_not_backdate_the_input_of_an_earlier_boot() {
             drop_clock_polls(&mut simulation);
         }
         simulation.run_for(2.0 * PERIOD_S);
-        drop_items(&mut simulation, |_| false);
+        crate::schedules::clear_edits(&mut simulation);
         acknowledge_input(&mut simulation, NodeId(0), 2.0);
         assert_eq!(run_fresh_round(&mut simulation, NodeId(0)), 52.0, "has_poll_loss {has_poll_loss}");
     }

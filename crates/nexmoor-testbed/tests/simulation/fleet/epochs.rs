@@ -6,7 +6,7 @@ use nexmoor_core::wire::{Item, RequestBody, UsedCycles};
 use nexmoor_plan::NewEpoch;
 
 use super::*;
-use crate::schedules::{acknowledge_input, edit_items};
+use crate::schedules::acknowledge_input;
 
 /// Hands device 0 an epoch whose committees avoid the devices `lost`.
 pub(super) fn start_epoch(simulation: &mut Simulation, deployment: &Deployment, lost: Range<u32>) {
@@ -220,13 +220,12 @@ fn a_recovery_counts_every_cycle_since_its_plan_as_used() {
     wipe_disks(&mut simulation, 1..4);
     restart_under_manifest(&mut simulation, 2, 0..4);
     let (sender, proposed_cycles) = std::sync::mpsc::channel::<UsedCycles>();
-    edit_items(&mut simulation, move |item| {
+    crate::schedules::observe_items(&mut simulation, move |item| {
         if let Item::Request(signed) = item
             && let RequestBody::Prepare { justification, .. } = &signed.content.body
         {
             sender.send(justification.get_proposal().used_cycles.clone()).unwrap();
         }
-        true
     });
     wait_for_value(&mut simulation, 2, 1.5, 30.0);
     assert_eq!(list_binding_rounds(&simulation), [(0, 1), (1, 1), (2, 1)]);

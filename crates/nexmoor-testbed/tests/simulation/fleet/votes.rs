@@ -3,8 +3,8 @@
 use nexmoor_core::wire::{Ballot, Endorsement, Item, Justification, Proposal, RequestBody};
 
 use super::*;
+use crate::schedules::acknowledge_input;
 use crate::schedules::injector::{Injector, certify_statement};
-use crate::schedules::{acknowledge_input, edit_items};
 
 /// Has one member lock a proposal in the first view. The second view has another proposal, which every other member
 /// prepares. If `is_second_locked`, that member prepares it too, and another one locks it.
@@ -20,11 +20,10 @@ fn check_views(is_second_locked: bool, keeps_first_lock: bool) {
     let members = simulation.get_mesh().get_first_configuration().list_proposers();
     let injector = Injector::install_filter(&mut simulation, members[0]);
     let (sender, decided) = std::sync::mpsc::channel();
-    edit_items(&mut simulation, move |item| {
+    crate::schedules::observe_items(&mut simulation, move |item| {
         if let Item::Decision(decision) = item {
             _ = sender.send(decision.content.proposal.clone());
         }
-        true
     });
     acknowledge_input(&mut simulation, members[0], members[0].0.into());
     simulation.run_for(1.5);

@@ -8,7 +8,7 @@ use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{assert_total, create_ring, create_scenario, start_settled_mesh};
-use crate::schedules::{edit_messages, inject_fault};
+use crate::schedules::inject_fault;
 
 /// Sends these messages after each message of the device.
 struct AppendingFilter(Vec<Message>);
@@ -104,7 +104,7 @@ fn replayed_link_reports_cut_off_no_device() {
     let mut simulation = start_settled_mesh(&create_ring(12));
     let (nodes, reports) = (Vec::from_iter((0..12).map(NodeId)), Arc::new(Mutex::new(Vec::new())));
     let recorded = reports.clone();
-    edit_messages(&mut simulation, nodes.clone(), move |message| {
+    crate::schedules::observe_messages(&mut simulation, nodes.clone(), move |message| {
         if let Message::LinkReport(report, _) = message
             && report.content.failed != 0
         {
@@ -114,7 +114,6 @@ fn replayed_link_reports_cut_off_no_device() {
                 recorded.push(report);
             }
         }
-        true
     });
     inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(6)], 40.0);
     simulation.submit_input(NodeId(0), &[2.0]).unwrap();

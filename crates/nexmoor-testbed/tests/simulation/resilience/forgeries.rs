@@ -15,7 +15,7 @@ use super::{
     list_settled_answers, start_settled_mesh,
 };
 use crate::schedules::{
-    SETTLE_S, acknowledge_input, edit_items, edit_messages, get_total, inject_fault, run_fresh_round,
+    SETTLE_S, acknowledge_input, edit_messages, get_total, inject_fault, run_fresh_round,
 };
 
 /// Returns a function that certifies a statement with the keys of `signers`.
@@ -42,13 +42,13 @@ fn run_with_forgeries(
 ) {
     let forgery_count = Arc::new(AtomicUsize::new(0));
     let counter = forgery_count.clone();
-    edit_items(simulation, move |item| {
+    crate::schedules::edit_items_if_sent(simulation, move |item| {
         counter.fetch_add(forge(item).into(), Ordering::Relaxed);
         true
     });
     simulation.run_for(duration_s);
     assert!(forgery_count.load(Ordering::Relaxed) > 0, "no item was forged");
-    edit_items(simulation, |_| true);
+    crate::schedules::clear_edits(simulation);
 }
 
 #[test]

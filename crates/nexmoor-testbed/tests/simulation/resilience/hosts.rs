@@ -175,13 +175,12 @@ fn a_late_outcome_does_not_restart_the_unit_of_an_earlier_round() {
     }
     let rounds = Arc::new(Mutex::new(Vec::new()));
     let shared = rounds.clone();
-    edit_messages(&mut simulation, [host], move |message| {
+    crate::schedules::observe_messages(&mut simulation, [host], move |message| {
         if let Message::Iterate(iterate) = message {
             let mut rounds = shared.lock().unwrap();
             rounds.push(iterate.round);
             rounds.dedup();
         }
-        true
     });
     for (round_count, flag) in [(1, &delay.is_dropping), (2, &delay.is_released)] {
         simulation.submit_input(leader, &[0.1 * round_count as f64, 1.0, 0.0, round_count as f64]).unwrap();

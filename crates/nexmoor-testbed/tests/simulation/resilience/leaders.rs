@@ -178,7 +178,7 @@ fn a_demoted_leader_returns_once_its_successor_fails() {
     let proposers = simulation.get_mesh().get_first_configuration().list_proposers();
     withhold_work(&mut simulation, proposers[0]);
     assert_lost_cycles(&measure_latencies(&mut simulation, proposers[0], 3)[2..], 0);
-    edit_messages(&mut simulation, [proposers[0]], |_| true);
+    crate::schedules::observe_messages(&mut simulation, [proposers[0]], |_| {});
     withhold_work(&mut simulation, proposers[1]);
     assert_lost_cycles(&measure_latencies(&mut simulation, proposers[1], 6), 2);
 }

@@ -145,7 +145,7 @@ fn count_transmissions(
     let (mut simulation, count) = (Simulation::new(scenario, 1).unwrap(), Arc::new(AtomicUsize::new(0)));
     simulation.run_for(0.001);
     let (counter, nodes) = (count.clone(), simulation.get_mesh().get_nodes());
-    edit_messages(&mut simulation, nodes, move |message| {
+    crate::schedules::edit_messages_if_sent(&mut simulation, nodes, move |message| {
         let Message::Routed(envelope) = message else { return true };
         counter.fetch_add(is_counted(&envelope.item).into(), Ordering::Relaxed);
         is_sent(envelope)
@@ -249,7 +249,7 @@ fn run_with_late_host(delay_s: f64) -> (usize, bool) {
         simulation.update_agent(node, |agent, _| agent.set_outbound_filter(Box::new(filter.clone())));
     }
     let log = filter.log.clone();
-    edit_messages(&mut simulation, [host], move |message| {
+    crate::schedules::edit_messages_if_sent(&mut simulation, [host], move |message| {
         let mut log = log.lock().unwrap();
         match message {
             Message::Routed(Envelope { item: Item::Commit(signed), .. }) => {

@@ -57,3 +57,21 @@ fn repetitions_test_the_outdated_reports_of_a_dead_relay() {
     let has_input = |simulation: &_| crate::schedules::get_total(simulation, NodeId(45)) == Some(54.0);
     assert!(simulation.wait_until(300.0, has_input), "the connected device stays unheard");
 }
+
+#[test]
+fn no_link_is_idle_for_as_long_as_wisun_remembers_a_neighbor() {
+    use std::sync::atomic::{AtomicBool, Ordering};
+    let mut scenario = crate::support::create_scenario(2, [(0, 1)]);
+    scenario.deployment.workflow.policy.period = std::time::Duration::from_secs(4 * 3600);
+    let mut simulation = nexmoor_testbed::simulator::Simulation::new(&scenario, 1).unwrap();
+    simulation.run_until(100.0);
+    let has_sent = std::sync::Arc::new(AtomicBool::new(false));
+    let shared = has_sent.clone();
+    crate::schedules::observe_messages(&mut simulation, [NodeId(0)], move |_| {
+        shared.store(true, Ordering::Relaxed)
+    });
+    for _ in 0..4 {
+        assert!(simulation.wait_until(2200.0, |_| has_sent.load(Ordering::Relaxed)));
+        has_sent.store(false, Ordering::Relaxed);
+    }
+}

@@ -69,7 +69,7 @@ fn settles_despite_rival(edit: fn(&mut Aggregate)) -> bool {
         neighbors.filter(|node| *node != proposers[0]).take(configuration.roots[0].get_spare_count() + 1);
     injector.send_items(&mut simulation, minority.flat_map(|node| items.clone().map(|item| (node, item))));
     simulation.run_for(0.5);
-    drop_items(&mut simulation, |_| false);
+    crate::schedules::clear_edits(&mut simulation);
     simulation.run_until(119.0);
     mesh.get_nodes().all(|node| node == corrupt_node || has_binding_answers(&simulation, node))
 }

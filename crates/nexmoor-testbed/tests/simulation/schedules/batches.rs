@@ -145,7 +145,7 @@ fn an_input_counts_after_faulty_firmware_has_signed_a_later_input_id_of_its_boot
     });
     simulation.submit_input(device, &[3.0]).unwrap();
     assert!(simulation.wait_until(SETTLE_S, |mesh| get_total(mesh, members[0]) == Some(9.0)));
-    edit_messages(&mut simulation, [device], |_| true);
+    crate::schedules::observe_messages(&mut simulation, [device], |_| {});
     acknowledge_input(&mut simulation, device, 5.0);
     assert!(simulation.wait_until(SETTLE_S, |mesh| get_total(mesh, members[0]) == Some(11.0)));
 }
@@ -168,6 +168,6 @@ fn a_batch_that_another_leader_never_offers_holds_back_no_input() {
     injector.send_items(&mut simulation, [(members[1], item.clone())]);
     simulation.run_for(1.0);
     injector.send_items(&mut simulation, [(members[0], item)]);
-    edit_messages(&mut simulation, [members[6]], |_| true);
+    crate::schedules::observe_messages(&mut simulation, [members[6]], |_| {});
     assert!(simulation.wait_until(SETTLE_S, |mesh| get_total(mesh, members[0]) == Some(11.0)));
 }

@@ -16,8 +16,8 @@ use nexmoor_testbed::simulator::Simulation;
 
 use super::injector::{Injector, certify_statement};
 use super::{
-    SETTLE_S, acknowledge_input, create_scenario, drop_items, edit_messages, get_next_round, get_total,
-    inject_fault, start_settled_mesh,
+    SETTLE_S, acknowledge_input, create_scenario, edit_messages, get_next_round, get_total, inject_fault,
+    start_settled_mesh,
 };
 
 /// A settled mesh with one corrupt device, and the items that the other devices have sent.
@@ -49,7 +49,7 @@ impl Fixture {
 
     fn record_items(&mut self, is_dropped: fn(&Item) -> bool) {
         let items = self.items.clone();
-        drop_items(&mut self.simulation, move |item| {
+        crate::schedules::drop_items_if_sent(&mut self.simulation, move |item| {
             items.lock().unwrap().push(item.clone());
             is_dropped(item)
         });

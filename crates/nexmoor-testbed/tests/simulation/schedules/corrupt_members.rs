@@ -102,7 +102,7 @@ fn assert_decision_despite_views(scenario: &Scenario, crash_count: usize) {
     };
     open_view(&mut simulation, 0);
     simulation.run_for(0.5);
-    drop_items(&mut simulation, |_| false);
+    crate::schedules::clear_edits(&mut simulation);
     injector.restore_filter(&mut simulation);
     let expected = simulation.get_mesh().get_node_count() as f64 + 4.0;
     assert_total_despite(&mut simulation, (&honest, expected), (1.0, 2.0 * SETTLE_S), open_view);
@@ -169,7 +169,7 @@ fn a_repaired_relay_withdraws_a_link_report_of_any_version() {
         });
         simulation.submit_parameter(relay, "limit", 2.0).unwrap();
         simulation.run_for(1.0);
-        edit_messages(&mut simulation, [relay], |_| true);
+        crate::schedules::observe_messages(&mut simulation, [relay], |_| {});
         acknowledge_input(&mut simulation, leaf, 2.0);
     }
 }

@@ -161,7 +161,7 @@ fn an_input_that_is_stored_on_an_empty_disk_survives_a_restart_once_the_site_has
         simulation.run_for(5.0);
         assert!(!simulation.is_settled(members[6]));
         store_and_restart(&mut simulation, members[6], 5.0);
-        drop_items(&mut simulation, |_| false);
+        crate::schedules::clear_edits(&mut simulation);
         assert_final_total(&mut simulation, members[6], 11.0);
     }
 }
@@ -185,7 +185,7 @@ fn an_input_that_is_stored_on_an_old_disk_survives_a_restart_once_the_site_has_r
     simulation.run_until(46.0);
     assert!(!simulation.is_settled(device));
     store_and_restart(&mut simulation, device, 5.0);
-    drop_items(&mut simulation, |_| false);
+    crate::schedules::clear_edits(&mut simulation);
     assert_final_total(&mut simulation, device, 11.0);
 }
 
@@ -200,7 +200,7 @@ fn a_stored_input_survives_a_hundred_unconfirmed_boots() {
     simulation.submit_input(device, &[3.0]).unwrap();
     assert!(simulation.wait_until(SETTLE_S, |mesh| get_total(mesh, members[0]) == Some(9.0)));
     isolate_nodes(&mut simulation, &[device], 17.0);
-    drop_items(&mut simulation, |_| false);
+    crate::schedules::clear_edits(&mut simulation);
     (0..100).for_each(|_| store_and_restart(&mut simulation, device, 5.0));
     assert_final_total(&mut simulation, device, 11.0);
 }
@@ -210,10 +210,12 @@ fn a_wiped_device_does_not_settle_a_round_without_its_acknowledged_input() {
     let (mut simulation, members) = start_settled_mesh(&create_scenario());
     let device = members[6];
     acknowledge_input(&mut simulation, device, 5.0);
-    drop_items(&mut simulation, |item| matches!(item, Item::Record { .. }));
     inject_fault(&mut simulation, FaultKind::WipeDisk, &[device], 0.1);
+    // A restart ends an edit, so it starts with the new boot.
+    simulation.run_for(0.1001);
+    drop_items(&mut simulation, |item| matches!(item, Item::Record { .. }));
     assert!(!simulation.wait_until(15.0, |mesh| get_total(mesh, device) == Some(7.0)));
-    drop_items(&mut simulation, |_| false);
+    crate::schedules::clear_edits(&mut simulation);
     assert!(simulation.wait_until(SETTLE_S, |mesh| get_total(mesh, device) == Some(11.0)));
 }
 

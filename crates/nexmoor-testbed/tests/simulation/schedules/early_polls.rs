@@ -9,7 +9,7 @@ use nexmoor_testbed::simulator::Simulation;
 
 use super::injector::Injector;
 use super::{
-    SETTLE_S, acknowledge_input, create_scenario, drop_items, get_next_round, get_total, isolate_nodes,
+    SETTLE_S, acknowledge_input, create_scenario, get_next_round, get_total, isolate_nodes,
     start_settled_mesh,
 };
 
@@ -38,7 +38,7 @@ impl Fixture {
     /// Withholds the device's records from now on, and returns its answer to a poll for `round`.
     fn poll_device(&mut self, round: Round) -> Option<Item> {
         let (records, device) = (self.records.clone(), self.device);
-        drop_items(&mut self.simulation, move |item| {
+        crate::schedules::drop_items_if_sent(&mut self.simulation, move |item| {
             let is_withheld = matches!(item, Item::Record { record, .. } if record.content.node == device);
             records.lock().unwrap().extend(is_withheld.then(|| item.clone()));
             is_withheld
@@ -84,7 +84,7 @@ fn an_answer_from_before_the_end_of_the_window_binds_no_cycle() {
     assert_eq!(policy.locate_cycle(answer.inputs_fixed_at.unwrap()).1.as_secs(), 55);
     assert!(!simulation.wait_until(90.0 - simulation.get_time_s(), |mesh| has_binding_round(mesh, leader)));
 
-    drop_items(&mut simulation, |_| false);
+    crate::schedules::clear_edits(&mut simulation);
     assert!(
         simulation
             .wait_until(SETTLE_S - 1.0, |mesh| has_binding_round(mesh, leader) && mesh.is_settled(leader))

@@ -11,8 +11,7 @@ use nexmoor_testbed::fault::FaultKind;
 
 use super::injector::Injector;
 use super::{
-    SETTLE_S, acknowledge_input, create_scenario, drop_items, inject_fault, run_fresh_round,
-    start_settled_mesh,
+    SETTLE_S, acknowledge_input, create_scenario, inject_fault, run_fresh_round, start_settled_mesh,
 };
 
 #[test]
@@ -46,11 +45,10 @@ fn a_stored_table_of_another_size_is_fetched_again() {
     let (mut simulation, members) = start_settled_mesh(&create_scenario());
     let (node, fetched) = (members[0], Arc::new(Mutex::new(None)));
     let captured = fetched.clone();
-    drop_items(&mut simulation, move |item| {
+    crate::schedules::observe_items(&mut simulation, move |item| {
         if let Item::Table(_, entries) = item {
             *captured.lock().unwrap() = Some(entries.clone());
         }
-        false
     });
     // A wiped member fetches the table, which shows its encoding.
     inject_fault(&mut simulation, FaultKind::WipeDisk, &members[6..], 0.1);

@@ -7,19 +7,22 @@ mod corrupt_leaders;
 mod corrupt_members;
 mod disks;
 mod early_polls;
+mod edits;
 pub mod injector;
 mod malformed;
 mod stalls;
 mod views;
 
-use std::sync::Arc;
-
-use nexmoor_core::wire::{Envelope, Item, Message};
-use nexmoor_core::{Instant, NodeId, OutboundFilter, Round};
+use nexmoor_core::{NodeId, Round};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::simulator::Simulation;
+
+pub use self::edits::{
+    clear_edits, drop_items, drop_items_if_sent, edit_items, edit_items_if_sent, edit_messages,
+    edit_messages_if_sent, observe_items, observe_messages,
+};
 
 const NODE_COUNT: u32 = 7;
 /// The time to settle in promise 4.
@@ -49,41 +52,6 @@ pub fn isolate_nodes(simulation: &mut Simulation, nodes: &[NodeId], duration_s: 
     let others = simulation.get_mesh().get_nodes().filter(|node| !nodes.contains(node)).collect();
     let partition = FaultKind::Partition { sides: vec![nodes.to_vec(), others], one_way: false };
     inject_fault(simulation, partition, &[], duration_s);
-}
-
-/// Alters an outgoing message, and returns whether it is sent.
-struct EditFilter(Arc<dyn Fn(&mut Message) -> bool + Send + Sync>);
-
-impl OutboundFilter for EditFilter {
-    fn filter_message(&mut self, _: Instant, _: NodeId, mut message: Message) -> Vec<Message> {
-        Vec::from_iter(self.0(&mut message).then_some(message))
-    }
-}
-
-/// Makes the running agents of `nodes` apply `edit` to each outgoing message, and drop it if that returns false.
-pub fn edit_messages(
-    simulation: &mut Simulation,
-    nodes: impl IntoIterator<Item = NodeId>,
-    edit: impl Fn(&mut Message) -> bool + Send + Sync + 'static,
-) {
-    let edit = Arc::new(edit);
-    for node in nodes {
-        simulation
-            .update_agent(node, |agent, _| agent.set_outbound_filter(Box::new(EditFilter(edit.clone()))));
-    }
-}
-
-/// As [`edit_messages`], for the items that every running agent originates.
-pub fn edit_items(simulation: &mut Simulation, edit: impl Fn(&mut Item) -> bool + Send + Sync + 'static) {
-    edit_messages(simulation, simulation.get_mesh().get_nodes(), move |message| match message {
-        Message::Routed(Envelope { item, trail, .. }) if trail.is_empty() => edit(item),
-        _ => true,
-    });
-}
-
-/// Makes every running agent drop the items for which `predicate` holds, instead of originating them.
-pub fn drop_items(simulation: &mut Simulation, predicate: impl Fn(&Item) -> bool + Send + Sync + 'static) {
-    edit_items(simulation, move |item| !predicate(item));
 }
 
 pub fn is_acknowledgment(event: &HistoryEvent) -> bool {

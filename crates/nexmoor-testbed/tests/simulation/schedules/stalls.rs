@@ -42,7 +42,7 @@ fn the_first_binding_round_after_an_outage_of_the_root_counts_the_latest_input()
     let (mut simulation, members) =
         start_stalled_mesh(|body| matches!(body, RequestBody::Endorse { .. } | RequestBody::Collect { .. }));
     submit_inputs(&mut simulation, members[4], 1..16);
-    drop_items(&mut simulation, |_| false);
+    crate::schedules::clear_edits(&mut simulation);
     simulation.run_for(SETTLE_S);
     let answer = &simulation.get_agent(members[4]).unwrap().get_binding_answers()[0];
     assert_eq!(answer.value, Some(vec![(15.0 + 6.0) / 7.0]));

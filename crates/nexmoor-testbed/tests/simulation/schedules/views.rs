@@ -45,6 +45,6 @@ fn the_refusal_of_a_delayed_request_does_not_end_the_current_view() {
     );
     simulation.run_for(4.0);
     assert_eq!(count_views(), 2, "the leader has left its second view");
-    drop_items(&mut simulation, |_| false);
+    crate::schedules::clear_edits(&mut simulation);
     assert!(simulation.wait_until(SETTLE_S, |mesh| get_total(mesh, leader) == Some(11.0)));
 }

@@ -8,7 +8,7 @@ use nexmoor_testbed::simulator::Simulation;
 
 use super::super::{MEAN, PERIOD_S, create_regions, create_ring, has_binding_answers, start_settled_mesh};
 use super::list_site_members;
-use crate::schedules::{SETTLE_S, acknowledge_input, drop_items, inject_fault, isolate_nodes};
+use crate::schedules::{SETTLE_S, acknowledge_input, inject_fault, isolate_nodes};
 
 #[test]
 fn fast_sensors_displace_no_reading_of_their_region() {
@@ -19,7 +19,7 @@ fn fast_sensors_displace_no_reading_of_their_region() {
     let mesh = simulation.get_mesh().clone();
     let (busy, quiet) = mesh.get_zone_nodes(mesh.get_regions()[0]).split_at(BUSY_COUNT);
     simulation.run_until(PERIOD_S + 0.5);
-    drop_items(&mut simulation, |item| {
+    crate::schedules::drop_items_if_sent(&mut simulation, |item| {
         let is_chunk = |dependency: &_| matches!(dependency, nexmoor_core::wire::Dependency::Records(_));
         matches!(item, Item::Fetch(dependencies) if dependencies.iter().any(is_chunk))
     });

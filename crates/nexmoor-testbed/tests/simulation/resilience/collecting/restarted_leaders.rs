@@ -55,9 +55,8 @@ fn find_request(item: &Item) -> Option<(NodeId, &RequestBody)> {
 fn wait_for_item(simulation: &mut Simulation, predicate: impl Fn(&Item) -> bool + Send + Sync + 'static) {
     let is_seen = Arc::new(AtomicBool::new(false));
     let shared = is_seen.clone();
-    edit_items(simulation, move |item| {
+    crate::schedules::observe_items(simulation, move |item| {
         shared.fetch_or(predicate(item), Ordering::Relaxed);
-        true
     });
     assert!(simulation.wait_until(100.0, |_| is_seen.load(Ordering::Relaxed)), "no device sent the item");
 }
@@ -79,16 +78,15 @@ fn a_record_of_an_earlier_boot_does_not_delay_an_emptied_device() {
     let (leader, sender) = (list_site_members(&simulation, 0)[0], list_site_members(&simulation, 0)[1]);
     let earlier_record = Arc::new(OnceLock::new());
     let captured = earlier_record.clone();
-    edit_items(&mut simulation, move |item| {
+    crate::schedules::observe_items(&mut simulation, move |item| {
         if let Item::Record { record, .. } = item {
             captured.get_or_init(|| record.clone());
         }
-        true
     });
     acknowledge_input(&mut simulation, client, 3.0);
     simulation.run_for(10.0);
     // The leader has no table yet that would refuse the delayed record.
-    edit_items(&mut simulation, |item| !matches!(item, Item::Table(..)));
+    crate::schedules::drop_items_if_sent(&mut simulation, |item| matches!(item, Item::Table(..)));
     inject_fault(&mut simulation, FaultKind::WipeDisk, &[leader, client], 0.5);
     simulation.run_for(5.0);
     edit_items(&mut simulation, move |item| {
@@ -101,7 +99,7 @@ fn a_record_of_an_earlier_boot_does_not_delay_an_emptied_device() {
     });
     simulation.submit_input(sender, &[1.0]).unwrap();
     simulation.run_for(1.0);
-    drop_items(&mut simulation, |_| false);
+    crate::schedules::clear_edits(&mut simulation);
     assert_within(&mut simulation, 15.0, |mesh| mesh.is_settled(client));
 }
 
@@ -166,14 +164,13 @@ fn repeated_requests_for_a_concluded_phase_get_the_conclusions_once_per_timeout(
     let injector = Injector::install_filter(&mut simulation, members[6]);
     let (body, phase_result_count) = (Arc::new(OnceLock::new()), Arc::new(AtomicUsize::new(0)));
     let (captured, counter) = (body.clone(), phase_result_count.clone());
-    drop_items(&mut simulation, move |item| {
+    crate::schedules::observe_items(&mut simulation, move |item| {
         if let Item::Request(signed) = item
             && matches!(signed.content.body, RequestBody::Conclude { .. })
         {
             captured.get_or_init(|| signed.content.body.clone());
         }
         counter.fetch_add(usize::from(matches!(item, Item::PhaseResult(..))), Ordering::Relaxed);
-        false
     });
     injector.restore_filter(&mut simulation);
     acknowledge_input(&mut simulation, members[0], 5.0);
@@ -353,11 +350,10 @@ fn the_distant_links_of_a_dead_leader_are_tested_at_once() {
     simulation.submit_input(client, &[3.0]).unwrap();
     let tested_links = Arc::new(Mutex::new(BTreeSet::new()));
     let shared = tested_links.clone();
-    edit_items(&mut simulation, move |item| {
+    crate::schedules::observe_items(&mut simulation, move |item| {
         if let Item::LinkTest(link_index) = item {
             shared.lock().unwrap().insert(*link_index);
         }
-        true
     });
     assert!(simulation.wait_until(SETTLE_S, |_| !tested_links.lock().unwrap().is_empty()));
     assert_eq!(tested_links.lock().unwrap().len(), 4);

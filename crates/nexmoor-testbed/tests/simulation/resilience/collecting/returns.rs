@@ -78,7 +78,7 @@ fn a_batch_is_closed_anew_when_a_batch_that_it_merges_expires() {
         |item| matches!(item, Item::Request(signed) if matches!(signed.content.body, RequestBody::SignBatch { .. })),
     );
     simulation.run_until(PERIOD_S + timeout_s);
-    drop_items(&mut simulation, |_| false);
+    crate::schedules::clear_edits(&mut simulation);
     assert_within(&mut simulation, timeout_s / 2.0, has_all_binding_answers);
 }
 
@@ -91,11 +91,10 @@ fn a_roll_call_polls_a_device_whose_record_a_late_table_refuses() {
     let first_record = Arc::new(OnceLock::new());
     let captured = first_record.clone();
     isolate_nodes(&mut simulation, &[leader], 60.0);
-    edit_items(&mut simulation, move |item| {
+    crate::schedules::observe_items(&mut simulation, move |item| {
         if let Item::Record { record, .. } = item {
             captured.get_or_init(|| record.clone());
         }
-        true
     });
     acknowledge_input(&mut simulation, client, 2.0);
     // The leader returns without the decided table, and the client's answer to its poll is a delayed record.
@@ -108,7 +107,7 @@ fn a_roll_call_polls_a_device_whose_record_a_late_table_refuses() {
         !matches!(item, Item::Table(..) | Item::Batch(..))
     });
     simulation.run_until(PERIOD_S + 4.0);
-    drop_items(&mut simulation, |_| false);
+    crate::schedules::clear_edits(&mut simulation);
     let limit_s = get_round_timeout_s(&simulation);
     assert_within(&mut simulation, limit_s, has_all_binding_answers);
 }

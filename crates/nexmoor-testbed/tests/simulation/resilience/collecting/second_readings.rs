@@ -56,7 +56,7 @@ fn the_lost_record_of_a_later_reading_is_repeated() {
             submit_reading(&mut simulation, PERIOD_S + 0.2 + 1.02 * index, device, 2.0 + index);
         }
         simulation.run_for(0.5);
-        drop_items(&mut simulation, |_| false);
+        crate::schedules::clear_edits(&mut simulation);
         assert_eq!(wait_for_bound_reading(&mut simulation, device), f64::from(2 + lost_count));
     }
 }
@@ -71,7 +71,7 @@ fn no_backoff_delays_a_later_reading_past_the_window() {
         drop_records(&mut simulation, device);
         submit_reading(&mut simulation, WINDOW_END_S - lead_s, device, 3.0);
         simulation.run_until(WINDOW_END_S - 1.1);
-        drop_items(&mut simulation, |_| false);
+        crate::schedules::clear_edits(&mut simulation);
         assert_eq!(wait_for_bound_reading(&mut simulation, device), 3.0, "lead_s: {lead_s}");
     }
 }
@@ -129,7 +129,7 @@ fn lose_first_reading(start_s: Option<f64>) -> (Vec<NodeId>, NodeId) {
     if start_s.is_none() {
         assert_outdated(&mut simulation, device, None);
     }
-    drop_items(&mut simulation, |_| false);
+    crate::schedules::clear_edits(&mut simulation);
     assert_total(&mut simulation, 0..7, 7.0);
     (absent, device)
 }

@@ -7,7 +7,7 @@ use nexmoor_testbed::simulator::Simulation;
 
 use super::super::{create_ring, start_settled_mesh};
 use super::list_site_members;
-use crate::schedules::{drop_items, inject_fault};
+use crate::schedules::inject_fault;
 
 /// Restarts the first `victim_count` leaders 13 times while no round is decided, each time after their batch has been
 /// signed. Asserts that the mesh then settles before a device would turn to another leader.
@@ -24,7 +24,7 @@ fn assert_recovery(scenario: &Scenario, victim_count: usize, loses_writes: bool)
             simulation.set_stored_state(victims[0], state.clone());
         }
         simulation.run_for(0.051);
-        drop_items(&mut simulation, move |item| {
+        crate::schedules::drop_items_if_sent(&mut simulation, move |item| {
             restart_index < 12
                 && matches!(item, Item::Request(signed) if matches!(signed.content.body, RequestBody::Endorse { .. }))
         });

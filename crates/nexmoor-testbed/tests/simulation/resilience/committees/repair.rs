@@ -13,7 +13,7 @@ use nexmoor_testbed::simulator::Simulation;
 
 use super::survivors::find_survivors;
 use crate::resilience::{generate_with, has_binding_answers};
-use crate::schedules::{drop_items, inject_fault};
+use crate::schedules::inject_fault;
 
 /// A running mesh with permanent faults.
 pub(super) struct Run {
@@ -233,7 +233,7 @@ fn a_leader_that_hides_devices_neither_evicts_them_nor_chooses_a_successor() {
         let mut run = Run::start(&generate_mesh(Topology::Dense, 40, 1, 60.0));
         let configuration = run.get_configuration();
         let (proposer, hidden) = (configuration.list_proposers()[0], hidden.to_vec());
-        drop_items(&mut run.simulation, move |item| match item {
+        crate::schedules::drop_items_if_sent(&mut run.simulation, move |item| match item {
             Item::Record { record, .. } => hidden.contains(&record.content.node),
             Item::Request(signed) => {
                 !hidden.is_empty()
@@ -248,4 +248,23 @@ fn a_leader_that_hides_devices_neither_evicts_them_nor_chooses_a_successor() {
     };
     let expected = run_with_hidden(&[]);
     assert_eq!(run_with_hidden(&expected.members[12..]), expected);
+}
+
+#[test]
+fn suspended_devices_that_run_take_the_seats_of_dead_council_members() {
+    let mut run = Run::start(&generate_mesh(Topology::Dense, 20, 1, 60.0));
+    let council = run.get_configuration().council.clone();
+    run.suspend_nodes(&Vec::from_iter(run.mesh.get_nodes().filter(|node| !council.contains(*node))));
+    run.run_cycles(1);
+    for victims in council.members[..6].chunks(2) {
+        run.kill_nodes(victims);
+        run.run_cycles(3);
+    }
+    let council = run.get_configuration().council.clone();
+    assert_eq!(council.members.iter().filter(|member| !run.dead.contains(member)).count(), 14);
+    let observer = *run.list_survivors().first().unwrap();
+    let round = run.simulation.get_status(observer).unwrap().round;
+    run.run_cycles(2);
+    assert!(run.simulation.get_status(observer).unwrap().round > round);
+    assert_eq!(run.get_configuration().council, council);
 }
