@@ -42,6 +42,8 @@ class PlainMesh:
         """Plans the newest version of the deployment."""
         self.deployment.write_files(self.directory / "input", self.relay.ports)
         command = [str(self.binary), "plan", str(self.directory / "input"), "--json", *options]
+        # The relay between the agents has no MAC that repeats frames.
+        command += ["--set=mac_retry_count=0", "--set=frame_overhead_bytes=24"]
         command += ["--out", str(self.directory / "plan")]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 

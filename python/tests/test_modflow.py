@@ -10,7 +10,8 @@ import pytest
 from modflow_valley import DEVICE_CELLS, GRAPH, REFERENCE_M3, ROW_COUNT, Valley
 
 import nexmoor
-from nexmoor.modflow import ModflowError, Well, import_model
+from nexmoor import modflow
+from nexmoor.modflow import ModflowError, Well
 
 pytestmark = pytest.mark.skipif(
     not shutil.which("mf6") and not os.environ.get("CI"),
@@ -21,6 +22,10 @@ ALLOCATIONS_M3 = {device: 0.25 * (device % 7) for device in GRAPH}
 INPUTS = {
     device: {"moisture": 0.2 + device % 7 / 50, "priority": 1, "min_m3": 0, "max_m3": 2} for device in GRAPH
 }
+
+
+def import_model(*arguments, head_tolerance_m=0.5, **options):
+    return modflow.import_model(*arguments, head_tolerance_m=head_tolerance_m, **options)
 
 
 def import_valley(valley, directory, **options):

@@ -3,9 +3,10 @@
 import flopy
 import pytest
 from modflow_valley import GRAPH, Valley
-from test_modflow import BOUNDARY_CELLS, import_valley, pytestmark  # noqa: F401
+from test_modflow import BOUNDARY_CELLS, import_model, import_valley, pytestmark  # noqa: F401
 
-from nexmoor.modflow import ModflowError, import_model
+from nexmoor import LocalMesh
+from nexmoor.modflow import ModflowError
 
 #: The default of `boundary_tolerance_m`.
 TOLERANCE_M = 0.05
@@ -88,9 +89,19 @@ def test_a_well_with_a_return_flow_is_not_replaced(tmp_path):
     assert not import_with(add_return_flow, tmp_path / "kept", replace_wells=False).replaced_pumping_m3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the mesh solves the tangent of an unconfined model"
-)
-def test_known_issue_an_unconfined_head_in_range_is_within_a_millimeter_of_modflow(tmp_path):
-    aquifer, allocations_m3 = import_valley(Valley(is_confined=False), tmp_path), dict.fromkeys(GRAPH, 1.0)
-    assert not aquifer.is_in_range(allocations_m3) or aquifer.measure_error_m(allocations_m3) < 1e-3
+def test_an_unconfined_model_needs_a_tolerance_that_its_valid_heads_keep(tmp_path):
+    with pytest.raises(ModflowError, match="pass head_tolerance_m"):
+        import_valley(Valley(is_confined=False), tmp_path, head_tolerance_m=None)
+    aquifer = import_valley(Valley(is_confined=False), tmp_path, head_tolerance_m=1e-3)
+    for allocation_m3 in (0.5, 0.52, 1.0):
+        allocations_m3 = dict.fromkeys(GRAPH, allocation_m3)
+        assert not aquifer.is_in_range(allocations_m3) or aquifer.measure_error_m(allocations_m3) < 1e-3
+
+
+def test_answers_repeat_the_tolerance_of_the_import(tmp_path):
+    deployment = import_valley(Valley(is_confined=False), tmp_path, head_tolerance_m=0.25).to_deployment(
+        GRAPH
+    )
+    with LocalMesh(deployment) as mesh:
+        agent = next(iter(mesh.agents.values()))
+        assert [agent.get_answer(stage).head_tolerance_m for stage in ("mean", "groundwater")] == [None, 0.25]

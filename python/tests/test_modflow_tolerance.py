@@ -4,11 +4,11 @@ import flopy
 import numpy
 import pytest
 from modflow_valley import GRAPH, Valley
-from test_modflow import import_valley, pytestmark  # noqa: F401
+from test_modflow import import_model, import_valley, pytestmark  # noqa: F401
 
-from nexmoor.modflow import Well, import_model
+from nexmoor.modflow import Well
 
-#: The default of `head_tolerance_m`.
+#: The `head_tolerance_m` of `import_model` in these tests.
 TOLERANCE_M = 0.5
 
 

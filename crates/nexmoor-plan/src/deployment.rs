@@ -159,8 +159,15 @@ impl Deployment {
         let mut document =
             parse_document(&text, workflow_path.as_deref(), IRRIGATION_WORKFLOW, overrides, &load_file)?;
         document.lines.data_files = data_files.take();
-        let derived_file = SystemReader { directory, reader, devices: &topology.device_index, previous }
-            .read_systems(&mut document, &mut file_periods.borrow_mut())?;
+        let derived_file = SystemReader {
+            directory,
+            reader,
+            devices: &topology.device_index,
+            positions: topology.devices.iter().map(|device| device.position).collect(),
+            has_rows_in_node_order: document.has_rows_in_node_order,
+            previous,
+        }
+        .read_systems(&mut document, &mut file_periods.borrow_mut())?;
         topology.read_caps(directory, reader, &mut document.workflow, previous)?;
         for (field_index, column) in &document.maximum_columns {
             topology.read_limit_column(column, &document.workflow.inputs[usize::from(*field_index)])?;

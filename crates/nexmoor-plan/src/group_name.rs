@@ -46,43 +46,11 @@ fn split_name(name: &str) -> [Vec<String>; 2] {
     })
 }
 
-/// A name, prepared for comparison with others.
-pub(crate) struct Spelling {
-    pub(crate) skeleton: Skeleton,
-    words: Vec<String>,
-}
-
-impl Spelling {
+impl Skeleton {
     pub(crate) fn new(name: &str) -> Self {
         let [words, numbers] = split_name(name);
         let numbers = numbers.iter().map(|number| number.trim_start_matches('0').into()).collect();
-        Self { skeleton: Skeleton { letters: words.concat(), numbers }, words }
-    }
-
-    /// Returns whether one name may be a mistyped, reordered or shortened form of the other.
-    pub(crate) fn resembles(&self, other: &Self) -> bool {
-        let (first, second) = (&self.skeleton, &other.skeleton);
-        if first.numbers != second.numbers && !first.numbers.is_empty() && !second.numbers.is_empty() {
-            return false;
-        }
-        let list_extra_words = |own: &Self, other: &Self| -> Vec<usize> {
-            own.words
-                .iter()
-                .filter(|word| !other.words.contains(word))
-                .map(|word| word.chars().count())
-                .collect()
-        };
-        let extra_lengths = [list_extra_words(self, other), list_extra_words(other, self)];
-        // Words of up to two letters are labels, as in `Canal A` and `Canal B`.
-        if extra_lengths.iter().all(|lengths| lengths.iter().max().is_some_and(|length| *length <= 2)) {
-            return false;
-        }
-        let length = first.letters.chars().count().min(second.letters.chars().count());
-        let max_distance = [4, 12].iter().filter(|threshold| length >= **threshold).count();
-        length > 0 && extra_lengths.iter().any(Vec::is_empty)
-            || length >= 6
-                && (first.letters.contains(&second.letters) || second.letters.contains(&first.letters))
-            || strsim::osa_distance(&first.letters, &second.letters) <= max_distance
+        Self { letters: words.concat(), numbers }
     }
 }
 
@@ -101,37 +69,14 @@ mod tests {
     }
 
     #[test]
-    fn misspellings_resemble_a_name_and_labels_do_not() {
-        let resembles = |first, second| Spelling::new(first).resembles(&Spelling::new(second));
-        for name in [
-            "Pena Alta",
-            "PeñaAlta",
-            "Peña-Alta.",
-            "Peña Atla",
-            "PeÃ±a Alta",
-            "Pe?a Alta",
-            "Alta Peña",
-            "Peña",
-            "Finca Peña Alta",
-            "Peña Alta SA",
-            "Peña Alta²",
-            "Peña A1ta",
-            "[32mPeña Alta[0m",
-        ] {
-            assert!(resembles(name, "Peña Alta") && resembles("Peña Alta", name), "{name}");
+    fn a_skeleton_ignores_accents_punctuation_and_leading_zeros() {
+        for (first, second) in
+            [("Peña-Alta.", "PenaAlta"), ("OBrien and Sons", "O'Brien & Sons"), ("01", "1")]
+        {
+            assert_eq!(Skeleton::new(first), Skeleton::new(second));
         }
-        assert!(resembles("OBrien and Sons", "O'Brien & Sons") && resembles("01", "1"));
-        for (first, second) in [
-            ("Peña Alta", "Peña Baja"),
-            ("North", "South"),
-            ("North 1", "North 2"),
-            ("Canal A", "Canal B"),
-            ("Canal I", "Canal II"),
-            ("1-2", "12"),
-            ("A", "B"),
-            ("東農場", "西農場"),
-        ] {
-            assert!(!resembles(first, second), "{first}, {second}");
+        for (first, second) in [("North 1", "North 2"), ("1-2", "12"), ("東農場", "西農場")] {
+            assert_ne!(Skeleton::new(first), Skeleton::new(second));
         }
     }
 }

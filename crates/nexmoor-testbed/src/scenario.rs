@@ -7,7 +7,6 @@ use std::path::Path;
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
-use nexmoor_core::manifest::Medium;
 use nexmoor_plan::files::{Column, Row, TableReader, find_input_file, find_optional_file, read_text};
 use nexmoor_plan::{Deployment, PlanError, RadioSettings};
 use serde::Deserialize;
@@ -159,14 +158,13 @@ impl Scenario {
         policy.input_window = convert_seconds("input_window_s", settings.input_window_s)?;
         policy.schedule_offset = Duration::ZERO;
         let radio_settings = &mut self.deployment.radio_settings;
-        radio_settings.medium.get_or_insert(Medium::Ideal);
         for (key, value) in &settings.other_keys {
             if RadioSettings::KEYS.contains(&key.as_str()) && overrides.iter().all(|(other, _)| other != key)
             {
                 radio_settings.set_value(key, value).map_err(|cause| format!("{key}: {cause}"))?;
             }
         }
-        self.deployment.radio = radio_settings.build_radio();
+        self.deployment.radio = radio_settings.build_scenario_radio();
         self.cpu_profile = settings.cpu_profile;
         for field in &self.deployment.workflow.parameters {
             let name = &field.name;

@@ -259,7 +259,8 @@ fn reordering_the_devices_and_the_matrix_together_needs_no_wells() {
     district.write_aquifer(&Vec::from_iter(1..=DEVICE_COUNT));
     district.assert_refused("", "the matrix changed while devices were retired or reordered");
     district.write_aquifer(&Vec::from_iter((0..DEVICE_COUNT).rev()));
-    district.update_plan();
+    district.assert_refused("", "--rows-in-node-order");
+    district.run_command(&format!("{PLAN_ARGUMENTS} --rows-in-node-order")).unwrap();
     assert!(!district.has_wells_file());
 }
 

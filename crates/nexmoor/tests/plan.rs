@@ -239,7 +239,7 @@ fn old_keys_stay_in_place_until_the_new_ones_are_committed() {
 fn the_report_lists_each_cap_with_its_devices_and_then_the_uncapped_ones() {
     let project = Project::new(&["a", "b", "c", "d"]);
     project.write_file("nodes.csv", "node_id,farm,canal\na,Mill,1\nb,MILL,1\nc,Ford,1\nd,Ford,-");
-    project.write_file("Caps.csv", "group_by,group,cap_m3\nfarm,mill,4\ncanal,1,9.5");
+    project.write_file("Caps.csv", "group_by,group,cap_m3\nfarm,mill,4\nfarm,Ford,none\ncanal,1,9.5");
     let expected = [
         "cap_canal_1 = 9.5 limits 3 of 4 devices: a, b, c",
         "cap_farm_mill = 4 limits 2 of 4 devices: a, b",

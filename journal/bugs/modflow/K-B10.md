@@ -1,6 +1,6 @@
 # Settled heads differ from MODFLOW's
 
-**Partly open.** Known since the importer was written.
+Known since the importer was written.
 
 **Symptom.** Far from the model's own pumping, a settled head was off by up to 0.6 m, or 3.2 m while another cell was dry. [The importer's entry](../../decisions/modflow-import.md) describes the tangent and the range of every row, which correct that.
 SFR, LAK, UZF and MVR had never been measured. With a lake of 16 cells in the confined test valley, heads within their ranges were 0.78 m off at twice the pumping, and 2.3 m at four times.
@@ -26,3 +26,5 @@ The default is 0.5 m, which is above the errors of the models in the manual. Tha
 It costs 1 to 32 more MODFLOW runs for a model that is not linear.
 
 **A renamed test.** `test_a_head_in_a_cell_that_modflow_dries_does_not_settle` became `test_no_head_settles_while_modflow_dries_a_cell`. It required that one head to be `out_of_range`, and now requires it of all heads.
+
+**Closed.** A nonlinear model now needs an explicit tolerance, which answers repeat; see [refusing to guess](../../decisions/refusing-to-guess.md).

@@ -1,4 +1,4 @@
-# Devices that were sorted before the first plan take other rows (open)
+# Devices that were sorted before the first plan take other rows
 
 Known from [wells](../../decisions/wells.md).
 
@@ -7,3 +7,5 @@ whose aquifer really has that order, are the same files. The order of recharge.c
 The matrix of `power_method` is taken by position in the same way.
 
 **Test.** `known_issue_devices_that_were_sorted_before_the_first_plan_take_other_rows`, expected to fail.
+
+**Closed.** The planner now refuses an order that other files contradict; see [refusing to guess](../../decisions/refusing-to-guess.md).

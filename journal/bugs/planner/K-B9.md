@@ -1,4 +1,4 @@
-# A misspelled group that does not resemble the capped one escapes its cap (open)
+# A misspelled group that does not resemble the capped one escapes its cap
 
 Known from the manual.
 
@@ -7,3 +7,5 @@ The only rule that ends it is to require a row, with `none`, for every group. Th
 are [now refused](caps_missing_marker.md).
 
 **Test.** `known_issue_an_unlike_misspelling_of_a_capped_group_is_accepted`, expected to fail.
+
+**Closed.** Every group of a capped column now needs a row; see [refusing to guess](../../decisions/refusing-to-guess.md).

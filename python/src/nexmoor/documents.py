@@ -38,6 +38,7 @@ class Answer:
     detail: str | None
     value: float | list[float] | None
     error_bound: float | None
+    head_tolerance_m: float | None
     round: int
     binding_cycle: int | None
     inputs_fixed_unix_s: int | None

@@ -45,7 +45,8 @@ class LocalMesh:
         try:
             deployment.write_directory(self._directory / "input", reserve_addresses(deployment.graph))
             output_option = f"--out={self._directory / 'plan'}"
-            run_command("plan", self._directory / "input", output_option)
+            loopback_options = "--set=mac_retry_count=0", "--set=frame_overhead_bytes=24"
+            run_command("plan", self._directory / "input", output_option, *loopback_options)
             key_paths = (self._directory / "plan" / "devices").glob("*/device.key")
             self._device_directories = {
                 json.loads(path.read_bytes())["device_name"]: path.parent for path in key_paths

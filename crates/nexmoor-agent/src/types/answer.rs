@@ -3,6 +3,7 @@
 use std::fmt;
 
 use indexmap::IndexMap;
+use nexmoor_core::manifest::Setting;
 use nexmoor_core::{Answer, Label, Mesh, Reason};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -71,6 +72,9 @@ pub struct AnswerReport {
     pub value: Option<AnswerValue>,
     /// A bound on the relative error of `value` over the contributors, or null if there is none.
     pub error_bound: Option<f64>,
+    /// By how much a head may differ from that of the nonlinear model which the stage's linear system was imported
+    /// from, beyond `error_bound`. It is null for any other stage.
+    pub head_tolerance_m: Option<f64>,
     /// The round that the answer belongs to.
     pub round: u64,
     /// The cycle whose binding round this is, or null for any other round.
@@ -125,6 +129,10 @@ impl AnswerReport {
             detail: answer.detail.clone(),
             value: answer.value.as_deref().and_then(AnswerValue::from_elements),
             error_bound: answer.error_bound.filter(|bound| *bound < MAX_ERROR_BOUND),
+            head_tolerance_m: match workflow.stages[answer.stage_index].settings.get("head_tolerance_m") {
+                Some(Setting::Number(tolerance_m)) => Some(*tolerance_m),
+                _ => None,
+            },
             round: answer.round.0,
             binding_cycle: answer.binding_cycle,
             inputs_fixed_unix_s: answer.inputs_fixed_at.map(|time| time.as_secs()),

@@ -34,6 +34,7 @@ pub(crate) struct Document {
     pub(crate) workflow: Workflow,
     pub(crate) radio: RadioSettings,
     pub(crate) layout: LayoutSettings,
+    pub(crate) has_rows_in_node_order: bool,
     /// Pairs of an input field's index and the nodes.csv column that lowers its maximum.
     pub(crate) maximum_columns: Vec<(u16, String)>,
     pub(crate) lines: WorkflowLines,
@@ -257,5 +258,13 @@ pub(crate) fn parse_document(
     let workflow = builder.build().map_err(|error| {
         lines.build_error(&format!("{}.{}.{}", error.section, error.name, error.key), &error)
     })?;
-    Ok(Document { workflow, radio: options.radio, layout: options.layout, maximum_columns, lines, systems })
+    Ok(Document {
+        workflow,
+        radio: options.radio,
+        layout: options.layout,
+        has_rows_in_node_order: options.has_rows_in_node_order,
+        maximum_columns,
+        lines,
+        systems,
+    })
 }

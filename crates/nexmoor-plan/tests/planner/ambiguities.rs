@@ -45,7 +45,10 @@ fn a_missing_value_marker_is_no_group_under_caps_unless_it_has_a_row() {
     for marker in ["NA", "n/a", "NULL", "NaN", "#NV", "None", "<NA>"] {
         assert_error(list_caps(["East", marker, "East"], caps).unwrap_err(), &["line 3", "escape the caps"]);
     }
-    assert_eq!(list_caps(["East", "NA", "#2"], &format!("{caps}farm,na,2")).unwrap(), [1.0, 2.0]);
+    assert_eq!(
+        list_caps(["East", "NA", "#2"], &format!("{caps}farm,na,2\nfarm,#2,none")).unwrap(),
+        [1.0, 2.0]
+    );
 }
 
 #[test]
@@ -74,7 +77,7 @@ fn an_inch_mark_does_not_close_a_quotation_mark() {
         |note| format!("group_by,group,cap_m3,note\nfarm,East,1,\"board decision\nfarm,North,3,{note}\n");
     assert_error(list_caps(FARMS, &format_caps("6\" meter")).unwrap_err(), &["line 2", "quotation mark"]);
     assert_error(list_caps(FARMS, &format_caps("6\"")).unwrap_err(), &["line 2", "quotation mark"]);
-    let caps = "group_by,group,cap_m3,note\nfarm,East,1,\"board decision\nof May 3, by Ann, Bob, Eve\"\n";
+    let caps = "group_by,group,cap_m3,note\nfarm,East,1,\"board decision\nof May 3, by Ann, Bob, Eve\"\nfarm,North,none,\n";
     let notes = read_caps(STAGE, FARMS, caps).unwrap().1.join("\n");
     assert_error(notes, &["caps.csv, line 2: a quoted cell continues on the next line"]);
     let links = "node_a,node_b,loss,delay_ms,note\nV-1,V-2,0.125,30.5,\"a 6\"\" mast\r\nby the gate\"\r\nV-2,V-3,0.25,40,6\"";
@@ -94,32 +97,63 @@ fn a_default_parameter_name_that_fits_another_group_is_refused() {
         list_caps(farms, &format!("{caps}farm,Северная,9,")).unwrap_err(),
         &["line 3", "Южная", "parameter"],
     );
-    assert_eq!(list_caps(farms, &format!("{caps}farm,Северная,9,north")).unwrap(), [1.0, 9.0]);
+    assert_eq!(
+        list_caps(farms, &format!("{caps}farm,Северная,9,north\nfarm,Южная,none,")).unwrap(),
+        [1.0, 9.0]
+    );
 }
 
 #[test]
 fn caps_reach_a_custom_allocation_and_an_unread_file_is_noted() {
-    let caps = "group_by,group,cap_m3\nfarm,East,1";
+    let caps = "group_by,group,cap_m3\nfarm,East,1\nfarm,North,none";
     let (deployment, _) = read_caps(&STAGE.replace("'allocation'", "'quartic'"), FARMS, caps).unwrap();
     assert!(deployment.workflow.stages[0].settings.contains_key("caps"));
     assert_error(read_caps("stage = []", FARMS, caps).unwrap().1.join("\n"), &["caps.csv: ignored"]);
 }
 
-/// A name that does not resemble the capped one cannot be told from a farm without a cap.
 #[test]
-#[should_panic(expected = "the device escapes its cap")]
-fn known_issue_an_unlike_misspelling_of_a_capped_group_is_accepted() {
-    let result =
-        list_caps(["Hollow Creek", "HC", "Hollow Creek"], "group_by,group,cap_m3\nfarm,Hollow Creek,1");
-    assert!(result.is_err(), "the device escapes its cap");
+fn every_group_of_a_capped_column_needs_a_cap_or_none() {
+    let (farms, caps) =
+        (["Hollow Creek", "HC", "Hollow Creek"], "group_by,group,cap_m3\nfarm,Hollow Creek,1");
+    assert_error(list_caps(farms, caps).unwrap_err(), &["nodes.csv, line 3", "\"HC\"", "none"]);
+    assert_eq!(list_caps(farms, &format!("{caps}\nfarm,HC,none")).unwrap(), [1.0]);
 }
 
-/// Only the order of recharge.csv hints that nodes.csv was sorted, and that file may have any order.
 #[test]
-#[should_panic(expected = "the devices pump at other rows")]
-fn known_issue_devices_that_were_sorted_before_the_first_plan_take_other_rows() {
-    let result = read_with("nodes.csv", "node_id\nV-3\nV-2\nV-1");
-    assert!(result.is_err(), "the devices pump at other rows");
+fn devices_that_were_sorted_before_the_first_plan_are_refused() {
+    let error = read_with("nodes.csv", "node_id\nV-3\nV-2\nV-1").unwrap_err();
+    assert_error(
+        error,
+        &["wells.csv", "recharge.csv lists the devices in another order", "--rows-in-node-order"],
+    );
+}
+
+/// The aquifer is a chain of 40 cells, and `get_cell` gives the one in which the k-th device lies.
+#[test]
+fn couplings_that_ignore_the_positions_are_refused_unless_the_order_is_declared() {
+    let read_chain = |get_cell: fn(usize) -> usize, workflow: &str| {
+        let format_lines = |header: &str, count, format_line: &dyn Fn(usize) -> String| {
+            (0..count).fold(header.to_string(), |text, index| format!("{text}\n{}", format_line(index)))
+        };
+        let matrix =
+            format_lines("%%MatrixMarket matrix coordinate real symmetric\n40 40 79", 79, &|index| {
+                format!("{} {} {}", index.div_ceil(2) + 1, index / 2 + 1, [3, -1][index % 2])
+            });
+        read_files(&[
+            (
+                "nodes.csv",
+                &format_lines("node_id,x_m,y_m", 40, &|row| format!("V-{row},{},0", 100 * get_cell(row))),
+            ),
+            ("links.csv", &format_lines("node_a,node_b", 39, &|row| format!("V-{row},V-{}", row + 1))),
+            ("recharge.csv", &format_lines("row,recharge", 40, &|row| format!("{},1", row + 1))),
+            ("aquifer.mtx", &matrix),
+            ("workflow.toml", workflow),
+        ])
+    };
+    read_chain(|row| row, "").unwrap();
+    read_chain(|_| 0, "").unwrap();
+    assert_error(read_chain(|row| row * 17 % 40, "").unwrap_err(), &["wells.csv", "couples distant devices"]);
+    read_chain(|row| row * 17 % 40, "rows_in_node_order = true").unwrap();
 }
 
 #[test]
@@ -233,7 +267,7 @@ fn a_mark_that_groups_the_digits_of_one_number_is_not_decimal_in_another() {
     ] {
         assert_error(list_caps(FARMS, caps).unwrap_err(), &["caps.csv, line 3", "could be"]);
     }
-    let caps = "group_by,group,cap_m3,gateway\nfarm,East,1.250,192.168.100.200";
+    let caps = "group_by,group,cap_m3,gateway\nfarm,East,1.250,192.168.100.200\nfarm,North,none,";
     assert_eq!(list_caps(FARMS, caps).unwrap(), [1.25]);
 }
 

@@ -69,15 +69,17 @@ const FARM_CAP: &str = "group_by,group,cap_m3\nfarm,Peña Alta,4\n";
 
 #[test]
 fn a_device_whose_group_is_in_doubt_is_refused() {
-    let read_farm =
-        |farm: &str, caps: &str| read_capped_devices(["Peña Alta", farm, "Ford", "Ford"], ("caps.csv", caps));
+    let read_farm = |farm: &str, caps: &str| {
+        let caps = format!("{}\nfarm,Ford,none", caps.trim_end());
+        read_capped_devices(["Peña Alta", farm, "Ford", "Ford"], ("caps.csv", &caps))
+    };
     for (farm, expected) in [
         ("", "farm is empty, so the device would escape"),
         ("#N/A", "would escape"),
         ("''", "would escape"),
         ("Pena Alta", "but line 2 has \"Peña Alta\""),
-        ("Peña Atla", "resembles the capped \"Peña Alta\""),
-        ("Peña Alta Farm", "resembles the capped"),
+        ("Peña Atla", "no row for the farm \"Peña Atla\""),
+        ("Peña Alta Farm", "no row for the farm"),
     ] {
         assert_error(read_farm(farm, FARM_CAP).unwrap_err(), &["nodes.csv, line 3", expected]);
     }
@@ -138,7 +140,10 @@ fn a_respelled_group_needs_a_parameter_name() {
             ("nodes.csv", &format!("node_id,farm\na,{farm}\nb,{farm}\nc,Ford\n")),
             ("links.csv", "node_a,node_b\na,b\nb,c\n"),
             ("workflow.toml", STAGE),
-            ("caps.csv", &format!("group_by,group,cap_m3,parameter\nfarm,{farm},9,{parameter}\n")),
+            (
+                "caps.csv",
+                &format!("group_by,group,cap_m3,parameter\nfarm,{farm},9,{parameter}\nfarm,Ford,none,\n"),
+            ),
         ]);
         Deployment::read_successor(directory.path(), &[], &Default::default(), previous)
             .map(|result| result.0)
@@ -169,11 +174,11 @@ fn an_added_cap_replaces_no_cap_of_a_later_stage() {
             ("links.csv", "node_a,node_b\na,b\nb,c\n"),
             ("workflow.toml", &stages.concat()),
             ("first.csv", &format!("group_by,group,cap_m3\nfarm,Ford,9\n{first_rows}")),
-            ("second.csv", "group_by,group,cap_m3\ncanal,East,9\n"),
+            ("second.csv", "group_by,group,cap_m3\ncanal,East,9\ncanal,West,none\n"),
         ]);
         Deployment::read_successor(directory.path(), &[], &Default::default(), previous).unwrap().0
     };
-    let mut deployment = read_successor("", None);
+    let mut deployment = read_successor("farm,North,none\n", None);
     let stages = std::mem::take(&mut deployment.workflow.stages);
     let plan = build_plan(&deployment, &Default::default(), KeySource::Random).unwrap();
     let mut previous = plan.mesh.get_manifest().clone();

@@ -100,7 +100,6 @@ fn notes_list_ignored_columns_conversions_and_defaults() {
         "links.csv, line 3: loss is empty, so it is 0.2, unless the other direction has a value",
         "links.csv: there is no column delay_ms, so it is 30",
         "nodes.csv, line 3: capacity_m3 is empty, so the limit of max_m3 is 10000",
-        "recharge.csv: nodes.csv has another order, which decides the matrix rows without a wells.csv",
     ];
     assert_eq!(notes, expected);
 }

@@ -8,7 +8,7 @@ pub(crate) const NODES: &str =
     "node_id,farm,x_m,y_m,capacity_m3\nV-1,Река,0,0.5,7.5\nV-2,北,1200.25,0,\nV-3,北,200,0,9\n";
 pub(crate) const LINKS: &str = "node_a,node_b,loss,delay_ms\nV-1,V-2,0.125,30.5\nV-2,V-3,0.25,40\n";
 const AQUIFER: &str = "%%MatrixMarket matrix coordinate real general\n3 3 3\n1 1 2\n2 2 2\n3 3 2\n";
-pub(crate) const RECHARGE: &str = "node_id,recharge\nV-3,3.5\nV-1,1.5\nV-2,2.5\n";
+pub(crate) const RECHARGE: &str = "node_id,recharge\nV-1,1.5\nV-2,2.5\nV-3,3.5\n";
 const CLEAN_FILES: [(&str, &str); 4] =
     [("nodes.csv", NODES), ("links.csv", LINKS), ("recharge.csv", RECHARGE), ("aquifer.mtx", AQUIFER)];
 
@@ -130,8 +130,8 @@ fn errors_name_the_file_the_line_and_the_cause() {
             "line 4",
             "host:port",
         ),
-        ("recharge.csv", RECHARGE.replace("1.5", "nan"), "line 3", "finite"),
-        ("recharge.csv", RECHARGE.replace("V-1", "V-3"), "line 3", "already listed"),
+        ("recharge.csv", RECHARGE.replace("1.5", "nan"), "line 2", "finite"),
+        ("recharge.csv", RECHARGE.replace("V-2", "V-1"), "line 3", "already listed"),
         ("recharge.csv", RECHARGE.replace("V-1,1.5\n", ""), "", "device V-1 has no row"),
         ("recharge.csv", String::new(), "", "empty"),
     ];

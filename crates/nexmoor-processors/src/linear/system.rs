@@ -97,6 +97,8 @@ impl System {
             entries.flat_map(move |(column, _)| [(row, column), (column, row)])
         });
         let ownerships = row_devices.iter().zip(0..).map(|(device, row)| (device.0, row));
+        // Answers repeat this setting, and the solve does not depend on it.
+        settings.get_positive_number("head_tolerance_m")?;
         Ok(Self {
             constant,
             varying: read_varying(settings)?,

@@ -20,7 +20,7 @@ pub struct OnTimeCounts {
     /// those that the weak node policy may hold back.
     pub required_count: usize,
     /// Those that settled every stage of the binding round by the deadline, on the cycle's parameters and on their
-    /// last input up to 5 s before the window's end, or a newer one.
+    /// last input up to 5 s before the window's end, or a newer one. A window of up to 5 s has half its length instead.
     pub on_time_count: usize,
     /// The required devices that submitted such an input in the cycle.
     pub input_count: usize,
@@ -28,12 +28,12 @@ pub struct OnTimeCounts {
     pub acknowledged_count: usize,
 }
 
-/// The ratios of pooled [`OnTimeCounts`]. A ratio is 0 if nothing was counted.
+/// The ratios of pooled [`OnTimeCounts`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct OnTimeShares {
-    /// The share of required devices that were on time.
+    /// The share of required devices that were on time, or 0 if none was required.
     pub on_time_share: f64,
-    /// The share of their inputs that were acknowledged in time.
+    /// The share of their inputs that were acknowledged in time, or 1 if they submitted none.
     pub acknowledged_share: f64,
 }
 
@@ -45,8 +45,10 @@ impl OnTimeShares {
         Self {
             on_time_share: compute_sum(|cycle| cycle.on_time_count)
                 / compute_sum(|cycle| cycle.required_count).max(1.0),
-            acknowledged_share: compute_sum(|cycle| cycle.acknowledged_count)
-                / compute_sum(|cycle| cycle.input_count).max(1.0),
+            acknowledged_share: match compute_sum(|cycle| cycle.input_count) {
+                0.0 => 1.0,
+                input_count => compute_sum(|cycle| cycle.acknowledged_count) / input_count,
+            },
         }
     }
 
@@ -85,10 +87,12 @@ pub(crate) fn measure_on_time(
         cycle.contains_time(round.start_s) && round.has_cycle_parameters(model, cycle.index)
     };
     let rounds: Vec<_> = history.rounds.values().filter(is_candidate).collect();
+    let window_s = cycle.window_end_s - cycle.start_s;
+    let interval_s =
+        cycle.start_s..cycle.window_end_s - if window_s > TRANSIT_S { TRANSIT_S } else { window_s / 2.0 };
     let (mut delays_s, mut counts) = (Vec::new(), OnTimeCounts::default());
     for node in cycle.select_required_nodes(model, options, &nodes) {
         let submissions = &history.inputs[node.to_index()];
-        let interval_s = cycle.start_s..cycle.window_end_s - TRANSIT_S;
         let first_index =
             submissions.iter().rposition(|submission| interval_s.contains(&submission.submit_s));
         if let Some(input) = first_index.map(|index| submissions[index]) {

@@ -127,7 +127,9 @@ fn sample_options(generator: &mut Generator, seed: u64, size: MeshSize) -> Gener
     let radio_profile = if generator.random_bool(0.75) {
         DEFAULT_RADIO_PROFILE
     } else {
-        choose_item(generator, &RADIO_PROFILES).0
+        // Cases have no collisions, which MAC retries imply.
+        let profiles = RADIO_PROFILES.into_iter().filter(|profile| profile.1.mac_retry_count == 0);
+        choose_item(generator, &Vec::from_iter(profiles)).0
     };
     GenerateOptions {
         topology: Some(topology),

@@ -61,6 +61,8 @@ class Aquifer:
     valid_heads_m: NDArray[numpy.float64] = field(repr=False)
     """The minimum and the maximum head of each row. While any head is outside them, all heads are partial."""
     period_s: float
+    head_tolerance_m: float | None
+    """By how much a valid head may differ from MODFLOW's, or None if the model is linear."""
     _source: Source = field(repr=False)
 
     @property
@@ -98,13 +100,17 @@ class Aquifer:
         wells = ({"node_id": well.device, "row": well.row + 1, "share": well.share} for well in self.wells)
         return {
             "aquifer.mtx": format_array(self.matrix, f" nexmoor format_version=1 period_s={self.period_s}"),
-            "recharge.csv": format_table(["row", "recharge", "period_s", *RANGE_COLUMNS], recharges),
+            "recharge.csv": format_table(
+                ["row", "recharge", "period_s", "head_tolerance_m", *RANGE_COLUMNS], recharges
+            ),
             "wells.csv": format_table(["node_id", "row", "share"], wells),
         }
 
     def _format_row(self, row: int) -> dict[str, object]:
         limits = zip(RANGE_COLUMNS, self.valid_heads_m[row], strict=True)
         cells = {column: float(limit) for column, limit in limits if numpy.isfinite(limit)}
+        if self.head_tolerance_m is not None:
+            cells["head_tolerance_m"] = float(self.head_tolerance_m)
         return {"row": row + 1, "recharge": float(self.recharge[row]), "period_s": self.period_s, **cells}
 
     def write_directory(self, directory: str | Path) -> None:

@@ -92,7 +92,7 @@ def import_model(
     condense: bool | None = None,
     max_thickness_change: float = 0.15,
     boundary_tolerance_m: float = 0.05,
-    head_tolerance_m: float = 0.5,
+    head_tolerance_m: float | None = None,
     library: str | Path | None = None,
 ) -> Aquifer:
     """Imports the first time step of `stress_period`, from 0, linearized at MODFLOW's solution.
@@ -104,7 +104,7 @@ def import_model(
     The heads are valid while no saturated thickness changes by more than the fraction `max_thickness_change`, and
     neither the boundaries' changes of state nor the changes of stage would move any head by more than
     `boundary_tolerance_m`. With convertible cells or CSUB, they also end where a run of MODFLOW finds a well's head
-    off by `head_tolerance_m`.
+    off by `head_tolerance_m`, which such a model needs. Answers repeat the tolerance that applies.
     """
     if not 0 < period_s < math.inf:
         raise ModflowError(f"period_s is {period_s}; expected a finite number above 0")
@@ -114,7 +114,7 @@ def import_model(
             "at which the cell is dry"
         )
     for name, value in ("boundary_tolerance_m", boundary_tolerance_m), ("head_tolerance_m", head_tolerance_m):
-        if not 0 < value < math.inf:
+        if value is not None and not 0 < value < math.inf:
             raise ModflowError(f"{name} is {value}; expected a finite number above 0")
     model = FlowModel(Path(simulation_directory), find_library(library), stress_period)
     unit_length_m = model.get_unit_length_m(length_unit)
@@ -137,12 +137,21 @@ def import_model(
 
     kept_rows = numpy.unique([well.row for well in well_rows])
     has_well = numpy.isin(rows, kept_rows) | (equations.pumping_rates > 0)
-    head_tolerance = head_tolerance_m / unit_length_m
+    is_nonlinear = (
+        model.has_compaction() or (equations.is_convertible | equations.has_convertible_storage).any()
+    )
+    if is_nonlinear and head_tolerance_m is None:
+        raise ModflowError(
+            "the model has convertible cells or CSUB, so the mesh's linear system only approximates its heads; pass "
+            "head_tolerance_m, the largest difference from MODFLOW that you accept, such as 0.1"
+        )
+    head_tolerance = (head_tolerance_m or math.inf) / unit_length_m
+    boundary_ranges = compute_boundary_ranges(equations, boundary_tolerance_m / unit_length_m)
     ranges = intersect_ranges(
         compute_cell_ranges(
             equations, has_well, model.get_cells_per_layer(), max_thickness_change, head_tolerance
         ),
-        compute_boundary_ranges(equations, boundary_tolerance_m / unit_length_m),
+        boundary_ranges,
     )
     stage_ranges = compute_stage_ranges(
         equations,
@@ -153,7 +162,10 @@ def import_model(
         boundary_tolerance_m / unit_length_m,
     )
     ranges = intersect_ranges(ranges, stage_ranges)
-    if model.has_compaction() or (equations.is_convertible | equations.has_convertible_storage).any():
+    if not is_nonlinear:
+        has_boundary = numpy.isfinite(intersect_ranges(boundary_ranges, stage_ranges)).any()
+        head_tolerance_m = boundary_tolerance_m if has_boundary else None
+    else:
         well_ranges = compute_well_ranges(
             equations,
             is_pumped,
@@ -178,6 +190,7 @@ def import_model(
         [well._replace(row=int(rows.searchsorted(well.row))) for well in well_rows],
         unit_length_m * ranges,
         float(period_s),
+        head_tolerance_m,
         Source(
             model,
             equations.nodes[rows],

@@ -13,7 +13,7 @@ use crate::files::{
     Column, Row, Table, TableReader, find_input_file, find_optional_file, normalize_label, quote_text,
 };
 use crate::workflow::check_parameter_names;
-use crate::{PlanError, build_group_key};
+use crate::{PlanError, build_group_key, format_list};
 
 const DEFAULT_FILE_NAME: &str = "caps.csv";
 /// The `cap_m3` of a group that is meant to have no cap.
@@ -158,18 +158,18 @@ impl Topology<'_> {
             let keys =
                 HashSet::<_>::from_iter(rows.flat_map(|(row, _)| row.get_name("group")).map(build_group_key));
             check_every_cell(&self.nodes_table, column, |name| keys.contains(&build_group_key(name)))?;
-            partitions.insert(column, (list_groups(&self.nodes_table, column)?, BTreeMap::new()));
+            partitions.insert(column, (list_groups(&self.nodes_table, column)?, BTreeSet::new()));
         }
         let (mut caps, mut derived_caps) = (Vec::new(), Vec::new());
         for (row, column) in table.get_rows().zip(&columns) {
-            let Some((groups, is_capped)) = partitions.get_mut(column) else { continue };
+            let Some((groups, listed_indexes)) = partitions.get_mut(column) else { continue };
             let name = normalize_label(row.get_name("group")?);
             let key = build_group_key(&name);
             let index = groups.iter().position(|group| group.key == key).ok_or_else(|| {
                 row.build_error(format!("no device in nodes.csv has the {column} {}", quote_text(&name)))
             })?;
             let parameter = read_parameter(&row, column, &name)?;
-            *is_capped.entry(index).or_default() |= parameter.is_some();
+            listed_indexes.insert(index);
             let Some(parameter) = parameter else { continue };
             if row.get_optional_text("parameter").is_none() {
                 check_default_name(&row, column, groups, index)?;
@@ -183,8 +183,8 @@ impl Topology<'_> {
                 row.build_error(format!("{error}; a column parameter overrides the name"))
             })?;
         }
-        for (column, (groups, is_capped)) in &partitions {
-            check_unlisted_groups(column, groups, is_capped)?;
+        for (column, (groups, listed_indexes)) in &partitions {
+            check_unlisted_groups(column, groups, listed_indexes)?;
         }
         let mut removed_caps = previous_caps;
         let previous_names: HashSet<_> = removed_caps.iter().map(|(name, _)| *name).collect();
@@ -212,22 +212,19 @@ fn read_parameter(row: &Row, column: &str, group: &str) -> Result<Option<Paramet
     Ok(Some(ParameterField { name, minimum: 0.0, maximum: f64::INFINITY, default: Some(cap) }))
 }
 
-/// Refuses a group without a row whose name resembles a capped group's. `is_capped` has the indexes of those with a row.
+/// Refuses a group without a row, which could be a misspelling of a capped one. `listed_indexes` are those with a row.
 fn check_unlisted_groups(
     column: &str,
     groups: &[Group],
-    is_capped: &BTreeMap<usize, bool>,
+    listed_indexes: &BTreeSet<usize>,
 ) -> Result<(), PlanError> {
-    let capped = is_capped.iter().filter(|(_, is_capped)| **is_capped).map(|(index, _)| &groups[*index]);
-    for (_, group) in groups.iter().enumerate().filter(|(index, _)| !is_capped.contains_key(index)) {
-        if let Some(other) = capped.clone().find(|other| other.spelling.resembles(&group.spelling)) {
-            return Err(group.first_row.build_error(format!(
-                "{column} is {}, which has no cap but resembles the capped {}; correct the name, or give it a row in \
-                 the caps file, with a cap_m3 of {NO_CAP} if it has no cap",
-                quote_text(&group.name),
-                quote_text(&other.name)
-            )));
-        }
-    }
-    Ok(())
+    let unlisted = groups.iter().enumerate().filter(|(index, _)| !listed_indexes.contains(index));
+    let unlisted = Vec::from_iter(unlisted.map(|(_, group)| group));
+    unlisted.first().map_or(Ok(()), |first| {
+        Err(first.first_row.build_error(format!(
+            "the caps file has no row for the {column} {}; correct a misspelled name, and give every other {column} \
+             a row, with a cap_m3 of {NO_CAP} if it has no cap",
+            format_list(unlisted.iter().map(|group| quote_text(&group.name)))
+        )))
+    })
 }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use crate::PlanError;
 use crate::files::{Row, Table, is_missing_value, normalize_label, quote_text};
-use crate::group_name::{Spelling, build_group_key};
+use crate::group_name::{Skeleton, build_group_key};
 
 /// The cell of a device that is in no group.
 const NO_GROUP: &str = "-";
@@ -15,7 +15,7 @@ pub(super) struct Group<'a> {
     /// The first spelling.
     pub(super) name: String,
     pub(super) key: String,
-    pub(super) spelling: Spelling,
+    skeleton: Skeleton,
     pub(super) first_row: Row<'a>,
     pub(super) devices: Vec<usize>,
 }
@@ -34,7 +34,7 @@ pub(super) fn list_groups<'a>(table: &'a Table, column: &str) -> Result<Vec<Grou
             let key = build_group_key(&name);
             let index = *indexes.entry(key.clone()).or_insert_with(|| {
                 groups.push(Group {
-                    spelling: Spelling::new(&name),
+                    skeleton: Skeleton::new(&name),
                     name,
                     key,
                     first_row: row,
@@ -47,7 +47,7 @@ pub(super) fn list_groups<'a>(table: &'a Table, column: &str) -> Result<Vec<Grou
     }
     let mut skeletons = HashMap::new();
     for group in &groups {
-        if let Some(other) = skeletons.insert(&group.spelling.skeleton, group) {
+        if let Some(other) = skeletons.insert(&group.skeleton, group) {
             return Err(group.first_row.build_error(format!(
                 "{column} is {}, but line {} has {}; use one spelling, or give two groups clearly different names",
                 quote_text(&group.name),

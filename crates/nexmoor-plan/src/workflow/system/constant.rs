@@ -14,6 +14,10 @@ pub(super) struct Constant {
     pub values: Vec<f64>,
     /// The minimum and the maximum head of each row, if any row has either.
     pub valid_ranges: Option<Vec<f64>>,
+    /// Whether the lines name only devices, in another order than nodes.csv.
+    pub has_other_order: bool,
+    /// By how much the linear system may differ from the model that it was imported from.
+    pub head_tolerance_m: Option<f64>,
 }
 
 pub(super) fn list_range_columns() -> [Column; 2] {
@@ -46,21 +50,25 @@ pub(super) fn read_constant(
     let value_columns = [Column::new_number(column), minimum, maximum];
     let read_table = |keys: &[Column]| reader.read_table(path, [keys, &value_columns].concat(), devices);
     let header = read_table(
-        &[keys[0].clone(), keys[1].clone(), Column::new_number("period_s")].map(Column::make_optional),
+        &[
+            keys[0].clone(),
+            keys[1].clone(),
+            Column::new_number("period_s"),
+            Column::new_number("head_tolerance_m"),
+        ]
+        .map(Column::make_optional),
     )?;
+    let mut head_tolerance_m = None;
     for record in header.get_rows() {
+        let tolerance_m = record.get_bounded_number("head_tolerance_m", 0.0, f64::MAX)?;
+        head_tolerance_m = head_tolerance_m.into_iter().chain(tolerance_m).reduce(f64::max);
         periods.add_period(path, record.get_optional_number("period_s")?);
     }
     let is_by_row = header.has_column("row");
     let has_names = header.has_column("node_id");
     let is_by_position = !is_by_row && wells.is_none();
-    if is_by_position
-        && !header.get_rows().flat_map(|record| record.get_device("node_id", devices)).is_sorted()
-    {
-        header.add_note(
-            "nodes.csv has another order, which decides the matrix rows without a wells.csv".into(),
-        );
-    }
+    let has_other_order = is_by_position
+        && !header.get_rows().flat_map(|record| record.get_device("node_id", devices)).is_sorted();
     drop(header);
     let table = match is_by_row {
         true => read_table(if has_names { &keys } else { &keys[1..] })?,
@@ -117,5 +125,10 @@ pub(super) fn read_constant(
         (0..).zip(entries).map(|(row, entry)| Ok(entry.ok_or_else(|| describe_missing_row(row))?.0));
     let (values, ranges): (_, Vec<_>) = entries.collect::<Result<_, PlanError>>()?;
     let has_limit = ranges.iter().any(|range| *range != UNLIMITED_RANGE);
-    Ok(Constant { values, valid_ranges: has_limit.then(|| ranges.into_flattened()) })
+    Ok(Constant {
+        values,
+        valid_ranges: has_limit.then(|| ranges.into_flattened()),
+        has_other_order,
+        head_tolerance_m,
+    })
 }

@@ -1,7 +1,8 @@
 //! The files of a `linear_solve` stage that refer to the rows of its matrix, and so are read after it.
 
 mod constant;
-mod succession;
+mod previous_rows;
+mod row_order;
 mod wells;
 
 use std::fs::File;
@@ -13,7 +14,8 @@ use nexmoor_core::manifest::{Manifest, Setting, StageSpec};
 use serde::Deserialize;
 
 use self::constant::{Constant, read_constant};
-use self::succession::derive_wells;
+use self::previous_rows::derive_wells;
+use self::row_order::{ROW_ORDER_REMEDY, are_couplings_unrelated_to_positions};
 use self::wells::Wells;
 use super::WorkflowLines;
 use super::document::Document;
@@ -65,6 +67,9 @@ pub(crate) struct SystemReader<'a> {
     pub(crate) directory: &'a Path,
     pub(crate) reader: &'a TableReader,
     pub(crate) devices: &'a DeviceIndex,
+    pub(crate) positions: Vec<[f32; 2]>,
+    /// Whether the operator has declared that the k-th device pumps at row k.
+    pub(crate) has_rows_in_node_order: bool,
     pub(crate) previous: Option<&'a Manifest>,
 }
 
@@ -85,7 +90,8 @@ fn add_file_setting(
 }
 
 impl SystemReader<'_> {
-    /// Adds the settings `wells`, `row_devices`, `constant`, `valid_ranges`, `row_ranges` and `period_s` to the stages of `document`.
+    /// Adds the settings `wells`, `row_devices`, `constant`, `valid_ranges`, `row_ranges`, `head_tolerance_m` and `period_s`
+    /// to the stages of `document`.
     pub(crate) fn read_systems(
         &self,
         document: &mut Document,
@@ -121,7 +127,10 @@ impl SystemReader<'_> {
         let is_implicit = files.wells.is_none() && path.symlink_metadata().is_err();
         let wells = match (&files.wells, is_implicit, self.previous) {
             (Some(WellsReference::Flag(false)), ..) | (_, true, None) => None,
-            (_, true, Some(previous)) => derive_wells(previous, spec, self.devices).map_err(refuse)?,
+            (_, true, Some(previous)) => match derive_wells(previous, spec, self.devices) {
+                Err(_) if self.has_rows_in_node_order => None,
+                wells => wells.map_err(refuse)?,
+            },
             (_, false, _) => Some(Wells::read_file(self.reader, &path, self.devices, row_count)?),
         };
         if let Some(wells) = &wells {
@@ -152,10 +161,33 @@ impl SystemReader<'_> {
             );
             return Err(lines.build_error(&format!("stage.{}.matrix", spec.name), message));
         }
+        // An earlier plan with this matrix has settled the order.
+        let is_order_assumed = is_implicit
+            && wells.is_none()
+            && !self.has_rows_in_node_order
+            && !spec.settings.contains_key("row_devices")
+            && !self
+                .previous
+                .into_iter()
+                .flat_map(|previous| &previous.workflow.stages)
+                .any(|stage| stage.settings.get("matrix") == spec.settings.get("matrix"));
+        let refuse_order = |evidence: &str| {
+            refuse(format!(
+                "the file is missing, so the order of nodes.csv assigns the matrix rows, but {evidence}; list each \
+                 node_id and its row in this file. {ROW_ORDER_REMEDY}"
+            ))
+        };
+        if is_order_assumed && are_couplings_unrelated_to_positions(&matrix, &self.positions) {
+            return Err(refuse_order("the matrix then couples distant devices rather than nearby ones"));
+        }
         if let Some((name, column)) = &files.constant {
             let path = find_input_file(self.directory, name)?;
-            let Constant { values, valid_ranges } =
+            let Constant { values, valid_ranges, has_other_order, head_tolerance_m } =
                 read_constant(self.reader, &path, column, self.devices, wells.as_ref(), row_count, periods)?;
+            if is_order_assumed && has_other_order {
+                return Err(refuse_order(&format!("{name} lists the devices in another order")));
+            }
+            add_file_setting(spec, lines, "head_tolerance_m", head_tolerance_m.map(Setting::Number))?;
             spec.settings.insert("constant".into(), Setting::Vector(values.into()));
             add_file_setting(
                 spec,

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use clap::builder::PossibleValuesParser;
 use nexmoor_core::manifest::Medium;
-use nexmoor_plan::{DEFAULT_RADIO_PROFILE, RADIO_PROFILES};
+use nexmoor_plan::{DEFAULT_RADIO_PROFILE, RADIO_PROFILES, get_radio_profile};
 use nexmoor_testbed::cpu::CpuProfile;
 use nexmoor_testbed::generate::{
     GenerateOptions, Kind, Placement, Topology, generate_scenario, write_scenario,
@@ -46,8 +46,9 @@ pub(super) struct Arguments {
     #[arg(value_parser = PossibleValuesParser::new(RADIO_PROFILES.map(|profile| profile.0)))]
     radio: String,
     /// How frames interfere: ideal (not at all), hopping (a channel for each receiver) or shared (one channel)
-    #[arg(long, default_value = "ideal")]
-    medium: Medium,
+    /// [default: ideal, or hopping for the profile wisun]
+    #[arg(long)]
+    medium: Option<Medium>,
     /// The devices' processor
     #[arg(long, default_value = "none")]
     cpu: CpuProfile,
@@ -69,7 +70,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     let scenario = generate_scenario(&GenerateOptions {
         topology: arguments.topology,
         cycle_count: arguments.cycles.unwrap_or(arguments.kind.get_default_cycle_count()),
-        medium: arguments.medium,
+        medium: arguments.medium.unwrap_or(get_radio_profile(&arguments.radio)?.medium),
         cpu_profile: arguments.cpu,
         cycle_duration_s: arguments.cycle_s,
         input_window_s: arguments.input_window_s.unwrap_or((arguments.cycle_s / 4.0).min(20.0)),

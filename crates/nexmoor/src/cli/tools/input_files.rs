@@ -11,7 +11,10 @@ use nexmoor_testbed::scenario::Scenario;
 pub(super) struct InputArguments {
     /// Override a workflow key, such as absence_timeout=20s, radio_profile=wisun_fsk_50 or groundwater.method=direct
     #[arg(long = "set", value_name = "KEY=VALUE", value_parser = nexmoor_plan::parse_override)]
-    pub overrides: Vec<(String, String)>,
+    overrides: Vec<(String, String)>,
+    /// Without a wells.csv: declare that the k-th device of nodes.csv pumps at row k, whatever the other files suggest
+    #[arg(long)]
+    rows_in_node_order: bool,
     /// The encoding of CSV files without a byte order mark, such as windows-1252
     #[arg(long, default_value = "utf-8")]
     encoding: Encoding,
@@ -22,6 +25,12 @@ fn print_notes(notes: &[String]) {
 }
 
 impl InputArguments {
+    /// Returns the workflow keys that the options set.
+    pub fn list_overrides(&self) -> Vec<(String, String)> {
+        let row_order = self.rows_in_node_order.then(|| ("rows_in_node_order".into(), "true".into()));
+        self.overrides.iter().cloned().chain(row_order).collect()
+    }
+
     /// Returns the result of [`Deployment::read_successor`], and the notes on the files.
     pub fn read_deployment(
         &self,
@@ -30,14 +39,14 @@ impl InputArguments {
     ) -> Result<(Deployment, Option<DerivedFile>, Vec<String>), PlanError> {
         let reader = TableReader::new(self.encoding);
         let (deployment, derived_file) =
-            Deployment::read_successor(directory, &self.overrides, &reader, previous)?;
+            Deployment::read_successor(directory, &self.list_overrides(), &reader, previous)?;
         Ok((deployment, derived_file, reader.list_notes()))
     }
 
     /// Reads a scenario, and prints the notes on its files to standard error.
     pub fn read_scenario(&self, directory: &Path) -> Result<Scenario, PlanError> {
         let reader = TableReader::new(self.encoding);
-        Scenario::read_with_reader(directory, &self.overrides, &reader)
+        Scenario::read_with_reader(directory, &self.list_overrides(), &reader)
             .inspect(|_| print_notes(&reader.list_notes()))
     }
 

@@ -44,7 +44,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             input_window_s: 0.0,
             loss: Some(0.2),
             delay_ms: Some(30.0),
-            overrides: input.overrides.clone(),
+            overrides: input.list_overrides(),
             ..GenerateOptions::new(Kind::Ideal, arguments.nodes, arguments.launch.seed)
         })?,
     };

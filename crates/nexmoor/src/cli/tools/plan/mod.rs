@@ -169,6 +169,8 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     );
     let (mut deployment, derived_wells, input_notes) =
         input.read_deployment(&input_directory, previous.map(|(_, manifest)| manifest))?;
+    deployment.radio =
+        deployment.radio_settings.build_planned_radio(previous.map(|(_, manifest)| manifest.radio));
     let previous_devices = previous.map(|(_, manifest)| manifest.devices.as_slice());
     fill_addresses(&mut deployment.devices, previous_devices.unwrap_or_default(), base_port)?;
     let unix_time = SystemTime::UNIX_EPOCH.elapsed()?;
