@@ -155,7 +155,6 @@ class Status:
     input_age_s: float | None
     stored_version: Version | None
     acknowledged_version: Version | None
-    log_id: str | None
     parameters: dict[str, float]
     """The decided parameters that the operator has set."""
     parameter_versions: dict[str, int | None]
