@@ -5,6 +5,8 @@
 
 mod assumptions;
 mod case;
+mod disturbance;
+mod metastability;
 mod recovery;
 mod schedule;
 
@@ -16,9 +18,12 @@ use serde::Serialize;
 
 pub use self::assumptions::are_faults_tolerated;
 pub use self::case::{Call, Case, MeshSize, Request};
+pub use self::disturbance::Disturbance;
+pub use self::metastability::{CycleCost, MetastabilityCase};
 use self::recovery::Recovery;
 use crate::check::{CheckOptions, Rule, check_history};
 use crate::history::{AnswerEvent, HistoryEvent};
+use crate::scenario::Scenario;
 use crate::simulator::{Simulation, SimulationOptions};
 
 /// The time before the first test of whether the mesh has settled. It doubles with each further test.
@@ -38,12 +43,14 @@ pub enum FailureKind {
     Recovery,
     /// The mesh did not settle in time in the last cycle.
     LastCycle,
+    /// The second cycle after a disturbance took too much time or traffic.
+    Metastable,
 }
 
 impl FailureKind {
     /// Returns whether the run kept every safety rule, and was only late or did not settle.
     pub fn is_liveness(self) -> bool {
-        matches!(self, Self::Recovery | Self::LastCycle)
+        matches!(self, Self::Recovery | Self::LastCycle | Self::Metastable)
     }
 }
 
@@ -75,6 +82,27 @@ fn list_late_bindings(simulation: &Simulation) -> Vec<AnswerEvent> {
         Some(AnswerEvent::new(*node, *time_s, simulation.get_first_cycle(), answer.clone()))
     };
     simulation.get_other_events().iter().filter_map(build_answer).collect()
+}
+
+/// Returns the first violation that the monitors or the history checker find in a run of `scenario`.
+fn check_safety(scenario: &Scenario, simulation: &Simulation) -> Result<(), Failure> {
+        if let Some(violation) = simulation.get_violations().first() {
+            return Err(Failure::new(FailureKind::Monitor, violation));
+        }
+        let options = CheckOptions::for_safety_only();
+        let check_events = |events: &[HistoryEvent], ignored_rules: &[Rule]| {
+            let report = check_history(scenario, events, &options)
+                .map_err(|error| Failure::new(FailureKind::Error, error))?;
+            let violation =
+                report.violations.iter().find(|violation| !ignored_rules.contains(&violation.rule));
+            violation.map_or(Ok(()), |violation| {
+                Err(Failure::new(FailureKind::History(violation.rule), &violation.message))
+            })
+        };
+        check_events(simulation.get_history(), &[])?;
+        let late_bindings = list_late_bindings(simulation).into_iter().map(HistoryEvent::Answer);
+        let events = Vec::from_iter(simulation.get_history().iter().cloned().chain(late_bindings));
+        check_events(&events, &[Rule::RoundOrder, Rule::UpstreamOrder])
 }
 
 impl Case {
@@ -135,23 +163,7 @@ impl Case {
     pub fn check_promises(&self) -> Result<Option<f64>, Failure> {
         let (simulation, recovery_s) = catch_unwind(AssertUnwindSafe(|| self.run_simulation()))
             .map_err(|_| Failure::new(FailureKind::Error, "the simulation panicked"))??;
-        if let Some(violation) = simulation.get_violations().first() {
-            return Err(Failure::new(FailureKind::Monitor, violation));
-        }
-        let options = CheckOptions::for_safety_only();
-        let check_events = |events: &[HistoryEvent], ignored_rules: &[Rule]| {
-            let report = check_history(&self.scenario, events, &options)
-                .map_err(|error| Failure::new(FailureKind::Error, error))?;
-            let violation =
-                report.violations.iter().find(|violation| !ignored_rules.contains(&violation.rule));
-            violation.map_or(Ok(()), |violation| {
-                Err(Failure::new(FailureKind::History(violation.rule), &violation.message))
-            })
-        };
-        check_events(simulation.get_history(), &[])?;
-        let late_bindings = list_late_bindings(&simulation).into_iter().map(HistoryEvent::Answer);
-        let events = Vec::from_iter(simulation.get_history().iter().cloned().chain(late_bindings));
-        check_events(&events, &[Rule::RoundOrder, Rule::UpstreamOrder])?;
+        check_safety(&self.scenario, &simulation)?;
         recovery_s
     }
 

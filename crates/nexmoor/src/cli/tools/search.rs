@@ -1,4 +1,4 @@
-//! `nexmoor search`: runs the fault search on a range of seeds, and prints each failure with its replay command.
+//! `nexmoor search`: runs the fault search or the search for metastable failures on a range of seeds, and prints each failure with its replay command.
 
 use std::num::NonZero;
 use std::ops::Range;
@@ -7,7 +7,7 @@ use std::time::Instant;
 use std::{io, thread};
 
 use indicatif::{ProgressBar, ProgressStyle};
-use nexmoor_testbed::search::{Case, Failure, MeshSize, check_seed};
+use nexmoor_testbed::search::{Case, Failure, MeshSize, MetastabilityCase, check_seed};
 use serde::Serialize;
 
 use super::{Context, Outcome};
@@ -26,6 +26,13 @@ pub(super) struct Arguments {
     /// Use meshes of 100 to 400 devices instead of 1 to 60
     #[arg(long)]
     large: bool,
+    /// Search for congestion that outlasts a long fault, on meshes of 30 devices or more and on every medium
+    #[arg(long, conflicts_with_all = ["minimize", "large"])]
+    metastable: bool,
+    /// The largest mesh of --metastable
+    #[arg(long, value_name = "COUNT", default_value_t = 1000, requires = "metastable",
+          value_parser = clap::value_parser!(u16).range(MetastabilityCase::MIN_NODE_COUNT as i64..))]
+    max_nodes: u16,
 }
 
 #[derive(Serialize)]
@@ -56,8 +63,18 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let (start, Arguments { seeds, threads, minimize, large }) = (Instant::now(), arguments);
+    let (start, Arguments { seeds, threads, minimize, large, metastable, max_nodes }) = (Instant::now(), arguments);
     let size = if large { MeshSize::Large } else { MeshSize::Small };
+    let replay_options = match (metastable, large) {
+        (true, _) => format!("--metastable --max-nodes {max_nodes}"),
+        (false, true) => "--minimize --large".into(),
+        (false, false) => "--minimize".into(),
+    };
+    // The result says whether the seed was checked for safety only.
+    let run_seed = |seed| match metastable {
+        true => MetastabilityCase::generate(seed, max_nodes.into())?.check_recovery().map(|()| false),
+        false => check_seed(seed, size).map(|recovery_s| recovery_s.is_none()),
+    };
     let seed_count = seeds.end - seeds.start;
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len} seeds, {eta} left")?;
     let progress = ProgressBar::new(seed_count).with_style(style);
@@ -69,15 +86,15 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
                 return Ok(());
             }
             let seed = seeds.start + index;
-            let result = check_seed(seed, size);
-            safety_only_count.fetch_add((result == Ok(None)).into(), Ordering::Relaxed);
+            let result = run_seed(seed);
+            safety_only_count.fetch_add((result == Ok(true)).into(), Ordering::Relaxed);
             if let Err(failure) = result {
                 safety_failure_count.fetch_add((!failure.kind.is_liveness()).into(), Ordering::Relaxed);
                 failure_count.fetch_add(1, Ordering::Relaxed);
                 let case = minimize.then(|| Case::generate(seed, size).ok()).flatten();
                 let minimal_schedule = case.map(|case| case.minimize_schedule(failure.kind).to_string());
                 let report = FailureReport { seed, failure, minimal_schedule };
-                progress.suspend(|| context.print_result(&report, || format_failure(&report, size)))?;
+                progress.suspend(|| context.print_result(&report, || format_failure(&report, &replay_options)))?;
             }
             progress.inc(1);
         }
@@ -105,12 +122,11 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
 
 fn format_failure(
     FailureReport { seed, failure, minimal_schedule }: &FailureReport,
-    size: MeshSize,
+    replay_options: &str,
 ) -> String {
     format!(
-        "seed {seed}: {failure}\n  replay: nexmoor search --seeds {seed}..{} --minimize{}\n{}",
+        "seed {seed}: {failure}\n  replay: nexmoor search --seeds {seed}..{} {replay_options}\n{}",
         seed + 1,
-        if size == MeshSize::Large { " --large" } else { "" },
         minimal_schedule.as_deref().unwrap_or_default()
     )
 }
