@@ -30,7 +30,7 @@ fn open_session(links: &mut Links, now: &mut Instant) -> snow::StatelessTranspor
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let public_key = derive_link_public_key(&NEIGHBOR_SECRET);
     let (radio, mut now) = (PLAN.mesh.get_manifest().radio, Instant(0));
-    let peer = PeerConfig { public_key, expected_delay: Duration::from_millis(30), expected_loss: 0.2 };
+    let peer = PeerConfig { public_key, expected_delay: Duration::from_millis(30), expected_loss: 0.2, hidden_count: 0 };
     let mut links = Links::new(radio, TARGET_SECRET, &[peer], [3; 32], now);
     let session = open_session(&mut links, &mut now);
     let (mut rest, mut frame_number) = (bytes, 0u16);

@@ -52,7 +52,12 @@ pub fn measure_link(mechanism: Mechanism, duration_s: u64, seed: u64) -> Result<
     let manifest = plan.mesh.get_manifest();
     let mut links = [0, 1].map(|index| {
         let public_key = manifest.devices[1 - index].link_key;
-        let peer = PeerConfig { public_key, expected_delay: Duration::from_millis(30), expected_loss: 0.2 };
+        let peer = PeerConfig {
+            public_key,
+            expected_delay: Duration::from_millis(30),
+            expected_loss: 0.2,
+            hidden_count: 0,
+        };
         Links::new(
             manifest.radio,
             plan.device_keys[index].link_secret,

@@ -116,7 +116,7 @@ impl Device {
             let link = manifest.links[neighbor.link_index as usize];
             let public_key = manifest.devices[neighbor.node.to_index()].link_key;
             let expected_delay = Duration::from_secs_f32(link.delay_ms / 1e3);
-            peers.push(PeerConfig { public_key, expected_delay, expected_loss: link.loss });
+            peers.push(PeerConfig { public_key, expected_delay, expected_loss: link.loss, hidden_count: 0 });
             neighbors.push(neighbor.node);
         }
         let mut generator = create_generator(problem.seed, "device", node.0.into());

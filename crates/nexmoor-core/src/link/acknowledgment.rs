@@ -125,6 +125,14 @@ impl SentLog {
         self.deadline = in_flight.filter_map(|frame| frame.deadline).min();
     }
 
+    /// Returns the size of the longest frame, of data or a probe, that times out at `now`.
+    pub fn find_longest_expired(&self, now: Instant) -> Option<usize> {
+        self.deadline.filter(|deadline| *deadline <= now)?;
+        let expired =
+            self.frames.iter().filter(|frame| frame.deadline.is_some_and(|deadline| deadline <= now));
+        expired.map(|frame| frame.frame_bytes).max()
+    }
+
     /// Schedules the fragments of the frames that timed out for retransmission. Returns the size of the longest
     /// such frame that carried data.
     pub fn expire_frames(&mut self, now: Instant, outbox: &mut Outbox) -> Option<usize> {

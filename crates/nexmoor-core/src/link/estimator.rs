@@ -90,6 +90,17 @@ impl Estimator {
         self.round_trip_time + self.jitter_margin + self.ack_latency
     }
 
+    /// Returns the mean time that the link adds to a frame, with its retransmissions and without airtime.
+    pub fn estimate_delivery_time(&self, pacer: &Pacer) -> Duration {
+        let (delivery, timeout) = (1.0 - self.loss.clamp(0.0, 0.95), self.get_base_timeout());
+        if pacer.has_collisions() {
+            // A frame also waits for the previous one's acknowledgment. About half of the loss is due to the load.
+            self.round_trip_time + timeout.mul_f32((1.0 / delivery - 1.0) / 2.0)
+        } else {
+            self.round_trip_time / 2 + timeout.mul_f32(1.0 / (delivery * delivery) - 1.0)
+        }
+    }
+
     /// Returns the retransmission timeout from a frame's departure. Frames that tolerate a delayed
     /// acknowledgment also wait longer for a busy peer, as a spurious retransmission costs bytes.
     pub fn compute_timeout(

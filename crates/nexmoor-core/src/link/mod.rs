@@ -1,7 +1,7 @@
 //! Authenticated, congestion-controlled and loss-repairing links to the radio neighbors.
 //!
 //! A link sends state, not a queue: each (peer, key) slot holds one message, which is delivered at least
-//! once unless it is replaced, cancelled or evicted. Order is not guaranteed. A frame is built only when
+//! once unless it is replaced, cancelled, evicted or expired. Order is not guaranteed. A frame is built only when
 //! the radio can take it, and an idle link sends nothing.
 //!
 //! A neighbor that a later manifest has replaced states its new key in a key notice. One **unverified link** to such a key
@@ -10,6 +10,7 @@
 mod acknowledgment;
 mod backoff;
 mod budget;
+mod collisions;
 mod contention;
 mod estimator;
 mod frame_size;
@@ -60,6 +61,8 @@ pub struct PeerConfig {
     pub expected_delay: Duration,
     /// The expected fraction of lost frames.
     pub expected_loss: f32,
+    /// The neighbor's other neighbors that this device does not hear, so that carrier sense misses their frames.
+    pub hidden_count: u8,
 }
 
 /// The order in which messages get the radio, and how many bytes are spent on their latency.
@@ -165,6 +168,19 @@ impl Links {
         }
     }
 
+    /// Lets congestion drop the slot's newest message from `expiry` on, unless a part of the slot has been sent.
+    pub fn set_message_expiry(&mut self, peer: usize, key: SlotKey, expiry: Instant) {
+        if let Some(peer) = self.peers.get_mut(peer) {
+            peer.outbox.set_expiry(key, expiry);
+        }
+    }
+
+    /// Sets whether there are long queues at this device or near it. Expired messages are then dropped, and where frames
+    /// collide, the device has one data frame in flight.
+    pub fn set_congested(&mut self, is_congested: bool) {
+        self.pacer.is_congested = is_congested;
+    }
+
     /// Sends a minimal frame that needs an acknowledgment, so that a dead idle link becomes unresponsive. Has no
     /// effect if a frame is already unacknowledged, or if one was acknowledged in the last 3 s.
     pub fn probe_peer(&mut self, now: Instant, peer: usize) {
@@ -242,6 +258,7 @@ impl Links {
 
     /// Handles the expiry of the time from [`Self::poll_timeout`]. An early call has no effect.
     pub fn handle_timeout(&mut self, now: Instant) {
+        self.pacer.window.expire_frames(now);
         for peer in &mut self.peers {
             peer.handle_timeout(now, &mut self.pacer, &mut self.events);
         }
@@ -277,7 +294,8 @@ impl Links {
 
     /// Returns when to call [`Self::handle_timeout`] and then [`Self::poll_frame`].
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.peers.iter().filter_map(|peer| peer.get_deadline(&self.pacer)).min()
+        let deadlines = self.peers.iter().filter_map(|peer| peer.get_deadline(&self.pacer));
+        deadlines.chain(self.pacer.window.get_deadline()).min()
     }
 
     /// Returns whether `peer` has a session and is not unresponsive.
@@ -290,6 +308,14 @@ impl Links {
         self.peers.get(peer).map(|peer| peer.estimator.get_round_trip_time()).unwrap_or_default()
     }
 
+    /// Returns the expected time to deliver a frame to `peer`, with its retransmissions and without airtime.
+    pub fn estimate_delivery_time(&self, peer: usize) -> Duration {
+        self.peers
+            .get(peer)
+            .map(|peer| peer.estimator.estimate_delivery_time(&self.pacer))
+            .unwrap_or_default()
+    }
+
     /// Returns the estimates and the congestion state of the link to `peer`.
     pub fn get_link_statistics(&self, peer: usize) -> LinkStatistics {
         self.peers.get(peer).map(|peer| peer.get_statistics(&self.pacer)).unwrap_or_default()
@@ -298,6 +324,16 @@ impl Links {
     /// Returns when the airtime budget is whole again, unless more is sent.
     pub fn get_budget_full_time(&self) -> Instant {
         self.pacer.get_budget_full_time()
+    }
+
+    /// Returns the bytes of the unacknowledged messages that precede background data.
+    pub fn get_foreground_bytes(&self) -> usize {
+        self.peers.iter().map(|peer| peer.outbox.get_foreground_bytes()).sum()
+    }
+
+    /// Returns the longest time for which a message has waited for the radio, apart from background data.
+    pub fn get_waiting_time(&self, now: Instant) -> Duration {
+        self.peers.iter().map(|peer| peer.get_waiting_time(now)).max().unwrap_or_default()
     }
 
     /// Returns the bytes of all unacknowledged messages.

@@ -46,6 +46,7 @@ struct Slot {
     transfer: Option<Transfer>,
     queue: Option<usize>,
     update_time: Instant,
+    expiry: Instant,
     send_time: Instant,
     replaced_version_count: u8,
 }
@@ -55,10 +56,6 @@ impl Slot {
         self.successor
             .as_ref()
             .map_or((&self.message, self.priority), |(message, priority)| (message, *priority))
-    }
-
-    fn count_bytes(&self) -> usize {
-        self.message.len() + self.successor.as_ref().map_or(0, |(message, _)| message.len())
     }
 
     /// Moves the slot to the back of `queue`, unless it is already in that queue.
@@ -96,7 +93,10 @@ pub(super) struct Outbox {
     /// Bit `k` is set while lane `k` is in use.
     used_lanes: u32,
     next_message_id: u64,
-    pending_bytes: usize,
+    /// By priority.
+    pending_bytes: [usize; 4],
+    /// No slot that can still be dropped expires before this time.
+    next_expiry: Instant,
     /// When the rate-limited slots become ready.
     pub throttle_deadline: Option<Instant>,
 }
@@ -109,7 +109,8 @@ impl Outbox {
             capacities: pacer.list_payload_capacities(pacer.get_max_frame_bytes()),
             used_lanes: 0,
             next_message_id: 0,
-            pending_bytes: 0,
+            pending_bytes: [0; 4],
+            next_expiry: Instant::NEVER,
             throttle_deadline: None,
         }
     }
@@ -135,7 +136,17 @@ impl Outbox {
     }
 
     pub fn get_pending_bytes(&self) -> usize {
-        self.pending_bytes
+        self.pending_bytes.iter().sum()
+    }
+
+    pub fn get_foreground_bytes(&self) -> usize {
+        self.pending_bytes[..Priority::Background as usize].iter().sum()
+    }
+
+    /// Returns the earliest time since which the next slot of a class has sent nothing. Background data is left out.
+    pub fn find_oldest_waiting(&self) -> Option<Instant> {
+        let fronts = self.queues[..Class::Background as usize].iter().filter_map(VecDeque::front);
+        fronts.filter_map(|key| self.slots.get(key)).map(|slot| slot.send_time).min()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -155,11 +166,11 @@ impl Outbox {
         message: Arc<[u8]>,
         round_trip_time: Duration,
     ) {
-        self.pending_bytes += message.len();
+        self.pending_bytes[priority as usize] += message.len();
         if let Some(slot) = self.slots.get_mut(&key) {
-            slot.update_time = now;
-            if let Some((superseded, _)) = slot.successor.replace((message, priority)) {
-                self.pending_bytes -= superseded.len();
+            (slot.update_time, slot.expiry) = (now, Instant::NEVER);
+            if let Some((superseded, priority)) = slot.successor.replace((message, priority)) {
+                self.pending_bytes[priority as usize] -= superseded.len();
             }
             match &slot.transfer {
                 Some(Transfer { is_started: true, lane: Some(_), .. }) => {
@@ -175,6 +186,7 @@ impl Outbox {
                 transfer: None,
                 queue: None,
                 update_time: now,
+                expiry: Instant::NEVER,
                 send_time: now,
                 replaced_version_count: 0,
             };
@@ -184,6 +196,27 @@ impl Outbox {
         if self.slots.len() > MAX_PENDING_SLOTS {
             self.evict_slot();
         }
+    }
+
+    pub fn set_expiry(&mut self, key: SlotKey, expiry: Instant) {
+        if let Some(slot) = self.slots.get_mut(&key) {
+            (slot.expiry, self.next_expiry) = (expiry, self.next_expiry.min(expiry));
+        }
+    }
+
+    /// Removes the slots whose expiry has passed, except those that are partly sent.
+    pub fn remove_expired_slots(&mut self, now: Instant) {
+        if self.next_expiry > now {
+            return;
+        }
+        let is_expired = |slot: &Slot| {
+            slot.expiry <= now && slot.transfer.as_ref().is_none_or(|transfer| !transfer.is_started)
+        };
+        let keys =
+            Vec::from_iter(self.slots.iter().filter(|(_, slot)| is_expired(slot)).map(|(key, _)| *key));
+        keys.into_iter().for_each(|key| _ = self.remove_slot(key));
+        let expiries = self.slots.values().map(|slot| slot.expiry);
+        self.next_expiry = expiries.filter(|expiry| *expiry > now).min().unwrap_or(Instant::NEVER);
     }
 
     /// Removes the oldest slot of the lowest priority.
@@ -226,7 +259,7 @@ impl Outbox {
     fn promote_successor(&mut self, key: SlotKey) {
         let Some(slot) = self.slots.get_mut(&key) else { return };
         if let Some(successor) = slot.successor.take() {
-            self.pending_bytes -= slot.message.len();
+            self.pending_bytes[slot.priority as usize] -= slot.message.len();
             (slot.message, slot.priority) = successor;
         }
         let Some(transfer) = slot.transfer.take() else { return self.start_transfer(key) };
@@ -280,7 +313,10 @@ impl Outbox {
     pub fn remove_slot(&mut self, key: SlotKey) -> Option<Arc<[u8]>> {
         let mut slot = self.slots.remove(&key)?;
         slot.move_to_queue(key, None, &mut self.queues);
-        self.pending_bytes -= slot.count_bytes();
+        self.pending_bytes[slot.priority as usize] -= slot.message.len();
+        if let Some((message, priority)) = &slot.successor {
+            self.pending_bytes[*priority as usize] -= message.len();
+        }
         self.release_lane(slot.transfer.as_ref().and_then(|transfer| transfer.lane));
         if self.slots.is_empty() {
             // An emptied map keeps its root node, which would be most of an idle link's memory.

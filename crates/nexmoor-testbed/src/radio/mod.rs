@@ -112,6 +112,13 @@ impl DeviceRadio {
         }
     }
 
+    /// Replaces the loss and the delay of the frames to `neighbor`.
+    pub fn set_link_quality(&mut self, neighbor: NodeId, loss: f64, delay_s: f64) {
+        for link in self.links.iter_mut().filter(|link| link.neighbor == neighbor) {
+            (link.loss, link.delay_s) = (loss, delay_s);
+        }
+    }
+
     /// Returns a radio with the manifest's profile, no links and no faults.
     pub fn without_links(mesh: &Mesh, node: NodeId, seed: u64) -> Self {
         Self {

@@ -38,7 +38,8 @@ fn list_nodes_by_distance(generator: &mut Generator, scenario: &Scenario) -> Vec
         neighbors[second.to_index()].push(first.0);
     }
     let source = generator.random_range(0..neighbors.len() as u32);
-    let (mut is_listed, mut queue, mut nodes) = (vec![false; neighbors.len()], VecDeque::from([source]), Vec::new());
+    let (mut is_listed, mut queue, mut nodes) =
+        (vec![false; neighbors.len()], VecDeque::from([source]), Vec::new());
     while let Some(node) = queue.pop_front() {
         if !std::mem::replace(&mut is_listed[node as usize], true) {
             nodes.push(node);
@@ -54,7 +55,10 @@ fn add_frequent_readings(generator: &mut Generator, scenario: &mut Scenario, int
     for reading in scenario.readings.clone() {
         let (cycle_start_s, step_s) = (reading.cycle as f64 * period_s, generator.random_range(10.0..60.0));
         let times_s = (1..).map(|index| cycle_start_s + window_s + f64::from(index) * step_s);
-        for at_s in times_s.take_while(|at_s| *at_s < cycle_start_s + period_s).filter(|at_s| interval_s.contains(at_s)) {
+        for at_s in times_s
+            .take_while(|at_s| *at_s < cycle_start_s + period_s)
+            .filter(|at_s| interval_s.contains(at_s))
+        {
             let mut values = reading.values.clone();
             values[0] *= generator.random_range(0.9..1.0);
             scenario.readings.push(Reading { at_s: Some(at_s), values, ..reading });
@@ -79,12 +83,16 @@ impl Disturbance {
         mut scenario: Scenario,
         interval_s: Range<f64>,
     ) -> Scenario {
-        let (mut nodes, Range { start: start_s, end: end_s }) = (list_nodes_by_distance(generator, &scenario), interval_s);
+        let (mut nodes, Range { start: start_s, end: end_s }) =
+            (list_nodes_by_distance(generator, &scenario), interval_s);
         let node_count = nodes.len();
-        let mut draw_count = |shares: Range<f64>| (generator.random_range(shares) * node_count as f64).ceil() as usize;
+        let mut draw_count =
+            |shares: Range<f64>| (generator.random_range(shares) * node_count as f64).ceil() as usize;
         let mut faults = Vec::new();
         match self {
-            Self::RadioOutage => faults.push(Fault::new(FaultKind::Loss { probability: 1.0 }, nodes, start_s, end_s)),
+            Self::RadioOutage => {
+                faults.push(Fault::new(FaultKind::Loss { probability: 1.0 }, nodes, start_s, end_s))
+            }
             Self::GradualRejoin => {
                 let count = draw_count(0.3..1.0);
                 nodes.shuffle(generator);
@@ -99,11 +107,17 @@ impl Disturbance {
             }
             Self::FlappingPartition => {
                 let (near, far) = nodes.split_at(draw_count(0.2..0.5));
-                let sides = Vec::from([near, far].map(|side| Vec::from_iter(side.iter().copied().map(NodeId))));
+                let sides =
+                    Vec::from([near, far].map(|side| Vec::from_iter(side.iter().copied().map(NodeId))));
                 let mut until_s = end_s;
                 while until_s > start_s {
                     let at_s = start_s.max(until_s - generator.random_range(5.0..90.0));
-                    faults.push(Fault::new(FaultKind::Partition { sides: sides.clone(), one_way: false }, [], at_s, until_s));
+                    faults.push(Fault::new(
+                        FaultKind::Partition { sides: sides.clone(), one_way: false },
+                        [],
+                        at_s,
+                        until_s,
+                    ));
                     until_s = at_s - generator.random_range(5.0..60.0);
                 }
             }

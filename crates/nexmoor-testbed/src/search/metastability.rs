@@ -55,15 +55,19 @@ impl CycleCost {
             HistoryEvent::Answer(answer) => Some(answer),
             _ => None,
         });
-        let (last_stage_index, mut times_s) = (mesh.get_manifest().workflow.stages.len() - 1, BTreeMap::new());
+        let (last_stage_index, mut times_s) =
+            (mesh.get_manifest().workflow.stages.len() - 1, BTreeMap::new());
         for answer in answers.chain(&late_bindings).filter(|answer| {
-            answer.is_settled() && answer.stage_index == last_stage_index && answer.binding_cycle == Some(cycle as _)
+            answer.is_settled()
+                && answer.stage_index == last_stage_index
+                && answer.binding_cycle == Some(cycle as _)
         }) {
             let time_s = times_s.entry(answer.node).or_insert(answer.time_s);
             *time_s = answer.time_s.min(*time_s);
         }
         let unsettled_count = mesh.get_node_count() - times_s.len();
-        let last_time_s = if unsettled_count > 0 { f64::INFINITY } else { times_s.into_values().fold(0.0, f64::max) };
+        let last_time_s =
+            if unsettled_count > 0 { f64::INFINITY } else { times_s.into_values().fold(0.0, f64::max) };
         Self {
             settle_s: last_time_s - start_s - scenario.get_input_window_s(),
             unsettled_count,
@@ -114,16 +118,22 @@ impl MetastabilityCase {
     pub fn generate(seed: u64, max_node_count: usize) -> Result<Self, PlanError> {
         let generator = &mut create_generator(seed, "metastability", 0);
         let disturbance = Disturbance::ALL[(seed % Disturbance::ALL.len() as u64) as usize];
-        let (medium, mac_retry_count, frame_overhead_bytes, cpu_profile) = HARDWARE[(seed % HARDWARE.len() as u64) as usize];
+        let (medium, mac_retry_count, frame_overhead_bytes, cpu_profile) =
+            HARDWARE[(seed % HARDWARE.len() as u64) as usize];
         let size_ratio = (max_node_count as f64 / Self::MIN_NODE_COUNT as f64).max(1.0);
-        let node_count = (Self::MIN_NODE_COUNT as f64 * libm::pow(size_ratio, generator.random())).round() as usize;
+        let node_count =
+            (Self::MIN_NODE_COUNT as f64 * libm::pow(size_ratio, generator.random())).round() as usize;
         let topology = *TOPOLOGIES.choose(generator).expect("`TOPOLOGIES` is not empty");
         let options = GenerateOptions::new(Kind::Calm, node_count, seed);
         let start_s = options.cycle_duration_s * generator.random_range(1.0..2.0);
         let end_s = start_s + options.cycle_duration_s * generator.random_range(DURATION_CYCLES);
         let cycle_count = (end_s / options.cycle_duration_s).ceil() as usize + 2;
-        let mut undisturbed =
-            generate_scenario(&GenerateOptions { topology: Some(topology), cycle_count, cpu_profile, ..options })?;
+        let mut undisturbed = generate_scenario(&GenerateOptions {
+            topology: Some(topology),
+            cycle_count,
+            cpu_profile,
+            ..options
+        })?;
         undisturbed.deployment.radio =
             Radio { medium, mac_retry_count, frame_overhead_bytes, ..undisturbed.deployment.radio };
         let disturbed = disturbance.apply_to_scenario(generator, undisturbed.clone(), start_s..end_s);
@@ -131,7 +141,10 @@ impl MetastabilityCase {
     }
 
     fn start_simulation(&self, scenario: &Scenario) -> Result<Simulation, PlanError> {
-        Simulation::with_options(scenario, SimulationOptions { panics_on_violation: false, ..SimulationOptions::new(self.seed) })
+        Simulation::with_options(
+            scenario,
+            SimulationOptions { panics_on_violation: false, ..SimulationOptions::new(self.seed) },
+        )
     }
 
     /// Runs the case, checks the safety rules, and compares its last cycle with the undisturbed ones.
@@ -141,7 +154,8 @@ impl MetastabilityCase {
     }
 
     fn compare_runs(&self) -> Result<(), Failure> {
-        let (mut simulation, last_cycle) = (self.start_simulation(&self.disturbed)?, self.disturbed.cycle_count - 1);
+        let (mut simulation, last_cycle) =
+            (self.start_simulation(&self.disturbed)?, self.disturbed.cycle_count - 1);
         let cost = CycleCost::measure_cycle(&mut simulation, &self.disturbed, last_cycle);
         simulation.abandon_submissions();
         check_safety(&self.disturbed, &simulation)?;
@@ -154,7 +168,10 @@ impl MetastabilityCase {
             }
             references.push(reference.to_string());
         }
-        let message = format!("{self}: cycle {last_cycle} has {cost}; undisturbed cycles have {}", references.join(", "));
+        let message = format!(
+            "{self}: cycle {last_cycle} has {cost}; undisturbed cycles have {}",
+            references.join(", ")
+        );
         Err(Failure::new(FailureKind::Metastable, message))
     }
 }
@@ -162,7 +179,8 @@ impl MetastabilityCase {
 impl fmt::Display for MetastabilityCase {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { topology, disturbance, interval_s: Range { start, end }, disturbed, .. } = self;
-        let (Radio { medium, mac_retry_count, .. }, node_count) = (disturbed.deployment.radio, disturbed.get_node_count());
+        let (Radio { medium, mac_retry_count, .. }, node_count) =
+            (disturbed.deployment.radio, disturbed.get_node_count());
         write!(
             formatter,
             "{disturbance:?} from {start:.0} to {end:.0} s, on {node_count} devices ({topology:?}, {medium:?}, {mac_retry_count} MAC retries)"

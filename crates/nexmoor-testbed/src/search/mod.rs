@@ -86,23 +86,22 @@ fn list_late_bindings(simulation: &Simulation) -> Vec<AnswerEvent> {
 
 /// Returns the first violation that the monitors or the history checker find in a run of `scenario`.
 fn check_safety(scenario: &Scenario, simulation: &Simulation) -> Result<(), Failure> {
-        if let Some(violation) = simulation.get_violations().first() {
-            return Err(Failure::new(FailureKind::Monitor, violation));
-        }
-        let options = CheckOptions::for_safety_only();
-        let check_events = |events: &[HistoryEvent], ignored_rules: &[Rule]| {
-            let report = check_history(scenario, events, &options)
-                .map_err(|error| Failure::new(FailureKind::Error, error))?;
-            let violation =
-                report.violations.iter().find(|violation| !ignored_rules.contains(&violation.rule));
-            violation.map_or(Ok(()), |violation| {
-                Err(Failure::new(FailureKind::History(violation.rule), &violation.message))
-            })
-        };
-        check_events(simulation.get_history(), &[])?;
-        let late_bindings = list_late_bindings(simulation).into_iter().map(HistoryEvent::Answer);
-        let events = Vec::from_iter(simulation.get_history().iter().cloned().chain(late_bindings));
-        check_events(&events, &[Rule::RoundOrder, Rule::UpstreamOrder])
+    if let Some(violation) = simulation.get_violations().first() {
+        return Err(Failure::new(FailureKind::Monitor, violation));
+    }
+    let options = CheckOptions::for_safety_only();
+    let check_events = |events: &[HistoryEvent], ignored_rules: &[Rule]| {
+        let report = check_history(scenario, events, &options)
+            .map_err(|error| Failure::new(FailureKind::Error, error))?;
+        let violation = report.violations.iter().find(|violation| !ignored_rules.contains(&violation.rule));
+        violation.map_or(Ok(()), |violation| {
+            Err(Failure::new(FailureKind::History(violation.rule), &violation.message))
+        })
+    };
+    check_events(simulation.get_history(), &[])?;
+    let late_bindings = list_late_bindings(simulation).into_iter().map(HistoryEvent::Answer);
+    let events = Vec::from_iter(simulation.get_history().iter().cloned().chain(late_bindings));
+    check_events(&events, &[Rule::RoundOrder, Rule::UpstreamOrder])
 }
 
 impl Case {

@@ -105,6 +105,7 @@ impl LinkMesh {
                     public_key: manifest.devices[neighbor.node.to_index()].link_key,
                     expected_delay: Duration::from_secs_f32(link.delay_ms / 1e3),
                     expected_loss: link.loss,
+                    hidden_count: plan.mesh.count_hidden_senders(node, neighbor.node),
                 }
             });
             let mut device_radio = DeviceRadio::new(&plan.mesh, node, seed);

@@ -96,7 +96,12 @@ fn lane_refuses_a_message_beyond_its_capacity() {
 
 #[test]
 fn invalid_peer_configuration_leaves_the_peer_unresponsive() {
-    let config = PeerConfig { public_key: [0; 32], expected_delay: Duration::MAX, expected_loss: f32::NAN };
+    let config = PeerConfig {
+        public_key: [0; 32],
+        expected_delay: Duration::MAX,
+        expected_loss: f32::NAN,
+        hidden_count: u8::MAX,
+    };
     let seed = Random::new(0).draw_bytes(32).try_into().unwrap();
     let mut links = Links::new(HEADLINE_RADIO, [1; 32], &[config], seed, Instant(0));
     let event = (0..100).find_map(|_| {

@@ -99,6 +99,7 @@ impl Network {
                 .map(|edge| (edge.0 + edge.1 - node, edge.2))
                 .unzip();
             let create_config = |(neighbor, loss): (&usize, &f64)| PeerConfig {
+                hidden_count: 0,
                 public_key: derive_link_public_key(&get_secret(*neighbor)),
                 expected_delay: DELAY,
                 expected_loss: *loss as f32,

@@ -8,6 +8,7 @@ use crate::Instant;
 use crate::environment::Environment;
 use crate::runtime::Runtime;
 use crate::time::Duration;
+use crate::transport::MAX_EXCUSED_CYCLE_COUNT;
 use crate::wire::RoundHeader;
 
 /// Leaders stay named for this many timely cycles. It doubles whenever they miss the first cycle after their return.
@@ -26,6 +27,8 @@ struct DueCycle {
     proposer_mask: u16,
     site_leader_mask: u16,
     is_timely: bool,
+    /// Whether long queues were reported while it was due.
+    is_congested: bool,
 }
 
 #[derive(Default)]
@@ -33,6 +36,8 @@ pub(crate) struct LeaderMonitor {
     due: Option<DueCycle>,
     /// The cycles that have been missed in a row, and when the first of them was due.
     misses: Option<(u32, Instant)>,
+    /// The missed cycles since the latest timely one that congestion explains, and that are not in `misses`.
+    excused_count: u32,
     /// The number of `misses` at the latest demotion.
     judged_miss_count: u32,
     /// The timely cycles until the demotion ends.
@@ -98,13 +103,18 @@ impl LeaderMonitor {
     fn judge_cycle(&mut self, runtime: &mut Runtime, ended: &DueCycle) {
         let (environment, neighbors) = (&mut runtime.environment, &mut runtime.transport.forwarder.neighbors);
         if ended.is_timely {
-            (self.misses, self.judged_miss_count) = (None, 0);
+            (self.misses, self.judged_miss_count, self.excused_count) = (None, 0, 0);
             match self.remaining_cycle_count {
                 0 => self.doubling_count = 0,
                 1 => neighbors.set_demoted_mask(environment, 0),
                 _ => {}
             }
             self.remaining_cycle_count = self.remaining_cycle_count.saturating_sub(1);
+            return;
+        }
+        // Another leader would have met the same queues, and is farther from the center.
+        if ended.is_congested && self.excused_count < MAX_EXCUSED_CYCLE_COUNT {
+            self.excused_count += 1;
             return;
         }
         let (miss_count, start) = self.misses.get_or_insert((0, ended.start));
@@ -146,7 +156,9 @@ impl LeaderMonitor {
                 proposer_mask: compute_proposer_mask(runtime),
                 site_leader_mask: compute_site_leader_mask(runtime),
                 is_timely: false,
+                is_congested: false,
             });
+            due.is_congested |= environment.is_congested();
             due.is_timely = due.is_timely || (now <= due.end && is_served(runtime, outcomes));
         }
     }

@@ -19,7 +19,7 @@ use crate::wire::{
 };
 use crate::{Instant, Mesh, NodeId, Round, ZoneId};
 
-/// The devices around the candidates of which the absent ones are probed with them.
+/// The devices around the candidates of which the absent and unreachable ones are probed with them.
 const NEARBY_NODE_COUNT: usize = 128;
 
 /// Returns the devices that enough members of `root` have reported for `round`. The signatures are not verified here.
@@ -95,6 +95,8 @@ pub(crate) struct FailureDetector {
     prober: Prober,
     /// The devices that a repair would make members once they answer, and the round that decided the configuration to be repaired.
     candidates: (Round, BTreeSet<NodeId>),
+    /// Those of `candidates` that were unreachable in the previous pass.
+    unreachable_candidates: NodeSet,
     /// The latest report of each root member for the next round.
     reports: BTreeMap<NodeId, Arc<Signed<FailureReport>>>,
     findings: Findings,
@@ -247,10 +249,15 @@ impl FailureDetector {
             && next != *configuration
             && next != compute_repair(&NodeSet::default(), &present).configuration;
         if unconfirmed.iter().any(|node| !self.candidates.1.contains(node)) {
-            // The absent devices around a dead candidate would come next, one timeout after another.
+            // The unreachable devices around a dead candidate would come next, one timeout after another. Reachable ones
+            // are not added: their replies would delay other replies, and each late reply would add further candidates.
             let sources = unconfirmed.iter().copied().filter(is_silent).map(|node| (node, 0));
             let search = PathSearch::new(mesh, sources, |neighbor| Some(neighbor.cost_us.into()));
-            let is_new = |node: &NodeId| is_silent(node) && !self.candidates.1.contains(node);
+            let is_new = |node: &NodeId| {
+                is_silent(node)
+                    && !self.candidates.1.contains(node)
+                    && !runtime.transport.is_reachable(&runtime.environment, *node)
+            };
             let nearby = Vec::from_iter(
                 search.map(|(node, _)| node).take(NEARBY_NODE_COUNT).filter(is_new).take(MAX_ADDED_COUNT),
             );
@@ -298,12 +305,15 @@ impl FailureDetector {
             previous.get_header().is_some_and(|header| header.membership.suspended.contains(*node))
         };
         let reserves = configuration.council.members.iter().copied().filter(is_suspended);
-        let suspects = members
-            .filter(is_silent)
-            .chain(reserves)
-            .chain(stalled)
-            .chain(self.candidates.1.iter().copied())
-            .collect();
+        // A candidate that becomes reachable is dropped. `update_forecast` adds it again if a repair still selects it.
+        let is_reachable = |node: &NodeId| runtime.transport.is_reachable(&runtime.environment, *node);
+        self.candidates.1.retain(|node| !(self.unreachable_candidates.contains(*node) && is_reachable(node)));
+        self.unreachable_candidates =
+            self.candidates.1.iter().copied().filter(|node| !is_reachable(node)).collect();
+        // Long queues explain the silence of a reachable device, and its replies to every root member would lengthen them.
+        let is_suspect = |node: &NodeId| !runtime.environment.is_congested() || !is_reachable(node);
+        let unheard = members.filter(is_silent).chain(reserves).chain(self.candidates.1.iter().copied());
+        let suspects = unheard.filter(is_suspect).chain(stalled).collect();
         let has_results = self.prober.poll_probes(runtime, ProbeTarget::AbsentMembers, &suspects, usize::MAX);
         self.request_reports(runtime, root);
 

@@ -77,6 +77,7 @@ fn measure_fetch_flood(trail: &[u8]) -> u64 {
         trail: trail.into(),
         failed_links: Vec::new(),
         is_repetition: true,
+        queueing_delay_s: 0,
         item: Item::FetchOutcome { held: [None; 2] },
     });
     let earlier_bytes = count_bytes(&simulation);

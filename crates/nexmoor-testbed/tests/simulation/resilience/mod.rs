@@ -13,6 +13,7 @@ mod inputs;
 mod labels;
 mod lasting_failures;
 mod leaders;
+mod metastability;
 mod missing_devices;
 mod overload;
 mod recovery;

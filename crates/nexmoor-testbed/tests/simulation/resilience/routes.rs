@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use nexmoor_core::NodeId;
 use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::search::CycleCost;
 use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
-use super::create_scenario;
+use super::{PERIOD_S, assert_total, create_scenario, start_settled_mesh};
 
 const NODE_COUNT: u32 = 90;
 
@@ -73,5 +74,41 @@ fn no_link_is_idle_for_as_long_as_wisun_remembers_a_neighbor() {
     for _ in 0..4 {
         assert!(simulation.wait_until(2200.0, |_| has_sent.load(Ordering::Relaxed)));
         has_sent.store(false, Ordering::Relaxed);
+    }
+}
+
+/// Returns the longer time of cycles 2 and 3 on a ring, after a link of the proposer has got `loss` and `delay_s` in cycle 1.
+fn measure_ring_with_changed_link(loss: f64, delay_s: f64) -> f64 {
+    let ring = create_scenario(24, (0..24).map(|node| (node, (node + 1) % 24)));
+    let scenario =
+        (1..4).fold(ring, |scenario, cycle| scenario.add_readings(cycle, |_| vec![1.0 + cycle as f64]));
+    let mut simulation = start_settled_mesh(&scenario);
+    let proposer = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    simulation.run_until(PERIOD_S);
+    simulation.set_link_quality([proposer, NodeId((proposer.0 + 1) % 24)], loss, delay_s);
+    let costs = [2, 3].map(|cycle| CycleCost::measure_cycle(&mut simulation, &scenario, cycle));
+    costs[0].settle_s.max(costs[1].settle_s)
+}
+
+#[test]
+fn a_poor_link_costs_little_more_than_a_dead_one() {
+    let dead_s = measure_ring_with_changed_link(1.0, 0.03);
+    for (loss, delay_s) in [(0.7, 0.5), (0.2, 1.5)] {
+        let poor_s = measure_ring_with_changed_link(loss, delay_s);
+        assert!(
+            poor_s < dead_s * 1.25,
+            "loss {loss}, delay_s {delay_s}: {poor_s:.1} s, and {dead_s:.1} s if dead"
+        );
+    }
+}
+
+#[test]
+fn a_poor_link_without_a_detour_cuts_nobody_off() {
+    let mut simulation = start_settled_mesh(&create_scenario(8, (0..7).map(|node| (node, node + 1))));
+    simulation.set_link_quality([NodeId(5), NodeId(6)], 0.2, 1.0);
+    for value in [2.0, 3.0, 4.0] {
+        simulation.run_for(30.0);
+        simulation.submit_input(NodeId(7), &[value]).unwrap();
+        assert_total(&mut simulation, 0..8, 7.0 + value);
     }
 }

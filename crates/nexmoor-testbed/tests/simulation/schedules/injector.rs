@@ -47,7 +47,14 @@ impl OutboundFilter for Injector {
         let Message::Command(_) = message else { return vec![message] };
         let wrap_item = |(_, item)| {
             let (route, trail, failed_links) = (vec![DIRECT_ROUTE], Vec::new(), Vec::new());
-            Message::Routed(Envelope { route, trail, failed_links, is_repetition: false, item })
+            Message::Routed(Envelope {
+                route,
+                trail,
+                failed_links,
+                is_repetition: false,
+                queueing_delay_s: 0,
+                item,
+            })
         };
         let mut queue = self.queue.lock().unwrap();
         queue.extract_if(.., |(target, _)| *target == neighbor).map(wrap_item).chain([message]).collect()

@@ -63,7 +63,8 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
-    let (start, Arguments { seeds, threads, minimize, large, metastable, max_nodes }) = (Instant::now(), arguments);
+    let (start, Arguments { seeds, threads, minimize, large, metastable, max_nodes }) =
+        (Instant::now(), arguments);
     let size = if large { MeshSize::Large } else { MeshSize::Small };
     let replay_options = match (metastable, large) {
         (true, _) => format!("--metastable --max-nodes {max_nodes}"),
@@ -94,7 +95,8 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
                 let case = minimize.then(|| Case::generate(seed, size).ok()).flatten();
                 let minimal_schedule = case.map(|case| case.minimize_schedule(failure.kind).to_string());
                 let report = FailureReport { seed, failure, minimal_schedule };
-                progress.suspend(|| context.print_result(&report, || format_failure(&report, &replay_options)))?;
+                progress
+                    .suspend(|| context.print_result(&report, || format_failure(&report, &replay_options)))?;
             }
             progress.inc(1);
         }

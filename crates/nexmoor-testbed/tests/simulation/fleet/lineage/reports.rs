@@ -74,6 +74,7 @@ fn a_wiped_member_does_not_vote_for_a_replayed_succession_of_an_epoch() {
                         trail,
                         failed_links,
                         is_repetition: false,
+                        queueing_delay_s: 0,
                         item: item.clone(),
                     })
                 };

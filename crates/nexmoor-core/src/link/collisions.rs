@@ -1,0 +1,102 @@
+//! Keeps hidden terminals from jamming a receiver.
+//!
+//! Under MAC retries, two senders that do not hear each other repeat their frames together until both have used every attempt, and any frame
+//! that arrives meanwhile joins them. [`DeviceWindow`] keeps a device from making its own neighbors answer at once, and
+//! [`CollisionBackoff`] separates senders that have collided. See `journal/decisions/hidden-terminals.md`.
+
+use alloc::vec::Vec;
+
+use crate::time::{Duration, Instant};
+
+/// The unacknowledged data frames of all links together. A frame counts only for a limited time, so that a dead or slow
+/// neighbor cannot keep the others waiting.
+#[derive(Default)]
+pub(super) struct DeviceWindow {
+    /// The peer index, the number and the expiry of each frame.
+    frames: Vec<(usize, u64, Instant)>,
+}
+
+impl DeviceWindow {
+    pub fn get_frame_count(&self) -> usize {
+        self.frames.len()
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.frames.iter().map(|(_, _, expiry)| *expiry).min()
+    }
+
+    pub fn record_frame(&mut self, peer: usize, number: u64, expiry: Instant) {
+        self.frames.push((peer, number, expiry));
+    }
+
+    /// Removes the frames to `peer` up to the acknowledged number `largest`.
+    pub fn record_ack(&mut self, peer: usize, largest: u64) {
+        self.frames.retain(|(other, number, _)| *other != peer || *number > largest);
+    }
+
+    pub fn expire_frames(&mut self, now: Instant) {
+        self.frames.retain(|(_, _, expiry)| *expiry > now);
+    }
+}
+
+/// Binary exponential backoff of one link's data, probes and handshakes. Every timeout counts as a collision, so it
+/// applies only under MAC retries, which hide random loss, and during congestion.
+pub(super) struct CollisionBackoff {
+    /// [`PeerConfig::hidden_count`](super::PeerConfig::hidden_count), which limits `contender_count`.
+    pub hidden_count: u8,
+    /// The assumed number of senders that compete for the peer.
+    contender_count: u8,
+    /// Until this time, the link only answers the peer's frames.
+    pub pause_end: Option<Instant>,
+}
+
+impl CollisionBackoff {
+    pub fn new(hidden_count: u8) -> Self {
+        Self { hidden_count, contender_count: 0, pause_end: None }
+    }
+
+    /// Starts a pause whose mean is one `collision_time` for each contender. `fraction` is a uniform sample of [0, 1).
+    pub fn record_timeout(&mut self, now: Instant, collision_time: Duration, fraction: f32) {
+        self.contender_count =
+            self.contender_count.saturating_mul(2).saturating_add(1).min(self.hidden_count);
+        let pause = collision_time.mul_f32(2.0 * fraction * f32::from(self.contender_count));
+        self.pause_end = self.pause_end.max((!pause.is_zero()).then(|| now + pause));
+    }
+
+    /// Shrinks the range of the next pause. It is not reset, since the other senders are still waiting.
+    pub fn record_ack(&mut self) {
+        self.contender_count = (u16::from(self.contender_count) * 7 / 10) as u8;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_pause_doubles_up_to_the_number_of_hidden_senders() {
+        let measure_pauses_s = |backoff: &mut CollisionBackoff| {
+            [(); 5].map(|()| {
+                backoff.record_timeout(Instant(0), Duration::from_secs(1), 0.5);
+                backoff.pause_end.take().map_or(0, |end| (end - Instant(0)).as_secs())
+            })
+        };
+        let mut backoff = CollisionBackoff::new(11);
+        assert_eq!(measure_pauses_s(&mut backoff), [1, 3, 7, 11, 11]);
+        (0..2).for_each(|_| backoff.record_ack());
+        assert_eq!(measure_pauses_s(&mut backoff)[0], 9);
+        assert_eq!(measure_pauses_s(&mut CollisionBackoff::new(0)), [0; 5]);
+    }
+
+    #[test]
+    fn a_frame_leaves_the_window_with_its_acknowledgment_or_its_expiry() {
+        let mut window = DeviceWindow::default();
+        [(0, 7, 10), (0, 8, 20), (1, 3, 30)]
+            .into_iter()
+            .for_each(|(peer, number, expiry)| window.record_frame(peer, number, Instant(expiry)));
+        window.record_ack(0, 7);
+        assert_eq!((window.get_frame_count(), window.get_deadline()), (2, Some(Instant(20))));
+        window.expire_frames(Instant(20));
+        assert_eq!((window.get_frame_count(), window.get_deadline()), (1, Some(Instant(30))));
+    }
+}

@@ -1,0 +1,94 @@
+//! What this device knows of long queues, at itself and on the routes that it uses.
+//!
+//! A device with a long queue adds its delay to each envelope that it sends. So whoever waits for a reply can tell a
+//! congested route from a failed recipient, and adds neither repetitions nor stand-ins to that queue. The delay is not
+//! authenticated, so each of its effects is bounded. See `journal/decisions/metastable-failures.md`.
+
+use crate::Instant;
+use crate::time::Duration;
+use crate::wire::Envelope;
+
+/// A shorter queue is an ordinary burst, whatever the timeouts.
+const MIN_QUEUEING_DELAY: Duration = Duration::from_secs(2);
+/// A reply can wait this many times the reported delay: it crosses the queue twice, and short messages drain more slowly
+/// than their bytes predict.
+const ALLOWANCE_FACTOR: u32 = 4;
+/// For this many cycles in a row, congestion excuses a leader that makes no progress. A corrupt one may feign it.
+pub(crate) const MAX_EXCUSED_CYCLE_COUNT: u32 = 4;
+
+pub(crate) struct Congestion {
+    /// The longest allowance. One report counts for twice as long.
+    max_allowance: Duration,
+    /// The delay of this device's own queue, or 0 if that is short.
+    own_delay_s: u8,
+    /// When the longest reported delay has passed [`ALLOWANCE_FACTOR`] times.
+    end: Instant,
+}
+
+impl Congestion {
+    pub fn new(max_allowance: Duration) -> Self {
+        Self { max_allowance, own_delay_s: 0, end: Instant::default() }
+    }
+
+    /// Records that this device needs `drain_time` to send what it holds. The timeouts allow for `planned_delay`.
+    pub fn record_own_queue(&mut self, now: Instant, drain_time: Duration, planned_delay: Duration) {
+        let delay_s = drain_time.as_secs().min(Envelope::MAX_QUEUEING_DELAY_S.into()) as u8;
+        self.own_delay_s = if drain_time > planned_delay.max(MIN_QUEUEING_DELAY) { delay_s } else { 0 };
+        self.record_delay(now, self.own_delay_s);
+    }
+
+    /// Records the [`Envelope::queueing_delay_s`] of an envelope that has reached this device.
+    pub fn record_delay(&mut self, now: Instant, delay_s: u8) {
+        if delay_s > 0 {
+            let duration = Duration::from_secs(delay_s.into()) * ALLOWANCE_FACTOR;
+            self.end = self.end.max(now + duration.min(self.max_allowance * 2));
+        }
+    }
+
+    /// Returns the [`Envelope::queueing_delay_s`] with which an envelope leaves that had `delay_s`.
+    pub fn add_own_delay(&self, delay_s: u8) -> u8 {
+        delay_s.saturating_add(self.own_delay_s).min(Envelope::MAX_QUEUEING_DELAY_S)
+    }
+
+    pub fn is_active(&self, now: Instant) -> bool {
+        now < self.end
+    }
+
+    /// Returns how much longer than planned a reply may take. It shrinks as the queue drains.
+    pub fn get_allowance(&self, now: Instant) -> Duration {
+        (self.end - now).min(self.max_allowance)
+    }
+
+    /// Returns since when a wait that began at `start` is evidence of a failure: from the end of the congestion, but at
+    /// most [`MAX_EXCUSED_CYCLE_COUNT`] times `cycle_time` later.
+    pub fn excuse_wait(&self, start: Instant, cycle_time: Duration) -> Instant {
+        self.end.clamp(start, start + cycle_time.saturating_mul(MAX_EXCUSED_CYCLE_COUNT))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn only_a_queue_beyond_the_planned_delay_is_reported() {
+        let (mut congestion, now) = (Congestion::new(SECOND * 60), Instant(0));
+        congestion.record_own_queue(now, SECOND * 4, SECOND * 5);
+        assert_eq!((congestion.add_own_delay(3), congestion.is_active(now)), (3, false));
+        congestion.record_own_queue(now, SECOND * 6, SECOND * 5);
+        assert_eq!((congestion.add_own_delay(3), congestion.is_active(now)), (9, true));
+        assert_eq!(congestion.get_allowance(now + SECOND * 4), SECOND * 20);
+        assert!(!congestion.is_active(now + SECOND * 24));
+    }
+
+    #[test]
+    fn a_feigned_delay_has_bounded_effects() {
+        let (mut congestion, now) = (Congestion::new(SECOND * 10), Instant(0) + SECOND * 1000);
+        congestion.record_delay(now, Envelope::MAX_QUEUEING_DELAY_S);
+        assert_eq!(congestion.get_allowance(now), SECOND * 10);
+        assert!(!congestion.is_active(now + SECOND * 20));
+        assert_eq!(congestion.excuse_wait(Instant(0), SECOND * 60), Instant(0) + SECOND * 240);
+    }
+}
