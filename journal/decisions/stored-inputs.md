@@ -30,3 +30,5 @@ history 1 or a 200 in history 2. Our first guess was that an empty D escapes thi
 
 While that rule existed, the entry first kept only the start time of the newest disk. The model checker found that a record without an input raises that time, after which the same disk's
 input lost. The entry then also noted whether its input is from before that disk.
+
+The device no longer discards X. It reports a [conflict](input-losses.md#an-input-that-cannot-be-ordered).

@@ -363,7 +363,7 @@ impl Driver {
                 );
             }
             Event::StoredInputSuperseded => {
-                warn!("the decided input has replaced a stored input that was never acknowledged");
+                warn!("the decided input has replaced an earlier one on an old copy of the data directory");
                 self.submissions.is_input_superseded = true;
             }
             Event::StoredStateDamaged => {

@@ -31,7 +31,7 @@ pub fn explain_reason(reason: Reason) -> Explanation {
         ),
         Reason::MissingDevices => (
             "The missing devices may hold acknowledged inputs that no reachable device has, or too few devices are present.",
-            "Restore their power and radio, or drop their inputs with `nexmoor suspend DEVICE...` or \
+            "Restore their power and radio, submit again at those that report input_conflict, or drop their inputs with `nexmoor suspend DEVICE...` or \
              `nexmoor suspend --farm FARM`.",
         ),
         Reason::NoContributors => ("No device has an input.", "Submit an input with `nexmoor submit`."),
@@ -50,6 +50,11 @@ pub fn explain_reason(reason: Reason) -> Explanation {
         Reason::NewerInput => (
             "This device holds an input or a parameter that is newer than the answer.",
             "Wait for the next round, which includes it. The binding round of this cycle stays valid.",
+        ),
+        Reason::InputConflict => (
+            "Nothing shows whether the input on this device's disk or the one in the mesh is the latest, as after a \
+             restored disk or a new epoch.",
+            "Submit the current input again, or withdraw it with `nexmoor submit --delete`.",
         ),
         Reason::RoundOverdue => (
             "The next scheduled round is late, so this answer is out of date.",

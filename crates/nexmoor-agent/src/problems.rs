@@ -1,9 +1,11 @@
 //! The faults that an agent's status shows, each with its remedy.
 
+use nexmoor_core::Reason;
 use nexmoor_core::link::LINK_VERSION;
 use nexmoor_core::manifest::Workflow;
 
 use crate::DeviceName;
+use crate::explanation::explain_reason;
 use crate::types::{CommitteeReport, Problem, RefusalReport, StatusReport, UpdateReport};
 
 /// An input is stale after this many periods.
@@ -12,11 +14,19 @@ pub const STALE_PERIOD_COUNT: f64 = 3.0;
 /// Takes a problem's code, explanation and remedy.
 type ProblemSink<'a> = &'a mut dyn FnMut(&str, String, &str);
 
+/// What is wrong with the stored input, beyond what a [`StatusReport`] shows.
+#[derive(Clone, Copy)]
+pub(crate) struct InputFaults {
+    pub is_superseded: bool,
+    pub is_dropped: bool,
+    pub has_conflict: bool,
+}
+
 /// Lists the faults that the other fields of `status` show.
 pub(crate) fn find_problems(
     status: &StatusReport,
     workflow: &Workflow,
-    is_input_superseded: bool,
+    input_faults: InputFaults,
     awaited_devices: &[DeviceName],
     members_with_disk_faults: &[DeviceName],
 ) -> Vec<Problem> {
@@ -26,7 +36,7 @@ pub(crate) fn find_problems(
     };
     find_device_problems(status, &mut add_problem);
     find_neighbor_problems(status, &mut add_problem);
-    find_input_problems(status, workflow, &mut add_problem);
+    find_input_problems(status, workflow, input_faults, &mut add_problem);
     if !awaited_devices.is_empty() {
         let names = awaited_devices.iter().map(ToString::to_string).collect::<Vec<_>>().join(" ");
         add_problem(
@@ -46,18 +56,24 @@ pub(crate) fn find_problems(
             "Free disk space on them, make their data directories writable or replace their disks.",
         );
     }
-    if is_input_superseded {
-        add_problem(
-            "input_superseded",
-            "An input from before the restart was never acknowledged, and the acknowledged one has replaced it.".into(),
-            "Submit the current input again.",
-        );
-    }
     problems
 }
 
-fn find_input_problems(status: &StatusReport, workflow: &Workflow, add_problem: ProblemSink<'_>) {
+fn find_input_problems(
+    status: &StatusReport,
+    workflow: &Workflow,
+    faults: InputFaults,
+    add_problem: ProblemSink<'_>,
+) {
     const REMEDY: &str = "Check the sensor and the program that submits its readings.";
+    if faults.is_superseded {
+        add_problem(
+            "input_superseded",
+            "The data directory was an old copy, so the later input in the mesh has replaced its input."
+                .into(),
+            "Submit the current input again.",
+        );
+    }
     if let Some(RefusalReport { count, last_error }) = &status.refused_inputs {
         add_problem(
             "input_refused",
@@ -67,6 +83,15 @@ fn find_input_problems(status: &StatusReport, workflow: &Workflow, add_problem: 
     }
     let max_age_s = workflow.policy.max_input_age.map_or(f64::INFINITY, |age| age.as_secs_f64());
     match status.input_age_s {
+        _ if faults.has_conflict => {
+            let explanation = explain_reason(Reason::InputConflict);
+            add_problem("input_conflict", explanation.cause.into(), explanation.remedy);
+        }
+        _ if faults.is_dropped => add_problem(
+            "input_dropped",
+            "The stored input does not count, since it lacks a field of the running manifest or exceeds its limits.".into(),
+            "Submit a valid input, or plan the former limits again.",
+        ),
         Some(age_s) if age_s.floor() > max_age_s => add_problem(
             "input_expired",
             format!(

@@ -60,6 +60,8 @@ pub enum Reason {
     OutOfRange,
     /// The operator has yet to sign the parameters and the suspensions after an epoch.
     UnknownValues,
+    /// This device's stored input and the one in the log cannot be ordered, or the latter cannot be trusted.
+    InputConflict,
 }
 
 /// One stage's answer at one device. Its encoding is part of the archive's format, which stores the skipped fields once
@@ -90,10 +92,13 @@ pub struct Answer {
     pub excluded: Vec<NodeId>,
     /// The devices that the round still waits for, ascending.
     pub missing: Vec<NodeId>,
-    /// The devices that were silent, and whose inputs still count, ascending.
+    /// The devices that were silent, and whose inputs still count unless they are dropped, ascending.
     pub absent: Vec<NodeId>,
     /// The devices whose inputs the operator or `absence_timeout` has dropped, ascending.
     pub suspended: Vec<NodeId>,
+    /// The devices whose latest inputs have expired, or are refused by the manifest, ascending.
+    #[serde(skip)]
+    pub dropped: Vec<NodeId>,
     /// The value of each workflow parameter in this round.
     pub parameters: Vec<Option<f64>>,
     /// The hash of the records that the answer rests on.
@@ -127,6 +132,7 @@ impl Answer {
             missing: Vec::new(),
             absent: Vec::new(),
             suspended: Vec::new(),
+            dropped: Vec::new(),
             parameters: Vec::new(),
             records_digest: None,
             counted_input: None,

@@ -1,4 +1,4 @@
-# A stored input on a replaced disk is lost by a restart (open for an old copy)
+# A stored input on a replaced disk is lost by a restart
 
 **Found by** the audit, and reproduced by a model tester on running agents. A device on an empty or old disk stores an input (202) and restarts before a round confirms the boot. The table's older input wins.
 
@@ -21,3 +21,5 @@ On seven running agents, the input got a 202 and was lost before the fix. After 
 
 **Why an old copy stays open.** It equals an intact disk after a plain restart, which must give a 202 while it is cut off. The test is `known_issue_an_input_that_is_stored_on_an_old_disk_in_isolation_survives_a_restart`.
 The status shows `input_superseded`, so an application can submit again.
+
+**Closed.** The device now keeps both inputs and reports `input_conflict` (`an_input_that_is_stored_on_an_old_disk_in_isolation_survives_a_restart`). See [No input is dropped or guessed in silence](../../decisions/input-losses.md).

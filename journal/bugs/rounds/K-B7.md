@@ -1,4 +1,4 @@
-# A recovery trusts a table that only one disk holds (open)
+# A recovery trusts a table that only one disk holds
 
 **Found by.** The project itself: [Fleet changes](../../decisions/fleet-changes.md) or the manual listed it as a limit.
 
@@ -11,3 +11,5 @@
 **Test.** `known_issue_a_recovery_takes_an_input_that_only_one_corrupt_report_holds`.
 
 **A dropped attempt.** It marked an input that only one disk reports, and discarded it if the device's disk then showed another. A simulation without a corrupt device thereby lost an acknowledged input whose device returned on an old disk, although an epoch must keep every input that some disk holds.
+
+**Closed.** An input with fewer than `witness_count` holders is disputed, and only its device can settle it (`a_recovery_disputes_an_input_that_only_one_corrupt_report_holds`). See [No input is dropped or guessed in silence](../../decisions/input-losses.md).

@@ -1,4 +1,4 @@
-# A withheld table blocked an upgrade, and still blocks a recovery (partly open)
+# A withheld table blocked an upgrade, and still blocks a recovery
 
 **Found by.** The project itself: [Fleet changes](../../decisions/fleet-changes.md) or the manual listed it as a limit.
 
@@ -13,3 +13,5 @@
 **Test.** `an_upgrade_goes_on_without_a_replica_that_withholds_its_table`, and `known_issue_a_recovery_waits_for_a_table_that_one_report_lists`.
 
 **Cost.** A derivation that takes longer than a round timeout may start again with fewer reports.
+
+**Closed.** A recovery now goes on without such a table, and disputes every entry of its region (`a_recovery_goes_on_without_a_table_that_one_report_lists`). See [No input is dropped or guessed in silence](../../decisions/input-losses.md).

@@ -1,4 +1,4 @@
-# Partly open: a device was present without its first reading
+# A device was present without its first reading
 
 Found by a model tester at the first start of 40 and of 60 real agents with 10% loss. Three devices stored their only reading 2 to 3 s before the window's end. The binding round neither counted them nor listed them as `absent`.
 
@@ -13,3 +13,5 @@ The simulator shows that with a dropped record. Why the real records were late w
 
 **Open.** A running device that took no reading in the previous cycle is still present if its reading is lost, since congestion would otherwise make idle devices absent. See `known_issue_an_idle_device_is_present_although_its_first_reading_is_lost`.
 Listing those devices as `absent` too was a [failed attempt](second_reading_lost.md#failed-attempt-every-provisional-record-needs-a-successor).
+
+**Closed.** The idle device stays present, and its binding answer has `is_input_outdated` (`an_idle_device_is_present_and_reports_that_its_first_reading_is_lost`). See [No input is dropped or guessed in silence](../../decisions/input-losses.md).

@@ -65,3 +65,5 @@ But six other fault tests failed. In one a cycle had no binding round after a pa
 Not tried: a leader need not forward a final record that only repeats its predecessor, which would save a part of that time.
 
 The copies for former recipients [slowed `streaming`](streaming_regression.md).
+
+**Closed.** The round still lacks such a reading, and its device now says so in `is_input_outdated` (`misses_the_roll_call`, `takes_several_readings`). See [No input is dropped or guessed in silence](../../decisions/input-losses.md).

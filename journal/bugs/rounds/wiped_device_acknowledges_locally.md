@@ -1,4 +1,4 @@
-# A wiped device acknowledged under its installed manifest (open for a restored disk)
+# A wiped device acknowledged under its installed manifest
 
 A model tester found it on real agents.
 
@@ -23,3 +23,5 @@ A data directory that is restored from before the change still acknowledges. No 
 
 The disk is the same in both, and no frame arrives. The other devices cannot wait instead: they cannot tell the second history from a dead device, which must hold nobody back.
 `known_issue_a_restored_device_acknowledges_under_its_installed_plan_without_replicas` shows it. A copied first-start token is the same case.
+
+**Closed.** No plan changes `input_replicas` to or from 0 any more, so the second history cannot begin (`a_restored_device_acknowledges_under_no_former_rule_since_no_plan_changes_it`). See [No input is dropped or guessed in silence](../../decisions/input-losses.md).

@@ -52,6 +52,8 @@ class Answer:
     missing: list[DeviceName]
     absent: list[DeviceName]
     suspended: list[DeviceName]
+    dropped: list[DeviceName]
+    """The devices whose latest inputs have expired, or are refused by the manifest."""
     parameters: dict[str, float | None]
     records_digest: str | None
     last_settled: Self | None

@@ -124,7 +124,11 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
     report.problems = find_problems(
         &report,
         &mesh.get_manifest().workflow,
-        driver.submissions.is_input_superseded,
+        crate::problems::InputFaults {
+            is_superseded: driver.submissions.is_input_superseded,
+            is_dropped: status.is_input_dropped,
+            has_conflict: status.has_input_conflict,
+        },
         &DeviceName::from_nodes(mesh, &status.awaited_devices),
         &DeviceName::from_nodes(mesh, &status.members_with_disk_faults),
     );

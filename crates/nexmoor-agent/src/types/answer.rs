@@ -96,11 +96,14 @@ pub struct AnswerReport {
     pub excluded: Vec<DeviceName>,
     /// The devices that the round still waits for.
     pub missing: Vec<DeviceName>,
-    /// The devices that were silent. Their last acknowledged inputs count.
+    /// The devices that were silent. Their last acknowledged inputs count, unless they are `dropped`.
     pub absent: Vec<DeviceName>,
     /// The devices whose inputs the operator or `absence_timeout` has dropped.
     #[serde(default)]
     pub suspended: Vec<DeviceName>,
+    /// The devices whose latest inputs do not count, since they exceed `max_input_age` or the manifest refuses them.
+    #[serde(default)]
+    pub dropped: Vec<DeviceName>,
     /// The value of each parameter in this round.
     pub parameters: IndexMap<String, Option<f64>>,
     /// The hash of the records that the answer rests on.
@@ -146,6 +149,7 @@ impl AnswerReport {
             missing: DeviceName::from_nodes(mesh, &answer.missing),
             absent: DeviceName::from_nodes(mesh, &answer.absent),
             suspended: DeviceName::from_nodes(mesh, &answer.suspended),
+            dropped: DeviceName::from_nodes(mesh, &answer.dropped),
             parameters: parameters.collect(),
             records_digest: answer.records_digest.map(|digest| digest.to_string()),
             last_settled: None,

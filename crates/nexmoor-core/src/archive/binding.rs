@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::{Digest, decode_value, encode_value};
 use crate::wire::RecordVersion;
-use crate::{Answer, Mesh, Round};
+use crate::{Answer, Mesh, NodeId, Round};
 
 /// The answers of one binding round at this device.
 #[derive(Serialize, Deserialize)]
@@ -23,23 +23,28 @@ pub(super) struct StoredBinding {
 struct InputFields {
     counted_input: Option<Vec<f64>>,
     input_id: Option<RecordVersion>,
+    dropped: Vec<NodeId>,
 }
 
 /// Encodes the answer of each stage, and then their [`InputFields`].
 fn encode_answers(answers: &[Answer]) -> Vec<u8> {
-    let fields = answers
-        .first()
-        .cloned()
-        .map(|Answer { counted_input, input_id, .. }| InputFields { counted_input, input_id });
+    let fields = answers.first().cloned().map(|Answer { counted_input, input_id, dropped, .. }| {
+        InputFields { counted_input, input_id, dropped }
+    });
     encode_value(&(answers, fields.unwrap_or_default()))
 }
 
 /// Release 0.4.0 stored no [`InputFields`], so any stored input outdates its answers.
 fn decode_answers(bytes: &'static [u8]) -> Option<Vec<Answer>> {
     let (answers, rest): (Vec<Answer>, _) = postcard::take_from_bytes(bytes).ok()?;
-    let InputFields { counted_input, input_id } =
+    let InputFields { counted_input, input_id, dropped } =
         if rest.is_empty() { InputFields::default() } else { decode_value(rest)? };
-    let complete_answer = |answer| Answer { counted_input: counted_input.clone(), input_id, ..answer };
+    let complete_answer = |answer| Answer {
+        counted_input: counted_input.clone(),
+        input_id,
+        dropped: dropped.clone(),
+        ..answer
+    };
     Some(answers.into_iter().map(complete_answer).collect())
 }
 
@@ -88,6 +93,7 @@ mod tests {
         let plain = [0, 1].map(|stage_index| Answer::new(stage_index, Round(7), None));
         let answers = plain.clone().map(|answer| Answer {
             counted_input: Some(Vec::from([0.5])),
+            dropped: Vec::from([NodeId(4)]),
             input_id: Some(RecordVersion { sequence: 3, ..RecordVersion::default() }),
             ..answer
         });

@@ -8,8 +8,8 @@ use alloc::vec::Vec;
 
 use crate::crypto::Digest;
 use crate::table::{Entry, EntryInput, Table};
-use crate::wire::{Agreement, Boot, CarriedTable, Copies, DerivationPlan};
-use crate::{Mesh, NodeId, Round, ZoneId};
+use crate::wire::{Agreement, Boot, CarriedTable, Copies, DerivationPlan, RecordVersion};
+use crate::{Mesh, NodeId, Round};
 
 /// The most holders of one table, and the most copies that one entry follows from. A region has at most 24 site members,
 /// so this leaves room for a region that unites dozens of earlier ones.
@@ -25,12 +25,26 @@ pub(super) fn is_plan_bounded(mesh: &Mesh, plan: &DerivationPlan) -> bool {
         && mesh.get_zone_nodes(plan.region).iter().all(|node| count_copies(node) <= MAX_COPY_COUNT)
 }
 
-/// Returns the most site members of `region` that have not signed its decided table, for which two sites suffice.
-fn count_non_signers(mesh: &Mesh, region: ZoneId) -> usize {
-    let (policy, sites) = (mesh.get_policy(), mesh.get_first_configuration().get_sites(mesh, region));
-    // The earlier manifest may have had room for more sites than this one.
-    let site_size = sites.0.iter().map(|site| site.members.len()).max().unwrap_or(0);
-    (policy.get_site_count() * site_size).saturating_sub(2 * usize::from(policy.witness_count))
+/// Returns the plan that reads none of the recovered copies of `plan`, if fewer than `witness_count` reporters list one of
+/// their tables. Those reporters may all be corrupt, and may never serve it.
+pub(super) fn omit_recovered_copies(mesh: &Mesh, plan: &DerivationPlan) -> Option<DerivationPlan> {
+    let (mut plan, witness_count) = (plan.clone(), usize::from(mesh.get_policy().witness_count));
+    for copies in plan.copies.iter_mut().filter(|copies| copies.agreement.is_none()) {
+        let count_holders = |id| copies.tables.iter().filter(|ids| ids.contains(id)).count();
+        if copies.tables.iter().flatten().any(|id| count_holders(id) < witness_count) {
+            (copies.tables, copies.is_withheld) = (Vec::new(), true);
+        }
+    }
+    plan.locations
+        .retain(|(id, _)| plan.copies.iter().flat_map(|copies| &copies.tables).any(|ids| ids.contains(id)));
+    plan.copies.iter().any(|copies| copies.is_withheld).then_some(plan)
+}
+
+/// Returns a disputed entry whose input no disk covers. Only a boot that knows its input to be the latest replaces it.
+fn create_withheld_entry(mesh: &Mesh) -> Entry {
+    let id = RecordVersion { boot: Entry::LOST_BOOT, sequence: 0 };
+    let input = EntryInput { id, round: mesh.get_base_round(), values: None, submitted_s: 0 };
+    Entry { input: Some(input), is_unknown: true, is_input_refused: true, ..Entry::default() }
 }
 
 /// Orders the inputs of one device in real time. Those of one round and of different boots were never both decided.
@@ -50,16 +64,19 @@ fn convert_entry(mesh: &Mesh, carried: &CarriedTable, node: NodeId) -> Option<En
         let reading = input.to_input().reading.convert_fields(&carried.fields, mesh).apply_limits(mesh, node);
         EntryInput { values: reading.values, ..*input }
     };
+    let input = entry.input.as_ref().map(convert_input);
+    let has_values = |input: &Option<EntryInput>| input.as_ref().is_some_and(|input| input.values.is_some());
     Some(Entry {
-        input: entry.input.as_ref().map(convert_input),
+        is_input_dropped: entry.is_input_dropped || (has_values(&entry.input) && !has_values(&input)),
+        input,
         accused: 0,
-        is_input_refused: false,
+        is_input_refused: entry.is_disputed(),
         ..*entry
     })
 }
 
 fn hash_input(entry: &Entry) -> Digest {
-    Digest::compute("input of a copy", &(&entry.input, entry.is_faulty))
+    Digest::compute("input of a copy", &(&entry.input, entry.is_faulty, entry.is_disputed()))
 }
 
 /// Returns the number of `copies` that have each input, by [`hash_input`].
@@ -82,19 +99,15 @@ fn select_agreed(copies: Vec<Vec<Entry>>, Agreement { holder_count, quorum }: Ag
     entry
 }
 
-/// Returns the newest entry of `copies` that is not refuted, as an unknown one. Apart from the first `stale_count`
-/// copies, the last decided entry is absent only from the disks of members that did not sign it, and of corrupt ones. So
-/// an entry is refuted if it would take more corrupt members to deny it than to forge it.
-fn select_unrefuted(copies: Vec<Vec<Entry>>, stale_count: usize, non_signer_count: usize) -> Entry {
-    let current = copies.iter().skip(stale_count).filter(|copy| !copy.is_empty()).map(Vec::as_slice);
-    let (current_count, current_holder_counts) = (current.clone().count(), count_holders(current));
+/// Returns the newest entry of `copies`, as an unknown one. Unless `witness_count` copies have its input, that is disputed:
+/// its holders may have forged it, and may as well be the only ones left with an acknowledged input.
+fn select_recovered(copies: Vec<Vec<Entry>>, witness_count: u8) -> Entry {
     let holder_counts = count_holders(copies.iter().map(Vec::as_slice));
-    let is_unrefuted = |entry: &&Entry| {
-        let input = hash_input(entry);
-        let denier_count = current_count - current_holder_counts.get(&input).unwrap_or(&0);
-        denier_count <= non_signer_count + holder_counts[&input]
-    };
-    Entry { is_unknown: true, ..select_newest(copies.iter().flatten().filter(is_unrefuted).cloned()) }
+    let mut entry = select_newest(copies.into_iter().flatten());
+    if entry.input.is_some() && holder_counts[&hash_input(&entry)] < witness_count.into() {
+        (entry.is_input_refused, entry.is_faulty) = (true, false);
+    }
+    Entry { is_unknown: true, ..entry }
 }
 
 /// Returns the table of `plan`, or `None` if one of its tables is not in `tables`. The plan's region must be valid.
@@ -105,7 +118,6 @@ pub(super) fn derive_table(
 ) -> Option<Table> {
     let mut ids = plan.copies.iter().flat_map(|copies| copies.tables.iter().flatten());
     ids.all(|id| tables.contains_key(id)).then_some(())?;
-    let non_signer_count = count_non_signers(mesh, plan.region);
     let derive_entry = |node: &NodeId| {
         let read_copy = |ids: &Vec<Digest>| {
             Vec::from_iter(ids.iter().filter_map(|id| convert_entry(mesh, &tables[id], *node)))
@@ -114,7 +126,8 @@ pub(super) fn derive_table(
             let entries = copies.tables.iter().map(read_copy).collect();
             match copies.agreement {
                 Some(agreement) => select_agreed(entries, agreement),
-                None => select_unrefuted(entries, copies.stale_count, non_signer_count),
+                None if copies.is_withheld => create_withheld_entry(mesh),
+                None => select_recovered(entries, mesh.get_policy().witness_count),
             }
         };
         let entries =

@@ -5,6 +5,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::collector::ReportCollector;
+use super::derivation::omit_recovered_copies;
 use super::proposal::{build_proposal, find_signing_site, select_derivations, verify_derivation};
 use super::publish_request;
 use super::selection::Inheritance;
@@ -20,6 +21,9 @@ use crate::wire::{
     LogMigrationRequest, Signed,
 };
 
+/// The stalls after which a recovery gives up on a table that too few reporters list. Restarted devices must then submit again.
+const MAX_STALL_COUNT: u32 = 2;
+
 /// The table of each region, and the certificates for all of them.
 type DerivedTables = (Vec<Digest>, Vec<DerivationCertificate>);
 
@@ -28,6 +32,8 @@ pub(super) struct LogMigrationLeader {
     start_time: Instant,
     /// When the derivations are next taken to have stalled, and the time that they have had.
     stall: Option<(Instant, Duration)>,
+    /// How many stalls each plan has outlasted, by its digest.
+    stall_counts: BTreeMap<Digest, u32>,
     /// The latest request for each region, by its index.
     requests: BTreeMap<usize, Arc<Signed<DerivationRequest>>>,
     /// The latest verified certificate of each site, by the indexes of its region and itself.
@@ -36,8 +42,8 @@ pub(super) struct LogMigrationLeader {
 
 impl LogMigrationLeader {
     pub fn new(start_time: Instant) -> Self {
-        let (proposer, stall, requests, derivations) = Default::default();
-        Self { proposer, start_time, stall, requests, derivations }
+        let (proposer, stall, stall_counts, requests, derivations) = Default::default();
+        Self { proposer, start_time, stall, stall_counts, requests, derivations }
     }
 
     pub fn handle_derivation(&mut self, runtime: &Runtime, certificate: &DerivationCertificate) -> Verdict {
@@ -64,6 +70,10 @@ impl LogMigrationLeader {
         let (configuration, plans) = (runtime.get_configuration(), &inheritance.plans);
         let (mut tables, mut certificates, mut pending) = (Vec::new(), Vec::new(), Vec::new());
         for (region_index, (plan, sites)) in plans.iter().zip(&configuration.regions).enumerate() {
+            let has_stalled = self.stall_counts.get(&plan.compute_digest()) >= Some(&MAX_STALL_COUNT);
+            let reduced =
+                has_stalled.then(|| omit_recovered_copies(&runtime.environment.mesh, plan)).flatten();
+            let plan = &reduced.map_or_else(|| plan.clone(), Arc::new);
             let (id, held) =
                 (plan.compute_digest(), self.derivations.range((region_index, 0)..(region_index + 1, 0)));
             if let Some(selected) =
@@ -118,8 +128,12 @@ impl LogMigrationLeader {
         let (tables, derivations) = match self.poll_derivations(runtime, inheritance) {
             Ok(derived) => derived,
             Err(pending) => {
-                self.poll_stall(runtime)
-                    .then(|| collector.suspect_sole_holders(&runtime.environment.mesh, &pending));
+                if self.poll_stall(runtime) {
+                    for plan in &pending {
+                        *self.stall_counts.entry(plan.compute_digest()).or_default() += 1;
+                    }
+                    collector.suspect_sole_holders(&runtime.environment.mesh, &pending);
+                }
                 return None;
             }
         };

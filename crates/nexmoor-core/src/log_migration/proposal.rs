@@ -4,6 +4,7 @@
 
 use alloc::vec::Vec;
 
+use super::derivation::omit_recovered_copies;
 use super::operator_values::inherit_values;
 use super::selection::{Inheritance, ReportSet};
 use crate::crypto::{Digest, encode_value};
@@ -105,7 +106,9 @@ fn recompute_proposal(runtime: &Runtime, log_migration: &LogMigration) -> Option
     let inheritance = ReportSet::new(mesh, reports).select_inheritance(find_checkpoint)?;
     let mut tables = Vec::new();
     for (plan, sites) in inheritance.plans.iter().zip(&mesh.get_first_configuration().regions) {
-        let selected = select_derivations(sites, plan.compute_digest(), derivations)?;
+        let selected = select_derivations(sites, plan.compute_digest(), derivations).or_else(|| {
+            select_derivations(sites, omit_recovered_copies(mesh, plan)?.compute_digest(), derivations)
+        })?;
         selected
             .iter()
             .all(|certificate| verify_derivation(&runtime.environment, sites, certificate))

@@ -147,12 +147,6 @@ pub(super) fn build_report(
     };
     let next_round = get_next_round(member);
     let is_recovery = mesh.get_manifest().is_epoch_pending(next_round);
-    let has_left_site = |log: &EarlierLog| {
-        let (members, key) =
-            (&log.index.site_members, mesh.get_manifest().devices[node.to_index()].get_key_prefix());
-        (!members.is_empty() && members.iter().all(|(_, other)| *other != key))
-            || mesh.get_manifest().lineage.was_lost_after(node, log.index.version)
-    };
     let ballot = member.earlier_ballot.as_ref().filter(|_| !is_lock_void);
     let has_absence_timeout = mesh.get_manifest().get_absence_timeout().is_some();
     let ballot_log = member.earlier_logs.iter().rfind(|log| !log.held_checkpoints.is_empty());
@@ -171,11 +165,6 @@ pub(super) fn build_report(
         checkpoints: checkpoints.iter().map(|checkpoint| checkpoint.compute_id()).collect(),
         has_unlogged_state: member.earlier_logs.iter().any(|log| log.has_unlogged_state),
         tables: member.earlier_logs.iter().flat_map(|log| &log.tables).map(describe_table).collect(),
-        is_former_member: member
-            .earlier_logs
-            .iter()
-            .rfind(|log| !log.tables.is_empty())
-            .is_some_and(has_left_site),
         site_members: list_site_members(&checkpoints, indexed_members, is_recovery),
         latest_change: Round(0),
         unlogged_parameters: Vec::new(),

@@ -274,11 +274,13 @@ impl<'a> ReportSet<'a> {
 
     /// Returns the tables of `region` that each of `members` holds. Nothing proves them complete.
     fn recover_copies(&self, region: ZoneId, devices: NodeSet, members: &NodeSet) -> Copies {
-        let holders = self.list_reports(members).filter(|report| !list_tables(report, region).is_empty());
-        let (stale, current): (Vec<_>, Vec<_>) =
-            holders.partition(|report| report.is_former_member || report.complete_from.is_none());
-        let tables = stale.iter().chain(&current).map(|report| list_tables(report, region)).collect();
-        Copies { devices, tables, stale_count: stale.len(), agreement: None }
+        let tables = self.list_reports(members).map(|report| list_tables(report, region));
+        Copies {
+            devices,
+            tables: tables.filter(|ids| !ids.is_empty()).collect(),
+            is_withheld: false,
+            agreement: None,
+        }
     }
 
     /// Returns `None` if further reports are needed.
@@ -292,7 +294,7 @@ impl<'a> ReportSet<'a> {
             }
             Source::Table { id, .. } => {
                 let agreement = Some(Agreement { holder_count: 1, quorum: 1 });
-                Copies { devices, tables: Vec::from([Vec::from([*id])]), stale_count: 0, agreement }
+                Copies { devices, tables: Vec::from([Vec::from([*id])]), is_withheld: false, agreement }
             }
             Source::Replicas { first_round, committee } => {
                 let is_complete = |report: &Report| is_complete_from(report, *first_round);
@@ -307,7 +309,7 @@ impl<'a> ReportSet<'a> {
                 Copies {
                     devices,
                     tables,
-                    stale_count: 0,
+                    is_withheld: false,
                     agreement: Some(Agreement { holder_count, quorum }),
                 }
             }

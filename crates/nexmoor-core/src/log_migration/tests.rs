@@ -8,7 +8,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use super::derivation::{derive_table, is_plan_bounded};
+use super::derivation::{derive_table, is_plan_bounded, omit_recovered_copies};
 use super::selection::{Inheritance, ReportSet};
 use crate::manifest::{Committee, Device, Epoch, Lineage, Link, Radio, Zone};
 use crate::table::{Entry, EntryInput, Table};
@@ -244,69 +244,55 @@ fn create_table(sequence: u32) -> Arc<CarriedTable> {
     Arc::new(CarriedTable { fields: Vec::new(), keys: vec![[0; 8]], table })
 }
 
-#[test]
-fn a_recovery_takes_the_newest_input_unless_too_many_disks_lack_it() {
-    let [older, newer] = [5, 9].map(create_table);
-    let tables = BTreeMap::from([&older, &newer].map(|table| (table.get_id(), table.clone())));
-    let recover_sequence = |(newer_count, older_count)| {
-        let ids = [vec![vec![newer.get_id()]; newer_count], vec![vec![older.get_id()]; older_count]].concat();
-        let copies = vec![Copies {
-            devices: [NodeId(0)].into_iter().collect(),
-            tables: ids,
-            stale_count: 0,
-            agreement: None,
-        }];
-        let plan = DerivationPlan { region: ZoneId::ROOT, copies, locations: Vec::new() };
-        let entry =
-            derive_table(&create_ring(40, create_epoch()), &plan, &tables).unwrap().get_entries()[0].clone();
-        assert!(entry.is_unknown);
-        entry.input.unwrap().id.sequence
-    };
-    // Of 15 site members, 9 need not have signed a decided table.
-    assert_eq!([(1, 0), (1, 9), (4, 11)].map(recover_sequence), [9; 3]);
-    assert_eq!([(1, 11), (2, 13)].map(recover_sequence), [5; 2]);
-}
-
-#[test]
-fn former_members_and_emptied_disks_refute_no_input() {
-    let [older, newer] = [5, 9].map(create_table);
-    let tables = BTreeMap::from([&older, &newer].map(|table| (table.get_id(), table.clone())));
-    let mesh = create_ring(40, create_epoch());
-    let recover_sequence = |(is_former_member, complete_from)| {
-        let create_report = |index| {
-            let site_members = mesh.get_nodes().collect();
-            let report = Report { node: NodeId(index), site_members, ..Report::default() };
-            let list_table = |table: &CarriedTable| vec![(table.get_id(), vec![ZoneId::ROOT])];
-            match index {
-                0..2 => Report { complete_from: Some(Round(1)), tables: list_table(&newer), ..report },
-                2..17 => Report { is_former_member, complete_from, tables: list_table(&older), ..report },
-                _ => report,
-            }
-        };
-        let mut reports = Vec::from_iter((0..40).map(create_report));
-        reports.iter_mut().for_each(|report| report.latest = Some((Round(9), older.get_id())));
-        let inheritance =
-            ReportSet { mesh: &mesh, reports: reports.iter().collect() }.select_inheritance(|_| None);
-        let table = derive_table(&mesh, &inheritance.unwrap().plans[0], &tables).unwrap();
-        table.get_entries()[0].input.as_ref().unwrap().id.sequence
-    };
-    assert_eq!(
-        [(true, Some(Round(1))), (false, None), (false, Some(Round(1)))].map(recover_sequence),
-        [9, 9, 5]
-    );
-}
-
-#[test]
-#[should_panic(expected = "a forged input")]
-fn known_issue_a_recovery_takes_an_input_that_only_one_corrupt_report_holds() {
-    let [decided, forged] = [5, 9].map(create_table);
-    let tables = BTreeMap::from([&decided, &forged].map(|table| (table.get_id(), table.clone())));
+/// Returns the plan of an epoch without a checkpoint, in which each device lists one of `tables`.
+fn plan_recovery(tables: &[Arc<CarriedTable>]) -> DerivationPlan {
     let mut reports = [create_reports(0..2, &[9], 9), create_empty_reports(2..7)].concat();
-    reports[0].tables.push((decided.get_id(), vec![ZoneId::ROOT]));
-    reports[1].tables.push((forged.get_id(), vec![ZoneId::ROOT]));
-    let inheritance = select_inheritance(create_epoch(), &[reports]).unwrap();
-    let table = derive_table(&create_mesh(create_epoch()), &inheritance.plans[0], &tables).unwrap();
-    assert_eq!(table.get_entries()[0].input.as_ref().unwrap().id.sequence, 5, "a forged input");
+    for (report, table) in reports.iter_mut().zip(tables) {
+        report.tables.push((table.get_id(), vec![ZoneId::ROOT]));
+    }
+    DerivationPlan::clone(&select_inheritance(create_epoch(), &[reports]).unwrap().plans[0])
+}
+
+/// Returns the recovered entry of device 0.
+fn recover_entry(tables: &[Arc<CarriedTable>]) -> Entry {
+    let held = tables.iter().map(|table| (table.get_id(), table.clone())).collect();
+    derive_table(&create_mesh(create_epoch()), &plan_recovery(tables), &held).unwrap().get_entries()[0]
+        .clone()
+}
+
+/// Returns the sequence of the input that is recovered from tables with `sequences`, and whether it is disputed.
+fn recover_sequence(sequences: &[u32]) -> (u32, bool) {
+    let entry = recover_entry(&Vec::from_iter(sequences.iter().copied().map(create_table)));
+    assert!(entry.is_unknown);
+    (entry.input.as_ref().unwrap().id.sequence, entry.is_disputed())
+}
+
+#[test]
+fn a_recovery_takes_the_newest_input_that_three_disks_hold_however_many_lack_it() {
+    assert_eq!([&[9, 9, 9][..], &[5, 9, 5, 9, 5, 9, 5]].map(recover_sequence), [(9, false); 2]);
+}
+
+#[test]
+fn a_recovery_disputes_an_input_that_only_one_corrupt_report_holds() {
+    assert_eq!([&[5, 9][..], &[9], &[5, 5, 5, 5, 5, 9, 9]].map(recover_sequence), [(9, true); 3]);
+}
+
+#[test]
+fn the_copies_of_a_disputed_input_do_not_witness_it_in_the_next_recovery() {
+    let table = Arc::new(Table::new(vec![recover_entry(&[create_table(9)])]));
+    let carried = Arc::new(CarriedTable { fields: Vec::new(), keys: vec![[0; 8]], table });
+    assert!(recover_entry(&vec![carried; 5]).is_disputed());
+}
+
+#[test]
+fn a_recovery_may_give_up_only_on_a_table_with_too_few_holders() {
+    let mesh = create_mesh(create_epoch());
+    assert_eq!(omit_recovered_copies(&mesh, &plan_recovery(&[5, 5, 5].map(create_table))), None);
+    let plan = omit_recovered_copies(&mesh, &plan_recovery(&[5, 5, 5, 9].map(create_table))).unwrap();
+    assert_eq!(plan.locations, []);
+    assert!(
+        derive_table(&mesh, &plan, &BTreeMap::new()).unwrap().get_entries().iter().all(Entry::is_disputed)
+    );
 }
 
 /// Returns the sequence of device 0's input and whether it is unknown, from replicas that hold `sequences`.
@@ -342,7 +328,7 @@ fn a_plan_with_thousands_of_empty_copies_is_refused() {
         let copies = Copies {
             devices: mesh.get_nodes().collect(),
             tables: vec![Vec::new(); copy_count],
-            stale_count: 0,
+            is_withheld: false,
             agreement: None,
         };
         is_plan_bounded(

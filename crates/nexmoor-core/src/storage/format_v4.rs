@@ -177,8 +177,9 @@ fn convert_device(device: Device, order_extension: Option<OrderExtension>) -> De
         owner: device.owner,
         input_fields: device.input_fields,
         input,
+        original_input: None,
         dates,
-        ancestry: wire::Ancestry { confirmed_round, boots },
+        ancestry: wire::Ancestry { confirmed_round, boots, confirmed_count: 0 },
         accounts: Default::default(),
         commands: CommandStore::from_versioned(
             device.orders.into_iter().chain(revoked_orders).map(convert_order),

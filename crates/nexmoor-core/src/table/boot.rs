@@ -9,6 +9,17 @@ use crate::Round;
 use crate::table::Entry;
 use crate::wire::{Ancestry, Boot, Input, Record, RecordVersion};
 
+/// The input in a device's entry, as an outcome shows it to that device.
+#[derive(Clone, Copy, Debug)]
+pub struct HeldInput<'a> {
+    /// The input.
+    pub input: &'a Input,
+    /// The round in which it entered the table, unless the device has recognized it as that of its own record.
+    pub round: Option<Round>,
+    /// [`Entry::is_disputed`].
+    pub is_disputed: bool,
+}
+
 /// What one start of an agent holds in memory. The input and the [`Ancestry`] are on the disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct BootState {
@@ -101,27 +112,44 @@ impl BootState {
         self.confirmed_round.is_some() || record_version.boot == self.record_version.boot
     }
 
-    /// Handles the first table that holds this boot, which is that of `round` and has the input `held`. `held_round` is
-    /// when that entered, unless it is the record's. The disk takes it over unless its own `input` is provably the newer
-    /// one. Returns whether that has discarded an input.
+    /// Returns whether the disk's input and the table's cannot be ordered. Both then stay until the next submission.
+    pub fn has_conflict(&self) -> bool {
+        self.confirmed_round.is_some() && !self.is_input_current
+    }
+
+    /// Handles the first table that holds this boot, which is that of `round`, and each later one during a conflict. The
+    /// disk keeps its `input` if that is provably the newer one, and takes over the table's if that provably is. Otherwise
+    /// this boot has a conflict. Returns whether the disk has discarded an input.
     pub fn confirm_boot(
         &mut self,
         round: Round,
-        (held, held_round): (Option<&Input>, Option<Round>),
+        held: Option<HeldInput<'_>>,
         (input, ancestry): (&mut Option<Input>, &mut Ancestry),
     ) -> bool {
+        let other = held.filter(|held| {
+            !self.is_input_current && input.as_ref().is_none_or(|own| own.id != held.input.id)
+        });
         // The table also keeps its input against a faulty record, so one that the disk has held is not taken over.
-        let is_unseen = |(held, round): &(&Input, Round)| {
-            input.as_ref().is_none_or(|own| own.id != held.id && !ancestry.covers_input(held.id, *round))
+        let unseen = other.filter(|held| {
+            held.round.is_some_and(|round| input.is_none() || !ancestry.covers_input(held.input.id, round))
+        });
+        let is_unordered = |held: HeldInput<'_>| {
+            held.is_disputed || input.as_ref().is_some_and(|own| ancestry.may_follow_input(own, held.input))
         };
-        let unseen = held.zip(held_round).filter(|_| !self.is_input_current).filter(is_unseen);
-        let is_discarded = unseen.is_some_and(|(held, _)| input.replace(held.clone()).is_some());
+        let has_conflict =
+            if self.has_conflict() { other.is_some() } else { unseen.is_some_and(is_unordered) };
+        self.confirmed_round.get_or_insert(round);
+        // The ancestry stays as it is, so the next boot finds the same conflict.
+        if has_conflict {
+            return false;
+        }
+        let is_discarded = unseen.is_some_and(|held| input.replace(held.input.clone()).is_some());
         ancestry.confirmed_round = round;
         let own = ancestry.boots.iter().copied().find(|record_version| self.is_own_input(*record_version));
         // If the table is replaced, a record of this boot can enter that input again in a later round.
-        let earlier = held.map(|held| held.id).filter(|id| !self.is_own_input(*id));
+        let earlier = held.map(|held| held.input.id).filter(|id| !self.is_own_input(*id));
         ancestry.boots = earlier.into_iter().chain(own).collect();
-        (self.confirmed_round, self.is_input_current) = (Some(round), true);
+        (ancestry.confirmed_count, self.is_input_current) = (ancestry.boots.len() as u8, true);
         is_discarded
     }
 }

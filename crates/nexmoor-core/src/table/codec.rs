@@ -40,9 +40,20 @@ fn encode_extension(entry: &Entry) -> [u64; EXTENSION_COLUMN_COUNT] {
     [entry.polled_s]
 }
 
-/// Returns the digest of a table. While the extension columns are zero, it is the one that release 0.3.0 has decided.
-/// That of a [replacement](Table::create_replacement) starts with its boot, so a member can build it from the digest.
+/// Returns the digest of a table. Without a dropped input, it is the one that release 0.4.0 has decided.
 pub(super) fn hash_entries(entries: &[Entry]) -> Digest {
+    let (digest, flags) =
+        (hash_serialized_fields(entries), Vec::from_iter(entries.iter().map(|entry| entry.is_input_dropped)));
+    if flags.contains(&true) {
+        Digest::compute("table with dropped inputs", &(digest, flags))
+    } else {
+        digest
+    }
+}
+
+/// Hashes all fields except [`Entry::is_input_dropped`]. While the extension columns are zero, it is the one that release 0.3.0 has decided.
+/// That of a [replacement](Table::create_replacement) starts with its boot, so a member can build it from the digest.
+fn hash_serialized_fields(entries: &[Entry]) -> Digest {
     if entries.iter().any(|entry| encode_extension(entry) != [0; EXTENSION_COLUMN_COUNT]) {
         return Digest::compute("extended table", entries);
     }
@@ -63,8 +74,14 @@ pub(super) fn hash_entries(entries: &[Entry]) -> Digest {
 fn encode_row(entry: &Entry, field_count: usize) -> Vec<u64> {
     let (input, boot) = (entry.input.as_ref(), encode_boot(entry.record_version.boot));
     let values = input.and_then(|input| input.values.as_ref());
-    let flags =
-        [entry.is_faulty, entry.is_input_refused, entry.is_unknown, input.is_some(), values.is_some()];
+    let flags = [
+        entry.is_faulty,
+        entry.is_input_refused,
+        entry.is_unknown,
+        input.is_some(),
+        values.is_some(),
+        entry.is_input_dropped,
+    ];
     let flags = flags.iter().rfold(0, |bits, flag| bits << 1 | u64::from(*flag));
     let mut row = Vec::from([
         flags,
@@ -103,6 +120,7 @@ fn decode_row(row: &[u64]) -> Option<Entry> {
         is_faulty: has_flag(0),
         is_input_refused: has_flag(1),
         is_unknown: has_flag(2),
+        is_input_dropped: has_flag(5),
     })
 }
 
@@ -244,6 +262,9 @@ mod tests {
         entries[2].input.as_mut().unwrap().id = RecordVersion { boot: Boot([255; 6]), sequence: u32::MAX };
         (entries[3].is_faulty, entries[4].is_input_refused, entries[5].accused) = (true, true, u16::MAX);
         entries[7].polled_s = 1_800_000_000;
+        let unflagged = Table::new(entries.clone());
+        entries[1].is_input_dropped = true;
+        assert_ne!(Table::new(entries.clone()), unflagged);
         let (table, base) = (Table::new(entries), create_table(9, |index| index as f64));
         assert_eq!(decode_value(&encode_value(&table)), Some(table.clone()));
         assert_eq!(base.apply_delta(&table.encode_delta(&base)), Some(table));

@@ -49,6 +49,9 @@ pub struct Entry {
     pub is_input_refused: bool,
     /// Whether the device may have an acknowledged input that the log has never held or has lost.
     pub is_unknown: bool,
+    /// Whether `input` lacks its values because a manifest has refused them. Only the encoding of a table holds this.
+    #[serde(skip)]
+    pub is_input_dropped: bool,
 }
 
 impl Entry {
@@ -64,6 +67,19 @@ impl Entry {
     /// Returns an entry that replaces a lost one, and admits only a record that lists `boot`.
     pub(super) fn create_replacement(boot: Boot) -> Self {
         Self { record_version: RecordVersion { boot, sequence: 0 }, ..Self::create_blank(true) }
+    }
+
+    /// Returns whether `input` may be forged or outdated, so that the device is missing until a record replaces or
+    /// repeats it. The device must not take that input over.
+    pub fn is_disputed(&self) -> bool {
+        self.is_unknown && self.is_input_refused && self.input.is_some()
+    }
+
+    /// Returns whether the input of the admissible `record` is neither provably newer nor provably older than the entry's.
+    fn conflicts_with(&self, record: &Record) -> bool {
+        let inputs = record.input.as_ref().zip(self.input.as_ref());
+        !self.admits_input(record)
+            && inputs.is_some_and(|(own, held)| record.ancestry.may_follow_input(own, &held.to_input()))
     }
 
     /// Returns whether `record` was provably signed after the entry's.
@@ -95,6 +111,11 @@ impl Entry {
             return;
         }
         let is_input_admitted = self.admits_input(record);
+        // Without replicas, the record's input was acknowledged too, so no round may choose between the two.
+        let is_disputed =
+            self.is_disputed() || (mesh.get_policy().input_replicas == 0 && self.conflicts_with(record));
+        let previous =
+            self.input.as_ref().map(|input| (input.id, input.values.is_some() || self.is_input_dropped));
         (self.record_version, self.accused, self.is_faulty) =
             (record.record_version, record.accused, record.proves_fault(mesh));
         // Without replicas, a record from before the round may precede an acknowledged input.
@@ -115,8 +136,17 @@ impl Entry {
                 clock.map_or(submitted_s, |clock| clock.compute_date_s(submitted_s, record.input_age));
             self.input = Some(EntryInput { id: *id, round, values, submitted_s });
         }
+        // The boot knows that its device has never had an input.
+        if is_disputed && !self.is_faulty && record.is_input_current && record.input.is_none() {
+            self.input = None;
+        }
         self.is_input_refused = !is_held(self);
-        self.is_unknown &= self.is_faulty;
+        self.is_unknown = (self.is_unknown && self.is_faulty) || (is_disputed && self.is_input_refused);
+        // A withdrawal has an id of its own, so an input that loses its values under the same id was refused.
+        self.is_input_dropped = self.input.as_ref().is_some_and(|input| {
+            input.values.is_none()
+                && (previous == Some((input.id, true)) || (record.is_input_dropped && !self.is_input_refused))
+        });
     }
 }
 

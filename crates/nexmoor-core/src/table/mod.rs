@@ -17,7 +17,7 @@ use crate::crypto::Digest;
 use crate::wire::{Boot, NodeSet, Record};
 use crate::{Mesh, NodeId, Round, ZoneId};
 
-pub use self::boot::BootState;
+pub use self::boot::{BootState, HeldInput};
 pub use self::dating::BatchClock;
 pub use self::entry::{Entry, EntryInput};
 pub use self::store::TableStore;

@@ -64,7 +64,22 @@ fn classify_devices(mesh: &Mesh, region: ZoneId, table: &Table, query: &SummaryQ
         }
     }
     let [excluded, missing, absent] = [excluded, missing, absent].map(NodeSet::from_iter);
-    Membership { excluded, suspended: query.suspended.clone(), absent, missing, contributor_count: 0 }
+    Membership { excluded, suspended: query.suspended.clone(), absent, missing, ..Membership::default() }
+}
+
+/// Returns the devices that have submitted values which are not `counted`, and which no set of `membership` explains.
+fn list_dropped_devices(
+    nodes: &[NodeId],
+    table: &Table,
+    membership: &Membership,
+    counted: &NodeSet,
+) -> NodeSet {
+    let has_submitted = |entry: &Entry| {
+        entry.is_input_dropped || entry.input.as_ref().is_some_and(|input| input.values.is_some())
+    };
+    let sets = [counted, &membership.excluded, &membership.suspended, &membership.missing];
+    let entries = nodes.iter().zip(table.get_entries()).filter(|(_, entry)| has_submitted(entry));
+    entries.map(|(node, _)| *node).filter(|node| sets.iter().all(|set| !set.contains(*node))).collect()
 }
 
 /// Returns the summary of `table`, which `batch`, a header and its number of records, has produced or the previous round has decided.
@@ -98,6 +113,7 @@ pub(crate) fn compute_summary(
     };
     let inputs = Vec::from_iter(table.get_entries().iter().map(|entry| &entry.input));
     let counted = NodeSet::from_iter(members.iter().map(|member| member.node));
+    membership.dropped = list_dropped_devices(mesh.get_zone_nodes(region), table, &membership, &counted);
     membership.contributor_count = members.len() as u32;
     Summary {
         round: query.round,

@@ -138,8 +138,6 @@ pub struct Report {
     pub tables: Vec<(Digest, Vec<ZoneId>)>,
     /// The site members whose reports may be needed, since the councils cannot name every table.
     pub site_members: NodeSet,
-    /// Whether the device had left its site, so that its tables may be of any age.
-    pub is_former_member: bool,
     /// The latest round in which the device has seen one of the operator's values change.
     pub latest_change: Round,
     /// With `has_unlogged_state`: the parameters that such a release has stored.
@@ -165,8 +163,8 @@ pub struct Copies {
     pub devices: NodeSet,
     /// The ids of the tables of each copy.
     pub tables: Vec<Vec<Digest>>,
-    /// How many leading copies are of former members or of emptied disks. That these lack an entry says nothing about it.
-    pub stale_count: usize,
+    /// Whether a recovery has given up on the tables, so that any input of `devices` may have been the latest.
+    pub is_withheld: bool,
     /// `None` in a recovery, whose entries are all unknown.
     pub agreement: Option<Agreement>,
 }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use nexmoor_core::table::{BootState, Entry, EntryInput};
+use nexmoor_core::table::{BootState, Entry, EntryInput, HeldInput};
 use nexmoor_core::wire::{Ancestry, Boot, Input, Reading, Record, RecordVersion};
 use nexmoor_core::{Mesh, Round};
 use nexmoor_plan::{Deployment, KeySource, build_plan, parse_workflow};
@@ -16,6 +16,7 @@ use crate::{Hashed, assert_counterexample, assert_invariants};
 const RECORD_VERSIONS_ADVANCE: &str = "an entry's record versions only move forward";
 const INPUTS_ADVANCE: &str = "an entry's input is never replaced by an older one";
 const STORED_INPUTS_COUNT: &str = "on an intact disk, no stored input is refused or discarded";
+const NEWER_INPUTS_STAY: &str = "no disk discards an input that is newer than the table's";
 const ROUNDS_ADVANCE: &str = "a boot is confirmed by a later round than any that an earlier boot knew";
 const WORKFLOW: &str = r#"
 input = [{ name = "serial", minimum = 0, maximum = 9 }]
@@ -173,13 +174,22 @@ impl Device {
         let held_round =
             held.map(|held| held.round).filter(|_| is_stated && !self.is_weakened(Weakening::NoTakeover));
         let held = held.map(EntryInput::to_input);
-        state.has_discarded_input |=
-            state.boot.confirm_boot(round, (held.as_ref(), held_round), (&mut input, &mut ancestry));
+        let held = held.as_ref().map(|input| HeldInput {
+            input,
+            round: held_round,
+            is_disputed: entry.0.is_disputed(),
+        });
+        let stored_serial = input.as_ref().and_then(|input| Some(input.reading.values.as_ref()?[0] as u64));
+        let is_discarded = state.boot.confirm_boot(round, held, (&mut input, &mut ancestry));
+        state.has_discarded_input |= is_discarded;
         state.disk = Hashed::new((input, ancestry));
         if round <= state.boot_round {
             state.violation = Some(ROUNDS_ADVANCE);
-        } else if state.has_discarded_input && self.keeps_stored_inputs(state) {
+        } else if (state.has_discarded_input || state.boot.has_conflict()) && self.keeps_stored_inputs(state)
+        {
             state.violation = Some(STORED_INPUTS_COUNT);
+        } else if is_discarded && stored_serial > get_serial(&entry.0) {
+            state.violation = Some(NEWER_INPUTS_STAY);
         }
     }
 }
@@ -305,6 +315,9 @@ impl Model for Device {
             Property::<Self>::always(INPUTS_ADVANCE, |_, state| state.violation != Some(INPUTS_ADVANCE)),
             Property::<Self>::always(STORED_INPUTS_COUNT, |_, state| {
                 state.violation != Some(STORED_INPUTS_COUNT)
+            }),
+            Property::<Self>::always(NEWER_INPUTS_STAY, |_, state| {
+                state.violation != Some(NEWER_INPUTS_STAY)
             }),
             Property::<Self>::always(ROUNDS_ADVANCE, |_, state| state.violation != Some(ROUNDS_ADVANCE)),
             Property::<Self>::sometimes("the last boot is confirmed with the last input", |model, state| {

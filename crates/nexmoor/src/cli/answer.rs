@@ -132,6 +132,7 @@ pub(super) fn format_answer(answer: &AnswerReport) -> String {
         ("absent", &answer.absent),
         ("excluded", &answer.excluded),
         ("suspended", &answer.suspended),
+        ("dropped", &answer.dropped),
     ] {
         details.extend((!devices.is_empty()).then(|| format!("{name}: {}", format_devices(devices))));
     }

@@ -1,6 +1,7 @@
 //! Stale, refused, withdrawn and superseded inputs.
 
 use nexmoor::agent::types::SubmissionReceipt;
+use nexmoor_core::Reason;
 
 use crate::harness::{TIMEOUT, TestMesh, assert_settled, has_problem};
 
@@ -43,15 +44,61 @@ async fn an_input_stops_counting_after_max_input_age() {
     assert_settled(&agents[2].wait_for_fresh_answer().await, 0.5, 2);
     agents[0].wait_for_status(|status| has_problem(status, "input_expired")).await;
     agents[1].submit_moisture(0.75).await;
-    assert_settled(&agents[0].wait_for_fresh_answer().await, 0.75, 1);
+    let answer = agents[0].wait_for_fresh_answer().await;
+    assert_settled(&answer, 0.75, 1);
+    assert_eq!((serde_json::json!(answer.dropped), answer.counted_input), (serde_json::json!([0]), None));
 }
 
 #[tokio::test]
-async fn a_stored_input_on_an_old_disk_yields_to_the_acknowledged_one() {
+async fn a_narrowed_input_needs_an_option_and_is_listed_as_dropped() {
+    let mesh = TestMesh::new(3);
+    let agents = mesh.install_devices();
+    agents[0].submit_moisture(0.25).await;
+    agents[1].submit_moisture(0.75).await;
+    let workflow = std::fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
+    std::fs::write(mesh.get_path("workflow.toml"), workflow.replacen("maximum = 1", "maximum = 0.5", 1))
+        .unwrap();
+    mesh.run_checked("plan . --out plan", 1, "the maximum of moisture falls from 1.0 to 0.5 at device 0");
+    mesh.run_checked("plan . --out plan --drop-inputs", 0, "Manifest version 2");
+    mesh.update_manifest("plan", &agents, 2).await;
+    let answer = agents[0].wait_for_fresh_answer().await;
+    assert_settled(&answer, 0.25, 1);
+    assert_eq!(serde_json::json!(answer.dropped), serde_json::json!([1]));
+    agents[1].wait_for_status(|status| has_problem(status, "input_dropped")).await;
+}
+
+#[tokio::test]
+async fn a_stored_input_on_an_old_disk_conflicts_with_the_acknowledged_one() {
     let mesh = TestMesh::new(4);
     mesh.start_agent(0).store_moisture(0.25);
     mesh.copy_directory("0/data", "snapshot");
     let mut agents = mesh.start_agents();
+    agents[0].submit_moisture(0.75).await;
+    agents[0].kill_process();
+    agents[0] = mesh.start_device("0 --data-directory snapshot");
+    let status = agents[0].wait_for_status(|status| has_problem(status, "input_conflict")).await;
+    assert_eq!(
+        (status.input.unwrap()["moisture"], status.answers[0].reason),
+        (0.25, Some(Reason::InputConflict))
+    );
+    assert_settled(&agents[1].wait_for_fresh_answer().await, 0.75, 1);
+    agents[0].submit_moisture(0.5).await;
+    let answer = agents[0].wait_for_fresh_answer().await;
+    assert_settled(&answer, 0.5, 1);
+    assert_eq!((answer.counted_input.unwrap()["moisture"], answer.is_input_outdated), (0.5, false));
+    assert!(!has_problem(&agents[0].client.get_status().await.unwrap(), "input_conflict"));
+}
+
+#[tokio::test]
+async fn an_acknowledged_input_on_an_old_disk_yields_to_a_later_one() {
+    let mesh = TestMesh::new(4);
+    let mut agents = mesh.start_agents();
+    agents[0].submit_moisture(0.25).await;
+    // The write of this input also makes the confirmation of the boot durable.
+    agents[0].submit_moisture(0.125).await;
+    agents[0].kill_process();
+    mesh.copy_directory("0/data", "snapshot");
+    agents[0] = mesh.start_agent(0);
     agents[0].submit_moisture(0.75).await;
     agents[0].kill_process();
     agents[0] = mesh.start_device("0 --data-directory snapshot");

@@ -210,7 +210,7 @@ fn binding_allocations_keep_the_quota_after_a_late_input() {
     grid.submit_corner_input(0.0, Acknowledged);
     let extra = grid.wait_for_answer(CORNER, "allocation", false);
     assert!(extra.binding_cycle.is_none() && get_value(&extra) > get_value(&binding) + 1.0, "{extra:#?}");
-    assert_eq!(wait_for_binding(CORNER), binding);
+    assert_eq!(wait_for_binding(CORNER), AnswerReport { is_input_outdated: true, ..binding.clone() });
     grid.restart_device(CORNER);
     let total_m3: f64 = (0..DEVICE_COUNT).map(|index| get_value(&wait_for_binding(index))).sum();
     assert!((total_m3 - QUOTA_M3).abs() < 1e-5, "{total_m3}");

@@ -24,8 +24,19 @@ struct DeviceBudget {
 #[derive(Default)]
 pub(super) struct DeviceBudgets(u64, BTreeMap<NodeId, DeviceBudget>);
 
+/// Returns whether `record` only repeats an input conflict. Its device answers every poll, and no round ends that conflict.
+fn repeats_conflict(entry: &Entry, record: &Record) -> bool {
+    entry.is_input_refused
+        && entry.record_version.boot == record.record_version.boot
+        && !entry.admits_input(record)
+}
+
 pub(super) fn has_new_input(entry: &Entry, record: &Record) -> bool {
-    record.input.as_ref().is_some_and(|input| entry.input.as_ref().is_none_or(|held| held.id != input.id))
+    !repeats_conflict(entry, record)
+        && record
+            .input
+            .as_ref()
+            .is_some_and(|input| entry.input.as_ref().is_none_or(|held| held.id != input.id))
 }
 
 /// Returns whether the input of `record` was submitted in the window of this cycle, which has ended.
@@ -79,9 +90,10 @@ impl DeviceBudgets {
             *self = Self(environment.get_cycle_position().cycle, BTreeMap::new());
         }
         let (mesh, header) = (&environment.mesh, runtime.get_latest_proposal().get_header());
-        let is_recovery = entry.record_version.boot != record.record_version.boot
-            || runtime.get_latest_proposal().is_timed_out(record.node)
+        let is_awaited = runtime.get_latest_proposal().is_timed_out(record.node)
             || header.is_some_and(|header| header.membership.missing.contains(record.node));
+        let is_recovery = entry.record_version.boot != record.record_version.boot
+            || (is_awaited && !repeats_conflict(entry, record));
         // An accused device's records pass only now and then, and each would cost a round. One accuser may be lying, so the
         // device must also be excluded or unreachable.
         let is_accused = || {

@@ -106,8 +106,33 @@ pub(super) fn wipe_disks(simulation: &mut Simulation, devices: Range<u32>) {
     simulation.run_for(1.1);
 }
 
+/// Waits until `devices` report an input conflict, and submits their first inputs again.
+#[track_caller]
+pub(super) fn resolve_conflicts(simulation: &mut Simulation, devices: Range<u32>, timeout_s: f64) {
+    let has_conflict = |mesh: &Simulation, device| {
+        mesh.get_status(NodeId(device)).is_some_and(|status| status.has_input_conflict)
+    };
+    assert!(
+        simulation.wait_until(timeout_s, |mesh| devices.clone().all(|device| has_conflict(mesh, device)))
+    );
+    devices.for_each(|device| simulation.submit_input(NodeId(device), &[device.into()]).unwrap());
+}
+
 #[test]
-fn an_epoch_recovers_nine_wiped_inputs_from_the_tenth_disk_and_waits_for_it() {
+fn an_epoch_recovers_seven_wiped_inputs_from_three_disks_and_waits_for_them() {
+    let scenario = create_small_scenario(10);
+    let mut simulation = start_simulation(&scenario, 5);
+    (7..10).for_each(|device| add_fault(&mut simulation, FaultKind::Crash, device, 200.0));
+    wipe_disks(&mut simulation, 0..7);
+    start_epoch(&mut simulation, &scenario.deployment, 0..0);
+    simulation.run_until(220.1);
+    wait_for_value(&mut simulation, 2, 4.5, 90.0);
+    assert!(check_settled_values(&simulation, 2, 4.5)[0] > 220.0);
+    assert_eq!(simulation.get_status(NodeId(3)).unwrap().input, Some(vec![3.0]));
+}
+
+#[test]
+fn an_epoch_waits_for_the_tenth_disk_and_counts_none_of_nine_wiped_inputs_on_its_word() {
     let scenario = create_small_scenario(10);
     let mut simulation = start_simulation(&scenario, 5);
     add_fault(&mut simulation, FaultKind::Crash, 9, 200.0);
@@ -115,9 +140,15 @@ fn an_epoch_recovers_nine_wiped_inputs_from_the_tenth_disk_and_waits_for_it() {
     start_epoch(&mut simulation, &scenario.deployment, 0..0);
     simulation.run_until(220.1);
     assert_eq!(simulation.get_manifest_version(NodeId(0)), 2);
-    wait_for_value(&mut simulation, 2, 4.5, 90.0);
-    assert!(check_settled_values(&simulation, 2, 4.5)[0] > 220.0);
-    assert_eq!(simulation.get_status(NodeId(3)).unwrap().input, Some(vec![3.0]));
+    simulation.run_for(150.0);
+    assert_eq!(
+        simulation.get_agent(NodeId(9)).unwrap().get_answers()[0].missing,
+        Vec::from_iter((0..9).map(NodeId))
+    );
+    assert_eq!(simulation.get_status(NodeId(3)).unwrap().input, None);
+    assert_eq!(check_settled_values(&simulation, 2, 4.5), [0.0; 0]);
+    resolve_conflicts(&mut simulation, 0..9, 0.0);
+    wait_for_value(&mut simulation, 2, 4.5, 30.0);
 }
 
 #[test]
@@ -227,7 +258,9 @@ fn a_recovery_counts_every_cycle_since_its_plan_as_used() {
             sender.send(justification.get_proposal().used_cycles.clone()).unwrap();
         }
     });
-    wait_for_value(&mut simulation, 2, 1.5, 30.0);
+    resolve_conflicts(&mut simulation, 1..4, 30.0);
+    let remaining_s = 171.2 - simulation.get_time_s();
+    wait_for_value(&mut simulation, 2, 1.5, remaining_s);
     assert_eq!(list_binding_rounds(&simulation), [(0, 1), (1, 1), (2, 1)]);
     let used_cycles = proposed_cycles.try_recv().unwrap();
     assert!(
@@ -250,7 +283,7 @@ fn check_moved_site(is_immediate: bool) {
     simulation.submit_suspension(NodeId(0), names).unwrap();
     simulation.run_for(150.0);
     let members = simulation.get_status(NodeId(0)).unwrap().configuration.regions[0].list_members();
-    assert!(members.into_iter().any(|node| !planned.has_member(node)));
+    assert!(members.iter().any(|node| !planned.has_member(*node)));
     let device = planned.council.members[0];
     acknowledge_input(&mut simulation, device, 8.0);
     simulation.run_for(5.0);
@@ -272,7 +305,10 @@ fn check_moved_site(is_immediate: bool) {
     };
     assert!(simulation.wait_until(200.0, has_answer));
     simulation.run_for(20.0);
-    assert_eq!(simulation.get_status(device).unwrap().input, Some(vec![8.0]));
+    // The two new site members hold the input 8. Without their reports, the device would take over its earlier input.
+    let status = simulation.get_status(device).unwrap();
+    let expected = if is_immediate { (None, true) } else { (Some(vec![8.0]), false) };
+    assert_eq!((status.input, status.has_input_conflict), expected);
 }
 
 #[test]

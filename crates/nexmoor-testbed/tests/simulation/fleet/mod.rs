@@ -4,6 +4,7 @@ mod changes;
 mod command_histories;
 mod commands;
 mod corruption;
+mod dropped_inputs;
 mod epochs;
 mod faults;
 mod lineage;

@@ -1,8 +1,9 @@
 //! Lost messages, crashes and empty disks, on devices that follow the protocol.
 
-use nexmoor_core::NodeId;
 use nexmoor_core::wire::Item;
+use nexmoor_core::{NodeId, Reason};
 use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
+use nexmoor_testbed::history::HistoryEvent;
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{
@@ -71,25 +72,103 @@ fn assert_final_total(simulation: &mut Simulation, device: NodeId, expected: f64
     assert_eq!(run_fresh_round(simulation, device), expected);
 }
 
-/// See `journal/bugs/rounds/K-A1.md`.
-#[test]
-#[should_panic(expected = "left: Some(9.0)\n right: Some(11.0)")]
-fn known_issue_an_input_that_is_stored_on_an_old_disk_in_isolation_survives_a_restart() {
+/// Waits until the latest answers of `device` are partial for an input conflict, and asserts that it stores `value`.
+#[track_caller]
+fn wait_for_conflict(simulation: &mut Simulation, device: NodeId, value: f64) {
+    assert!(simulation.wait_until(SETTLE_S + 20.0, |mesh| {
+        mesh.get_agent(device)
+            .is_some_and(|agent| agent.get_answers()[0].reason == Some(Reason::InputConflict))
+    }));
+    let status = simulation.get_status(device).unwrap();
+    assert_eq!((status.input, status.acknowledged_version), (Some(vec![value]), None));
+}
+
+/// Asserts that `device` keeps `stored` and settles nothing, also in a later cycle and boot, while the others count
+/// `acknowledged`. A submission ends that.
+#[track_caller]
+fn assert_conflict(simulation: &mut Simulation, device: NodeId, stored: f64, acknowledged: f64) {
+    let other = NodeId((device.0 + 1) % 7);
+    for _ in 0..2 {
+        wait_for_conflict(simulation, device, stored);
+        let start_index = simulation.get_history().len();
+        assert_eq!(run_fresh_round(simulation, other), 6.0 + acknowledged);
+        let round = simulation.get_status(other).unwrap().round;
+        simulation.run_for(120.0);
+        assert_eq!(simulation.get_status(other).unwrap().round.0, round.0 + 2, "the conflict starts rounds");
+        let is_settled = |event: &HistoryEvent| matches!(event, HistoryEvent::Answer(answer) if answer.node == device && answer.reason.is_none());
+        assert!(!simulation.get_history()[start_index..].iter().any(is_settled));
+        assert!(
+            simulation.wait_until(60.0, |mesh| !mesh
+                .get_agent(device)
+                .unwrap()
+                .get_binding_answers()
+                .is_empty())
+        );
+        assert_eq!(
+            simulation.get_agent(device).unwrap().get_binding_answers()[0].reason,
+            Some(Reason::InputConflict)
+        );
+        inject_fault(simulation, FaultKind::Crash, &[device], 0.5);
+        simulation.run_for(0.6);
+    }
+    wait_for_conflict(simulation, device, stored);
+    store_and_restart(simulation, device, 9.0);
+    assert_final_total(simulation, device, 15.0);
+}
+
+/// Restores a copy of the disk of a device that has since acknowledged the input 3 in a later boot. The device is cut off.
+fn restore_old_disk(input_replicas: u8) -> (Simulation, NodeId) {
     let device = start_settled_mesh(&create_scenario()).1[6];
-    let scenario = create_scenario().add_fault(FaultKind::Crash, [device.0], 21.0, 21.5).add_fault(
+    let mut scenario = create_scenario().add_fault(FaultKind::Crash, [device.0], 21.0, 21.5).add_fault(
         FaultKind::StaleDisk { snapshot_at_s: 20.5 },
         [device.0],
         40.0,
         41.0,
     );
+    scenario.deployment.workflow.policy.input_replicas = input_replicas;
     let (mut simulation, _) = start_settled_mesh(&scenario);
     simulation.run_until(22.0);
     acknowledge_input(&mut simulation, device, 3.0);
     simulation.run_until(39.0);
     isolate_nodes(&mut simulation, &[device], 6.0);
     simulation.run_until(42.0);
+    (simulation, device)
+}
+
+#[test]
+fn an_input_that_is_stored_on_an_old_disk_in_isolation_survives_a_restart() {
+    let (mut simulation, device) = restore_old_disk(9);
     store_and_restart(&mut simulation, device, 5.0);
-    assert_final_total(&mut simulation, device, 11.0);
+    assert_conflict(&mut simulation, device, 5.0, 3.0);
+}
+
+#[test]
+fn without_replicas_a_device_is_missing_while_its_two_acknowledged_inputs_cannot_be_ordered() {
+    let (mut simulation, device) = restore_old_disk(0);
+    let start_index = simulation.get_history().len();
+    acknowledge_input(&mut simulation, device, 5.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &[device], 0.05);
+    wait_for_conflict(&mut simulation, device, 5.0);
+    let round = simulation.get_status(device).unwrap().round;
+    simulation.run_for(150.0);
+    // Three scheduled rounds follow. Each of the four rounds is repeated once under other leaders.
+    assert!(simulation.get_status(device).unwrap().round.0 <= round.0 + 7, "the conflict starts rounds");
+    let is_settled =
+        |event: &HistoryEvent| matches!(event, HistoryEvent::Answer(answer) if answer.reason.is_none());
+    assert!(!simulation.get_history()[start_index..].iter().any(is_settled));
+    assert_eq!(simulation.get_agent(NodeId((device.0 + 1) % 7)).unwrap().get_answers()[0].missing, [device]);
+    acknowledge_input(&mut simulation, device, 9.0);
+    assert!(simulation.wait_until(SETTLE_S, |mesh| mesh.is_mesh_settled()));
+    assert_eq!(get_total(&simulation, device), Some(15.0));
+}
+
+#[test]
+fn an_old_disk_has_no_conflict_if_its_input_is_provably_older_or_has_the_same_values() {
+    for (input_replicas, stored) in [(9, None), (0, None), (9, Some(3.0)), (0, Some(3.0))] {
+        let (mut simulation, device) = restore_old_disk(input_replicas);
+        stored.into_iter().for_each(|value| store_and_restart(&mut simulation, device, value));
+        assert_final_total(&mut simulation, device, 9.0);
+    }
 }
 
 /// The copy has the input 3, which no round had counted, and whose clock was ahead of that of the acknowledged 5.
@@ -107,7 +186,7 @@ fn an_input_on_a_copy_of_an_empty_disk_does_not_replace_a_later_one() {
     simulation.run_until(26.0);
     acknowledge_input(&mut simulation, device, 5.0);
     simulation.run_until(58.5);
-    assert_final_total(&mut simulation, device, 11.0);
+    assert_conflict(&mut simulation, device, 3.0, 5.0);
 }
 
 /// The disk with the input 3 is swapped for the first one, which acknowledges 5, and is then put back.
@@ -125,7 +204,7 @@ fn an_input_on_a_disk_that_was_swapped_out_does_not_replace_a_later_one() {
     simulation.run_until(26.0);
     acknowledge_input(&mut simulation, device, 5.0);
     simulation.run_until(58.5);
-    assert_final_total(&mut simulation, device, 11.0);
+    assert_conflict(&mut simulation, device, 3.0, 5.0);
 }
 
 /// As above, and the clock was ahead while the disk with the input 3 was in use.
@@ -144,7 +223,7 @@ fn no_clock_lets_an_input_on_a_swapped_disk_replace_an_acknowledged_one() {
     simulation.run_until(26.0);
     acknowledge_input(&mut simulation, device, 5.0);
     simulation.run_until(58.5);
-    assert_final_total(&mut simulation, device, 11.0);
+    assert_conflict(&mut simulation, device, 3.0, 5.0);
 }
 
 /// The site's reply to the first record precedes the submission, and no round is decided before the restart.

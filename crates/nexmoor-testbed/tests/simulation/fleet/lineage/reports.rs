@@ -8,6 +8,7 @@ use nexmoor_core::wire::{
 };
 use nexmoor_core::{Mesh, ZoneId};
 
+use super::super::epochs::resolve_conflicts;
 use super::*;
 
 /// Firmware that rewrites each message to a neighbor.
@@ -57,7 +58,8 @@ fn a_wiped_member_does_not_vote_for_a_replayed_succession_of_an_epoch() {
             vec![message]
         });
     }
-    wait_for_value(&mut simulation, 2, 1.5, 60.0);
+    resolve_conflicts(&mut simulation, 1..4, 30.0);
+    wait_for_value(&mut simulation, 2, 1.5, 30.0);
 
     // Device 3 has voted in later rounds. Its next disk hears nothing but the start and the recorded requests.
     add_fault(&mut simulation, FaultKind::Crash, 3, 1.0);
@@ -138,15 +140,17 @@ fn an_upgrade_goes_on_without_a_replica_that_withholds_its_table() {
 }
 
 #[test]
-#[should_panic(expected = "expected 3")]
-fn known_issue_a_recovery_waits_for_a_table_that_one_report_lists() {
+fn a_recovery_goes_on_without_a_table_that_one_report_lists() {
     let scenario = create_small_scenario(7);
     let mut simulation = start_simulation(&scenario, 2);
     wipe_disks(&mut simulation, 2..7);
     start_epoch(&mut simulation, &scenario.deployment, 0..0);
     restart_under_manifest(&mut simulation, 2, 0..7);
     withhold_table(&mut simulation, 1);
-    wait_for_value(&mut simulation, 2, 3.0, 300.0);
+    // That table may hold a later input of any device, and no restarted one knows that its disk is the latest.
+    resolve_conflicts(&mut simulation, 0..7, 270.0);
+    assert_eq!(check_settled_values(&simulation, 2, 3.0), [0.0; 0]);
+    wait_for_value(&mut simulation, 2, 3.0, 30.0);
 }
 
 #[test]

@@ -233,8 +233,9 @@ fn a_replaced_binding_round_has_the_same_heads_after_a_power_failure() {
     let list_answers = |mesh: &Simulation| {
         Vec::from_iter(nodes.iter().map(|node| mesh.get_agent(*node).unwrap().get_binding_answers().to_vec()))
     };
-    let expected = list_answers(&simulation);
+    let mut expected = list_answers(&simulation);
     simulation.submit_input(NodeId(0), &[0.25, 1.0, 0.0, 2.0]).unwrap();
+    expected[0].iter_mut().for_each(|answer| answer.is_input_outdated = true);
     simulation.run_for(2.0 * SETTLE_S);
     restart_nodes(&mut simulation, &nodes);
     assert_binding_answers(&mut simulation, &nodes);
