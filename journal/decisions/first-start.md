@@ -33,6 +33,9 @@ A hello already had a hash of the flooded state. The start is mixed into that ha
 
 The simulator's operator hands the start to the devices directly, by the product's rules, so a run begins at the moment of its start. Tests of the poll and the flood use `Simulation::start_mesh`.
 
+At 4,000 devices on `wisun_fsk_150` with frequency hopping (`examples/measure_start.rs` of the testbed, seed 1, simulated), the command at the device farthest from the council signs after 24 s.
+The council holds the start after 31 s and every device after 35 s, and every device knows of a decision after 62 s.
+
 ## Costs
 
 - Every deployment has one more command, and so has every epoch.

@@ -12,11 +12,12 @@ use rusqlite::limits::Limit;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
 
 use crate::LedgerError;
+use crate::log_identity::{LOG_SCHEMA, add_log_table};
 use crate::reports::REPORT_SCHEMA;
 
 /// "NXML" in ASCII.
 const APPLICATION_ID: u32 = 0x4e58_4d4c;
-/// In version 1, `duration_s` cannot be NULL. Version 2 has no delivery reports, and its cycles have receipts.
+/// In version 1, `duration_s` cannot be NULL. Version 2 has no log id and no delivery reports, and its cycles have receipts.
 const FORMAT_VERSION: u32 = 3;
 /// The largest value is a manifest. SQLite applies the limit to a written row, which has a header too.
 const MAX_VALUE_BYTES: usize = MAX_MANIFEST_BYTES + 1024;
@@ -66,6 +67,7 @@ fn create_schema(connection: &mut Connection) -> rusqlite::Result<()> {
     let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
     if is_empty(&transaction)? {
         transaction.execute_batch(SCHEMA)?;
+        transaction.execute_batch(LOG_SCHEMA)?;
         transaction.execute_batch(REPORT_SCHEMA)?;
         transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
         transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
@@ -89,6 +91,7 @@ fn upgrade_schema(connection: &mut Connection) -> rusqlite::Result<()> {
         transaction.pragma_update(None, "writable_schema", "reset")?;
     }
     if version < 3 {
+        add_log_table(&transaction)?;
         transaction.execute_batch(REPORT_SCHEMA)?;
     }
     transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;

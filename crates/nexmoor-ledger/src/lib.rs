@@ -10,6 +10,7 @@ mod fetch;
 mod format1;
 mod gaps;
 mod ledger;
+mod log_identity;
 mod manifest;
 mod receipts;
 mod record;
@@ -51,6 +52,11 @@ pub enum LedgerError {
     Open { path: PathBuf, cause: String },
     #[error("the ledger belongs to another mesh than the {0}")]
     OtherMesh(&'static str),
+    #[error(
+        "log conflict: the ledger records log {recorded_log_id}, and not log {log_id}. The mesh was started twice; record \
+         at an agent of the first log, or record the second into another ledger"
+    )]
+    OtherLog { recorded_log_id: String, log_id: String },
     #[error("the ledger does not hold manifest version {0}")]
     UnknownManifest(u32),
     #[error("{0}")]

@@ -215,6 +215,14 @@ impl Recorder {
         source: &mut impl ArchiveSource,
     ) -> Result<(ArchiveReport, Arc<LedgerManifest>), LedgerError> {
         let report = source.read_archive()?;
+        // The file names the agent of another mesh as that.
+        if self
+            .manifest
+            .as_ref()
+            .is_none_or(|held| held.mesh.get_manifest().get_recovery_key() == report.recovery_key)
+        {
+            report.log_id.iter().try_for_each(|log_id| self.writer.set_log_id(log_id))?;
+        }
         let manifest = match self.manifest.clone().filter(|manifest| report.has_manifest(&manifest.mesh)) {
             Some(manifest) => manifest,
             None => {

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::ledger::CycleRecord;
+use crate::log_identity::check_log_id;
 use crate::reports::VerifiedReport;
 use crate::{Ledger, LedgerError, LedgerManifest, RecorderEvent};
 
@@ -26,6 +27,8 @@ const MAX_UNSAVED_REPORT_COUNT: usize = 1 << 18;
 pub(crate) struct LedgerWriter {
     path: PathBuf,
     pending_directory: PathBuf,
+    /// The log of the agent.
+    log_id: Option<String>,
     /// They outlive the file, so that their cycles can be fetched again after a deletion.
     manifests: BTreeMap<u32, Arc<LedgerManifest>>,
     /// The recent cycles of the file when it was last read, with their rounds.
@@ -41,9 +44,9 @@ pub(crate) struct LedgerWriter {
     retry_countdown: u32,
 }
 
-/// Returns whether `error` shows that the file is the ledger of another mesh, which no retry changes.
+/// Returns whether `error` shows that the file is the ledger of another mesh or log, which no retry changes.
 fn is_foreign(error: &LedgerError) -> bool {
-    matches!(error, LedgerError::OtherMesh(_))
+    matches!(error, LedgerError::OtherMesh(_) | LedgerError::OtherLog { .. })
 }
 
 fn get_pending_directory(path: &Path) -> PathBuf {
@@ -79,6 +82,7 @@ impl LedgerWriter {
         Ok(Self {
             path: path.into(),
             pending_directory: get_pending_directory(path),
+            log_id: None,
             manifests: BTreeMap::new(),
             rounds: BTreeMap::new(),
             unsaved_cycle: None,
@@ -88,6 +92,11 @@ impl LedgerWriter {
             failure: None,
             retry_countdown: 0,
         })
+    }
+
+    /// Takes the agent's log id, which must never change.
+    pub fn set_log_id(&mut self, log_id: &str) -> Result<(), LedgerError> {
+        check_log_id(self.log_id.get_or_insert_with(|| log_id.into()), log_id)
     }
 
     pub fn cache_manifest(&mut self, manifest: Arc<LedgerManifest>) {
@@ -164,7 +173,10 @@ impl LedgerWriter {
             return Err(error.into());
         }
         let file = tempfile::NamedTempFile::new_in(&self.pending_directory)?.into_temp_path();
-        Ledger::open_for_writing(&file)?.insert_cycle(record)?;
+        let mut pending = Ledger::open_for_writing(&file)?;
+        self.log_id.iter().try_for_each(|log_id| pending.bind_log(log_id))?;
+        pending.insert_cycle(record)?;
+        drop(pending);
         file.persist(self.get_pending_path(record.row.cycle)).map_err(|error| error.error)?;
         for directory in [self.pending_directory.clone(), self.pending_directory.join("..")] {
             File::open(directory)?.sync_all()?;
@@ -175,8 +187,14 @@ impl LedgerWriter {
     /// Moves a pending cycle into `ledger`. A file that is damaged or of another mesh is renamed and kept.
     fn move_pending_cycle(&self, ledger: &mut Ledger, cycle: u64) -> Result<RecorderEvent, LedgerError> {
         let path = self.get_pending_path(cycle);
-        let error = match Ledger::open_for_reading(&path).and_then(|mut pending| pending.read_record(cycle)) {
-            Ok(record) => match ledger.insert_cycle(&record) {
+        let read_file = |mut pending: Ledger| Ok((pending.read_log_id()?, pending.read_record(cycle)?));
+        let mut insert_cycle = |log_id: Option<String>, record: &CycleRecord| {
+            ledger.insert_manifest(&record.manifest)?;
+            log_id.iter().try_for_each(|log_id| ledger.bind_log(log_id))?;
+            ledger.insert_cycle(record)
+        };
+        let error = match Ledger::open_for_reading(&path).and_then(read_file) {
+            Ok((log_id, record)) => match insert_cycle(log_id, &record) {
                 Ok(()) => {
                     // Another recorder may have removed the file, and the directory may hold further ones.
                     let _ = (fs::remove_file(&path), fs::remove_dir(&self.pending_directory));
@@ -212,6 +230,7 @@ impl LedgerWriter {
                     .then_some(RecorderEvent::VersionReissued { version }),
             );
         }
+        self.log_id.iter().try_for_each(|log_id| ledger.bind_log(log_id))?;
         let previous_rounds = std::mem::replace(&mut self.rounds, ledger.list_rounds(first_cycle)?);
         if !has_file
             || previous_rounds.range(first_cycle..).any(|(cycle, _)| !self.rounds.contains_key(cycle))
@@ -239,7 +258,7 @@ impl LedgerWriter {
     }
 
     /// Stores `manifest`, the waiting reports and one waiting cycle, and reads which cycles the file holds from `first_cycle` on. It fails
-    /// only if the file belongs to another mesh.
+    /// only if the file belongs to another mesh or log.
     pub fn synchronize_file(
         &mut self,
         manifest: Option<&LedgerManifest>,

@@ -25,6 +25,9 @@ pub struct ArchiveReport {
     #[serde(with = "hex")]
     #[schema(value_type = String)]
     pub recovery_key: PublicKey,
+    /// The id of the mesh's log, or null until this device has learned of its start.
+    #[serde(default)]
+    pub log_id: Option<String>,
     /// The Unix time that the schedule follows.
     pub mesh_unix_s: f64,
     /// The current cycle if its binding round is complete at this device, and otherwise the previous one.
@@ -51,6 +54,7 @@ impl ArchiveReport {
             manifest_version: manifest.version,
             manifest_digest: Some(hex::encode(agent.get_mesh().get_digest().0)),
             recovery_key: manifest.get_recovery_key(),
+            log_id: agent.get_log_id().map(|log_id| log_id.to_string()),
             mesh_unix_s: agent.get_mesh_time(now).as_secs_f64(),
             finished_cycle: agent.get_finished_cycle(now),
             latest_binding_cycle: agent.get_latest_binding_cycle(),

@@ -6,7 +6,7 @@ use core::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::Manifest;
-use crate::crypto::Digest;
+use crate::crypto::{Digest, PublicKey};
 
 /// Identifies a log, across all of its manifests and epochs. Its text form has 40 hexadecimal digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -15,7 +15,12 @@ pub struct LogId(pub Digest);
 impl LogId {
     /// Returns the id of a log that a release without `nexmoor start` began. It follows from the recovery key.
     pub fn from_earlier_release(manifest: &Manifest) -> Self {
-        Self(Digest::compute("log of an earlier release", &manifest.get_recovery_key()))
+        Self::from_recovery_key(&manifest.get_recovery_key())
+    }
+
+    /// As [`Self::from_earlier_release`], for the mesh with `recovery_key`.
+    pub fn from_recovery_key(recovery_key: &PublicKey) -> Self {
+        Self(Digest::compute("log of an earlier release", recovery_key))
     }
 }
 

@@ -351,3 +351,24 @@ fn fills_a_gap_across_a_manifest_change() {
     );
     assert_eq!(assert_ledger_matches(&file, &simulation, 3)[3].farm, "renamed");
 }
+
+#[test]
+fn a_ledger_refuses_the_second_log_of_a_mesh_that_was_started_twice() {
+    let scenario = build_scenario(9, 2, &[]);
+    let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+    let mut recorder = file.create_recorder();
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, 100.0);
+    simulation.inject_fault(&Fault::new(FaultKind::WipeDisk, 0..9, 100.0, 101.0)).unwrap();
+    simulation.run_until(102.0);
+    SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut recorder, 105.0);
+    simulation.delete_start_record();
+    let second_log_id = simulation.start_mesh(NodeId(0)).unwrap().to_string();
+    for mut recorder in [recorder, file.create_recorder()] {
+        let result = recorder
+            .advance_recording(&mut SimulatedAgent::new(&mut simulation, NodeId(0)), &build_registry());
+        assert!(
+            matches!(&result, Err(LedgerError::OtherLog { log_id, .. }) if *log_id == second_log_id),
+            "{result:?}"
+        );
+    }
+}

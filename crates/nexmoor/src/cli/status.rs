@@ -51,6 +51,7 @@ fn format_status(status: &StatusReport) -> String {
         status.operator.parameters.iter().map(|parameter| format!("{}={}", parameter.name, parameter.value));
     let mut lines = vec![
         format!("device {device}: manifest version {manifest_version}, round {round}, up {uptime_s:.0} s"),
+        format!("log: {}", status.log_id.as_deref().unwrap_or("not started")),
         format!("input: {}", format_input(status)),
         format!("parameters: {}", format_list(parameters)),
         format!("neighbors: {}", format_list(status.neighbors.iter().map(format_neighbor))),

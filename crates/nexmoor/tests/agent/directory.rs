@@ -77,7 +77,7 @@ impl TestDirectory {
             agent.wait_for_status(|status| status.manifest_version == expected_version).await;
         }
         if text.contains("nexmoor start") {
-            self.start_mesh(path, &agents[0]);
+            self.start_mesh(path.split(' ').next().unwrap(), &agents[0]);
         }
         self.sign_unknown_values(path, agents).await;
     }

@@ -100,6 +100,7 @@ async fn check_nine_wiped_disks(is_survivor_off: bool) {
     mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
     mesh.run_checked(&format!("update-manifest plan --agent {}", agents[0].address), 0, "nexmoor start");
     mesh.run_checked(&format_start("plan", &agents[0]), 0, "Empty disks admitted: 9");
+    mesh.sign_unknown_values("plan", &agents).await;
     assert_eq!(json!(agents[5].client.get_status().await.unwrap().log_id), log_id);
     agents[1].submit_moisture(0.25).await;
     assert_settled(&agents[5].wait_for_fresh_answer().await, 0.25, 10);

@@ -417,6 +417,7 @@ async fn a_plan_from_a_backup_with_its_own_change_of_period_binds_no_cycle_twice
         copy_manifest("plan", name);
         mesh.start_device(name)
     });
+    mesh.start_mesh("plan", &agents[0]);
     agents[0].submit_moisture(0.25).await;
     let binding_round = wait_for_binding(&agents[0], 1);
     agents[1].submit_moisture(0.25).await;
@@ -448,6 +449,7 @@ async fn the_former_schedule_ends_the_wait_after_a_late_switch_to_a_longer_perio
     let mesh = plan_longer_period(1).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     let agent = mesh.start_device("device0");
+    mesh.start_mesh("backup", &agent);
     agent.submit_moisture(0.25).await;
     wait_for_binding(&agent, 1);
     run_at_agent(&mesh, &agent, "update-manifest plan --renumber --wait", 0, "runs manifest version 2");
@@ -656,6 +658,7 @@ async fn a_quota_outranks_those_of_the_devices_that_an_epoch_of_an_earlier_relea
 async fn a_rotation_after_an_unsubmitted_plan_keeps_the_used_cycles_of_the_running_one() {
     let mesh = plan_longer_period(1).await;
     let agent = mesh.start_device("device0");
+    mesh.start_mesh("backup", &agent);
     agent.submit_moisture(0.25).await;
     run_at_agent(&mesh, &agent, "rotate-key operator plan", 0, "version 100001");
     let recovery_key = DeviceDirectory::new(mesh.get_path("device0")).read_identity().unwrap().recovery_key;
@@ -669,6 +672,7 @@ async fn a_rotation_keeps_the_used_cycles_of_every_ancestor_that_may_run() {
     for has_agent in [true, false] {
         let mesh = plan_longer_period(1).await;
         let mut agent = mesh.start_device("device0");
+        mesh.start_mesh("backup", &agent);
         agent.submit_moisture(0.25).await;
         mesh.run_checked("plan . --out plan", 0, "Manifest version 3");
         if !has_agent {
