@@ -11,7 +11,7 @@ A model found these by reading the project's records. They are limits, assumptio
 | K-C3 | The API has no TLS, and without a token every local program may submit. | [Stated](../../docs/api.md#access-and-limits). |
 | K-C4 | The dashboard has no token. | [Stated](../../docs/dashboard.md). It listens on loopback only. |
 | K-C9 | Former keys work until the switch. Digests have 160 bits. The keys of a test cluster on several machines derive from its seed. | An agent that has the new manifest now [refuses a former key's values](../../docs/keys.md#rotation). The rest is unchanged. |
-| K-D13 | Without usable first-start tokens, no round is decided until `init` or an epoch. | [Intended](first-start.md), since such a disk looks like a lost one. The tests are `a_plan_without_tokens_starts_only_after_init` and `a_token_in_a_read_only_directory_counts_only_once_it_is_moved`. |
+| K-D13 | No round is decided until `nexmoor start`. | [Intended](first-start.md), since such a disk looks like a lost one. The tests are `a_plan_without_tokens_starts_only_after_init` and `a_token_in_a_read_only_directory_counts_only_once_it_is_moved`. |
 | K-D15 | A stage stays partial beyond its method's range, and `gradient_descent` always. | [Iterations](../../docs/iterations.md) states the sizes, and Jacobi on a stiff system is [a known issue](../bugs/solvers/K-E4.md). Rough right-hand sides, tiny shares and many cap groups were not checked again. |
 | K-D17 | Rounds stop after the loss of six council members, and are partial without any site of a region. | Stated in the README. The remedies are a new epoch and a suspension. |
 | K-F1 | The busiest device exceeds its traffic target. | In the [tables](../../docs/performance.md), `valley` now meets its 300 kB, and `field` still misses its 900 kB. |
