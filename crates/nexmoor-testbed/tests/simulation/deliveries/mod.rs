@@ -1,6 +1,7 @@
 //! Claims and delivery reports. A cycle lasts 60 s, and each device's share is its own input, which starts at 4.
 
 mod claims;
+mod random_faults;
 mod replication;
 
 use std::collections::BTreeMap;
