@@ -20,7 +20,7 @@ pub use self::channel::{Channel, FrameOutcome, Stations, create_channel};
 pub use self::contention::{ContentionChannel, MacParameters};
 use self::episodes::{Episodes, skip_episodes};
 use crate::fault::{Fault, FaultKind, flip_bits};
-use crate::random::{Generator, create_generator};
+use crate::random::{Generator, create_generator, create_radio_generator};
 
 /// The capacity of the transmit queue, the frame on the air included.
 pub const QUEUE_FRAME_COUNT: usize = 8;
@@ -127,7 +127,7 @@ impl DeviceRadio {
             profile: mesh.get_manifest().radio,
             cycle_duration_s: mesh.get_policy().period.as_secs_f64(),
             links: Vec::new(),
-            generator: create_generator(seed, "radio", node.0.into()),
+            generator: create_radio_generator(seed, node.0),
             frame_faults: Vec::new(),
             transmit_stalls: Vec::new(),
             receive_stalls: Vec::new(),
