@@ -116,7 +116,7 @@ def test_a_parameter_replaces_the_decided_version_and_can_be_unset(mesh):
 
 def test_a_suspension_list_replaces_the_decided_one(mesh):
     agent = mesh.agents[FIRST]
-    for devices in ([LAST], []):
+    for devices in ([str(LAST)], []):
         assert agent.set_suspension(devices, mesh.operator_key_path) == "acknowledged"
         assert agent.get_status().suspended == devices
     with pytest.raises(ValueError, match="no device named"):

@@ -142,10 +142,12 @@ async fn wait_for_receipt(
         Ok::<_, ApiError>((
             driver.submissions.watch_ticket(ticket),
             driver.agent.get_acknowledgment_timeout(),
+            matches!(ticket, Ticket::Command(_)),
             matches!(ticket, Ticket::Input(_)) && driver.agent.is_history_lost(),
         ))
     };
-    let (mut receipts, default_timeout, needs_decision) = handle.call_driver(start_submission).await??;
+    let (mut receipts, default_timeout, is_command, needs_decision) =
+        handle.call_driver(start_submission).await??;
     let deadline = deadline.unwrap_or(start + default_timeout.min(MAX_DEFAULT_TIMEOUT));
     let Ok(is_stored) = tokio::time::timeout(WRITE_TIMEOUT, receipts.is_stored).await else {
         let message =
@@ -178,6 +180,12 @@ async fn wait_for_receipt(
         Receipt::Acknowledged => {
             (StatusCode::OK, SubmissionReceipt::Acknowledged, "saved; a decided round holds it")
         }
+        Receipt::Stored if is_command => (
+            StatusCode::ACCEPTED,
+            SubmissionReceipt::Stored,
+            "stored at this device and not yet acknowledged; a round takes it unless the value changes first, which this \
+             device's status would report",
+        ),
         Receipt::Stored => (
             StatusCode::ACCEPTED,
             SubmissionReceipt::Stored,

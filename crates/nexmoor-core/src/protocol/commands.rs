@@ -28,6 +28,22 @@ pub(super) fn handle_command(runtime: &mut Runtime, index: usize, command: &Oper
     is_valid
 }
 
+/// Asks the neighbors for their pending commands, which this device may have turned away for another.
+fn request_commands(runtime: &mut Runtime) {
+    for index in 0..runtime.transport.forwarder.neighbors.as_slice().len() {
+        send_hello(runtime, index, true);
+    }
+}
+
+/// Drops the commands for another log, which this device has stored before it knew its own.
+fn drop_foreign_commands(runtime: &mut Runtime) {
+    let Some(log_id) = runtime.get_log_id() else { return };
+    if runtime.get_device_state().commands.list_pending().iter().any(|command| command.log_id != log_id) {
+        runtime.store.modify_state().device.commands.retain_pending(|command| command.log_id == log_id);
+        request_commands(runtime);
+    }
+}
+
 fn has_only_inherited_values(values: &OperatorValues) -> bool {
     values.suspension.get_version() == 0
         && values.parameters.iter().copied().map(ParameterState::get_version).all(|version| version == 0)
@@ -35,6 +51,7 @@ fn has_only_inherited_values(values: &OperatorValues) -> bool {
 
 /// Brings the stored commands up to date. `header` is that of the latest outcome.
 pub(super) fn follow_decisions(runtime: &mut Runtime, header: Option<&RoundHeader>) {
+    drop_foreign_commands(runtime);
     apply_latest_decision(runtime, header);
     if let Some(header) = header {
         runtime.store.modify_state_lazily().device.commands.mark_reported(header.round);
@@ -62,9 +79,7 @@ fn apply_latest_decision(runtime: &mut Runtime, header: Option<&RoundHeader>) {
     let store = &mut runtime.store.modify_state_lazily().device.commands;
     let is_changed = store.apply_decision(mesh.get_manifest(), round, &values);
     if was_full && !store.is_full() {
-        for index in 0..runtime.transport.forwarder.neighbors.as_slice().len() {
-            send_hello(runtime, index, true);
-        }
+        request_commands(runtime);
     }
     if is_changed {
         runtime.store.modify_state();

@@ -246,6 +246,29 @@ fn a_command_for_another_log_is_refused() {
     assert_eq!(get_used_limit(&simulation, 0), Some(DEFAULT_LIMIT));
 }
 
+/// Device 5 gets the command before any neighbor has told it the log id.
+#[test]
+fn an_empty_disk_drops_a_command_for_another_log_once_it_knows_its_own() {
+    let mut simulation = start_simulation(&create_small_scenario(6), 1);
+    let log_id = nexmoor_core::LogId(nexmoor_core::crypto::Digest::default());
+    let command = OperatorCommand::sign(&simulation.get_plan().operator_key, log_id, 0, assign_limit(100.0));
+    crate::schedules::edit_messages(&mut simulation, (0..5).map(NodeId), move |message| {
+        *message = Message::Command(command.clone());
+        true
+    });
+    add_fault(&mut simulation, FaultKind::WipeDisk, 5, 0.1);
+    let count_pending =
+        |mesh: &Simulation| mesh.get_agent(NodeId(5)).map(|agent| agent.get_command_status().pending.len());
+    assert!(simulation.wait_until(10.0, |mesh| count_pending(mesh) == Some(1)));
+    for device in 0..5 {
+        simulation.update_agent(NodeId(device), |agent, _| {
+            agent.set_outbound_filter(Box::new(CommandReplayer(Vec::new())))
+        });
+    }
+    wait_for_value(&mut simulation, 1, 2.5, 120.0);
+    assert_eq!(count_pending(&simulation), Some(0));
+}
+
 #[test]
 fn a_stored_command_outlasts_a_fleet_change_that_leaves_its_parameter_alone() {
     let scenario = create_small_scenario(9);
