@@ -30,6 +30,8 @@ struct Submission {
     receipt: Receipt,
     /// Whether a later plan has refused the value.
     is_droppable: bool,
+    /// Whether it was in force before an epoch, which supersedes it, and after which the operator signs its value again.
+    is_signed_again: bool,
 }
 
 struct History {
@@ -116,7 +118,15 @@ impl History {
         println!("device {device} submits {value} with version {version}: {result:?}");
         if let Some(Ok(ticket)) = result {
             let receipt = Receipt::Stored;
-            self.submissions.push(Submission { device, ticket, version, value, receipt, is_droppable });
+            self.submissions.push(Submission {
+                device,
+                ticket,
+                version,
+                value,
+                receipt,
+                is_droppable,
+                is_signed_again: false,
+            });
         }
         let duration_s = if self.generator.random() { 15.0 } else { self.generator.random_range(0.0..1.5) };
         self.simulation.run_for(duration_s);
@@ -167,6 +177,9 @@ impl History {
     /// Wipes six disks. Of the other three, only one need have followed the rounds.
     fn recover_mesh(&mut self) {
         self.check_limit();
+        if let Some(index) = self.decided_index {
+            self.submissions[index].is_signed_again = true;
+        }
         let mut wiped = self.list_available_devices();
         wiped.shuffle(&mut self.generator);
         wiped.truncate(6);
@@ -231,7 +244,7 @@ impl History {
             "{used:?} has returned after {decided:?}"
         );
         self.decided_index = Some(index);
-        assert_ne!(used.receipt, Receipt::Superseded, "{used:?} is in force");
+        assert!(used.is_signed_again || used.receipt != Receipt::Superseded, "{used:?} is in force");
     }
 }
 

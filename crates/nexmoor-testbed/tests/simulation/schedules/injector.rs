@@ -99,7 +99,7 @@ impl Injector {
         self.queue.lock().unwrap().extend(items);
         let agent = simulation.get_agent(self.node).unwrap();
         let (log_id, round) = (agent.get_log_id().unwrap(), agent.get_mesh().get_base_round());
-        let assignment = Assignment::Parameter("limit".into(), Some(2.0));
+        let assignment = Assignment::Suspension(Vec::new());
         let command = OperatorCommand::sign(
             &simulation.get_plan().operator_key,
             log_id,
