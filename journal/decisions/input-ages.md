@@ -35,7 +35,7 @@ That plain rule would have extended inputs under correct clocks (`a_record_that_
 I took the third. It also made the wait of a new input for a clock poll unnecessary.
 
 At first, a device signed a record with an unchecked clock again only while it could reach the council, to keep a cut-off side silent. One seed of `clocks::random_ages` then counted an input for 622 s of 600 under correct clocks.
-By its events, a restarted device had been cut off, and its old record had arrived before the new one. It now signs again after every round timeout (`an_input_ages_while_its_restarted_device_is_cut_off`).
+A restarted device had been cut off, and when its link returned, a batch took a record that had waited at its leader for 40 s. It now signs again after every round timeout (`an_input_ages_while_its_restarted_device_is_cut_off`).
 
 **A site's clocks can be wrong together.** Its members are adjacent, and the batch's time now dates inputs. So they poll before their first signature and after a jump.
 For the same reason, the root accepts a time that voids all dates only if its own time has gone back.

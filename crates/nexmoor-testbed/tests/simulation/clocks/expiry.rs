@@ -69,6 +69,23 @@ fn wrong_clocks_at_the_leaders_expire_no_input() {
     assert_contributor_count(&simulation, 16);
 }
 
+/// The batch closes before any member has noticed that its neighbors disagree.
+#[test]
+fn wrong_clocks_around_a_collecting_site_misdate_no_input() {
+    for delay_s in [0.2, 1.0] {
+        let mut simulation = start_settled_mesh(&limit_input_age(create_ring(40)));
+        let leader = simulation.get_mesh().get_first_configuration().regions[0].0[0].members[0];
+        let (area, node) = (list_nearest_devices(&simulation, leader, 11), NodeId((leader.0 + 20) % 40));
+        step_clocks(&mut simulation, &area, -7200.0);
+        inject_fault(&mut simulation, FaultKind::Crash, &area, 0.1);
+        simulation.run_for(delay_s);
+        simulation.submit_input(node, &[50.0]).unwrap();
+        simulation.update_agent(node, |agent, now| agent.request_round(now));
+        simulation.run_for(2.0 * PERIOD_S);
+        assert_eq!(get_total(&simulation, node), Some(89.0), "delay_s {delay_s}");
+    }
+}
+
 #[test]
 fn an_input_from_before_the_clock_is_set_counts() {
     let links = (0..6).map(|node| (node, (node + 1) % 6)).chain([(0, 6)]);
@@ -347,25 +364,19 @@ fn a_record_that_waits_for_its_batch_loses_no_age() {
     }
 }
 
-/// The device cannot check its clock, so the site would take the delay of its first record for a clock error.
+/// The device cannot check its clock, so the site would take the wait of an old record at the leader for a clock error.
 #[test]
 fn an_input_ages_while_its_restarted_device_is_cut_off() {
-    for isolation_s in [200.0, 215.0, 225.0] {
-        let (mut simulation, node) = (start_settled_mesh(&limit_input_age(create_ring(7))), NodeId(6));
-        isolate_nodes(&mut simulation, &[node], isolation_s);
-        inject_fault(&mut simulation, FaultKind::Crash, &[node], 0.1);
-        simulation.run_for(15.0);
-        let submitted_s = simulation.get_time_s();
-        simulation.submit_input(node, &[50.0]).unwrap();
-        simulation.run_for(isolation_s - 16.0);
-        // Only the record that waits for the link arrives.
-        let first = std::sync::OnceLock::new();
-        drop_items(&mut simulation, move |item| {
-            matches!(item, Item::Record { record, .. } if record.content.node == node
-                && *first.get_or_init(|| record.content.record_version) != record.content.record_version)
-        });
-        assert_lifetime(&mut simulation, node, submitted_s + MAX_AGE_S, 10.0);
-    }
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+    let leader = simulation.get_mesh().get_first_configuration().regions[0].0[0].members[0];
+    let node = NodeId(leader.0 + 1);
+    isolate_nodes(&mut simulation, &[leader, node], 2.0 * PERIOD_S + 25.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &[node], 0.1);
+    simulation.run_until(2.0 * PERIOD_S + 2.0);
+    simulation.submit_input(node, &[50.0]).unwrap();
+    simulation.run_until(2.0 * PERIOD_S + 44.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &[node], PERMANENT_S);
+    assert_lifetime(&mut simulation, node, 2.0 * PERIOD_S + 2.0 + MAX_AGE_S, 10.0);
 }
 
 #[test]
