@@ -19,6 +19,7 @@ type ProblemSink<'a> = &'a mut dyn FnMut(&str, String, &str);
 pub(crate) struct InputFaults {
     pub is_superseded: bool,
     pub is_dropped: bool,
+    pub is_expired: bool,
     pub has_conflict: bool,
 }
 
@@ -98,6 +99,13 @@ fn find_input_problems(
                 "The input is {age_s:.0} s old and no longer counts, since max_input_age is {max_age_s} s."
             ),
             REMEDY,
+        ),
+        _ if faults.is_expired && max_age_s.is_finite() => add_problem(
+            "input_expired",
+            format!(
+                "The input no longer counts, since a step of the clocks or a restart hides whether it is within the max_input_age of {max_age_s} s."
+            ),
+            "Submit the current input again.",
         ),
         Some(age_s) if age_s > STALE_PERIOD_COUNT * workflow.policy.period.as_secs_f64() => add_problem(
             "input_stale",

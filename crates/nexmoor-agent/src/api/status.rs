@@ -127,6 +127,7 @@ pub(super) fn report_status(driver: &Driver) -> StatusReport {
         crate::problems::InputFaults {
             is_superseded: driver.submissions.is_input_superseded,
             is_dropped: status.is_input_dropped,
+            is_expired: status.is_input_expired,
             has_conflict: status.has_input_conflict,
         },
         &DeviceName::from_nodes(mesh, &status.awaited_devices),

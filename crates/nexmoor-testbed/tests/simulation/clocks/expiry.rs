@@ -110,8 +110,11 @@ fn a_step_of_all_clocks_expires_the_earlier_inputs_and_the_later_ones_by_their_t
         step_all_clocks(&mut simulation, offset_s);
         simulation.run_for(PERIOD_S);
         assert_only_new_input_counts(&mut simulation);
+        let is_expired = |mesh: &Simulation| mesh.get_status(NodeId(5)).unwrap().is_input_expired;
+        assert!(is_expired(&simulation));
         let submitted_s = simulation.get_time_s();
         acknowledge_input(&mut simulation, NodeId(5), 50.0);
+        assert!(!is_expired(&simulation));
         inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(5)], PERMANENT_S);
         assert_lifetime(&mut simulation, NodeId(5), submitted_s + MAX_AGE_S, 10.0);
     }

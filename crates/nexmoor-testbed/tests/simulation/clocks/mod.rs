@@ -38,27 +38,29 @@ fn list_devices(simulation: &Simulation) -> Vec<NodeId> {
 
 /// Gives device 0 the input 2, and returns the total of the round that counts it and the devices whose inputs it lists as expired.
 #[track_caller]
-fn measure_inputs(simulation: &mut Simulation) -> (f64, Option<Vec<NodeId>>) {
+fn measure_inputs(simulation: &mut Simulation) -> (f64, Vec<NodeId>) {
     acknowledge_input(simulation, NodeId(0), 2.0);
     assert!(simulation.wait_until(SETTLE_S, |mesh| mesh.is_settled(NodeId(0))));
-    (get_total(simulation, NodeId(0)).unwrap(), None)
+    let dropped = simulation.get_agent(NodeId(0)).unwrap().get_answers()[0].dropped.clone();
+    (get_total(simulation, NodeId(0)).unwrap(), dropped)
 }
 
 /// Asserts the results of [`measure_inputs`].
 #[track_caller]
 fn assert_expired_inputs(simulation: &mut Simulation, expired: &[NodeId], total: f64) {
-    assert_eq!(measure_inputs(simulation).0, total);
+    assert_eq!(measure_inputs(simulation), (total, expired.to_vec()));
     let count = simulation.get_agent(NodeId(0)).unwrap().get_answers()[0].contributor_count;
     assert_eq!(count as usize + expired.len(), simulation.get_mesh().get_node_count());
 }
 
-/// Asserts that the input 50 of `node` counts `margin_s` before `end_s`, and has expired `margin_s` after it.
+/// Asserts that the input 50 of `node` counts `margin_s` before `end_s`, and is listed as expired `margin_s` after it.
 #[track_caller]
 fn assert_lifetime(simulation: &mut Simulation, node: NodeId, end_s: f64, margin_s: f64) {
     for (time_s, is_counted) in [(end_s - margin_s, true), (end_s + margin_s, false)] {
         assert!(simulation.get_time_s() <= time_s);
         simulation.run_until(time_s);
-        assert_eq!(measure_inputs(simulation).0 > 50.0, is_counted, "{node:?} at time_s {time_s}");
+        let (total, dropped) = measure_inputs(simulation);
+        assert_eq!([total > 50.0, !dropped.contains(&node)], [is_counted; 2], "{node:?} at time_s {time_s}");
     }
 }
 

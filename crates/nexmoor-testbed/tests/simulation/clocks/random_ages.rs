@@ -92,7 +92,9 @@ impl History {
         for (index, submissions) in (0..).zip(&self.submissions) {
             let digit = total / BASE.pow(index) % BASE;
             let context = format!("device {index} in round {:?} at {read_s} s", answer.round);
+            let is_listed = answer.dropped.contains(&NodeId(index));
             if digit > 0 {
+                assert!(!is_listed, "{context} counts and is listed as dropped");
                 let counted = submissions.iter().rfind(|submission| submission.digit == digit).unwrap();
                 assert!(
                     read_s - counted.time_s <= MAX_AGE_S + TOLERANCE_S,
@@ -104,6 +106,7 @@ impl History {
                 .iter()
                 .rposition(|submission| submission.acknowledged_s.is_some_and(|time_s| time_s < read_s))
             {
+                assert!(is_listed, "{context} neither counts nor is listed as dropped");
                 // The stored date of a pending input lacks the time for which its device was off.
                 let may_expire = |submission: &Submission| {
                     read_s - submission.time_s > MAX_AGE_S - margin_s
