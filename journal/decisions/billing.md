@@ -55,7 +55,15 @@ Outage water under a wrong mesh time is billed for the wrong cycle, and the agen
 
 `python/tests/billing_trial.py` ran 20 real agents for 100 cycles of 4 s, on a 32-core machine with a load of 50 to 80.
 
-RESULTS
+| seed | crashes of valves, agents and recorders | deliveries | valves' logs, m³ | `delivered` | `unconfirmed` | `released` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 296, 51, 47 | 1,801 | 3,741 | 3,639 | 368 | 4,078 |
+| 2 | 286, 53, 43 | 1,794 | 3,607 | 3,505 | 394 | 4,068 |
+| 3 | 296, 51, 52 | 1,758 | 3,570 | 3,497 | 369 | 3,995 |
+
+Each run also suspended, resumed and retired three devices. No cycle was delivered twice, and the bounds held for each device in each cycle. Billing `released` would have charged 9% to 13% too much.
+
+Without receipts, a cycle of 4,000 simulated devices is 55 kB instead of 74, and is recorded 34 to 38 s after the last device settles instead of 78 s. That run had no valves.
 
 A mesh that has spent its airtime budget delays reports like any background data. With 12 simulated devices, `jacobi` and a period of 6 s, one seed of two had no report in the ledger after 15 minutes. Changing to `direct` was not enough.
 After a change to a period of 300 s, every volume arrived in all three seeds.

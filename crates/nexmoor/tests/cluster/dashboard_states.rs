@@ -121,7 +121,13 @@ fn a_device_that_was_stopped_during_the_round_does_not_make_it_late_when_it_retu
 fn a_replay_counts_no_water_that_arrived_after_its_cycle() {
     let scenario = build_scenario(20.0);
     let offer_s = list_offers(&scenario)[0].0;
-    let dashboard = replay_scenario(&scenario.add_fault(FaultKind::Pause, 0..9, offer_s - 0.001, 20.1), 39.0);
+    // A fault in the scenario would move the first offer, so it is injected into the run that `offer_s` comes from.
+    let (mut simulation, pause_s) = (Simulation::new(&scenario, 1).unwrap(), offer_s - 0.001);
+    simulation.run_until(pause_s);
+    simulation.inject_fault(&Fault::new(FaultKind::Pause, 0..9, pause_s, 20.1)).unwrap();
+    simulation.run_until(39.0);
+    let scenario = scenario.add_fault(FaultKind::Pause, 0..9, pause_s, 20.1);
+    let dashboard = start_dashboard(Source::from_history(&scenario, simulation.take_history()).unwrap());
     let report = get_json(&dashboard.get_url(), "/api/report?from_s=0&before_s=20");
     assert_eq!(report["cycles"][0]["water"]["released"], 0.0, "{report}");
 }
