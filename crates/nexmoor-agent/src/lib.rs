@@ -41,5 +41,6 @@ pub use self::hooks::{Direction, Frame, Hooks, NoHooks};
 pub use self::problems::STALE_PERIOD_COUNT;
 pub use self::server::{AgentOptions, ServerError, StartReport, run_agent};
 pub use self::start::{StartMeshError, StartedLog, get_start_timeout, start_mesh};
+pub use self::start_record::record_decided_manifest;
 pub use self::types::DeviceName;
 pub use self::verifier::{CachingVerifier, SIGNATURE_CACHE_ENTRY_COUNT};

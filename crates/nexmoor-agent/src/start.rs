@@ -142,7 +142,8 @@ fn explain_refusal(mesh: &Mesh, disks: &CouncilDisks, refusal: StartRefusal) -> 
     }
 }
 
-/// Returns the durable record of the start of `mesh`. An earlier call may have written it and been interrupted.
+/// Returns the durable record of the start of `mesh`. That is the earlier record if it needed no list, or if a listed
+/// boot still awaits its list, as after an interruption.
 async fn record_start(
     client: &Client,
     plan_directory: &Path,
@@ -153,14 +154,21 @@ async fn record_start(
     let mut previous = StartRecord::read(plan_directory)?;
     let (log_id, signed_start) = loop {
         let disks = poll_disks(client, mesh).await?;
-        let is_awaited = |record: &mut StartRecord| {
-            let mut nonces = disks.reports.values().filter_map(|report| report.nonce);
-            let start = record.signed_start.as_ref();
-            start.is_some_and(|start| {
-                nonces.any(|nonce| start.list.find_admitted_round(mesh, nonce).is_some())
-            })
+        let is_repeatable = |record: &mut StartRecord| {
+            let mut reports = disks.reports.values();
+            match &record.signed_start {
+                Some(start) => reports
+                    .filter_map(|report| report.nonce)
+                    .any(|nonce| start.list.find_admitted_round(mesh, nonce).is_some()),
+                None => {
+                    record.start.manifest_version == mesh.get_manifest().version
+                        && disks.has_voting_quorum(&mesh.get_first_configuration().council)
+                        && reports
+                            .all(|report| report.log_id.is_none_or(|log_id| log_id == record.start.log_id))
+                }
+            }
         };
-        if let Some(record) = previous.take_if(is_awaited) {
+        if let Some(record) = previous.take_if(is_repeatable) {
             return Ok(record);
         }
         match plan_start(mesh, previous.as_ref().map(|record| record.start), &disks) {

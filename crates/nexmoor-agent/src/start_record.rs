@@ -58,3 +58,20 @@ impl StartRecord {
         replace_file_durably(&get_record_path(plan_directory), &encode_key_file(&file), 0o644)
     }
 }
+
+/// Records in `plan_directory` that the manifest with `manifest_version` has had a decision in the log with `log_id`, so that
+/// `nexmoor start` no longer admits disks to it. A record of another log or a later manifest stays.
+pub fn record_decided_manifest(
+    plan_directory: &Path,
+    log_id: LogId,
+    manifest_version: u32,
+) -> Result<(), FileError> {
+    let is_earlier = |record: StartRecord| {
+        record.start.log_id == log_id && record.start.manifest_version < manifest_version
+    };
+    if StartRecord::read(plan_directory)?.is_none_or(is_earlier) {
+        StartRecord { start: RecordedStart { log_id, manifest_version }, signed_start: None }
+            .write(plan_directory)?;
+    }
+    Ok(())
+}

@@ -2,12 +2,12 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use nexmoor_agent::DeviceDirectory;
 use nexmoor_agent::types::{AssignmentReport, ManifestOptions, ManifestReport};
+use nexmoor_agent::{DeviceDirectory, record_decided_manifest};
 use nexmoor_core::manifest::MAX_MANIFEST_BYTES;
 
 use super::connection::ConnectionArguments;
@@ -69,6 +69,18 @@ fn format_summary(Summary { report, signed_values }: &Summary) -> String {
     }
 }
 
+/// Records that `version` has had a decision, if `manifest_path` is in a plan directory. An epoch with intact disks runs without
+/// `nexmoor start`, which could otherwise repeat it after a later loss of disks.
+fn record_epoch(manifest_path: &Path, version: u32, connection: &ConnectionArguments) -> anyhow::Result<()> {
+    let plan_directory = manifest_path.with_file_name(".");
+    if plan_directory.join("operator.key").exists()
+        && let Some(log_id) = connection.call_agent(async |client| client.get_status().await)?.log_id
+    {
+        record_decided_manifest(&plan_directory, log_id.parse()?, version)?;
+    }
+    Ok(())
+}
+
 pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Result<Outcome> {
     let Arguments { path, wait, renumber, restore_devices, start_epoch, recovery, connection } = arguments;
     let path = if path.is_dir() { DeviceDirectory::new(path).get_manifest_path() } else { path };
@@ -101,6 +113,13 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
     let signed_values = (recovery
         .map(|recovery| connection.call_agent(async |client| recovery.sign_values(&client).await)))
     .transpose()?;
+    if signed_values.is_some()
+        && let Err(error) = record_epoch(&path, report.version, &connection)
+    {
+        eprintln!(
+            "warning: the epoch is not recorded, so run `nexmoor start` with the plan directory: {error:#}"
+        );
+    }
     let summary = Summary { report, signed_values };
     context.print_result(&summary, || format_summary(&summary))?;
     Ok(Outcome::Success)

@@ -246,3 +246,21 @@ async fn a_mesh_of_two_needs_an_epoch_after_the_loss_of_a_disk_and_keeps_its_inp
     mesh.update_manifest("plan", &agents, 2).await;
     assert_settled(&agents[0].wait_for_fresh_answer().await, 0.25, 1);
 }
+
+#[tokio::test]
+async fn an_epoch_that_ran_without_a_start_is_not_started_after_a_later_loss_of_all_disks() {
+    let mesh = TestMesh::new(3);
+    let agents = mesh.install_devices();
+    agents[0].submit_moisture(0.25).await;
+    mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
+    mesh.run_checked(
+        &format!("update-manifest plan --keep-values --agent {}", agents[0].address),
+        0,
+        "version 2",
+    );
+    assert_eq!(read_record(&mesh, "plan")["manifest_version"], 2);
+    mesh.run_checked(&format_start("plan", &agents[0]), 0, "needs no empty disk");
+    drop(agents);
+    let agents = install_devices(&mesh, "new", 0..3);
+    mesh.run_checked(&format_start("plan", &agents[0]), 1, "already started");
+}
