@@ -25,7 +25,8 @@ Our first limit of 10,000 values left variants unreached, since each level of ne
 ## Naming a mismatch
 
 A failed handshake looked like a wrong key, whose remedy is to plan again. Retrying the handshake under each earlier prologue would authenticate the version, but costs two key agreements for each, and cannot recognize a later release.
-Instead the initiation's first byte states the version, which costs no byte and no computation. Nothing authenticates it, so it only selects the text of a status problem, after three in a row on a link that is down.
+Instead the initiation's first byte states the version, which costs no byte and no computation. Nothing authenticates it, so it only selects the text of a status problem on a link that is down.
+We first waited for three in a row, against bit errors. An agent of 0.4.0 that still holds a session initiates only in every eighth probe, so the first upgraded device of a real mesh showed no mismatch after 32 s, and advised a new epoch instead. One initiation now suffices.
 
 ## An intact state that does not decode
 

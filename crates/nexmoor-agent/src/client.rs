@@ -177,14 +177,8 @@ impl Client {
         signed_manifest: Vec<u8>,
         options: ManifestOptions,
     ) -> Result<ManifestReport, ClientError> {
-        // An earlier release refuses the parameters, so the defaults are left out.
-        let flags = [
-            (options.renumber, "renumber=true"),
-            (options.restore_devices, "restore_devices=true"),
-            (options.start_epoch, "start_epoch=true"),
-        ];
-        let query = Vec::from_iter(flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)));
-        let path = format!("/v1/manifest?{}", query.join("&"));
+        let query = serde_urlencoded::to_string(options).map_err(|error| self.convert_error(&error))?;
+        let path = format!("/v1/manifest?{query}");
         self.send_request(Method::PUT, &path, "application/octet-stream", signed_manifest).await
     }
 
@@ -351,8 +345,10 @@ impl Client {
         content_type: &str,
         body: Vec<u8>,
     ) -> Result<T, ClientError> {
-        serde_json::from_slice(&self.fetch_body(method, path, content_type, body).await?)
-            .map_err(|error| self.convert_error(&error))
+        serde_json::from_slice(&self.fetch_body(method, path, content_type, body).await?).map_err(|error| {
+            let cause = format!("{error}; the agent may run another release than this program");
+            ClientError::NoReply { address: self.authority.to_string(), cause }
+        })
     }
 
     async fn fetch_body(

@@ -178,6 +178,7 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
              `nexmoor update-manifest` and `nexmoor start`.",
         );
     }
+    let has_version_mismatch = status.neighbors.iter().any(|neighbor| neighbor.other_link_version.is_some());
     // A wiped council member is out of contact for as long as the log stalls, whatever its radio does.
     let is_only_stalled =
         status.is_log_stalled && status.neighbors.iter().all(|neighbor| neighbor.is_responsive);
@@ -190,7 +191,7 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
             "out_of_contact",
             "The device is catching up or cannot reach a quorum of the council, so submissions are stored but not acknowledged."
                 .into(),
-            if status.neighbors.iter().any(|neighbor| neighbor.other_link_version.is_some()) {
+            if has_version_mismatch {
                 "Install the same release on all devices. Stored values count once contact returns."
             } else if has_mismatch {
                 "Give it the same plan as its neighbors. Stored values count once contact returns."
@@ -209,9 +210,13 @@ fn find_device_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
                 "No round is being decided. The council ({names}) may have lost its quorum of {quorum}: a member \
                  cannot vote if it is dead, cut off from this device, or has a full or wiped disk."
             ),
-            "Restore the members' power and links. After a new epoch, or a plan that adds members, run `nexmoor start`. If \
+            if has_version_mismatch {
+                "Install the same release on all devices."
+            } else {
+                "Restore the members' power and links. After a new epoch, or a plan that adds members, run `nexmoor start`. If \
              that cannot give a quorum, start a new epoch: `nexmoor plan --new-epoch`, with `--lost` for the dead \
-             devices, then `nexmoor update-manifest` and `nexmoor start`.",
+             devices, then `nexmoor update-manifest` and `nexmoor start`."
+            },
         );
     }
     if status.is_airtime_exhausted {
@@ -261,7 +266,7 @@ fn find_neighbor_problems(status: &StatusReport, add_problem: ProblemSink<'_>) {
             add_problem(
                 "neighbor_unresponsive",
                 format!("Neighbor {name} does not respond."),
-                "Check its power, its agent and the radio link.",
+                "Check its power, its agent, its release and the radio link.",
             );
         } else if let Some(log_id) = &neighbor.conflicting_log_id {
             add_problem(

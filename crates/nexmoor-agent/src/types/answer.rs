@@ -84,11 +84,9 @@ pub struct AnswerReport {
     /// The number of devices whose inputs count.
     pub contributor_count: u32,
     /// The input of this device that the round counts, or null if it counts none.
-    #[serde(default)]
     pub counted_input: Option<IndexMap<String, f64>>,
     /// Whether this device stores a submission that the round lacks, such as a later reading or a withdrawal. A binding
     /// answer then stays settled.
-    #[serde(default)]
     pub is_input_outdated: bool,
     /// The method that computed `value`.
     pub method: Option<String>,
@@ -99,10 +97,8 @@ pub struct AnswerReport {
     /// The devices that were silent. Their last acknowledged inputs count, unless they are `dropped`.
     pub absent: Vec<DeviceName>,
     /// The devices whose inputs the operator or `absence_timeout` has dropped.
-    #[serde(default)]
     pub suspended: Vec<DeviceName>,
     /// The devices whose latest inputs do not count, since they exceed `max_input_age` or the manifest refuses them.
-    #[serde(default)]
     pub dropped: Vec<DeviceName>,
     /// The value of each parameter in this round.
     pub parameters: IndexMap<String, Option<f64>>,

@@ -19,8 +19,8 @@ pub struct ArchiveReport {
     pub device: DeviceName,
     /// The version of the manifest in use.
     pub manifest_version: u32,
-    /// The hash of that manifest, as 64 hexadecimal digits. Earlier releases do not send it.
-    pub manifest_digest: Option<String>,
+    /// The hash of that manifest, as 64 hexadecimal digits.
+    pub manifest_digest: String,
     /// The public key that identifies the mesh, as 64 hexadecimal digits.
     #[serde(with = "hex")]
     #[schema(value_type = String)]
@@ -32,13 +32,11 @@ pub struct ArchiveReport {
     pub mesh_unix_s: f64,
     /// The current cycle if its binding round is complete at this device, and otherwise the previous one.
     pub finished_cycle: u64,
-    /// The latest cycle that is known at this device to have had a binding round. Earlier releases do not send it.
+    /// The latest cycle that is known at this device to have had a binding round.
     pub latest_binding_cycle: Option<u64>,
-    /// The current and the recent site members of this device's region. Earlier releases do not send them.
-    #[serde(default)]
+    /// The current and the recent site members of this device's region.
     pub holders: Vec<DeviceName>,
-    /// The devices that hold delivery reports, in all regions. Earlier releases do not send them.
-    #[serde(default)]
+    /// The devices that hold delivery reports, in all regions.
     pub report_holders: Vec<DeviceName>,
 }
 
@@ -52,7 +50,7 @@ impl ArchiveReport {
         Self {
             device: DeviceName::from_node(agent.get_mesh(), agent.get_node()),
             manifest_version: manifest.version,
-            manifest_digest: Some(hex::encode(agent.get_mesh().get_digest().0)),
+            manifest_digest: hex::encode(agent.get_mesh().get_digest().0),
             recovery_key: manifest.get_recovery_key(),
             log_id: agent.get_log_id().map(|log_id| log_id.to_string()),
             mesh_unix_s: agent.get_mesh_time(now).as_secs_f64(),
@@ -67,7 +65,7 @@ impl ArchiveReport {
     pub fn has_manifest(&self, mesh: &Mesh) -> bool {
         let manifest = mesh.get_manifest();
         (self.manifest_version, self.recovery_key) == (manifest.version, manifest.get_recovery_key())
-            && self.manifest_digest.as_ref().is_none_or(|digest| *digest == hex::encode(mesh.get_digest().0))
+            && self.manifest_digest == hex::encode(mesh.get_digest().0)
     }
 }
 

@@ -60,7 +60,6 @@ pub struct WorkflowReport {
     /// The scheduled round starts this long into each cycle.
     pub input_window_s: f64,
     /// The cycle numbers: one segment for each `period_s` that the mesh has had, in order. The last may be in the future.
-    #[serde(default)]
     pub segments: Vec<SegmentReport>,
     /// The time after which a missing device is suspended, or null for never.
     pub absence_timeout_s: Option<f64>,

@@ -16,14 +16,12 @@ pub struct StatusReport {
     /// The version of the manifest in use.
     pub manifest_version: u32,
     /// The id of the mesh's log, as 40 hexadecimal digits, or null until this device has learned of its start.
-    #[serde(default)]
     pub log_id: Option<String>,
     /// The fleet change that is under way, if any.
     pub update: Option<UpdateReport>,
     /// The seconds since the agent started.
     pub uptime_s: f64,
     /// The Unix time by which the agent tells the cycle. Unlike the device's clock, it follows the other devices.
-    #[serde(default)]
     pub mesh_time_unix_s: f64,
     /// The latest round that is known to be decided.
     pub round: u64,
@@ -34,12 +32,10 @@ pub struct StatusReport {
     /// Whether submissions are acknowledged rather than only stored.
     pub is_in_contact: bool,
     /// Whether a round is due and none is being decided.
-    #[serde(default)]
     pub is_log_stalled: bool,
     /// Whether the running manifest retires a quorum of the council that this device knows, and so needs a new epoch.
     pub is_epoch_required: bool,
     /// The longest time from a submission to its acknowledgment in an ordinary cycle.
-    #[serde(default)]
     pub acknowledgment_timeout_s: Option<f64>,
     /// The latest stored input.
     pub input: Option<IndexMap<String, f64>>,
@@ -54,14 +50,11 @@ pub struct StatusReport {
     /// The site that collects this device's input, or null with `input_replicas = 0`.
     pub replicas: Option<CommitteeReport>,
     /// The committee that decides the rounds.
-    #[serde(default)]
     pub council: Option<CommitteeReport>,
     /// The committees of which this device is a member.
-    #[serde(default)]
     pub committees: Vec<CommitteeReport>,
     /// The devices on which a fleet change cannot rely: the absent ones, and the suspended or excluded ones that are in
     /// no site and no root. It is empty while the rounds do not settle.
-    #[serde(default)]
     pub unavailable_devices: Vec<DeviceName>,
     /// The operator's parameters, suspensions and commands.
     #[serde(flatten)]
@@ -73,7 +66,6 @@ pub struct StatusReport {
     /// The bytes of messages that wait for an acknowledgment.
     pub pending_bytes: usize,
     /// Whether the device has used up its airtime budget, so that messages wait for the refill.
-    #[serde(default)]
     pub is_airtime_exhausted: bool,
     /// The condition of the data directory.
     pub storage: StorageReport,
@@ -93,7 +85,6 @@ impl StatusReport {
 /// The operator's values in the latest decision that an agent knows. A version is the round of a value's last change, or 0.
 /// It is null while the agent awaits the first decision of a manifest that changes it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(default)]
 pub struct OperatorReport {
     /// The manifest version of that decision, or 0 without one.
     pub decided_manifest_version: u32,
@@ -198,29 +189,22 @@ pub struct NeighborReport {
     /// Whether the neighbor recently sent garbage.
     pub is_caught: bool,
     /// Whether the link is down and the neighbor's latest handshake failed authentication.
-    #[serde(default)]
     pub has_key_mismatch: bool,
     /// The neighbor's link version, if the link is down because that differs from this release's. 4 stands for 4 or earlier.
     pub other_link_version: Option<u8>,
     /// The parts that differ, such as `links`, if the neighbor runs another manifest with the same version.
-    #[serde(default)]
     pub manifest_conflicts: Vec<String>,
     /// The id of the neighbor's log if it has had another start than this device, or null.
-    #[serde(default)]
     pub conflicting_log_id: Option<String>,
     /// The smoothed round-trip time.
     pub round_trip_ms: f64,
     /// The estimated fraction of the frames to the neighbor that are lost, collisions included.
-    #[serde(default)]
     pub loss: f64,
     /// The rate that the backoff and the airtime budget allow, or null on a radio without a rate limit.
-    #[serde(default)]
     pub bits_per_second: Option<u32>,
     /// The mean pause before a retransmission. It is 0 after an acknowledgment.
-    #[serde(default)]
     pub backoff_ms: f64,
     /// The largest frame that is sent while the link loses longer ones, or null if the radio's limit applies.
-    #[serde(default)]
     pub reduced_frame_bytes: Option<usize>,
 }
 

@@ -26,10 +26,8 @@ pub struct ManifestReport {
     /// The seconds until the device switches, or null if it already runs this version.
     pub activation_in_s: Option<f64>,
     /// The last values that the agent has seen, if an epoch makes them unknown, and otherwise null.
-    #[serde(default)]
     pub values_before_epoch: Option<Vec<super::AssignmentReport>>,
     /// Whether `nexmoor start` has to follow: the manifest begins an epoch, or adds over a third of its council.
-    #[serde(default)]
     pub needs_start: bool,
 }
 

@@ -30,8 +30,6 @@ const INITIATION_TAG_BASE: u8 = 0xc0;
 pub(super) const INITIATION_TAG: u8 = INITIATION_TAG_BASE + LINK_VERSION;
 /// The tag of the initiations up to link version 4.
 const UNVERSIONED_INITIATION_TAG: u8 = 0x80;
-/// A single initiation of another version may be a bit error.
-const MIN_MISMATCH_COUNT: u8 = 3;
 pub(super) const RESPONSE_TAG: u8 = 0x81;
 const KEY_NOTICE_TAG: u8 = 0x82;
 const MAX_CANDIDATES: usize = 3;
@@ -173,8 +171,8 @@ pub(super) struct Handshake {
     pub has_smaller_key: bool,
     /// The number of initiations that have failed authentication since the last handshake frame that passed it.
     pub rejected_initiation_count: u8,
-    /// The other link version that the latest initiations have stated, and their number.
-    version_mismatch: (u8, u8),
+    /// The link version that the latest initiation has stated, if it is not this end's. Nothing authenticates it.
+    pub other_version: Option<u8>,
     /// The unsent answer to an initiation that has failed authentication.
     key_notice: Option<HandshakeFrame>,
     next_notice_time: Instant,
@@ -192,7 +190,7 @@ impl Handshake {
             remote_key,
             has_smaller_key: identity.public_key < remote_key,
             rejected_initiation_count: 0,
-            version_mismatch: (0, 0),
+            other_version: None,
             key_notice: None,
             next_notice_time: Instant::default(),
             initiator: None,
@@ -247,9 +245,9 @@ impl Handshake {
         } else if let Some(candidate) = self.create_candidate(frame, identity) {
             self.candidates.truncate(MAX_CANDIDATES - 1);
             self.candidates.push_front(candidate);
-            (self.rejected_initiation_count, self.version_mismatch) = Default::default();
+            (self.rejected_initiation_count, self.other_version) = Default::default();
         } else {
-            self.version_mismatch = Default::default();
+            self.other_version = None;
             self.rejected_initiation_count = self.rejected_initiation_count.saturating_add(1);
             if identity.sends_key_notices && now >= self.next_notice_time {
                 self.next_notice_time = now + KEY_NOTICE_INTERVAL;
@@ -259,17 +257,6 @@ impl Handshake {
             return;
         }
         self.bucket_full_time = self.bucket_full_time.max(now) + RESPONSE_INTERVAL;
-    }
-
-    /// Counts an initiation with the link `version`, which is not this end's.
-    pub fn record_other_version(&mut self, version: u8) {
-        let count = if self.version_mismatch.0 == version { self.version_mismatch.1 } else { 0 };
-        (self.version_mismatch, self.rejected_initiation_count) = ((version, count.saturating_add(1)), 0);
-    }
-
-    /// Returns the link version of the peer's latest initiations, if it is not this end's. Nothing authenticates it.
-    pub fn get_other_version(&self) -> Option<u8> {
-        Some(self.version_mismatch.0).filter(|_| self.version_mismatch.1 >= MIN_MISMATCH_COUNT)
     }
 
     /// Returns whether the peer's key has authenticated `initiation`.
@@ -308,7 +295,7 @@ impl Handshake {
     /// Returns the new session if `frame` answers the outstanding initiation.
     pub fn handle_response(&mut self, frame: &HandshakeFrame) -> Option<Session> {
         read_frame(&mut self.initiator.as_mut()?.state, frame)?;
-        (self.rejected_initiation_count, self.version_mismatch) = Default::default();
+        (self.rejected_initiation_count, self.other_version) = Default::default();
         if !self.has_smaller_key {
             self.discard_candidates();
         }

@@ -112,7 +112,7 @@ pub struct LinkStatistics {
     pub round_trip_time: Duration,
     /// Whether the peer's latest 3 handshakes failed authentication. A single failure may be a bit error.
     pub has_rejected_handshake: bool,
-    /// The link version of the peer's latest 3 handshakes, if it is not [`LINK_VERSION`]. 4 stands for 4 or earlier.
+    /// The link version of the peer's latest handshake, if it is not [`LINK_VERSION`]. 4 stands for 4 or earlier.
     pub other_link_version: Option<u8>,
 }
 

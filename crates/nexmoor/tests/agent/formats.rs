@@ -25,6 +25,7 @@ async fn a_neighbor_of_another_release_is_a_version_mismatch_and_no_fault() {
             .await;
         let problem = status.problems.iter().find(|problem| problem.code == "version_mismatch").unwrap();
         assert!(problem.remedy.contains(remedy), "{problem:?}");
+        assert!(status.problems.iter().all(|problem| !problem.remedy.contains("epoch")), "{status:?}");
         assert!(!status.neighbors[0].is_caught && !has_problem(&status, "neighbor_key_mismatch"));
     }
     drop(neighbor);
