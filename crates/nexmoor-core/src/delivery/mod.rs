@@ -24,7 +24,7 @@ pub use self::claims::{ClaimError, Delivery, DeliveryTime, Grant, MAX_CLAIM_ID_B
 pub use self::fetch::ReportFetch;
 pub(crate) use self::limit::compute_share_limit;
 pub(crate) use self::placement::list_holders;
-pub use self::replica::MAX_REPLICA_BYTES;
+pub use self::replica::{IndexPage, MAX_REPLICA_BYTES};
 pub(crate) use self::replica::{Replica, ReplicaChange};
 use self::replication::Replication;
 pub use self::report::{

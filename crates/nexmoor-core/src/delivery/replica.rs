@@ -25,7 +25,7 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(300);
 
 /// The reports of a holder from some serial number on.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct IndexPage {
+pub struct IndexPage {
     /// Changes when the holder restarts, and so numbers its reports anew.
     pub(super) generation: [u8; 6],
     pub(super) entries: Vec<(u32, ReportId)>,
