@@ -2,6 +2,7 @@
 //!
 //! Invariant: a changed table reaches the root only once two sites have stored it (T3 in `docs/protocol.md`).
 
+mod acknowledgment;
 mod batches;
 mod client;
 mod collector;

@@ -153,3 +153,59 @@ impl BootState {
         is_discarded
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Reading;
+
+    type Disk = (Option<Input>, Ancestry);
+
+    fn create_input(id: RecordVersion, value: f64) -> Input {
+        Input { id, reading: Reading::new(Some([value].into()), 0) }
+    }
+
+    /// Returns a disk on which boot 1 has stored the value 1, after its confirmation if `is_confirmed`.
+    fn create_disk(is_confirmed: bool) -> Disk {
+        let (mut input, mut ancestry) = Disk::default();
+        let mut boot = BootState::new(Boot([1; 6]), &mut ancestry);
+        if is_confirmed {
+            boot.confirm_boot(Round(2), None, (&mut input, &mut ancestry));
+        }
+        let id = boot.allocate_input_id();
+        ancestry.remember_record_version(id);
+        (Some(create_input(id, 1.0)), ancestry)
+    }
+
+    /// Starts boot `number` on `disk`, and confirms it by an entry with the value 2 of boot 2. Returns the stored value, and
+    /// whether the boot has a conflict.
+    fn confirm_restart(number: u8, (input, ancestry): &mut Disk, is_disputed: bool) -> (Option<f64>, bool) {
+        let mut boot = BootState::new(Boot([number; 6]), ancestry);
+        let held = create_input(RecordVersion { boot: Boot([2; 6]), sequence: 1 }, 2.0);
+        // A later outcome may not state the entry.
+        for round in [Some(Round(5)), None] {
+            let held = HeldInput { input: &held, round, is_disputed: is_disputed && round.is_some() };
+            boot.confirm_boot(Round(number.into()), Some(held), (input, ancestry));
+        }
+        (input.as_ref().map(|input| input.reading.values.as_ref().unwrap()[0]), boot.has_conflict())
+    }
+
+    #[test]
+    fn a_disk_takes_over_an_input_that_follows_its_confirmed_boot() {
+        for mut disk in [Disk::default(), create_disk(true)] {
+            assert_eq!(confirm_restart(7, &mut disk, false), (Some(2.0), false));
+        }
+    }
+
+    #[test]
+    fn the_input_of_an_unconfirmed_boot_stays_in_conflict_across_restarts() {
+        let mut disk = create_disk(false);
+        assert_eq!([7, 8].map(|number| confirm_restart(number, &mut disk, false)), [(Some(1.0), true); 2]);
+    }
+
+    #[test]
+    fn no_disk_takes_over_a_disputed_input() {
+        assert_eq!(confirm_restart(7, &mut Disk::default(), true), (None, true));
+        assert_eq!(confirm_restart(7, &mut create_disk(true), true), (Some(1.0), true));
+    }
+}
