@@ -19,6 +19,8 @@ def test_all_stages_settle_on_the_central_solution(irrigation, mesh):
         answers = [agent.wait_for_answer(stage, min_round=min_round) for agent in mesh.agents.values()]
         assert [answer.get_settled_scalar() for answer in answers] == pytest.approx(expected, rel=1e-6)
         assert {(answer.contributor_count, answer.parameters["quota_m3"]) for answer in answers} == {(6, 100)}
+        assert [answer.counted_input for answer in answers] == list(irrigation.inputs.values())
+        assert not any(answer.is_input_outdated or answer.dropped for answer in answers)
     assert list(mesh.agents[FIRST].list_answers()) == list(irrigation.expected)
 
 
@@ -42,6 +44,8 @@ def test_an_input_is_only_stored_without_its_replicas(irrigation, mesh):
     assert agent.submit_input(irrigation.inputs[FIRST], timeout_s=0) == "stored"
     status = agent.get_status()
     assert status.stored_version > status.acknowledged_version == acknowledged_version
+    answer = agent.get_answer("mean_moisture")
+    assert (answer.counted_input, answer.is_input_outdated) == (None, True)
     assert (len(status.replicas), status.suspended) == (6, [])
 
 
