@@ -92,9 +92,13 @@ fn assert_conflict(simulation: &mut Simulation, device: NodeId, stored: f64, ack
         wait_for_conflict(simulation, device, stored);
         let start_index = simulation.get_history().len();
         assert_eq!(run_fresh_round(simulation, other), 6.0 + acknowledged);
-        let round = simulation.get_status(other).unwrap().round;
+        let idle_index = simulation.get_history().len();
         simulation.run_for(120.0);
-        assert_eq!(simulation.get_status(other).unwrap().round.0, round.0 + 2, "the conflict starts rounds");
+        let is_extra_round = |event: &HistoryEvent| matches!(event, HistoryEvent::Answer(answer) if answer.node == other && answer.binding_cycle.is_none());
+        assert!(
+            !simulation.get_history()[idle_index..].iter().any(is_extra_round),
+            "the conflict starts rounds"
+        );
         let is_settled = |event: &HistoryEvent| matches!(event, HistoryEvent::Answer(answer) if answer.node == device && answer.reason.is_none());
         assert!(!simulation.get_history()[start_index..].iter().any(is_settled));
         assert!(
