@@ -56,3 +56,21 @@ fn background_traffic_gets_an_eighth_of_a_budget_that_other_priorities_use_up() 
         / (network.nodes[0].sent_bytes - first_sent_bytes) as f64;
     assert!((0.09..0.13).contains(&share), "{share}");
 }
+
+#[test]
+fn only_a_congested_device_drops_the_expired_messages_that_wait_for_the_radio() {
+    for is_congested in [false, true] {
+        let mut network = Network::connect_nodes(HEADLINE_RADIO, 0, &[(0, 1, 0.0)]);
+        let expiry = network.now + Duration::from_secs(1);
+        for key in 0..100 {
+            network.send_message(0, 0, key, Normal, &[0; 1000]);
+            network.nodes[0].links.set_message_expiry(0, key, expiry);
+        }
+        network.send_message(0, 0, 100, Normal, &[1; 1000]);
+        network.nodes[0].links.set_congested(is_congested);
+        network.run_until_idle();
+        let expected = if is_congested { 15..25 } else { 101..102 };
+        assert!(expected.contains(&network.get_messages(1).count()), "is_congested {is_congested}");
+        assert_eq!(network.get_messages(1).next_back(), Some(&[1; 1000][..]));
+    }
+}

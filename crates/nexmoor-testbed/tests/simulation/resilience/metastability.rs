@@ -1,33 +1,60 @@
 //! Congestion ends with its cause, also where frames collide. See `journal/decisions/metastable-failures.md`.
 
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+
+use nexmoor_core::NodeId;
 use nexmoor_core::manifest::{Medium, Radio};
+use nexmoor_core::wire::{Envelope, Item, Message};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::search::{CycleCost, FailureKind, MetastabilityCase};
 use nexmoor_testbed::simulator::Simulation;
 
-use super::create_scenario;
+use super::{
+    PERIOD_S, WINDOW_S, create_regions, create_ring, create_scenario, find_ordinary_device,
+    start_settled_mesh,
+};
+use crate::schedules::{drop_items, edit_messages, inject_fault, observe_items};
 use crate::support::get_seeds;
 
 /// The largest mesh of the short search.
 const MAX_NODE_COUNT: usize = 40;
 
-/// Returns `scenario` on a Wi-SUN radio, with a new reading at every device in each of `cycle_count` cycles.
-fn use_wisun_radio(mut scenario: Scenario, cycle_count: usize) -> Scenario {
-    let radio = scenario.deployment.radio;
-    scenario.deployment.radio =
-        Radio { medium: Medium::Hopping, mac_retry_count: 7, frame_overhead_bytes: 100, ..radio };
-    scenario.deployment.links.iter_mut().for_each(|link| link.loss = 0.15);
+/// Returns `scenario` with a new reading at every device in each of `cycle_count` cycles.
+fn add_cycles(scenario: Scenario, cycle_count: usize) -> Scenario {
     (1..cycle_count)
         .fold(scenario, |scenario, cycle| scenario.add_readings(cycle, |_| vec![1.0 + cycle as f64]))
 }
 
-/// Returns two linked masts, each with 12 devices that do not hear each other.
+/// Returns two linked masts on a Wi-SUN radio, each with 12 devices that do not hear each other.
 fn create_masts(cycle_count: usize) -> Scenario {
-    use_wisun_radio(
-        create_scenario(26, (2..26).map(|leaf| ((leaf - 2) / 12, leaf)).chain([(0, 1)])),
-        cycle_count,
-    )
+    let mut scenario = create_scenario(26, (2..26).map(|leaf| ((leaf - 2) / 12, leaf)).chain([(0, 1)]));
+    let radio = scenario.deployment.radio;
+    scenario.deployment.radio =
+        Radio { medium: Medium::Hopping, mac_retry_count: 7, frame_overhead_bytes: 100, ..radio };
+    scenario.deployment.links.iter_mut().for_each(|link| link.loss = 0.15);
+    add_cycles(scenario, cycle_count)
+}
+
+/// Returns a value that a test shares with the agents' filters, twice.
+fn create_shared<T: Default>() -> [Arc<Mutex<T>>; 2] {
+    let shared = Arc::<Mutex<T>>::default();
+    [shared.clone(), shared]
+}
+
+/// Makes every device state a queue of `delay_s` in each envelope, and drop the items for which `is_dropped` holds.
+fn feign_congestion(
+    simulation: &mut Simulation,
+    delay_s: u8,
+    is_dropped: impl Fn(&Item) -> bool + Send + Sync + 'static,
+) {
+    let nodes = simulation.get_mesh().get_nodes();
+    edit_messages(simulation, nodes, move |message| {
+        let Message::Routed(envelope) = message else { return true };
+        envelope.queueing_delay_s = delay_s;
+        !is_dropped(&envelope.item)
+    });
 }
 
 #[test]
@@ -38,6 +65,119 @@ fn hidden_terminals_stop_no_round() {
         let costs = [0, 1, 2].map(|cycle| CycleCost::measure_cycle(&mut simulation, &scenario, cycle));
         assert!(costs[0].unsettled_count == 0 && costs[2].settle_s < 30.0, "seed {seed}: {costs:?}");
     }
+}
+
+#[test]
+fn hidden_terminals_recover_from_heavy_loss() {
+    let scenario =
+        create_masts(3).add_fault(FaultKind::Loss { probability: 0.7 }, 0..26, 0.0, PERIOD_S / 2.0);
+    for seed in get_seeds(1..4) {
+        let cost = CycleCost::measure_cycle(&mut Simulation::new(&scenario, seed).unwrap(), &scenario, 2);
+        assert!(cost.settle_s < 60.0, "seed {seed}: {cost}");
+    }
+}
+
+#[test]
+fn a_radio_outage_makes_no_device_ask_for_a_stand_in() {
+    let mut simulation = start_settled_mesh(&add_cycles(create_regions(), 4));
+    let (mesh, [complainants, shared]) = (simulation.get_mesh().clone(), create_shared::<BTreeSet<NodeId>>());
+    inject_fault(
+        &mut simulation,
+        FaultKind::Loss { probability: 1.0 },
+        &Vec::from_iter(mesh.get_nodes()),
+        2.5 * PERIOD_S,
+    );
+    observe_items(&mut simulation, move |item| {
+        if let Item::Record { record, is_for_recipient: true, .. } = item {
+            shared.lock().unwrap().insert(record.content.node);
+        }
+    });
+    simulation.run_until(3.0 * PERIOD_S);
+    assert!(simulation.is_mesh_settled());
+    // A member that cannot lead yet sets the same flag on the records that it passes on.
+    let count = complainants.lock().unwrap().len();
+    assert!(count < 24, "the records of {count} of 96 devices asked for a stand-in");
+}
+
+#[test]
+fn a_lost_record_of_an_earlier_cycle_causes_no_repetition() {
+    let mut simulation = start_settled_mesh(&add_cycles(create_regions(), 3));
+    let node = find_ordinary_device(simulation.get_mesh(), 0);
+    drop_items(
+        &mut simulation,
+        move |item| matches!(item, Item::Record { record, .. } if record.content.node == node),
+    );
+    simulation.run_until(2.0 * PERIOD_S);
+    let [reply_requests, shared] = create_shared::<Vec<bool>>();
+    observe_items(&mut simulation, move |item| {
+        if let Item::Record { record, needs_reply, .. } = item
+            && record.content.node == node
+            && record.content.input.as_ref().is_some_and(|input| input.reading.values == Some(vec![3.0]))
+        {
+            shared.lock().unwrap().push(*needs_reply);
+        }
+    });
+    simulation.run_until(2.0 * PERIOD_S + WINDOW_S);
+    assert_eq!(reply_requests.lock().unwrap().first(), Some(&false));
+}
+
+/// Returns how many devices answer a probe in cycle 1, in which `absent` send no record although they are reachable.
+fn count_probed_devices(mut simulation: Simulation, absent: BTreeSet<NodeId>, delay_s: u8) -> usize {
+    let [answering, shared] = create_shared::<BTreeSet<NodeId>>();
+    feign_congestion(&mut simulation, delay_s, move |item| match item {
+        Item::Record { record, .. } => absent.contains(&record.content.node),
+        Item::Confirmation(signed) if absent.contains(&signed.content.node) => {
+            shared.lock().unwrap().insert(signed.content.node);
+            false
+        }
+        _ => false,
+    });
+    simulation.run_until(PERIOD_S + WINDOW_S + 25.0);
+    answering.lock().unwrap().len()
+}
+
+#[test]
+fn a_dead_member_gets_no_reachable_absent_devices_probed_on_speculation() {
+    let mut simulation = start_settled_mesh(&add_cycles(create_ring(60), 2));
+    let configuration = simulation.get_mesh().get_first_configuration().clone();
+    let absent = BTreeSet::from_iter(
+        simulation.get_mesh().get_nodes().filter(|node| !configuration.has_member(*node)),
+    );
+    inject_fault(&mut simulation, FaultKind::Crash, &configuration.council.members[15..], Fault::NEVER_S);
+    let (absent_count, probed_count) = (absent.len(), count_probed_devices(simulation, absent, 0));
+    assert!(
+        (1..absent_count / 4).contains(&probed_count),
+        "{probed_count} of {absent_count} absent devices were probed"
+    );
+}
+
+#[test]
+fn congestion_excuses_a_leader_for_four_cycles_and_no_longer() {
+    let mut simulation = start_settled_mesh(&add_cycles(create_regions(), 7));
+    let (node, [has_complained, shared]) =
+        (find_ordinary_device(simulation.get_mesh(), 0), create_shared::<bool>());
+    feign_congestion(&mut simulation, 3, move |item| match item {
+        Item::Record { record, is_for_recipient, .. } if record.content.node == node => {
+            *shared.lock().unwrap() |= *is_for_recipient;
+            true
+        }
+        _ => false,
+    });
+    simulation.run_until(5.0 * PERIOD_S);
+    assert!(!*has_complained.lock().unwrap(), "the device asked for a stand-in during the congestion");
+    simulation.run_until(7.0 * PERIOD_S);
+    assert!(*has_complained.lock().unwrap(), "the device never asked for a stand-in");
+}
+
+#[test]
+fn feigned_congestion_does_not_hide_a_dead_proposer() {
+    let scenario = add_cycles(create_ring(24), 2);
+    let mut simulation = start_settled_mesh(&scenario);
+    feign_congestion(&mut simulation, Envelope::MAX_QUEUEING_DELAY_S, |_| false);
+    let proposer = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    simulation.run_until(PERIOD_S + WINDOW_S);
+    inject_fault(&mut simulation, FaultKind::Crash, &[proposer], Fault::NEVER_S);
+    assert_eq!(CycleCost::measure_cycle(&mut simulation, &scenario, 1).unsettled_count, 1);
 }
 
 /// Asserts that the `seeds` of the search for metastable failures pass.
