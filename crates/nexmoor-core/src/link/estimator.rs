@@ -26,6 +26,8 @@ pub(super) struct Estimator {
     samples: [Duration; SAMPLE_COUNT],
     sample_count: usize,
     round_trip_time: Duration,
+    /// The shortest of `samples`.
+    min_round_trip_time: Duration,
     jitter_margin: Duration,
     /// The mean time by which the peer's busy radio delays an acknowledgment, with that frame's airtime.
     ack_latency: Duration,
@@ -42,6 +44,7 @@ impl Estimator {
             samples: [Duration::ZERO; SAMPLE_COUNT],
             sample_count: 0,
             round_trip_time: Duration::ZERO,
+            min_round_trip_time: Duration::ZERO,
             jitter_margin: Duration::ZERO,
             ack_latency: ack_airtime,
             ack_airtime,
@@ -68,6 +71,7 @@ impl Estimator {
         }
         let mut samples = self.samples;
         let samples = &mut samples[..self.sample_count.min(SAMPLE_COUNT)];
+        self.min_round_trip_time = samples.iter().copied().min().unwrap_or_default();
         let middle = (samples.len() - 1) / 2;
         let median = *samples.select_nth_unstable(middle).1;
         samples.iter_mut().for_each(|sample| *sample = sample.abs_diff(median));
@@ -90,15 +94,15 @@ impl Estimator {
         self.round_trip_time + self.jitter_margin + self.ack_latency
     }
 
-    /// Returns the mean time that the link adds to a frame, with its retransmissions and without airtime.
+    /// Returns the mean time that the link itself adds to a frame, without airtime.
     pub fn estimate_delivery_time(&self, pacer: &Pacer) -> Duration {
-        let (delivery, timeout) = (1.0 - self.loss.clamp(0.0, 0.95), self.get_base_timeout());
         if pacer.has_collisions() {
-            // A frame also waits for the previous one's acknowledgment. About half of the loss is due to the load.
-            self.round_trip_time + timeout.mul_f32((1.0 / delivery - 1.0) / 2.0)
-        } else {
-            self.round_trip_time / 2 + timeout.mul_f32(1.0 / (delivery * delivery) - 1.0)
+            // The loss and the median also measure the load, which a detour would raise. A frame waits for the
+            // previous one's round trip, and for its own.
+            return self.min_round_trip_time * 2;
         }
+        let delivery = 1.0 - self.loss.clamp(0.0, 0.95);
+        self.round_trip_time / 2 + self.get_base_timeout().mul_f32(1.0 / (delivery * delivery) - 1.0)
     }
 
     /// Returns the retransmission timeout from a frame's departure. Frames that tolerate a delayed

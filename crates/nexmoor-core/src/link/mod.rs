@@ -308,7 +308,7 @@ impl Links {
         self.peers.get(peer).map(|peer| peer.estimator.get_round_trip_time()).unwrap_or_default()
     }
 
-    /// Returns the expected time to deliver a frame to `peer`, with its retransmissions and without airtime.
+    /// Returns the expected time that the link to `peer` adds to a frame, without airtime and queues.
     pub fn estimate_delivery_time(&self, peer: usize) -> Duration {
         self.peers
             .get(peer)

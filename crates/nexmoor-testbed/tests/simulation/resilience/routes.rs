@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use nexmoor_core::NodeId;
+use nexmoor_core::manifest::Medium;
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::search::CycleCost;
 use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
@@ -78,8 +79,9 @@ fn no_link_is_idle_for_as_long_as_wisun_remembers_a_neighbor() {
 }
 
 /// Returns the longer time of cycles 2 and 3 on a ring, after a link of the proposer has got `loss` and `delay_s` in cycle 1.
-fn measure_ring_with_changed_link(loss: f64, delay_s: f64) -> f64 {
-    let ring = create_scenario(24, (0..24).map(|node| (node, (node + 1) % 24)));
+fn measure_ring_with_changed_link(medium: Medium, loss: f64, delay_s: f64) -> f64 {
+    let mut ring = create_scenario(24, (0..24).map(|node| (node, (node + 1) % 24)));
+    ring.deployment.radio.medium = medium;
     let scenario =
         (1..4).fold(ring, |scenario, cycle| scenario.add_readings(cycle, |_| vec![1.0 + cycle as f64]));
     let mut simulation = start_settled_mesh(&scenario);
@@ -92,12 +94,14 @@ fn measure_ring_with_changed_link(loss: f64, delay_s: f64) -> f64 {
 
 #[test]
 fn a_poor_link_costs_little_more_than_a_dead_one() {
-    let dead_s = measure_ring_with_changed_link(1.0, 0.03);
-    for (loss, delay_s) in [(0.7, 0.5), (0.2, 1.5)] {
-        let poor_s = measure_ring_with_changed_link(loss, delay_s);
+    for (medium, loss, delay_s) in
+        [(Medium::Ideal, 0.7, 0.5), (Medium::Ideal, 0.2, 1.5), (Medium::Hopping, 0.7, 0.5)]
+    {
+        let dead_s = measure_ring_with_changed_link(medium, 1.0, 0.03);
+        let poor_s = measure_ring_with_changed_link(medium, loss, delay_s);
         assert!(
             poor_s < dead_s * 1.25,
-            "loss {loss}, delay_s {delay_s}: {poor_s:.1} s, and {dead_s:.1} s if dead"
+            "{medium:?}, loss {loss}, delay_s {delay_s}: {poor_s:.1} s, and {dead_s:.1} s if dead"
         );
     }
 }
