@@ -5,29 +5,32 @@
 //! authenticated, so each of its effects is bounded. See `journal/decisions/metastable-failures.md`.
 
 use crate::Instant;
+use crate::manifest::Medium;
 use crate::time::Duration;
 use crate::wire::Envelope;
 
 /// A shorter queue is an ordinary burst, whatever the timeouts.
 const MIN_QUEUEING_DELAY: Duration = Duration::from_secs(2);
-/// A reply can wait this many times the reported delay: it crosses the queue twice, and short messages drain more slowly
-/// than their bytes predict.
-const ALLOWANCE_FACTOR: u32 = 4;
+/// Where frames collide, a reply can wait this many times the reported delay: it crosses the queue twice, and short
+/// messages drain more slowly than their bytes predict. Elsewhere a radio drains at its full rate.
+const COLLISION_DELAY_FACTOR: u32 = 4;
 /// For this many cycles in a row, congestion excuses a leader that makes no progress. A corrupt one may feign it.
 pub(crate) const MAX_EXCUSED_CYCLE_COUNT: u32 = 4;
 
 pub(crate) struct Congestion {
     /// The longest allowance. One report counts for twice as long.
     max_allowance: Duration,
+    delay_factor: u32,
     /// The delay of this device's own queue, or 0 if that is short.
     own_delay_s: u8,
-    /// When the longest reported delay has passed [`ALLOWANCE_FACTOR`] times.
+    /// When the longest reported delay has passed `delay_factor` times.
     end: Instant,
 }
 
 impl Congestion {
-    pub fn new(max_allowance: Duration) -> Self {
-        Self { max_allowance, own_delay_s: 0, end: Instant::default() }
+    pub fn new(medium: Medium, max_allowance: Duration) -> Self {
+        let delay_factor = if medium == Medium::Ideal { 1 } else { COLLISION_DELAY_FACTOR };
+        Self { max_allowance, delay_factor, own_delay_s: 0, end: Instant::default() }
     }
 
     /// Records that this device needs `drain_time` to send what it holds. The timeouts allow for `planned_delay`.
@@ -40,7 +43,7 @@ impl Congestion {
     /// Records the [`Envelope::queueing_delay_s`] of an envelope that has reached this device.
     pub fn record_delay(&mut self, now: Instant, delay_s: u8) {
         if delay_s > 0 {
-            let duration = Duration::from_secs(delay_s.into()) * ALLOWANCE_FACTOR;
+            let duration = Duration::from_secs(delay_s.into()) * self.delay_factor;
             self.end = self.end.max(now + duration.min(self.max_allowance * 2));
         }
     }
@@ -74,7 +77,7 @@ mod tests {
 
     #[test]
     fn only_a_queue_beyond_the_planned_delay_is_reported() {
-        let (mut congestion, now) = (Congestion::new(SECOND * 60), Instant(0));
+        let (mut congestion, now) = (Congestion::new(Medium::Hopping, SECOND * 60), Instant(0));
         congestion.record_own_queue(now, SECOND * 4, SECOND * 5);
         assert_eq!((congestion.add_own_delay(3), congestion.is_active(now)), (3, false));
         congestion.record_own_queue(now, SECOND * 6, SECOND * 5);
@@ -85,7 +88,8 @@ mod tests {
 
     #[test]
     fn a_feigned_delay_has_bounded_effects() {
-        let (mut congestion, now) = (Congestion::new(SECOND * 10), Instant(0) + SECOND * 1000);
+        let (mut congestion, now) =
+            (Congestion::new(Medium::Hopping, SECOND * 10), Instant(0) + SECOND * 1000);
         congestion.record_delay(now, Envelope::MAX_QUEUEING_DELAY_S);
         assert_eq!(congestion.get_allowance(now), SECOND * 10);
         assert!(!congestion.is_active(now + SECOND * 20));

@@ -27,7 +27,7 @@ struct DueCycle {
     proposer_mask: u16,
     site_leader_mask: u16,
     is_timely: bool,
-    /// Whether long queues were reported while it was due.
+    /// Whether long queues were reported while it was due, or it began with the recovery from a partition.
     is_congested: bool,
 }
 
@@ -38,6 +38,8 @@ pub(crate) struct LeaderMonitor {
     misses: Option<(u32, Instant)>,
     /// The missed cycles since the latest timely one that congestion explains, and that are not in `misses`.
     excused_count: u32,
+    /// The latest cycle in which this device could not reach the council.
+    cut_off_cycle: Option<u64>,
     /// The number of `misses` at the latest demotion.
     judged_miss_count: u32,
     /// The timely cycles until the demotion ends.
@@ -144,6 +146,9 @@ impl LeaderMonitor {
         if let Some(ended) = self.due.take_if(|due| Some(due.cycle) != due_cycle) {
             self.judge_cycle(runtime, &ended);
         }
+        if !runtime.can_reach_council() {
+            self.cut_off_cycle = Some(runtime.environment.get_cycle_position().cycle);
+        }
         // No leader is at fault for this device's start, or for a partition.
         if outcomes.get_latest().is_none() || !runtime.can_reach_council() {
             self.due = None;
@@ -156,7 +161,7 @@ impl LeaderMonitor {
                 proposer_mask: compute_proposer_mask(runtime),
                 site_leader_mask: compute_site_leader_mask(runtime),
                 is_timely: false,
-                is_congested: false,
+                is_congested: self.cut_off_cycle == Some(cycle),
             });
             due.is_congested |= environment.is_congested();
             due.is_timely = due.is_timely || (now <= due.end && is_served(runtime, outcomes));
