@@ -57,5 +57,3 @@ With the backoff during congestion, that let four more seeds bind again. The who
 - **That a message's waiting time always measures congestion.** After an outage, messages had waited for minutes, and the mesh counted as congested for two more cycles. The time now starts when the peer answers again.
 - **That one factor suits all media.** Four times the delay made a flood on `ideal` miss the 30 s. There the estimate is exact, so the factor is 1.
 - **That the failure detector could simply pause.** That recovered best, but a corrupt relay could then keep dead members seated for ever. Every effect now has a bound.
-
-## Results

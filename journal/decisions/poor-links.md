@@ -19,7 +19,8 @@ Simulated on `ideal`, cycles 1 to 3 of two seeds took 11 to 38 s before, 6 to 8 
 
 - **That only the frame's own loss counts.** At 85% loss and 30 ms the link stayed below the threshold, and 2 of 9 seeds left devices without a binding answer in one cycle. With the loss of acknowledgments too, none did.
 - **That loss and the median round trip describe a link where frames collide.** They describe its load. The links of masts became poor, and the detours raised the load: a faultless mesh of 53 devices on `shared` took 97 to 120 s a cycle instead of 31 to 47 s.
-  Ignoring the estimates during congestion did not help, since they outlive it and an avoided link gets few new samples. Load only adds delay, so those media now use the shortest of the last 15 round trips.
+  Ignoring the estimates during congestion did not help, since they outlive it and an avoided link gets few new samples. Load only adds delay, so those media now use the shortest of the last 4 round trips, which one fast sample resets.
+  With the last 15, detection took the whole first cycle, in which 3 of 6 seeds left devices without a binding answer.
 
 ## Open
 

@@ -8,6 +8,8 @@ use super::wire::AckDelay;
 use crate::time::{Duration, Instant};
 
 const SAMPLE_COUNT: usize = 15;
+/// A lossy link yields few samples, so its delay is judged by this many.
+const RECENT_SAMPLE_COUNT: usize = 4;
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(20);
 /// Covers the timer granularity of both drivers.
 const TIMER_MARGIN: Duration = Duration::from_millis(2);
@@ -26,7 +28,7 @@ pub(super) struct Estimator {
     samples: [Duration; SAMPLE_COUNT],
     sample_count: usize,
     round_trip_time: Duration,
-    /// The shortest of `samples`.
+    /// The shortest of the latest [`RECENT_SAMPLE_COUNT`] samples.
     min_round_trip_time: Duration,
     jitter_margin: Duration,
     /// The mean time by which the peer's busy radio delays an acknowledgment, with that frame's airtime.
@@ -69,9 +71,11 @@ impl Estimator {
         if self.sample_count == SAMPLE_COUNT * 2 {
             self.sample_count = SAMPLE_COUNT;
         }
+        let recent_indexes = self.sample_count.saturating_sub(RECENT_SAMPLE_COUNT)..self.sample_count;
+        self.min_round_trip_time =
+            recent_indexes.map(|index| self.samples[index % SAMPLE_COUNT]).min().unwrap_or_default();
         let mut samples = self.samples;
         let samples = &mut samples[..self.sample_count.min(SAMPLE_COUNT)];
-        self.min_round_trip_time = samples.iter().copied().min().unwrap_or_default();
         let middle = (samples.len() - 1) / 2;
         let median = *samples.select_nth_unstable(middle).1;
         samples.iter_mut().for_each(|sample| *sample = sample.abs_diff(median));
