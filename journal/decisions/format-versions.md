@@ -36,3 +36,8 @@ Recovering from the mesh keeps the device running, but destroys its stored input
 
 Versions 1 to 3 were decoded straight into the current types, so each change of those types touched four readers, and version 4 added unsigned fields by encoding tricks. The reader of version 4 now has its own types, the earlier readers produce those, and one conversion leads to the current ones.
 Signed values keep their encodings, since the log continues across an upgrade and ledgers verify old rounds.
+
+## An upgrade of running agents
+
+A model tester upgraded 40 agent processes of commit 8b27465 by the changelog's steps, with one device off, another suspended, `max_input_age` set and a ledger recording. The first device, upgraded alone, named all six neighbors as a `version_mismatch` within 16 s, and the other devices listed it as absent.
+After the rest followed, the log continued with the same 39 inputs, quota and suspension. The mesh then took a plan, the device that had been off, a wiped disk and a rotation of the operator key. The ledger verified with 23 valid cycles and no gap.
