@@ -54,7 +54,7 @@ async fn an_intact_state_that_does_not_decode_stops_the_agent_and_stays_unchange
     let original = fs::read(&paths[0]).unwrap();
     let extended = extend_state(&original);
     paths.iter().for_each(|path| fs::write(path, &extended).unwrap());
-    mesh.run_checked("agent 0 --exit-on-eof", 1, "is intact, but this build cannot decode it");
+    mesh.run_checked("agent 0", 1, "is intact, but this build cannot decode it");
     assert!(paths.iter().all(|path| fs::read(path).unwrap() == extended));
 
     paths.iter().for_each(|path| fs::write(path, &original).unwrap());
