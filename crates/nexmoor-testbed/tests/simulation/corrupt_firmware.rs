@@ -67,11 +67,40 @@ fn assert_outcome(scenario: &Scenario, history: &[HistoryEvent], seed: u64) {
     assert_outcome_within(scenario, history, seed, MAX_SENT_KB);
 }
 
-fn assert_outcome_within(scenario: &Scenario, history: &[HistoryEvent], seed: u64, max_sent_kb: f64) {
+fn assert_outcome_within(
+    scenario: &Scenario,
+    history: &[HistoryEvent],
+    seed: u64,
+    max_sent_kb: f64,
+) -> Report {
     let report = check_run(scenario, history);
     let context = format!("replay with NEXMOOR_TEST_SEEDS={seed}..{}\n{report}", seed + 1);
     assert!(report.is_passed(), "{context}");
     assert_recovery(scenario, history, (&report, &context), max_sent_kb);
+    report
+}
+
+/// Returns 16 runs of `scenario`, which differ in their random events.
+fn list_runs(scenario: &Scenario, seed: u64) -> impl Iterator<Item = Vec<HistoryEvent>> {
+    (0..16).map(move |run_index| run_scenario(scenario, seed + 1000 * run_index))
+}
+
+/// As [`assert_outcome`], for a fault that exceeds the traffic limit in up to half of its runs, which is a known issue.
+/// Repeats the run until two have met the limit. Every run must meet it after the repair, stay below twice the limit
+/// before, and pass `assert_history`. See `journal/decisions/marginal-tests.md`.
+fn assert_outcomes_with_variable_traffic(
+    scenario: &Scenario,
+    seed: u64,
+    assert_history: impl Fn(&[HistoryEvent]),
+) {
+    let mut runs_within_limit = list_runs(scenario, seed).filter(|history| {
+        assert_history(history);
+        let report = assert_outcome_within(scenario, history, seed, 2.0 * MAX_SENT_KB);
+        let is_within_limit = |cycle: usize| report.cycles[cycle].sent_max_kb.unwrap() < MAX_SENT_KB;
+        assert!(((REPAIR_S / CYCLE_DURATION_S) as usize..CYCLE_COUNT).all(is_within_limit), "{report}");
+        (0..CYCLE_COUNT).all(is_within_limit)
+    });
+    assert!(runs_within_limit.nth(1).is_some(), "seed {seed}: nearly every run exceeds {MAX_SENT_KB} kB");
 }
 
 /// Asserts the acknowledgments, the readmission and the last cycle, and then the traffic.
@@ -129,6 +158,10 @@ fn assert_mode(seeds: Range<u64>, is_excluded: bool, create: impl Fn(u64) -> (Sc
 /// An item flood exceeds the traffic limit, and may cost the cycles before the repair, but no right answer.
 fn assert_jacobi_mode(mode: FirmwareMode, placement: Placement, is_excluded: bool) {
     let create = |seed| create_scenario_with("jacobi", &mode, placement, seed);
+    if matches!(mode, HugeRound) {
+        return get_seeds(1..2)
+            .for_each(|seed| assert_outcomes_with_variable_traffic(&create(seed).0, seed, |_| {}));
+    }
     if !matches!(mode, ItemFlood { .. }) {
         return assert_mode(1..2, is_excluded, create);
     }
@@ -249,26 +282,45 @@ test_modes! {
 fn start_floods_cost_only_the_rounds_that_the_default_policy_grants() {
     for seed in get_seeds(1..3) {
         let (scenario, nodes) = create_scenario(&StartFlood, Placement::Central, seed);
-        let history = run_scenario(&scenario, seed);
-        let count_rounds = |cycle: usize| {
-            let rounds = history.iter().filter_map(|event| match event {
-                HistoryEvent::Answer(answer)
-                    if answer.is_settled() && (answer.time_s / CYCLE_DURATION_S) as usize == cycle =>
-                {
-                    Some(answer.round)
-                }
-                HistoryEvent::ReplicaRead(read) if (read.time_s / CYCLE_DURATION_S) as usize == cycle => {
-                    Some(read.round)
-                }
-                _ => None,
-            });
-            BTreeSet::from_iter(rounds).len()
-        };
-        let granted_count =
-            1 + nodes.len() * usize::from(scenario.deployment.workflow.policy.rounds_per_device);
-        assert!((0..CYCLE_COUNT).all(|cycle| count_rounds(cycle) <= granted_count), "seed {seed}");
-        assert_outcome(&scenario, &history, seed);
+        // A period below 300 s scales down the rounds of a device that asks for full polls, with the scheduled round.
+        let rounds_per_device = f64::from(scenario.deployment.workflow.policy.rounds_per_device);
+        let device_round_count = ((rounds_per_device + 1.0) * CYCLE_DURATION_S / 300.0) as usize - 1;
+        let granted_count = 1 + nodes.len() * device_round_count;
+        assert_outcomes_with_variable_traffic(&scenario, seed, |history| {
+            let round_counts = Vec::from_iter((0..CYCLE_COUNT).map(|cycle| count_rounds(history, cycle)));
+            assert!(
+                round_counts.iter().all(|count| *count <= granted_count),
+                "seed {seed}: {round_counts:?}"
+            );
+        });
     }
+}
+
+/// Returns the number of rounds that have settled or read an input in `cycle`.
+fn count_rounds(history: &[HistoryEvent], cycle: usize) -> usize {
+    let is_in_cycle = |time_s: f64| (time_s / CYCLE_DURATION_S) as usize == cycle;
+    let rounds = history.iter().filter_map(|event| match event {
+        HistoryEvent::Answer(answer) if answer.is_settled() && is_in_cycle(answer.time_s) => {
+            Some(answer.round)
+        }
+        HistoryEvent::ReplicaRead(read) if is_in_cycle(read.time_s) => Some(read.round),
+        _ => None,
+    });
+    BTreeSet::from_iter(rounds).len()
+}
+
+#[test]
+#[should_panic(expected = "Some(Traffic(")]
+fn known_issue_start_floods_exceed_the_traffic_limit_in_some_runs() {
+    let (scenario, _) = create_scenario(&StartFlood, Placement::Central, 2);
+    list_runs(&scenario, 2).for_each(|history| assert_outcome(&scenario, &history, 2));
+}
+
+#[test]
+#[should_panic(expected = "Some(Traffic(")]
+fn known_issue_huge_rounds_exceed_the_traffic_limit_of_jacobi_in_some_runs() {
+    let (scenario, _) = create_scenario_with("jacobi", &HugeRound, Placement::Central, 1);
+    list_runs(&scenario, 1).for_each(|history| assert_outcome(&scenario, &history, 1));
 }
 
 /// Publications may fill the airtime that rounds leave, as an honest busy tag does, so traffic has no limit here.

@@ -186,13 +186,16 @@ fn the_only_site_of_a_region_gets_conclusions_for_its_signers_alone() {
 #[derive(Default)]
 struct PhaseLog {
     first_delay: Option<Instant>,
+    /// The phase for which a member has requested the host's commit.
+    requested_phase: Option<Digest>,
     has_host_fetched: bool,
     has_host_committed: bool,
     concluded_phases: BTreeSet<Digest>,
 }
 
 /// Withholds from `host` what would tell it of a later phase than the first, apart from the request for its commit,
-/// for `delay_s` or until it fetches a computation.
+/// for `delay_s`. If that is infinite, it also withholds every other item that names a phase or makes the host lead,
+/// until the host fetches the requested phase.
 #[derive(Clone)]
 struct PhaseDelay {
     host: NodeId,
@@ -213,7 +216,14 @@ impl OutboundFilter for PhaseDelay {
                     is_withheld = true;
                 }
                 Item::Request(signed) if neighbor == self.host && log.first_delay.is_some() => {
-                    is_withheld = !matches!(signed.content.body, RequestBody::FetchCommits { .. })
+                    is_withheld = !matches!(signed.content.body, RequestBody::FetchCommits { .. });
+                    if !is_withheld {
+                        log.requested_phase = Some(signed.content.statement);
+                    }
+                }
+                Item::Aggregate(_) | Item::Iterate(_) | Item::Commit(_) | Item::FetchOutcome { .. } => {
+                    is_withheld =
+                        neighbor == self.host && log.first_delay.is_some() && self.delay_s.is_infinite()
                 }
                 _ => {}
             }
@@ -256,8 +266,8 @@ fn run_with_late_host(delay_s: f64) -> (usize, bool) {
                 log.has_host_committed |= signed.content.host == host
             }
             Message::Routed(Envelope { item: Item::Fetch(dependencies), trail, .. }) if trail.is_empty() => {
-                log.has_host_fetched |=
-                    delay_s.is_infinite() && matches!(dependencies[..], [Dependency::Computation(_)])
+                let is_requested = |phase| dependencies[..] == [Dependency::Computation(phase)];
+                log.has_host_fetched |= delay_s.is_infinite() && log.requested_phase.is_some_and(is_requested)
             }
             _ => {}
         }

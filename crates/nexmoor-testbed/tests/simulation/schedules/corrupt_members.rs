@@ -1,10 +1,11 @@
 //! One device sends valid, signed items that the protocol does not call for. The others must still settle.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use nexmoor_core::wire::{
-    Abridged, AbridgedContent, Item, Justification, LinkReport, Message, Record, RecordVersion, RequestBody,
-    RoundTrigger, Signed,
+    Abridged, AbridgedContent, Dependency, Envelope, Item, Justification, LinkReport, Message, Record,
+    RecordVersion, RequestBody, RoundTrigger, Signed,
 };
 use nexmoor_core::{NodeId, Round};
 use nexmoor_testbed::fault::FaultKind;
@@ -14,7 +15,7 @@ use nexmoor_testbed::simulator::Simulation;
 use super::injector::Injector;
 use super::{
     SETTLE_S, acknowledge_input, create_scenario, drop_items, edit_messages, get_next_round, get_total,
-    inject_fault, start_settled_mesh,
+    inject_fault, observe_messages, start_settled_mesh,
 };
 
 /// Calls `send_items` every `interval_s`, and asserts that `nodes` settle on the total `expected` in `timeout_s`.
@@ -200,4 +201,30 @@ fn assert_polls_are_limited(advance_round: fn(Round) -> Round) {
     }
     let record_count = observer.get_record_version().sequence - first_sequence;
     assert!(record_count < POLL_COUNT / 4, "{POLL_COUNT} polls made the device sign {record_count} records");
+}
+
+/// See `journal/bugs/rounds/future_round_fetches.md`.
+#[test]
+fn fetches_of_a_round_that_does_not_exist_back_off() {
+    let (mut simulation, members) = start_settled_mesh(&create_scenario());
+    let (member, corrupt) = (members[1], members[6]);
+    let injector = Injector::install_filter(&mut simulation, corrupt);
+    let fetch_count = Arc::new(AtomicUsize::new(0));
+    let counter = fetch_count.clone();
+    observe_messages(&mut simulation, [member], move |message| {
+        if let Message::Routed(Envelope { item: Item::Fetch(dependencies), trail, .. }) = message
+            && trail.is_empty()
+            && matches!(dependencies[..], [Dependency::Decision(..)])
+        {
+            counter.fetch_add(1, Ordering::Relaxed);
+        }
+    });
+    let region = simulation.get_mesh().get_node_region(member);
+    for index in 0..120 {
+        let body = RequestBody::Offer { round: Round(u64::MAX - index), region };
+        injector.send_request(&mut simulation, &[member], body);
+        simulation.run_for(0.25);
+    }
+    let fetch_count = fetch_count.load(Ordering::Relaxed);
+    assert!((3..=10).contains(&fetch_count), "120 requests in 30 s have caused {fetch_count} fetches");
 }
