@@ -17,7 +17,11 @@ A model explored three cycles with up to four restarts, each on the intact disk,
 
 The mark holds a round beside the cycle, so that no clock decides which rounds it covers. Writing it in every cycle would add a write to every device of every mesh. So only a disk with claims starts that write, and on any other the next write, usually that of a reading, carries it.
 
-A grant is limited by the stage's `maximum` for the latest stored input, and not recomputed from its demand, which needs the round's price and upstream values. If the workflow has no such limit for an input, a newer input gets 0.
+A grant is limited by the stage's `maximum` and `demand` for the latest stored input. The share is not recomputed, which would need the round's price and upstream values.
+The first version read only `maximum`, so a newer demand of 0 still got the whole share. It also granted 0 wherever `maximum` was an upstream stage, which silently left a valve with streaming readings dry in every cycle.
+A statistic of the fleet now keeps the round's value. Any other upstream stage may depend on the newer input, so that claim is refused with its remedy, and the cycle stays unclaimed.
+
+Water without a claim was first dated by the clock alone. A cut-off device that had booted in 1970 then reported it for a cycle that no export covers. The open mark is now the earliest current cycle, and a date over a year back is refused.
 
 A report is final. Progress reports would let a crashed valve's last one look complete, and `delivered` plus `unconfirmed` would no longer bound the water.
 

@@ -27,10 +27,13 @@ import nexmoor
 DEMAND_SETTINGS = {"priority": 1.0, "min_m3": 0.0, "max_m3": 4.0}
 REQUEST_TIMEOUT_S = 5.0
 POLL_INTERVAL_S = 0.5
+MAX_REPORT_AGE_S = 300 * 86400.0
 # Outage water flows in this last part of a cycle, since the binding round may come until then.
 OUTAGE_FRACTION = 0.25
 # It paces the outage water until the agent has replied.
 DEFAULT_SCHEDULE = nexmoor.Schedule(period_s=300.0, schedule_offset_s=0.0, input_window_s=0.0)
+# These refusals of a claim are no outage.
+BOUND_CYCLE_CODES = {"already_claimed", "claim_history_unknown", "input_outdated", "write_failed"}
 
 logger = logging.getLogger("valve_controller")
 
@@ -105,7 +108,9 @@ class ReportQueue:
         for path in directory.glob("*.json"):
             try:
                 volume_m3, cycle, unix_s = json.loads(path.read_text())
-                boot_s = read_boot_clock() - max(0.0, time.time() - unix_s)
+                # Any other age results from a clock that was not set.
+                age_s = time.time() - unix_s
+                boot_s = read_boot_clock() - (age_s if 0 < age_s < MAX_REPORT_AGE_S else 0.0)
                 self.reports[path.stem] = Report(float(volume_m3), cycle, boot_s)
             except (OSError, TypeError, ValueError) as error:
                 logger.warning("the report %s cannot be read, so its water is not billed: %s", path, error)
@@ -216,10 +221,7 @@ class Controller:
             except nexmoor.NexmoorError as error:
                 logger.warning("cycle %s was not granted: %s", cycle, error)
                 status = getattr(error, "status", None)
-                if (
-                    status == HTTPStatus.INSUFFICIENT_STORAGE
-                    or getattr(error, "code", "") == "already_claimed"
-                ):
+                if getattr(error, "code", "") in BOUND_CYCLE_CODES:
                     self.outage_start_s = read_boot_clock()
                 if status == HTTPStatus.CONFLICT or self.get_mesh_time() >= end_s:
                     break

@@ -18,6 +18,7 @@ class ScriptedSite:
         self.is_agent_down, self.is_agent_hung, self.is_disk_full, self.moisture = False, False, False, "0.3"
         self.schedule, self.report_directory = nexmoor.Schedule(100.0, 0.0, 10.0), report_directory
         self.events, self.pause_s, self.timeout_s, self.opening = [], 0.0, 5.0, None
+        self.refusal_code = None
         # The cycle and metered volume of each opening, the claim of each cycle, and the reports by claim.
         self.deliveries, self.claims, self.reports = [], {1000: "an earlier run"}, {}
         clock = SimpleNamespace(
@@ -85,6 +86,8 @@ class ScriptedSite:
             raise nexmoor.WaitTimeoutError(
                 "timed out", SimpleNamespace(binding_cycle=cycle if is_bound else None)
             )
+        if self.refusal_code:
+            raise nexmoor.RefusedError("the settled allocation is not granted", 409, self.refusal_code, None)
         self.check_disk()
         self.claims[cycle], volume_m3 = claim_id, self.allocation_m3
         grant = nexmoor.Grant(

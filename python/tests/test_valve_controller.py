@@ -1,6 +1,7 @@
 """The valve example under scripted faults, in virtual time. test_claims.py runs it on real agents."""
 
 import pytest
+import valve_controller
 from scripted_site import ScriptedSite
 
 import nexmoor
@@ -179,6 +180,30 @@ def test_cycles_with_a_binding_round_and_a_failed_sensor_are_no_outage(site):
     site.moisture = ""
     site.run_until(100_599, (100_399, {"has_rounds": False, "moisture": "0.3"}), outage_m3=2.0)
     assert_billed_deliveries(site, [(1005, 2.0)])
+
+
+@pytest.mark.parametrize("code", ["claim_history_unknown", "input_outdated"])
+def test_cycles_whose_settled_allocation_is_refused_are_no_outage(site, code):
+    site.refusal_code = code
+    site.run_until(100_599, (100_399, {"has_rounds": False}), outage_m3=2.0)
+    assert_billed_deliveries(site, [(1005, 2.0)])
+
+
+def test_a_withdrawal_without_a_reply_is_no_outage(site):
+    def delete_input(timeout_s):
+        raise nexmoor.NoReplyError("timed out")
+
+    site.delete_input, site.moisture = delete_input, ""
+    site.run_until(100_599, (100_399, {"has_rounds": False, "moisture": "0.3"}), outage_m3=2.0)
+    assert_billed_deliveries(site, [(1005, 2.0)])
+
+
+def test_outage_water_that_was_queued_before_the_clock_was_set_is_billed_when_it_is_sent(site):
+    site.clock_error_s = -1.8e9
+    valve_controller.ReportQueue(site.report_directory).add_report("outage", 2.0, None)
+    site.clock_error_s = 0.0
+    site.run_until(100_099)
+    assert site.list_billed_volumes() == [(1000, 2.0)]
 
 
 @pytest.mark.parametrize("mesh_error_s", [-3600, 100, 3600])

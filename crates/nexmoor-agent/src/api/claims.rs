@@ -112,6 +112,7 @@ fn poll_claim(
         ClaimError::AlreadyClaimed(_) => (StatusCode::CONFLICT, "already_claimed"),
         ClaimError::AlreadyReported(_) => (StatusCode::CONFLICT, "already_reported"),
         ClaimError::HistoryUnknown(_) => (StatusCode::CONFLICT, "claim_history_unknown"),
+        ClaimError::InputOutdated(_) => (StatusCode::CONFLICT, "input_outdated"),
     };
     Err(ApiError::new(status, code, error.to_string()))
 }
@@ -160,9 +161,9 @@ fn poll_delivery(
         let (status, code) = match error {
             ReportError::WriteFailed => return build_write_error(driver, error.to_string()),
             ReportError::InvalidClaimId(_) => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_claim_id"),
-            ReportError::InvalidVolume(_) | ReportError::FutureCycle { .. } => {
-                (StatusCode::UNPROCESSABLE_ENTITY, "invalid_report")
-            }
+            ReportError::InvalidVolume(_)
+            | ReportError::FutureCycle { .. }
+            | ReportError::ExpiredCycle { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_report"),
             ReportError::Conflict { .. } => (StatusCode::CONFLICT, "conflicting_report"),
             ReportError::BacklogFull => (StatusCode::SERVICE_UNAVAILABLE, "report_backlog_full"),
         };

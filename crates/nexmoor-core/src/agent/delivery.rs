@@ -52,18 +52,20 @@ impl Agent {
         view
     }
 
-    /// Returns the most that the latest stored input allows. If the workflow states no limit for an input, only the
-    /// counted one allows anything.
-    fn compute_claim_limit(&self) -> f64 {
+    /// Returns the most that the latest stored input allows, or `None` if the binding round does not count that input
+    /// and the workflow states no limit for it.
+    fn compute_claim_limit(&self) -> Option<f64> {
         let (mesh, input) = (self.get_mesh(), self.protocol.runtime.get_device_state().input.as_ref());
-        let Some(values) = input.and_then(|input| input.reading.values.as_deref()) else { return 0.0 };
-        let workflow = &mesh.get_manifest().workflow;
-        let spec = workflow.find_allocation_stage().map(|index| &workflow.stages[index]);
+        let Some(values) = input.and_then(|input| input.reading.values.as_deref()) else { return Some(0.0) };
         let is_counted = self.find_offered_answer().is_some_and(|answer| {
             !answer.is_input_outdated || answer.counted_input.as_deref() == Some(values)
         });
-        let limit = spec.and_then(|spec| compute_share_limit(mesh, spec, self.get_node(), values));
-        limit.unwrap_or(if is_counted { f64::INFINITY } else { 0.0 }).max(0.0)
+        if is_counted {
+            return Some(f64::INFINITY);
+        }
+        let workflow = &mesh.get_manifest().workflow;
+        let spec = &workflow.stages[workflow.find_allocation_stage()?];
+        Some(compute_share_limit(mesh, spec, self.get_node(), values)?.max(0.0))
     }
 
     /// Claims this device's binding allocation in the current cycle, which must be `cycle` if that is given. The agent

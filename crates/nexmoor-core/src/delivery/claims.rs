@@ -4,6 +4,8 @@
 //! confirmed no later than that round, since no earlier boot can have seen it, or one whose disk such a boot has marked
 //! in the same cycle. The caller replies only once the [`Accounts`] are durable.
 
+use core::ops::RangeInclusive;
+
 use super::accounts::{Accounts, MAX_ACCOUNT_COUNT, StoredClaim};
 use super::{ClaimHash, Entry, Event, MAX_VOLUME};
 use crate::Round;
@@ -12,6 +14,8 @@ use crate::time::Duration;
 
 /// The most bytes in a `claim_id`.
 pub const MAX_CLAIM_ID_BYTES: usize = 128;
+/// An older delivery without a claim is refused, since its time must be wrong and no export would show it.
+pub(super) const MAX_DELIVERY_AGE: Duration = Duration::from_secs(365 * 86_400);
 
 /// The permission to deliver in one cycle.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,6 +60,12 @@ pub enum ClaimError {
          been granted; claim the next cycle"
     )]
     HistoryUnknown(u64),
+    #[error(
+        "the stored input is newer than the one that the binding round of cycle {0} counts, and the workflow states no \
+         limit for it; submit no reading between the input window and the claim, or plan the allocation stage with an \
+         input field or a number as its `maximum`"
+    )]
+    InputOutdated(u64),
     #[error("the claim cannot be written to the data directory; repeat it with the same claim_id")]
     WriteFailed,
 }
@@ -90,6 +100,11 @@ pub enum ReportError {
     InvalidVolume(f64),
     #[error("cycle is {cycle}, which is after the current cycle {current_cycle}")]
     FutureCycle { cycle: u64, current_cycle: u64 },
+    #[error(
+        "the delivery is dated to cycle {cycle}, over 365 days before the current cycle {current_cycle}; pass the \
+         grant's cycle, or the seconds since the delivery as age_s"
+    )]
+    ExpiredCycle { cycle: u64, current_cycle: u64 },
     #[error(
         "this claim_id has been reported with {volume} in cycle {cycle}, and a report is final; report further water \
          under a new claim_id"
@@ -229,13 +244,13 @@ impl Claims {
     }
 
     /// Grants the cycle of the observed `view` to `id`, up to `limit`, or repeats the grant of `id`. Returns the grant, and
-    /// whether it is new.
+    /// whether it is new. Without a `limit`, a new claim of a positive share is refused, and a repeated one gets 0.
     pub(super) fn claim_cycle(
         &self,
         accounts: &mut Accounts,
         view: &CycleView,
         (id, requested_cycle): (ClaimHash, Option<u64>),
-        limit: f64,
+        limit: Option<f64>,
     ) -> Result<(StoredClaim, bool), ClaimError> {
         if let Some((cycle, _)) = find_delivery(accounts, id) {
             return Err(ClaimError::AlreadyReported(cycle));
@@ -243,7 +258,7 @@ impl Claims {
         if let Some((cycle, _)) = find_claim(accounts, id) {
             let claim =
                 accounts.latest_claim.filter(|claim| claim.id == id).ok_or(ClaimError::CycleEnded(cycle))?;
-            return Ok((StoredClaim { granted: claim.granted.min(limit), ..claim }, false));
+            return Ok((StoredClaim { granted: claim.granted.min(limit.unwrap_or(0.0)), ..claim }, false));
         }
         let cycle = requested_cycle.unwrap_or(view.cycle);
         if cycle < view.cycle {
@@ -263,6 +278,7 @@ impl Claims {
         if !knows_grants(accounts, cycle, round) {
             return Err(ClaimError::HistoryUnknown(cycle));
         }
+        let limit = limit.or((share <= 0.0).then_some(0.0)).ok_or(ClaimError::InputOutdated(cycle))?;
         let granted = share.min(limit).clamp(0.0, MAX_VOLUME);
         let claim = StoredClaim { id, cycle, round, allocated: share, granted };
         accounts.latest_claim = Some(claim);
@@ -270,18 +286,19 @@ impl Claims {
         Ok((claim, true))
     }
 
-    /// Records the delivery `id` of `volume`, in the cycle of its claim or else in `cycle`. Returns it, and whether it is new.
+    /// Records the delivery `id` of `volume`, in the cycle of its claim or else in `cycle`, which must be one of
+    /// `valid_cycles`. Returns it, and whether it is new.
     pub(super) fn report_delivery(
         &self,
         accounts: &mut Accounts,
         (id, volume): (ClaimHash, f64),
         cycle: u64,
-        current_cycle: u64,
+        valid_cycles: RangeInclusive<u64>,
     ) -> Result<(Delivery, bool), ReportError> {
         if !(0.0..=MAX_VOLUME).contains(&volume) {
             return Err(ReportError::InvalidVolume(volume));
         }
-        let claim = find_claim(accounts, id);
+        let (claim, current_cycle) = (find_claim(accounts, id), *valid_cycles.end());
         let build_delivery =
             |cycle| Delivery { cycle, delivered: volume, granted: claim.map(|(_, granted)| granted) };
         match find_delivery(accounts, id) {
@@ -289,6 +306,9 @@ impl Claims {
             Some((cycle, volume)) => return Err(ReportError::Conflict { cycle, volume }),
             None if claim.is_none() && cycle > current_cycle => {
                 return Err(ReportError::FutureCycle { cycle, current_cycle });
+            }
+            None if claim.is_none() && cycle < *valid_cycles.start() => {
+                return Err(ReportError::ExpiredCycle { cycle, current_cycle });
             }
             None if !accounts.has_room(self.boot) => return Err(ReportError::BacklogFull),
             None => {}

@@ -1,18 +1,33 @@
 //! The largest share that a device's input allows under the workflow.
 
-use crate::manifest::StageSpec;
+use crate::manifest::{Setting, StageSpec};
 use crate::stage::{Member, Settings};
 use crate::{Mesh, NodeId};
 
-/// Returns the largest share that the allocation stage `spec` can give `node` for `input`, or `None` if that depends on
-/// an upstream stage or on settings of a custom processor.
+/// The built-in processors whose value describes the whole fleet. Any other may compute it from the device's own input.
+const STATISTIC_PROCESSORS: [&str; 10] =
+    ["sum", "mean", "variance", "min", "max", "count", "and", "or", "quantile", "trimmed_mean"];
+
+/// Returns whether the setting `key` of `spec` names an upstream stage that has one of [`STATISTIC_PROCESSORS`].
+fn is_statistic(mesh: &Mesh, spec: &StageSpec, key: &str) -> bool {
+    let Some(Setting::Text(name)) = spec.settings.get(key) else { return false };
+    let stages = &mesh.get_manifest().workflow.stages;
+    let mut upstream_stages = spec.upstream.iter().filter_map(|index| stages.get(usize::from(*index)));
+    upstream_stages
+        .any(|stage| stage.name == *name && STATISTIC_PROCESSORS.contains(&stage.processor.as_str()))
+}
+
+/// Returns the largest share that the allocation stage `spec` can give `node` for `input`. It is `None` if the stage's
+/// `maximum`, or without one its `demand`, is unset or comes from an upstream stage that may depend on `input`.
 pub(crate) fn compute_share_limit(mesh: &Mesh, spec: &StageSpec, node: NodeId, input: &[f64]) -> Option<f64> {
     let member = Member { node, input: Some(input), upstream: Default::default() };
     let read_setting =
         |key| Some(Settings::new(mesh, spec).get_scalar_operand(key).ok()??.read_scalar(&member).ok()?.value);
+    // The round has already limited the share by its own statistics.
+    let read_limit = |key| read_setting(key).or(is_statistic(mesh, spec, key).then_some(f64::INFINITY));
+    let demand = read_limit("demand").map(|demand| demand.max(read_setting("minimum").unwrap_or(0.0)));
     if spec.settings.contains_key("maximum") {
-        return read_setting("maximum");
+        return Some(read_limit("maximum")?.min(demand.unwrap_or(f64::INFINITY)));
     }
-    let minimum = if spec.settings.contains_key("minimum") { read_setting("minimum")? } else { 0.0 };
-    Some(read_setting("demand")?.max(minimum))
+    demand
 }

@@ -18,9 +18,9 @@ mod tests;
 use core::task::Poll;
 
 pub(crate) use self::accounts::Accounts;
-use self::claims::Claims;
 pub(crate) use self::claims::{Allocation, CycleView};
 pub use self::claims::{ClaimError, Delivery, DeliveryTime, Grant, MAX_CLAIM_ID_BYTES, ReportError};
+use self::claims::{Claims, MAX_DELIVERY_AGE};
 pub use self::fetch::ReportFetch;
 pub(crate) use self::limit::compute_share_limit;
 pub(crate) use self::placement::list_holders;
@@ -108,13 +108,13 @@ impl Deliveries {
         Ok(Poll::Pending)
     }
 
-    /// Grants the cycle of the observed `view` up to `limit`, at `mesh_time` under `policy`.
+    /// Grants the cycle of the observed `view` up to `limit` if that is known, at `mesh_time` under `policy`.
     pub fn claim_cycle(
         &mut self,
         store: &mut Store,
         (view, policy, mesh_time): (&CycleView, &Policy, Duration),
         (claim_id, requested_cycle): (&str, Option<u64>),
-        limit: f64,
+        limit: Option<f64>,
     ) -> Result<Poll<Grant>, ClaimError> {
         let id = claims::hash_claim_id(claim_id).map_err(ClaimError::InvalidClaimId)?;
         let (claim, is_new) =
@@ -144,13 +144,17 @@ impl Deliveries {
         time: DeliveryTime,
     ) -> Result<Poll<Delivery>, ReportError> {
         let id = claims::hash_claim_id(claim_id).map_err(ReportError::InvalidClaimId)?;
+        let accounts = store.modify_accounts();
+        let find_cycle = |age| policy.locate_cycle(mesh_time.saturating_sub(age)).0;
+        // A clock that has restarted from 1970 would date the delivery before every ledger.
+        let marked_cycle =
+            accounts.open_mark.map(|(cycle, _)| cycle).filter(|cycle| *cycle > find_cycle(Duration::ZERO));
         let cycle = match time {
             DeliveryTime::Cycle(cycle) => cycle,
-            DeliveryTime::Age(age) => policy.locate_cycle(mesh_time.saturating_sub(age)).0,
+            DeliveryTime::Age(age) => marked_cycle.unwrap_or(find_cycle(age)),
         };
-        let current_cycle = policy.locate_cycle(mesh_time).0;
-        let (delivery, is_new) =
-            self.claims.report_delivery(store.modify_accounts(), (id, volume), cycle, current_cycle)?;
+        let valid_cycles = find_cycle(MAX_DELIVERY_AGE)..=marked_cycle.unwrap_or(find_cycle(Duration::ZERO));
+        let (delivery, is_new) = self.claims.report_delivery(accounts, (id, volume), cycle, valid_cycles)?;
         self.poll_durability(store, is_new, delivery, ReportError::WriteFailed)
     }
 }

@@ -21,7 +21,7 @@ fn report_volume(
     cycle: u64,
     volume: f64,
 ) -> Result<bool, ReportError> {
-    let (_, is_new) = claims.report_delivery(accounts, (cycle.to_le_bytes(), volume), cycle, u64::MAX)?;
+    let (_, is_new) = claims.report_delivery(accounts, (cycle.to_le_bytes(), volume), cycle, 0..=u64::MAX)?;
     Ok(is_new)
 }
 
@@ -144,7 +144,7 @@ fn an_earlier_round_is_not_granted_after_the_clocks_go_back() {
         let allocation = Some(Allocation { round: Round(cycle), share: 1.0, is_absent: false });
         let view = CycleView { cycle, confirmed_round: Some(Round(1)), allocation, ..CycleView::default() };
         claims.observe_cycle(&mut accounts, &view);
-        claims.claim_cycle(&mut accounts, &view, ([id; 8], None), f64::INFINITY).map(|(_, is_new)| is_new)
+        claims.claim_cycle(&mut accounts, &view, ([id; 8], None), Some(1.0)).map(|(_, is_new)| is_new)
     };
     assert_eq!([claim_cycle(5, 0), claim_cycle(6, 1)], [Ok(true); 2]);
     assert_eq!(claim_cycle(5, 2), Err(ClaimError::AlreadyClaimed(5)));
@@ -158,7 +158,7 @@ fn a_cycle_with_outage_water_is_not_granted() {
     claims.observe_cycle(&mut accounts, &view);
     report_volume(&claims, &mut accounts, 5, 0.5).unwrap();
     assert_eq!(
-        claims.claim_cycle(&mut accounts, &view, ([0; 8], None), 1.0),
+        claims.claim_cycle(&mut accounts, &view, ([0; 8], None), Some(1.0)),
         Err(ClaimError::AlreadyClaimed(5))
     );
 }

@@ -1,10 +1,11 @@
 //! An agent grants each cycle at most once, whatever happens to its process and its disk.
 
 use nexmoor_core::NodeId;
-use nexmoor_core::delivery::{ClaimError, ReportError};
+use nexmoor_core::delivery::{ClaimError, DeliveryTime, ReportError};
 use nexmoor_testbed::fault::FaultKind;
+use nexmoor_testbed::simulator::Simulation;
 
-use super::{NOW, create_scenario, deliver_water, start_settled_mesh};
+use super::{NOW, create_scenario, create_scenario_with_stages, deliver_water, start_settled_mesh};
 use crate::schedules::{inject_fault, isolate_nodes};
 
 const DEVICE: NodeId = NodeId(5);
@@ -85,6 +86,58 @@ fn a_claim_never_grants_more_than_the_latest_stored_input_allows() {
     assert_eq!(retries, [1.5, 0.5, 0.0]);
 }
 
+/// Returns a mesh whose allocation has `settings`, and whose [`DEVICE`] has stored the reading 1.5 after the binding round.
+fn start_mesh_with_newer_input(upstream_stage: &str, settings: &str) -> Simulation {
+    let stages = format!(
+        "{upstream_stage}\n[[stage]]\nname = 'share'\nprocessor = 'allocation'\nquota = 'limit'\n{settings}"
+    );
+    let mut simulation = start_settled_mesh(&create_scenario_with_stages(7, &stages));
+    simulation.submit_input(DEVICE, &[1.5]).unwrap();
+    simulation.run_for(1.0);
+    simulation
+}
+
+#[test]
+fn a_newer_demand_limits_a_grant_and_a_statistic_of_the_fleet_does_not() {
+    for (settings, expected) in [
+        ("maximum = 10\ndemand = 'level'", 1.5),
+        ("maximum = 10\ndemand = 'level'\nminimum = 2", 2.0),
+        ("upstream = ['mean']\nmaximum = 'mean'", 4.0),
+        ("upstream = ['mean']\ndemand = 'mean'", 4.0),
+        ("upstream = ['mean']\nmaximum = 'mean'\ndemand = 'level'", 1.5),
+    ] {
+        let grant = start_mesh_with_newer_input("", settings).claim_cycle(DEVICE, "id").unwrap().unwrap();
+        assert_eq!((grant.allocated, grant.granted), (4.0, expected), "{settings}");
+    }
+}
+
+#[test]
+fn a_newer_input_without_a_known_limit_is_refused_and_leaves_the_cycle_unclaimed() {
+    let fit_stage = "[[stage]]\nname = 'fit'\nprocessor = 'least_squares'\nfeatures = [1]\ntarget = 'level'";
+    let mut simulation = start_mesh_with_newer_input(fit_stage, "upstream = ['fit']\nmaximum = 'fit'");
+    let cycle = simulation.get_first_cycle();
+    assert_eq!(simulation.claim_cycle(DEVICE, "id"), Some(Err(ClaimError::InputOutdated(cycle))));
+    simulation.submit_input(DEVICE, &[4.0]).unwrap();
+    simulation.run_for(1.0);
+    let grant = simulation.claim_cycle(DEVICE, "id").unwrap().unwrap();
+    assert!(grant.cycle == cycle && (grant.granted - 4.0).abs() < 1e-9, "{grant:?}");
+    simulation.submit_input(DEVICE, &[1.5]).unwrap();
+    simulation.run_for(1.0);
+    assert_eq!(simulation.claim_cycle(DEVICE, "id").unwrap().unwrap().granted, 0.0);
+}
+
+#[test]
+fn a_round_in_place_of_a_cycle_or_a_unix_time_in_place_of_an_age_is_refused() {
+    let mut simulation = start_settled_mesh(&create_scenario(7));
+    for time in [DeliveryTime::Cycle(1), DeliveryTime::Age(simulation.get_unix_time())] {
+        let result = simulation.report_delivery(DEVICE, "id", 1.0, time);
+        assert!(matches!(result, Some(Err(ReportError::ExpiredCycle { .. }))), "{time:?}: {result:?}");
+    }
+    let cycle = simulation.claim_cycle(DEVICE, "id").unwrap().unwrap().cycle;
+    let delivery = simulation.report_delivery(DEVICE, "id", 1.0, DeliveryTime::Cycle(1));
+    assert_eq!(delivery.unwrap().unwrap().cycle, cycle);
+}
+
 #[test]
 fn an_unwritable_disk_grants_nothing_and_confirms_no_report() {
     let mut simulation = start_settled_mesh(&create_scenario(7));
@@ -112,9 +165,8 @@ fn a_switch_of_the_manifest_neither_repeats_nor_loses_a_grant() {
     simulation.plan_update(&deployment, &[]).unwrap();
     let devices = Vec::from_iter(simulation.get_mesh().get_nodes());
     assert_eq!(simulation.submit_manifest(NodeId(0), 2), Some(Ok(())));
-    let has_switched = |mesh: &nexmoor_testbed::simulator::Simulation| {
-        devices.iter().all(|device| mesh.get_manifest_version(*device) == 2)
-    };
+    let has_switched =
+        |mesh: &Simulation| devices.iter().all(|device| mesh.get_manifest_version(*device) == 2);
     assert!(simulation.wait_until(39.0, has_switched));
     assert_eq!(simulation.claim_cycle(DEVICE, "again"), Some(Err(ClaimError::AlreadyClaimed(cycle))));
     assert_eq!(deliver_water(&mut simulation, NodeId(4), 4.0).cycle, cycle);

@@ -27,7 +27,12 @@ const NOW: DeliveryTime = DeliveryTime::Age(Duration::ZERO);
 
 /// Returns a ring with chords, which stays connected without any of its sites.
 fn create_scenario(node_count: u32) -> Scenario {
-    let mut workflow = parse_workflow(&format!("{MEAN_WORKFLOW}{SHARE_STAGE}")).unwrap();
+    create_scenario_with_stages(node_count, SHARE_STAGE)
+}
+
+/// Returns that ring with the given `stages` after the stage `mean`.
+fn create_scenario_with_stages(node_count: u32, stages: &str) -> Scenario {
+    let mut workflow = parse_workflow(&format!("{MEAN_WORKFLOW}{stages}")).unwrap();
     workflow.parameters[0].default = Some(1e6);
     (workflow.policy.period, workflow.policy.input_window) =
         (Duration::from_secs(60), Duration::from_secs(5));

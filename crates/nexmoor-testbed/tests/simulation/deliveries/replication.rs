@@ -101,6 +101,21 @@ fn outage_water_and_the_reports_of_earlier_boots_arrive_after_a_partition() {
 }
 
 #[test]
+fn outage_water_of_a_boot_in_1970_is_dated_to_the_last_cycle_on_its_disk() {
+    let (mut simulation, device, recorder) = start_mesh();
+    deliver_water(&mut simulation, device, 2.5);
+    simulation.run_until(62.0);
+    isolate_nodes(&mut simulation, &[device], 140.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &[device], 10.0);
+    simulation.run_for(5.0);
+    inject_fault(&mut simulation, FaultKind::ClockReset, &[device], 130.0);
+    simulation.run_until(150.0);
+    simulation.report_delivery(device, "outage", 0.25, NOW).unwrap().unwrap();
+    simulation.run_until(330.0);
+    assert_eq!(list_volumes(&fetch_cycles(&mut simulation, recorder, device)), [(0, 2.5), (1, 0.25)]);
+}
+
+#[test]
 fn a_restored_disk_neither_loses_nor_repeats_a_volume() {
     let device = start_mesh().1;
     let scenario =
