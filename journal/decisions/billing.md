@@ -67,3 +67,9 @@ Without receipts, a cycle of 4,000 simulated devices is 55 kB instead of 74, and
 
 A mesh that has spent its airtime budget delays reports like any background data. With 12 simulated devices, `jacobi` and a period of 6 s, one seed of two had no report in the ledger after 15 minutes. Changing to `direct` was not enough.
 After a change to a period of 300 s, every volume arrived in all three seeds.
+
+## Old reports in a new ledger
+
+A replica keeps the last report that it got from each boot, so a substitute may hold one that is weeks old. The first version billed the whole difference between that total and the next known one.
+In a simulated run of 30 cycles, a new ledger with 18 deliveries billed 29, after one replica had been down for three minutes. A difference now counts only if the earlier report is from the ledger's first cycle or later.
+The cost is that a ledger recovers nothing for a boot of which it has no such report. Its recorded cycles then stay `unconfirmed`.

@@ -6,11 +6,13 @@ use rusqlite::{Connection, OptionalExtension};
 
 use crate::{Ledger, LedgerError};
 
-pub(crate) const LOG_TABLE: &str = "log";
-pub(crate) const LOG_SCHEMA: &str = "CREATE TABLE log (log_id TEXT NOT NULL);";
+pub(crate) const LOG_TABLE: &str = "log_identity";
+pub(crate) const LOG_SCHEMA: &str = "CREATE TABLE log_identity (log_id TEXT NOT NULL);";
 
 fn insert_log_id(connection: &Connection, log_id: &str) -> rusqlite::Result<()> {
-    connection.execute("INSERT INTO log SELECT ? WHERE NOT EXISTS (SELECT * FROM log)", [log_id]).map(drop)
+    connection
+        .execute("INSERT INTO log_identity SELECT ? WHERE NOT EXISTS (SELECT * FROM log_identity)", [log_id])
+        .map(drop)
 }
 
 /// Adds the table to a ledger of an earlier release. If it holds a cycle, that release began its log.
@@ -35,7 +37,7 @@ impl Ledger {
         if !self.has_report_tables {
             return Ok(None);
         }
-        Ok(self.connection.query_row("SELECT log_id FROM log", [], |row| row.get(0)).optional()?)
+        Ok(self.connection.query_row("SELECT log_id FROM log_identity", [], |row| row.get(0)).optional()?)
     }
 
     /// Ties the ledger to `log_id`, without a write lock if it already is.

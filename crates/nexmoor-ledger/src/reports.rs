@@ -215,11 +215,21 @@ impl Ledger {
         {
             return Ok(0.0);
         }
-        // What a boot delivered before the ledger's first cycle is in another ledger.
-        let query = "SELECT coalesce(
-            (SELECT max(total) FROM delivery_reports WHERE boot = ?1 AND total < ?2),
-            (SELECT 0.0 FROM cycles WHERE cycle <= ?3 LIMIT 1), ?2)";
-        let parameters = (&boot, previous_total, stored.report.first_cycle.min(MAX_CYCLE));
-        Ok(previous_total - self.connection.query_row(query, parameters, |row| row.get::<_, f64>(0))?)
+        // What a boot delivered before the ledger's first cycle is in another ledger. A replica may hold a report of
+        // any age, so the lost entries are known to be later only if the boot's start or its previous report is.
+        let query = "SELECT min(cycle) FROM cycles";
+        let Some(first_cycle) = self.connection.query_row(query, [], |row| row.get::<_, Option<u64>>(0))?
+        else {
+            return Ok(0.0);
+        };
+        let query = "SELECT content FROM delivery_reports
+            WHERE boot = ?1 AND total = (SELECT max(total) FROM delivery_reports WHERE boot = ?1 AND total < ?2)";
+        let contents = self.query_rows(query, (&boot, previous_total), |row| row.get::<_, Vec<u8>>(0))?;
+        let (mut known_total, mut known_cycle) = (0.0, stored.report.first_cycle);
+        for signed in contents.iter().filter_map(|content| decode_value::<SignedReport>(content)) {
+            known_total = signed.get_report().get_total();
+            known_cycle = signed.get_report().list_cycles().fold(known_cycle, u64::max);
+        }
+        Ok(if known_cycle >= first_cycle { previous_total - known_total } else { 0.0 })
     }
 }

@@ -191,6 +191,28 @@ fn a_long_absence_of_the_recorder_loses_no_volume_and_a_new_ledger_bills_none_of
     assert!((15..25).contains(&cycle_count) && sum_volumes(&new_file).delivered == cycle_count as f64);
 }
 
+/// The valve delivers 1 in each of 30 cycles. Its first report goes to a substitute, which keeps it as the boot's last.
+#[test]
+fn an_old_report_of_a_substitute_replica_moves_no_earlier_volume_into_a_new_ledger() {
+    let mut old_report_count = 0;
+    for failed_node in 1..8 {
+        let scenario =
+            build_short_scenario(9, 30, 300.0).add_fault(FaultKind::Crash, [failed_node], 19.0, 200.0);
+        let (mut simulation, file) = (Simulation::new(&scenario, 1).unwrap(), TemporaryLedger::new());
+        for index in 0..30 {
+            deliver_water(&mut simulation, VALVE, 300.0 * f64::from(index) + 20.0, Some(1.0));
+        }
+        record_interval(&mut simulation, &file, 8890.0, 8990.0);
+        old_report_count += file.open_ledger().count_report_ranges(simulation.get_first_cycle()).unwrap();
+        let volumes = sum_volumes(&file);
+        assert!(
+            (15.0..20.0).contains(&volumes.delivered) && volumes.recovered == 0.0,
+            "failed_node = {failed_node}: {volumes:?}"
+        );
+    }
+    assert!(old_report_count > 0);
+}
+
 #[test]
 fn outage_water_is_billed_in_its_cycle_without_a_round() {
     let scenario = build_short_scenario(9, 5, 60.0).add_fault(FaultKind::Pause, 0..8, 60.0, 180.5);
@@ -301,10 +323,11 @@ fn a_ledger_of_format_version_2_takes_reports_and_keeps_the_users_tables() {
         (Simulation::new(&build_short_scenario(9, 2, 60.0), 1).unwrap(), TemporaryLedger::new());
     record_interval(&mut simulation, &file, 0.0, 59.0);
     let file = file.copy_and_alter(
-        "DROP TABLE delivery_reports; DROP TABLE delivery_ranges; PRAGMA user_version = 2;
-        CREATE TABLE reports AS SELECT cycle FROM cycles",
+        "DROP TABLE delivery_reports; DROP TABLE delivery_ranges; DROP TABLE log_identity; PRAGMA user_version = 2;
+        CREATE TABLE reports AS SELECT cycle FROM cycles; CREATE TABLE log (message TEXT)",
     );
     assert_eq!(sum_volumes(&file).delivered, 0.0);
+    file.upgrade_format();
     deliver_water(&mut simulation, VALVE, 80.0, Some(1.25));
     record_interval(&mut simulation, &file, 80.0, 119.0);
     assert_eq!(sum_volumes(&file).delivered, 1.25);

@@ -108,7 +108,7 @@ fn a_utc_offset_after_fractional_seconds_is_not_ignored() {
 fn a_ledger_continues_under_another_manifest_with_the_same_version() {
     let (former, file) = record_first_cycle();
     // A second simulation stands for the rest of the same log, although it has a start of its own.
-    Connection::open(&file.path).unwrap().execute("DELETE FROM log", []).unwrap();
+    Connection::open(&file.path).unwrap().execute("DELETE FROM log_identity", []).unwrap();
     let mut scenario = build_short_scenario(4, 3, 20.0).add_fault(FaultKind::Pause, 0..4, 0.0, 20.5);
     scenario.deployment.devices[0].group = "renamed".into();
     let mut simulation = Simulation::new(&scenario, 1).unwrap();

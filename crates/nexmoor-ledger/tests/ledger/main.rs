@@ -47,6 +47,13 @@ struct TemporaryLedger {
 }
 
 impl TemporaryLedger {
+    /// Converts the file as a recorder does. It then removes the log id of earlier releases, which no simulation has.
+    fn upgrade_format(&self) {
+        drop(Ledger::open_for_writing(&self.path).unwrap());
+        let connection = rusqlite::Connection::open(&self.path).unwrap();
+        assert_eq!(connection.execute("DELETE FROM log_identity", []), Ok(1));
+    }
+
     fn new() -> Self {
         let directory = tempfile::tempdir().unwrap();
         Self { path: directory.path().join("ledger.sqlite"), _directory: directory }

@@ -61,3 +61,17 @@ fn an_inverted_bit_in_the_receipts_fails_verification() {
         assert_eq!(verify_file(&file, "receipts").valid_cycle_count, 0, "byte {index}");
     }
 }
+
+#[test]
+fn deleted_receipts_do_not_pass_verification() {
+    let file = copy_fixture("receipts").copy_without_cycles(&format!("cycle > {FIRST_CYCLE}"));
+    let verify_statement = |statement: &str| {
+        let statements = format!("DELETE FROM regions WHERE {RECEIPT_CONDITION}; {statement}");
+        verify_file(&file.copy_and_alter(&statements), "receipts")
+    };
+    assert_eq!(verify_statement("").valid_cycle_count, 0);
+    let verification = verify_statement("UPDATE devices SET state = 'absent', reason = NULL");
+    assert_eq!([verification.unconfirmed_cycles, verification.incomplete_cycles], [[FIRST_CYCLE]; 2]);
+    let statement = "UPDATE certificates SET content = unhex('02' || substr(hex(content), 3))";
+    assert_eq!(verify_statement(statement).valid_cycle_count, 0);
+}

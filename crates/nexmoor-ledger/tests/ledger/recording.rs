@@ -303,9 +303,11 @@ fn a_ledger_of_format_version_1_takes_a_cycle_without_a_duration() {
     simulation.disable_archive_writes();
     SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 100.0);
     let file = file.copy_and_alter(
-        "DROP TABLE delivery_reports; DROP TABLE delivery_ranges; PRAGMA writable_schema = ON; PRAGMA user_version = 1;
+        "DROP TABLE delivery_reports; DROP TABLE delivery_ranges; DROP TABLE log_identity;
+        PRAGMA writable_schema = ON; PRAGMA user_version = 1;
         UPDATE sqlite_schema SET sql = replace(sql, 'duration_s REAL', 'duration_s REAL NOT NULL');",
     );
+    file.upgrade_format();
     simulation.run_until(500.0);
     SimulatedAgent::new(&mut simulation, NodeId(0)).record_until(&mut file.create_recorder(), 590.0);
     let rows = file.open_ledger().list_cycles(0.0..f64::MAX).unwrap();

@@ -3,7 +3,7 @@
 use nexmoor_core::NodeId;
 use nexmoor_core::archive::PartStatus;
 use nexmoor_core::wire::PartKey;
-use nexmoor_ledger::Verification;
+use nexmoor_ledger::{Verification, Volumes};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, generate_scenario};
 use nexmoor_testbed::scenario::Scenario;
@@ -91,9 +91,12 @@ fn a_start_in_the_last_seconds_of_a_cycle_bills_no_round_that_came_too_late() {
         let scenario = scenario.clone().add_fault(FaultKind::Crash, 0..4, 0.0, start_s);
         let mut simulation = Simulation::new(&scenario, 1).unwrap();
         let (file, _) = record_complete_ledger(&mut simulation, 70.0, 80.0);
-        assert_eq!(sum_volumes(&file).delivered, 0.0);
-        let is_recorded = list_released_devices(&file, &simulation, 0).is_some();
-        late_count += usize::from(is_recorded && list_offered_devices(&simulation, 0).is_empty());
+        let Volumes { released, delivered, unconfirmed, .. } = sum_volumes(&file);
+        assert!(delivered == 0.0 && unconfirmed >= released, "start_s = {start_s}");
+        let offered = list_offered_devices(&simulation, 0);
+        let released = list_released_devices(&file, &simulation, 0);
+        late_count += usize::from(released.is_some() && offered.is_empty());
+        assert!(offered.is_subset(&released.unwrap_or_default()), "start_s = {start_s}");
     }
     assert!(late_count > 0);
 }
