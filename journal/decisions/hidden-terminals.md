@@ -45,7 +45,10 @@ Under retries the limit is the bandwidth-delay product, which left `wisun_ofdm_1
 
 - **That the link alone would do.** The first six cycles were luck. Over ten seeds, one or two first cycles were slow enough to start the protocol's own loops, and after 150 s of heavy loss no seed recovered under any of eight link settings. With the congestion reports, 9 or 10 of 10 do.
 - **That a frame should leave the window soon,** so that a slow neighbor cannot hold it. With half the MAC's retry time, 3 of 7 seeds were slow or lost, since acknowledgments are latest exactly when the channel is jammed. It now stays until its timeout, and at most twice the retry time plus 500 ms.
+- **That background data could keep its small frames.** One of 280 bytes in each round trip took a manifest across 12 real agents in 12.7 s, against 3.6 to 4.1 s without the window. With full frames it takes 3.3 s.
 - **That the mast should keep to its window even when it acknowledges.** First cycles then took a median of 48 s, against 27 s.
+
+Shorter acknowledgment delays gained nothing clear under the window, and a window of 2 toward receivers with few hidden senders cost 10% to 75% more bytes.
 
 ## Earlier attempts at the link's speed
 

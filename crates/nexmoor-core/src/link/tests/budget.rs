@@ -74,3 +74,12 @@ fn only_a_congested_device_drops_the_expired_messages_that_wait_for_the_radio() 
         assert_eq!(network.get_messages(1).next_back(), Some(&[1; 1000][..]));
     }
 }
+
+#[test]
+fn background_data_fills_its_frames_under_mac_retries() {
+    let mut network =
+        Network::connect_nodes(Radio { mac_retry_count: 7, ..HEADLINE_RADIO }, 0, &[(0, 1, 0.0)]);
+    network.send_message(0, 0, 0, Background, &[0; 12_000]);
+    let duration = network.run_until(|network| network.get_messages(1).count() == 1);
+    assert!(duration < Duration::from_secs(3), "12 kB took {duration:?}");
+}
