@@ -28,13 +28,20 @@ The last one is built. Round numbers have a range for each manifest, so they nev
 So only additions, removals, narrowings and rotations count. A narrowing must count even if the decided value still fits: otherwise a command that it refuses becomes valid again when a later plan widens the range.
 The manifest records the version of each restriction. Storing the limits with each device's state was the alternative. It was rejected, since states of 0.4.0 lack them, and council members would then compute different checkpoints.
 
-**One pending command, and a second slot.** A client's second command for the same version is refused with `command_pending`. Letting it displace the first would allow a correction during an outage, but the first may already have been decided elsewhere, so the correction would fail after its 202.
+**One pending command, and a second slot.** A client's second command for the same version is refused with `command_pending`, unless it is a correction.
 A relay still needs room for a command that follows a decision which it has not received. Preferring the highest version there was the first idea, and is wrong: a corrupt agent can report any version to a client, and the signed command would block the key for good. So the two lowest versions stay.
+
+**Corrections.** The first design had none, because the first command may already be decided elsewhere, so that its correction fails after a 202. But then a quota of 800 that was typed for 8 during an outage was certain to take effect at the reconnection, possibly in a binding round. Release 0.4.0 allowed that correction.
+Now a signed revision ranks the commands for one version. At worst the first one still wins, and the status says so. Clients correct only once the mesh has failed to decide, since in a healthy mesh waiting lets both commands succeed.
+A correction that is also valid after the first command's decision was rejected: a decision does not say which command made it, and comparing values allows a replay.
 
 **A refusal after a 202.** Compare-and-swap makes a stored command fail when nobody waits for the reply any more. The agent that took it keeps it in its status until the value changes again. Commands that 0.4.0 had left pending name no predecessor, cannot be admitted safely, and are reported in the same way.
 
 **Whose values `--keep-values` signs.** Carrying the survivors' values in the reports would let one corrupt reporter choose the quota, since decided values no longer have signatures. Reading them only from the operator's agent is safe against that, but that agent may have been off for a week, or hold an old decision on an emptied disk.
 So the reports carry only the round of the latest change that each device has seen, and an agent that is behind offers nothing. The worst a corrupt reporter can do is make the operator type the values.
+
+**What `--keep-values` must not keep.** An operator who sets a quota of 0 while the log is stalled, and then starts an epoch, got the former quota back, and that signature also erased the notice of the refusal. Likewise an epoch that lowered a cap's default signed the former override again.
+`update-manifest` cannot refuse such an epoch as it does an ordinary plan, since a stalled log cannot decide the remedy. So `--keep-values` refuses, once `set-parameter` works again.
 
 **Unknown stops every stage.** An unknown list of suspensions affects even a stage without parameters. Rounds with unknown values bind no cycle, so the cycle in which the operator signs can still be bound.
 
@@ -44,4 +51,4 @@ So the reports carry only the round of the latest change that each device has se
 
 - Of two concurrent commands, one is refused, and offline signing needs the version and the log id.
 - Every epoch needs the operator's signature before the next binding round.
-- During an outage, a pending quota cannot be corrected until a round has decided it.
+- A correction fails if another part of the mesh has decided the first command.

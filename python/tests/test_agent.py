@@ -118,6 +118,20 @@ def test_a_parameter_replaces_the_decided_version_and_can_be_unset(mesh):
     assert agent.get_status().parameters == {}
 
 
+def test_a_pending_parameter_is_corrected_during_an_outage(mesh):
+    others = [node for node in mesh.agents if node != FIRST]
+    for node in [*others, FIRST]:
+        mesh.kill_agent(node)
+    mesh.start_agent(FIRST)
+    agent = mesh.agents[FIRST]
+    for value in (800, 8):
+        assert agent.set_parameter("quota_m3", value, mesh.operator_key_path, timeout_s=0) == "stored"
+    assert agent.get_status().pending_commands == [{"name": "quota_m3", "value": 8, "revision": 1}]
+    for node in others:
+        mesh.start_agent(node)
+    assert agent.set_parameter("quota_m3", 8, mesh.operator_key_path, timeout_s=60) == "acknowledged"
+
+
 def test_a_suspension_list_replaces_the_decided_one(mesh):
     agent = mesh.agents[FIRST]
     for devices in ([str(LAST)], []):

@@ -59,6 +59,12 @@ pub enum ClientError {
          the mesh stopped, or set the values yourself and pass --reset-values for the rest"
     )]
     NoFormerValue(String),
+    /// Nothing was submitted, since the operator may no longer intend a value from before the epoch.
+    #[error(
+        "the value before the epoch is {former}, but {cause}, so nothing was signed; choose that value with `nexmoor \
+         set-parameter`, `suspend --replace` or `resume --all`, and run this command again for the rest"
+    )]
+    OutdatedFormerValue { former: String, cause: String },
     /// Nothing was submitted, since a command names the log.
     #[error("the agent knows no log yet; run `nexmoor start`, or wait until it has reached the mesh")]
     NotStarted,

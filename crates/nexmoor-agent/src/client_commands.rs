@@ -9,7 +9,7 @@ use nexmoor_core::LogId;
 use nexmoor_core::command::{Assignment, OperatorCommand, format_key};
 use nexmoor_core::crypto::SigningKey;
 
-use crate::types::{AssignmentReport, StatusReport, SubmissionReport};
+use crate::types::{AssignmentReport, OperatorReport, StatusReport, SubmissionReport};
 use crate::{Client, ClientError, DeviceName};
 
 /// The least time to wait for the decision that a new command has to follow.
@@ -29,36 +29,56 @@ fn parse_log_id(status: &StatusReport) -> Result<LogId, ClientError> {
     status.log_id.as_ref().and_then(|text| text.parse().ok()).ok_or(ClientError::NotStarted)
 }
 
-/// Returns the version that `assignment` replaces, unless the agent lacks it or holds a rival for it.
-fn find_free_version(status: &StatusReport, assignment: &Assignment) -> Option<u64> {
-    let mut pending = status.operator.pending_commands.iter().cloned().map(Assignment::from);
-    let has_rival = pending.any(|other| other.get_key() == assignment.get_key() && other != *assignment);
-    status.operator.find_version(assignment.get_key()).filter(|_| !has_rival)
+/// Returns the value of `name` before the epoch, unless a later command or plan has asked for another.
+fn select_former_value(report: &OperatorReport, name: Option<&str>) -> Result<Assignment, ClientError> {
+    let has_name = |value: &&AssignmentReport| value.get_key() == name;
+    let former = (report.values_before_epoch.iter().find(has_name))
+        .ok_or_else(|| ClientError::NoFormerValue(format_key(name).into()))?;
+    let cause = match report.refused_commands.iter().find(has_name).filter(|refused| *refused != former) {
+        Some(refused) => format!("a command that no round has taken asks for {refused}"),
+        None if report.changed_defaults.iter().any(|changed| Some(changed.as_str()) == name) => {
+            "it would override a default that the plan has changed".into()
+        }
+        None => return Ok(former.clone().into()),
+    };
+    Err(ClientError::OutdatedFormerValue { former: former.to_string(), cause })
 }
 
 impl Client {
     /// Signs the result of `build_assignment` as the successor of the decided value of `name`. It first waits for a pending
-    /// command or a log migration that changes that value, and while `build_assignment` returns `None`.
+    /// command or a log migration that changes that value. If the mesh does not decide that command, the result replaces it.
     async fn sign_command(
         &self,
         key: &SigningKey,
         name: Option<&str>,
-        build_assignment: impl Fn(&StatusReport) -> Result<Option<Assignment>, ClientError>,
+        build_assignment: impl Fn(&StatusReport) -> Result<Assignment, ClientError>,
     ) -> Result<OperatorCommand, ClientError> {
         let start = Instant::now();
         loop {
             let status = self.get_status().await?;
-            let log_id = parse_log_id(&status);
-            if let (Ok(log_id), Some(assignment)) = (&log_id, build_assignment(&status)?)
-                && let Some(version) = find_free_version(&status, &assignment)
-            {
-                return Ok(OperatorCommand::sign(key, *log_id, version, assignment));
-            }
-            let timeout_s = self.get_acknowledgment_timeout_s().or(status.acknowledgment_timeout_s);
+            let (log_id, assignment) = (parse_log_id(&status), build_assignment(&status)?);
             let elapsed = start.elapsed();
-            if elapsed >= MIN_DECISION_TIMEOUT
-                && (log_id.is_err() || Some(elapsed.as_secs_f64()) >= timeout_s)
+            let has_waited =
+                |timeout_s| elapsed >= MIN_DECISION_TIMEOUT && Some(elapsed.as_secs_f64()) >= timeout_s;
+            let is_expired =
+                has_waited(self.get_acknowledgment_timeout_s().or(status.acknowledgment_timeout_s));
+            // A round that is under way would decide the pending command, and refuse its correction.
+            let is_stalled = has_waited(
+                status.acknowledgment_timeout_s.filter(|_| status.is_in_contact && !status.is_log_stalled),
+            );
+            let revision = match status.operator.find_pending_command(name) {
+                None => Some(0),
+                Some(pending) if Assignment::from(pending.assignment.clone()) == assignment => {
+                    Some(pending.revision)
+                }
+                Some(pending) => pending.revision.checked_add(1).filter(|_| is_stalled),
+            };
+            if let (Ok(log_id), Some(version), Some(revision)) =
+                (&log_id, status.operator.find_version(name), revision)
             {
+                return Ok(OperatorCommand::sign_revision(key, *log_id, version, revision, assignment));
+            }
+            if is_expired || (log_id.is_err() && has_waited(None)) {
                 return Err(log_id.err().unwrap_or(ClientError::Undecided(format_key(name).into())));
             }
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -72,7 +92,7 @@ impl Client {
         value: Option<f64>,
     ) -> Result<SubmissionReport, ClientError> {
         let assignment = Assignment::Parameter(name.into(), value);
-        let command = self.sign_command(key, Some(name), |_| Ok(Some(assignment.clone()))).await?;
+        let command = self.sign_command(key, Some(name), |_| Ok(assignment.clone())).await?;
         self.submit_command(command).await
     }
 
@@ -106,24 +126,23 @@ impl Client {
         if let Some(name) = devices.iter().find(|name| !known_names.contains(*name)) {
             return Err(ClientError::UnknownDevice(name.clone()));
         }
-        let command =
-            self.sign_command(key, None, |_| Ok(Some(Assignment::Suspension(devices.into())))).await?;
+        let command = self.sign_command(key, None, |_| Ok(Assignment::Suspension(devices.into()))).await?;
         self.submit_command(command).await
     }
 
     /// Replaces the decided list of suspended devices by the result of `edit_list`, and returns that too. That function
-    /// gets the manifest version and the list. It is refused if a round has decided a list that `edit_list` did not get.
+    /// gets the manifest version and the list, which is the pending one if there is any. It is refused if a round has decided a list that `edit_list` did not get.
     pub async fn update_suspension(
         &self,
         key: &SigningKey,
         edit_list: impl Fn(u32, &[DeviceName]) -> Vec<String>,
     ) -> Result<(SubmissionReport, Vec<String>), ClientError> {
-        let build_list = |status: &StatusReport| match &status.operator.decided_suspension {
-            Some(decided) => Ok(Some(Assignment::Suspension(edit_list(status.manifest_version, decided)))),
-            None if status.operator.pending_commands.iter().any(|command| command.get_key().is_none()) => {
-                Ok(None)
-            }
-            None => Err(ClientError::UnknownSuspension),
+        let build_list = |status: &StatusReport| {
+            let latest = match status.operator.find_pending_command(None).map(|pending| &pending.assignment) {
+                Some(AssignmentReport::Suspension { devices }) => devices,
+                _ => status.operator.decided_suspension.as_ref().ok_or(ClientError::UnknownSuspension)?,
+            };
+            Ok(Assignment::Suspension(edit_list(status.manifest_version, latest)))
         };
         let command = self.sign_command(key, None, build_list).await?;
         let devices = match &command.assignment {
@@ -145,20 +164,16 @@ impl Client {
         let status = self.get_status().await?;
         let (log_id, mut commands) = (parse_log_id(&status)?, Vec::new());
         for name in status.operator.list_unknown_keys() {
-            if status.operator.pending_commands.iter().any(|command| command.get_key() == name) {
+            if status.operator.find_pending_command(name).is_some() {
                 continue;
             }
-            let label = || format_key(name).to_owned();
-            let version =
-                status.operator.find_version(name).ok_or_else(|| ClientError::Undecided(label()))?;
+            let version = status
+                .operator
+                .find_version(name)
+                .ok_or_else(|| ClientError::Undecided(format_key(name).into()))?;
             let assignment = match recovery {
                 ValueRecovery::Reset => Assignment::create_default(name),
-                ValueRecovery::Keep => {
-                    (status.operator.values_before_epoch.iter().find(|value| value.get_key() == name))
-                        .ok_or_else(|| ClientError::NoFormerValue(label()))?
-                        .clone()
-                        .into()
-                }
+                ValueRecovery::Keep => select_former_value(&status.operator, name)?,
             };
             commands.push(OperatorCommand::sign(key, log_id, version, assignment));
         }

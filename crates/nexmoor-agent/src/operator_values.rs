@@ -1,10 +1,12 @@
 //! What the status and a fleet change say about the operator's parameters and suspensions.
 
 use nexmoor_core::Manifest;
-use nexmoor_core::command::{Assignment, CommandStatus, DecidedValue};
+use nexmoor_core::command::{Assignment, CommandStatus, DecidedValue, OperatorCommand};
 
 use crate::DeviceName;
-use crate::types::{AssignmentReport, OperatorReport, ParameterReport, Problem, SuspensionReport};
+use crate::types::{
+    AssignmentReport, OperatorReport, ParameterReport, PendingCommandReport, Problem, SuspensionReport,
+};
 
 fn report_assignments<'a>(assignments: impl IntoIterator<Item = &'a Assignment>) -> Vec<AssignmentReport> {
     assignments.into_iter().cloned().map(Into::into).collect()
@@ -19,14 +21,19 @@ pub(crate) fn list_last_values(
 }
 
 pub(crate) fn report_operator_values(status: &CommandStatus) -> OperatorReport {
+    let report_command = |command: &OperatorCommand| PendingCommandReport {
+        assignment: command.assignment.clone().into(),
+        revision: command.revision,
+    };
     let mut report = OperatorReport {
         decided_manifest_version: status.manifest_version,
         values_before_epoch: list_last_values(status, |value| value.is_unknown),
-        pending_commands: report_assignments(&status.pending),
+        changed_defaults: status.changed_defaults.clone(),
+        pending_commands: status.pending.iter().map(report_command).collect(),
         refused_commands: report_assignments(&status.refused),
         ..OperatorReport::default()
     };
-    for DecidedValue { key, version, is_unknown, assignment } in &status.values {
+    for DecidedValue { key, version, is_unknown, assignment, .. } in &status.values {
         let (version, assignment) = (*version, assignment.as_ref().filter(|_| !is_unknown));
         let Some(name) = key else {
             let names = if let Some(Assignment::Suspension(names)) = assignment { &names[..] } else { &[] };
@@ -86,7 +93,8 @@ pub(crate) fn has_new_epoch(running: &Manifest, next: &Manifest) -> bool {
     next.lineage.epoch.is_some_and(|epoch| epoch.first_version > running.version)
 }
 
-/// Describes each default that `next` changes in vain, since a decided or pending value would stay in force.
+/// Describes each default that `next` changes in vain, since a decided or pending value would stay in force. After an
+/// epoch none does, and [`CommandStatus::changed_defaults`] keeps `--keep-values` from signing it again.
 pub(crate) fn list_overridden_defaults(
     status: &CommandStatus,
     running: &Manifest,
@@ -105,5 +113,8 @@ pub(crate) fn list_overridden_defaults(
         (*value != default && assignment.validate(next).is_ok())
             .then(|| format!("{name} would stay {value} instead of {default}"))
     };
-    decided.chain(&status.pending).filter_map(describe_override).collect()
+    decided
+        .chain(status.pending.iter().map(|command| &command.assignment))
+        .filter_map(describe_override)
+        .collect()
 }

@@ -28,7 +28,7 @@ pub enum InputError {
     StaleVersion { name: String, after_version: u64, version: u64 },
     #[error(
         "another command for {0} is stored and not yet decided; sign this one again once `nexmoor status` no longer \
-         lists that one as pending"
+         lists that one as pending, or replace that one with a higher revision"
     )]
     CommandPending(String),
     #[error("the command for {0} is signed for another log; sign it with the log_id in this agent's status")]

@@ -82,25 +82,34 @@ class Agent:
     def _list_signing_options(
         self, command: dict[str, object], operator_key_path: str | Path, timeout_s: float | None
     ) -> list[str]:
-        """Returns the options that sign `command` as the successor of the decided value, once no rival is pending."""
+        """Returns the options that sign `command` as the successor of the decided value.
+
+        It waits for the decision of a pending command. If the mesh does not decide that one, `command` replaces it.
+        """
         name, start_s = command.get("name"), time.monotonic()
         while True:
             status = self.get_status()
             version = (
                 status.parameter_versions.get(name, 0) if isinstance(name, str) else status.suspension_version
             )
-            has_rival = any(
-                other.get("name") == name and other != command for other in status.pending_commands
+            pending = next((other for other in status.pending_commands if other.get("name") == name), {})
+            has_rival = bool(pending) and pending | command != pending
+            elapsed_s = time.monotonic() - start_s
+            # A round that is under way would decide the pending command, and refuse its correction.
+            is_deciding = status.is_in_contact and not status.is_log_stalled
+            is_stalled = elapsed_s >= max(
+                status.acknowledgment_timeout_s if is_deciding else 0.0, MIN_DECISION_TIMEOUT_S
             )
-            if status.log_id is not None and version is not None and not has_rival:
+            if status.log_id is not None and version is not None and (is_stalled or not has_rival):
                 return [
                     "--sign-only",
                     f"--key={operator_key_path}",
                     f"--after-version={version}",
                     f"--log-id={status.log_id}",
+                    f"--revision={pending.get('revision', 0) + has_rival}",
                 ]
             limit_s = status.acknowledgment_timeout_s if timeout_s is None else timeout_s
-            if time.monotonic() - start_s >= max(limit_s, MIN_DECISION_TIMEOUT_S):
+            if elapsed_s >= max(limit_s, MIN_DECISION_TIMEOUT_S):
                 if status.log_id is None:
                     raise RefusedError(
                         "the agent knows no log yet; run `nexmoor start`", 503, "not_started", None

@@ -167,7 +167,7 @@ class Status:
     """The same version for the list of suspended devices."""
     is_suspension_unknown: bool
     pending_commands: list[dict[str, Any]]
-    """The stored commands that the next round can take, each with `name` and `value`, or with `devices`."""
+    """The stored commands that the next round can take, each with `revision`, and `name` and `value` or `devices`."""
     refused_commands: list[dict[str, Any]]
     """The commands that this agent had stored, and that no round will take."""
     suspended: list[DeviceName]

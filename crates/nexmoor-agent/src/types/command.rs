@@ -37,6 +37,9 @@ pub struct ParameterRequest {
     pub name: String,
     /// The version that it replaces, from `decided_parameter_versions` in the status.
     pub after_version: u64,
+    /// Above the `revision` in `pending_commands`, to replace that undecided command. The default is 0.
+    #[serde(default)]
+    pub revision: u32,
     /// The value, or null for the workflow's default.
     pub value: Option<f64>,
     /// The operator's Ed25519 signature, as 128 hexadecimal digits.
@@ -55,6 +58,9 @@ pub struct SuspensionRequest {
     pub log_id: LogId,
     /// The version that it replaces: `decided_suspension_version` in the status.
     pub after_version: u64,
+    /// Above the `revision` in `pending_commands`, to replace that undecided command. The default is 0.
+    #[serde(default)]
+    pub revision: u32,
     /// The suspended devices. All others are resumed.
     pub devices: Vec<DeviceName>,
     /// The operator's Ed25519 signature, as 128 hexadecimal digits.
@@ -80,31 +86,47 @@ impl CommandRequest {
 }
 
 impl From<OperatorCommand> for CommandRequest {
-    fn from(OperatorCommand { log_id, after_version, assignment, signature }: OperatorCommand) -> Self {
+    fn from(
+        OperatorCommand { log_id, after_version, revision, assignment, signature }: OperatorCommand,
+    ) -> Self {
         let signature = signature.to_bytes();
         match assignment.into() {
             AssignmentReport::Parameter { name, value } => {
-                Self::Parameter(ParameterRequest { log_id, name, after_version, value, signature })
+                Self::Parameter(ParameterRequest { log_id, name, after_version, revision, value, signature })
             }
             AssignmentReport::Suspension { devices } => {
-                Self::Suspension(SuspensionRequest { log_id, after_version, devices, signature })
+                Self::Suspension(SuspensionRequest { log_id, after_version, revision, devices, signature })
             }
         }
     }
 }
 
 impl From<ParameterRequest> for OperatorCommand {
-    fn from(ParameterRequest { log_id, name, after_version, value, signature }: ParameterRequest) -> Self {
+    fn from(
+        ParameterRequest { log_id, name, after_version, revision, value, signature }: ParameterRequest,
+    ) -> Self {
         let assignment = Assignment::Parameter(name, value);
-        Self { log_id, after_version, assignment, signature: Signature::from_bytes(&signature) }
+        Self { log_id, after_version, revision, assignment, signature: Signature::from_bytes(&signature) }
     }
 }
 
 impl From<SuspensionRequest> for OperatorCommand {
-    fn from(SuspensionRequest { log_id, after_version, devices, signature }: SuspensionRequest) -> Self {
+    fn from(
+        SuspensionRequest { log_id, after_version, revision, devices, signature }: SuspensionRequest,
+    ) -> Self {
         let assignment = AssignmentReport::Suspension { devices }.into();
-        Self { log_id, after_version, assignment, signature: Signature::from_bytes(&signature) }
+        Self { log_id, after_version, revision, assignment, signature: Signature::from_bytes(&signature) }
     }
+}
+
+/// A stored command that the next round can take.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PendingCommandReport {
+    /// What it assigns.
+    #[serde(flatten)]
+    pub assignment: AssignmentReport,
+    /// A command with a higher revision replaces it until it is decided.
+    pub revision: u32,
 }
 
 /// A parameter or the list of suspended devices, with a value.

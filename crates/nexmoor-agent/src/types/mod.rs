@@ -19,7 +19,9 @@ use utoipa::ToSchema;
 pub use self::answer::{AnswerList, AnswerReport, AnswerValue, BindingWaitOptions, WaitOptions};
 pub use self::archive::{ArchiveReport, PartReport};
 pub use self::claim::{ClaimOptions, ClaimRequest, DeliveryReceipt, DeliveryRequest, GrantReport};
-pub use self::command::{AssignmentReport, CommandRequest, ParameterRequest, SuspensionRequest};
+pub use self::command::{
+    AssignmentReport, CommandRequest, ParameterRequest, PendingCommandReport, SuspensionRequest,
+};
 pub use self::device_name::DeviceName;
 pub use self::mesh::{
     DeviceReport, FieldReport, LinkReport, MeshReport, SegmentReport, StageReport, WorkflowReport,

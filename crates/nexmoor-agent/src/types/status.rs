@@ -102,8 +102,10 @@ pub struct OperatorReport {
     pub decided_suspension: Option<Vec<DeviceName>>,
     /// The unknown values as the agent had last seen them. It is empty if another survivor has seen a later change.
     pub values_before_epoch: Vec<AssignmentReport>,
+    /// The unknown parameters whose value before the epoch would override a default that has changed since.
+    pub changed_defaults: Vec<String>,
     /// The stored commands that the next round can take, at most one for each value.
-    pub pending_commands: Vec<AssignmentReport>,
+    pub pending_commands: Vec<super::PendingCommandReport>,
     /// The commands that this agent had stored, and that no round will take. Each is listed until its value changes again.
     pub refused_commands: Vec<AssignmentReport>,
 }
@@ -116,6 +118,11 @@ impl OperatorReport {
             Some(name) => self.decided_parameter_versions.get(name).copied().unwrap_or(Some(0)),
             None => self.decided_suspension_version,
         }
+    }
+
+    /// Returns the pending command for the parameter `key`, or with `None`, for the list of suspended devices.
+    pub fn find_pending_command(&self, key: Option<&str>) -> Option<&super::PendingCommandReport> {
+        self.pending_commands.iter().find(|command| command.assignment.get_key() == key)
     }
 
     /// Returns the names of the unknown parameters, and `None` if the list of suspended devices is unknown.

@@ -27,6 +27,8 @@ pub struct DecidedValue {
     /// The value in force, or with `is_unknown` the last one before the epoch. It is `None` if this disk has seen no
     /// decision, or has missed a change that another survivor of the epoch has seen.
     pub assignment: Option<Assignment>,
+    /// The parameter's default while `assignment` was last in force.
+    pub default: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -41,6 +43,10 @@ pub(super) struct KnownValues {
 
 fn list_keys(manifest: &Manifest) -> impl Iterator<Item = Option<&str>> {
     manifest.workflow.parameters.iter().map(|field| Some(field.name.as_str())).chain([None])
+}
+
+fn find_default(manifest: &Manifest, key: Option<&str>) -> Option<f64> {
+    manifest.workflow.parameters[find_parameter_index(manifest, key?)?].default
 }
 
 impl KnownValues {
@@ -79,6 +85,10 @@ impl KnownValues {
                 Some(loss) => self
                     .find_last_assignment(manifest, key)
                     .filter(|_| self.get_latest_change() >= loss.latest_change),
+            },
+            default: match loss {
+                None => find_default(manifest, key),
+                Some(_) => self.find_value(key).and_then(|value| value.default),
             },
         };
         let parameters = manifest.workflow.parameters.iter().enumerate().map(|(index, field)| {
@@ -126,6 +136,16 @@ impl KnownValues {
         }
     }
 
+    /// Returns the unknown parameters whose last value differs from a default that `manifest` has changed.
+    pub fn list_changed_defaults(&self, manifest: &Manifest) -> Vec<String> {
+        let find_name = |known: DecidedValue| {
+            let Some(Assignment::Parameter(name, Some(value))) = known.assignment else { return None };
+            let default = find_default(manifest, Some(&name))?;
+            (known.is_unknown && known.default != Some(default) && value != default).then_some(name)
+        };
+        self.list_values(manifest).into_iter().filter_map(find_name).collect()
+    }
+
     /// Returns what is known about each key of `manifest`, whose log migration this device may still await.
     pub fn list_values(&self, manifest: &Manifest) -> Vec<DecidedValue> {
         let log_version = get_log_version(self.round) as u32;
@@ -148,6 +168,7 @@ impl KnownValues {
                 version: keeps_version.then(|| self.get_version(key)),
                 is_unknown,
                 assignment: self.find_last_assignment(manifest, key),
+                default: held.and_then(|value| value.default),
             }
         };
         list_keys(manifest).map(describe_key).collect()

@@ -3,6 +3,7 @@
 //! Invariant: a round takes a command only while its key has the version that the command names. A version is the round
 //! of the key's last change, so it never recurs, and no command takes effect twice or after a later one (D6).
 
+mod encoding;
 mod known_values;
 mod store;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use self::encoding::EncodedCommand;
 pub use self::known_values::DecidedValue;
 pub use self::store::CommandStatus;
 pub(crate) use self::store::CommandStore;
@@ -94,26 +96,40 @@ impl Assignment {
 
 /// The operator's signed request to replace one decided value.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "EncodedCommand", into = "EncodedCommand")]
 pub struct OperatorCommand {
     /// The log in which it is valid.
     pub log_id: LogId,
     /// The version of the value that it replaces: the round of the key's last change, or 0.
     pub after_version: u64,
+    /// 0, or for the correction of an undecided command with the same `after_version`, more than that one's revision.
+    pub revision: u32,
     /// The key and its new value.
     pub assignment: Assignment,
     /// The signature of the daily key or the operator key on the other fields.
     pub signature: Signature,
 }
 
-fn compute_digest(log_id: LogId, after_version: u64, assignment: &Assignment) -> Digest {
-    Digest::compute("operator command", &(log_id, after_version, assignment))
+fn compute_digest(log_id: LogId, after_version: u64, revision: u32, assignment: &Assignment) -> Digest {
+    Digest::compute("operator command", &(log_id, after_version, revision, assignment))
 }
 
 impl OperatorCommand {
     /// Signs `assignment` as the successor of the value with `after_version`.
     pub fn sign(key: &SigningKey, log_id: LogId, after_version: u64, assignment: Assignment) -> Self {
-        let signature = sign_digest(key, compute_digest(log_id, after_version, &assignment));
-        Self { log_id, after_version, assignment, signature }
+        Self::sign_revision(key, log_id, after_version, 0, assignment)
+    }
+
+    /// As [`Self::sign`], in place of every undecided command for `after_version` with a lower `revision`.
+    pub fn sign_revision(
+        key: &SigningKey,
+        log_id: LogId,
+        after_version: u64,
+        revision: u32,
+        assignment: Assignment,
+    ) -> Self {
+        let signature = sign_digest(key, compute_digest(log_id, after_version, revision, &assignment));
+        Self { log_id, after_version, revision, assignment, signature }
     }
 
     /// Returns [`Assignment::get_key`].
@@ -123,7 +139,7 @@ impl OperatorCommand {
 
     /// Returns the digest that the signature covers.
     pub fn compute_digest(&self) -> Digest {
-        compute_digest(self.log_id, self.after_version, &self.assignment)
+        compute_digest(self.log_id, self.after_version, self.revision, &self.assignment)
     }
 
     /// Returns whether the daily key or the operator key of `manifest` has signed.

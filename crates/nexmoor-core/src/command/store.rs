@@ -1,6 +1,8 @@
 //! The operator's commands that a device holds until a decision shows their fate.
 
+use alloc::string::String;
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +19,8 @@ use crate::{LogId, Manifest, Round};
 /// arrive here. The lowest versions stay, so a command for a version that never comes blocks nothing.
 const MAX_PENDING_COUNT: usize = 2;
 
-/// The latest command for one key that a client has submitted at this device, until it is in force or outdated.
+/// The latest command for one key that a client has submitted at this device, or that was pending here at an epoch, until
+/// it is in force or outdated.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct LocalCommand {
     /// The version that it replaces. Once it is refused, the version that has won.
@@ -38,10 +41,12 @@ pub struct CommandStatus {
     /// Each parameter in the order of the workflow, and then the list of suspended devices.
     pub values: Vec<DecidedValue>,
     /// The stored commands that the next round can take.
-    pub pending: Vec<Assignment>,
-    /// The commands that this device had stored for a client, and that no round can take any more. Each stays listed
-    /// until its key changes again.
+    pub pending: Vec<OperatorCommand>,
+    /// The commands that this device had stored for a client or held at an epoch, and that no round can take any more.
+    /// Each stays listed until its key changes again.
     pub refused: Vec<Assignment>,
+    /// The unknown parameters whose last value would override a default that has changed since.
+    pub changed_defaults: Vec<String>,
 }
 
 impl CommandStatus {
@@ -66,8 +71,7 @@ impl CommandStore {
     /// predecessor, so no round takes them. An undecided one counts as refused unless a decision shows its value.
     pub fn from_versioned(commands: impl IntoIterator<Item = (VersionedCommand, bool)>) -> Self {
         let mut commands = Vec::from_iter(commands);
-        commands
-            .sort_by_key(|(command, is_decided)| core::cmp::Reverse((command.get_version(), *is_decided)));
+        commands.sort_by_key(|(command, is_decided)| Reverse((command.get_version(), *is_decided)));
         let mut store = Self::default();
         for (index, (command, is_decided)) in commands.iter().enumerate() {
             let assignment = command.to_assignment();
@@ -83,6 +87,7 @@ impl CommandStore {
                     key,
                     version: Some(0),
                     is_unknown: false,
+                    default: None,
                     assignment,
                 });
             } else if is_highest {
@@ -139,10 +144,13 @@ impl CommandStore {
         self.list_commands(command.get_key()).find(|held| held.after_version == command.after_version)
     }
 
-    /// Checks that a client may submit the valid `command`. Repeating one is allowed, so that clients can retry.
+    /// Checks that a client may submit the valid `command`. Repeating one is allowed, so that clients can retry, and so is
+    /// correcting one.
     pub fn check_submission(&self, manifest: &Manifest, command: &OperatorCommand) -> Result<(), InputError> {
         let (name, after_version) = (format_key(command.get_key()).into(), command.after_version);
-        let is_other = |held: &OperatorCommand| !held.assignment.is_equivalent(&command.assignment, manifest);
+        let is_other = |held: &OperatorCommand| {
+            held.revision >= command.revision && !held.assignment.is_equivalent(&command.assignment, manifest)
+        };
         match self.find_receipt(manifest, command) {
             Some(Receipt::Acknowledged) => Ok(()),
             None if get_log_version(Round(after_version)) <= manifest.version.into() => {
@@ -158,14 +166,15 @@ impl CommandStore {
         }
     }
 
-    /// Returns whether [`Self::insert_command`] would keep `command`. The lower digest wins between two commands for one
-    /// version, so that all devices build the same proposal.
+    /// Returns whether [`Self::insert_command`] would keep `command`. Between two commands for one version, the higher
+    /// revision wins, and then the lower digest, so that all devices build the same proposal.
     pub fn is_command_new(&self, manifest: &Manifest, command: &OperatorCommand) -> bool {
+        let get_rank = |command: &OperatorCommand| (Reverse(command.revision), command.compute_digest());
         let earlier =
             self.list_commands(command.get_key()).filter(|held| held.after_version < command.after_version);
         self.find_receipt(manifest, command).is_none()
             && earlier.count() < MAX_PENDING_COUNT
-            && self.find_rival(command).is_none_or(|held| command.compute_digest() < held.compute_digest())
+            && self.find_rival(command).is_none_or(|held| get_rank(command) < get_rank(held))
     }
 
     /// Adds the valid `command`.
@@ -237,6 +246,23 @@ impl CommandStore {
         self.pending
             .retain(|held| known.find_receipt(manifest, held.after_version, &held.assignment).is_none());
         self.unlogged_parameters.clear();
+        // The operator may sign the values again at any device, and must learn there what the epoch has refused.
+        for OperatorCommand { after_version, assignment, .. } in previous.list_admissible().cloned() {
+            let key = assignment.get_key();
+            let is_listed = self.local.iter().any(|held| held.assignment.get_key() == key);
+            if !is_listed
+                && known
+                    .find_value(key)
+                    .is_some_and(|value| value.is_unknown && value.version != Some(after_version))
+            {
+                self.local.push(LocalCommand {
+                    version: after_version,
+                    assignment,
+                    is_refused: false,
+                    is_reported: false,
+                });
+            }
+        }
         self.update_local_commands(manifest);
         get_log_version(previous.known.round) != get_log_version(round)
             || (&previous.known.values, &previous.pending, &previous.local)
@@ -288,7 +314,8 @@ impl CommandStore {
                 0
             },
             values: self.known.list_values(manifest),
-            pending: self.list_admissible().map(|held| held.assignment.clone()).collect(),
+            pending: self.list_admissible().cloned().collect(),
+            changed_defaults: self.known.list_changed_defaults(manifest),
             refused: refused.map(|held| held.assignment.clone()).collect(),
         }
     }

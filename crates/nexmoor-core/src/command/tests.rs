@@ -109,6 +109,37 @@ fn a_client_may_repeat_the_pending_command_but_submit_no_rival() {
 }
 
 #[test]
+fn a_correction_replaces_a_pending_command_for_good() {
+    let manifest = create_manifest();
+    for value in (0..20).map(f64::from) {
+        let (mut store, mistake) = (CommandStore::default(), sign_quota(0, 90.0));
+        let correction =
+            OperatorCommand::sign_revision(&SigningKey::from([1; 32]), LOG_ID, 0, 1, assign_quota(value));
+        assert_eq!(crate::crypto::decode_value(&encode_value(&correction)), Some(correction.clone()));
+        assert_ne!(correction.compute_digest(), sign_quota(0, value).compute_digest());
+        store.insert_submission(&manifest, &mistake);
+        assert_eq!(store.check_submission(&manifest, &correction), Ok(()));
+        store.insert_submission(&manifest, &correction);
+        store.insert_command(&manifest, &mistake);
+        assert_eq!(build_next_state(&store, ParameterState::Initial, 9).get_value(), Some(value));
+        // The rest of the mesh may have decided the first command.
+        decide_quota(&mut store, 5, 90.0);
+        let status = store.get_status(&manifest);
+        assert_eq!((status.pending, status.refused), (vec![], vec![assign_quota(value)]));
+    }
+}
+
+#[test]
+fn every_holder_lists_a_pending_command_that_an_epoch_refuses() {
+    let (manifest, mut store) = (create_manifest(), CommandStore::default());
+    decide_quota(&mut store, 5, 8.0);
+    store.insert_command(&manifest, &sign_quota(5, 0.0));
+    let loss = ValueLoss { round: Round(100), latest_change: Round(5) };
+    store.apply_decision(&manifest, loss.round, &build_values(ParameterState::Unknown(loss)));
+    assert_eq!(store.get_status(&manifest).refused, [assign_quota(0.0)]);
+}
+
+#[test]
 fn a_refused_submission_is_listed_until_its_key_changes_again() {
     let (manifest, mut store) = (create_manifest(), CommandStore::default());
     store.insert_submission(&manifest, &sign_quota(0, 90.0));

@@ -69,7 +69,10 @@ fn format_status(status: &StatusReport) -> String {
         lines.push(format!("suspended: {}", format_devices(&suspension.devices)));
     }
     if let pending @ [_, ..] = &status.operator.pending_commands[..] {
-        lines.push(format!("pending commands: {}", format_list(pending.iter().map(ToString::to_string))));
+        lines.push(format!(
+            "pending commands: {}",
+            format_list(pending.iter().map(|command| command.assignment.to_string()))
+        ));
     }
     if let Some(UpdateReport { version, held_chunk_count, chunk_count, activation_in_s, .. }) = &status.update
     {

@@ -98,7 +98,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             client.submit_manifest(bytes, ManifestOptions { renumber, restore_devices, start_epoch }).await?;
         if report.needs_start && recovery.is_some() {
             eprintln!(
-                "run `nexmoor start` meanwhile; until then, council members with empty disks do not vote"
+                "council members with empty disks vote only after `nexmoor start`; if they await it, run it meanwhile"
             );
         }
         let Some(delay_s) = report.activation_in_s.filter(|_| wait) else { return anyhow::Ok(report) };

@@ -125,10 +125,10 @@ async fn the_lists_of_a_cut_off_agent_undo_no_acknowledged_suspension() {
     agents.push(mesh.start_device("device0"));
     let options = format!("--force --no-wait --key plan/daily.key --agent {}", agents[0].address);
     mesh.run_checked(&format!("suspend 4 {options}"), 0, "not yet acknowledged");
-    let output = mesh.run_command(&format!("suspend 2 {options}"));
+    mesh.run_checked(&format!("suspend 2 {options}"), 0, "suspended devices: 2, 4");
     agents.extend((1..6).map(|name| mesh.start_device(&format!("device{name}"))));
     assert_eq!(json!(agents[0].wait_for_fresh_answer().await.suspended), json!([5]));
-    assert!(String::from_utf8_lossy(&output.stderr).contains("undecided command"), "{output:?}");
+    agents[0].wait_for_status(|status| crate::harness::has_problem(status, "command_refused")).await;
     acknowledge_command(&mesh, &agents[0], "suspend 2", "daily");
     assert_eq!(json!(agents[0].wait_for_fresh_answer().await.suspended), json!([2, 5]));
 }

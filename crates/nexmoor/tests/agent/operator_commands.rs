@@ -57,7 +57,7 @@ async fn quotas_that_a_cut_off_agent_has_stored_override_no_later_acknowledged_o
     let options = format!("--key operator.key --no-wait --agent {}", agent.address);
     mesh.run_checked(&format!("set-parameter quota_m3=90 {options}"), 0, "not yet acknowledged");
     mesh.run_checked(&format!("status --agent {}", agent.address), 3, "pending commands: quota_m3=90");
-    mesh.run_checked(&format!("set-parameter quota_m3=100 {options}"), 1, "nothing was submitted");
+    mesh.run_checked(&format!("set-parameter quota_m3=100 {options}"), 0, "not yet acknowledged");
     drop(agent);
     let others = [1, 2, 3].map(|index| mesh.start_agent(index));
     let command =
@@ -66,6 +66,26 @@ async fn quotas_that_a_cut_off_agent_has_stored_override_no_later_acknowledged_o
     let agent = mesh.start_agent(0);
     agent.wait_for_status(|status| has_problem(status, "command_refused")).await;
     assert_eq!([get_quota(&agent).await, get_quota(&others[1]).await], [Some(0.0); 2]);
+}
+
+#[tokio::test]
+async fn a_quota_that_is_corrected_during_an_outage_never_takes_effect() {
+    let mesh = TestMesh::new(4);
+    mesh.start_agents()[0].submit_moisture(0.5).await;
+    let mut agents = Vec::from([0, 1].map(|index| mesh.start_agent(index)));
+    let set_quota = |agent: &TestAgent, quota| {
+        let command =
+            format!("set-parameter quota_m3={quota} --key operator.key --no-wait --agent {}", agent.address);
+        mesh.run_checked(&command, 0, "not yet acknowledged");
+    };
+    set_quota(&agents[0], 800);
+    agents[1].wait_for_status(|status| !status.operator.pending_commands.is_empty()).await;
+    set_quota(&agents[1], 8);
+    agents[0].wait_for_status(|status| status.operator.pending_commands[0].revision == 1).await;
+    agents.extend([2, 3].map(|index| mesh.start_agent(index)));
+    let status = agents[0].wait_for_status(|status| has_problem(status, "command_refused")).await;
+    assert_eq!(json!(status.operator.refused_commands), json!([{"name": "quota_m3", "value": 800.0}]));
+    assert_eq!(get_quota(&agents[3]).await, Some(8.0));
 }
 
 #[tokio::test]
@@ -158,6 +178,52 @@ async fn after_an_epoch_answers_are_partial_until_the_printed_values_are_signed_
     mesh.run_checked(&format!("{command} --keep-values"), 0, "signed and in force: quota_m3=2");
     let answer = agents[1].wait_for_fresh_answer().await;
     assert_eq!(json!([answer.parameters, answer.suspended]), json!([{"quota_m3": 2.0, "cap_m3": 9.0}, [3]]));
+}
+
+#[tokio::test]
+async fn keep_values_does_not_undo_a_quota_that_was_stored_while_the_log_stalled() {
+    let (mesh, agents) = plan_epoch_after_loss().await;
+    let agent_option = format!("--agent {}", agents[0].address);
+    let set_quota = format!("set-parameter quota_m3=0 --key plan/daily.key {agent_option}");
+    mesh.run_checked(&format!("{set_quota} --no-wait"), 0, "not yet acknowledged");
+    mesh.run_checked(&format!("update-manifest plan {agent_option}"), 0, "are unknown");
+    mesh.start_mesh("plan", &agents[0]);
+    let keep_values = format!("update-manifest plan --keep-values {agent_option}");
+    mesh.run_checked(
+        &keep_values,
+        1,
+        "quota_m3=2, but a command that no round has taken asks for quota_m3=0",
+    );
+    mesh.run_checked(&format!("{set_quota} --timeout-s 60"), 0, "saved");
+    mesh.run_checked(&keep_values, 0, "signed and in force: cap_m3 unset, suspended 3");
+    assert_eq!(get_quota(&agents[1]).await, Some(0.0));
+}
+
+#[tokio::test]
+async fn keep_values_does_not_override_a_default_that_the_epoch_changes() {
+    let mesh = TestMesh::new(1);
+    let workflow = fs::read_to_string(mesh.get_path("workflow.toml")).unwrap();
+    write_cap_default(&mesh, &workflow, 9);
+    let agents = mesh.install_devices();
+    agents[0].submit_moisture(0.5).await;
+    let agent_option = format!("--agent {}", agents[0].address);
+    let set_parameter = |arguments: &str| {
+        mesh.run_checked(
+            &format!("set-parameter {arguments} --key plan/daily.key {agent_option}"),
+            0,
+            "saved",
+        );
+    };
+    let keep_values = format!("update-manifest plan --keep-values {agent_option}");
+    set_parameter("cap_m3=7");
+    mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
+    mesh.run_checked(&keep_values, 0, "cap_m3=7");
+    write_cap_default(&mesh, &workflow, 1);
+    mesh.run_checked("plan . --out plan --new-epoch", 0, "New epoch");
+    mesh.run_checked(&keep_values, 1, "cap_m3=7, but it would override a default");
+    set_parameter("--default cap_m3");
+    mesh.run_checked(&keep_values, 0, "signed and in force");
+    assert_eq!(agents[0].wait_for_fresh_answer().await.parameters["cap_m3"], Some(1.0));
 }
 
 #[tokio::test]

@@ -18,6 +18,9 @@ pub(super) struct SigningArguments {
     /// The log_id in that status
     #[arg(long, value_name = "HEX", requires = "after_version")]
     log_id: Option<LogId>,
+    /// To correct an undecided command for that version: more than its revision in pending_commands
+    #[arg(long, value_name = "INTEGER", requires = "after_version")]
+    revision: Option<u32>,
 }
 
 impl SigningArguments {
@@ -28,7 +31,13 @@ impl SigningArguments {
 
     /// Signs `assignment`, if the arguments name the version to replace.
     pub fn sign_command(&self, key: &SigningKey, assignment: Assignment) -> Option<OperatorCommand> {
-        Some(OperatorCommand::sign(key, self.log_id?, self.after_version?, assignment))
+        Some(OperatorCommand::sign_revision(
+            key,
+            self.log_id?,
+            self.after_version?,
+            self.revision.unwrap_or(0),
+            assignment,
+        ))
     }
 }
 
