@@ -73,3 +73,7 @@ After a change to a period of 300 s, every volume arrived in all three seeds.
 A replica keeps the last report that it got from each boot, so a substitute may hold one that is weeks old. The first version billed the whole difference between that total and the next known one.
 In a simulated run of 30 cycles, a new ledger with 18 deliveries billed 29, after one replica had been down for three minutes. A difference now counts only if the earlier report is from the ledger's first cycle or later.
 The cost is that a ledger recovers nothing for a boot of which it has no such report. Its recorded cycles then stay `unconfirmed`.
+
+## What the receipts also proved
+
+A receipt named the stages that its device had offered, so `verify` could show that corrupt holders had omitted a later stage. A report concerns only the allocation. Such a cycle now passes as unfinished, which changes no volume.
