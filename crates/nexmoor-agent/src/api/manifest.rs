@@ -95,11 +95,13 @@ async fn store_manifest(
     let recovery_key = handle.call_driver(|driver| driver.fleet.get_recovery_key()).await?;
     let signed = SignedManifest::decode(read_body(request.into_body(), &recovery_key).await?, &recovery_key)?;
     let version = signed.get_header().version;
-    handle
-        .call_driver(move |driver| driver.submit_manifest(signed, options))
-        .await?
-        .await
-        .map_err(|_| Stopping)??;
+    let reply = handle.call_driver(move |driver| driver.submit_manifest(signed, options)).await?;
+    let result = reply.await.map_err(|_| Stopping)?;
+    // The refusal rests on the latest round. In an idle mesh, only a new one shows that it is outdated or that the log stalls.
+    if matches!(result, Err(StoreError::NotReady(_))) {
+        handle.call_driver(|driver| driver.agent.request_fresh_round(driver.get_now())).await?;
+    }
+    result?;
     Ok(Json(handle.call_driver(move |driver| report_manifest(driver, version)).await?))
 }
 

@@ -59,6 +59,10 @@ impl KnownValues {
         self.find_value(key).and_then(|value| value.version).unwrap_or(0)
     }
 
+    pub fn is_unknown(&self, key: Option<&str>) -> bool {
+        self.find_value(key).is_some_and(|value| value.is_unknown)
+    }
+
     pub fn get_latest_change(&self) -> Round {
         Round(self.values.iter().filter_map(|value| value.version).max().unwrap_or(0))
     }

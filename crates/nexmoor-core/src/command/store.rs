@@ -250,17 +250,20 @@ impl CommandStore {
         for OperatorCommand { after_version, assignment, .. } in previous.list_admissible().cloned() {
             let key = assignment.get_key();
             let is_listed = self.local.iter().any(|held| held.assignment.get_key() == key);
-            if !is_listed
-                && known
-                    .find_value(key)
-                    .is_some_and(|value| value.is_unknown && value.version != Some(after_version))
-            {
+            if !is_listed && known.is_unknown(key) && known.get_version(key) != after_version {
                 self.local.push(LocalCommand {
                     version: after_version,
                     assignment,
                     is_refused: false,
-                    is_reported: false,
+                    is_reported: true,
                 });
+            }
+        }
+        // While a value stays unknown, no new version shows that the operator has seen a refusal.
+        for held in self.local.iter_mut().filter(|held| held.is_refused) {
+            let key = held.assignment.get_key();
+            if [&previous.known, known].iter().all(|known| known.is_unknown(key)) {
+                held.version = known.get_version(key);
             }
         }
         self.update_local_commands(manifest);

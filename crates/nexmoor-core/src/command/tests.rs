@@ -130,13 +130,17 @@ fn a_correction_replaces_a_pending_command_for_good() {
 }
 
 #[test]
-fn every_holder_lists_a_pending_command_that_an_epoch_refuses() {
+fn every_holder_lists_a_pending_command_that_an_epoch_refuses_until_the_value_is_signed() {
     let (manifest, mut store) = (create_manifest(), CommandStore::default());
     decide_quota(&mut store, 5, 8.0);
     store.insert_command(&manifest, &sign_quota(5, 0.0));
-    let loss = ValueLoss { round: Round(100), latest_change: Round(5) };
-    store.apply_decision(&manifest, loss.round, &build_values(ParameterState::Unknown(loss)));
-    assert_eq!(store.get_status(&manifest).refused, [assign_quota(0.0)]);
+    for round in [100, 200].map(Round) {
+        let loss = ValueLoss { round, latest_change: Round(5) };
+        store.apply_decision(&manifest, round, &build_values(ParameterState::Unknown(loss)));
+        assert_eq!(store.get_status(&manifest).refused, [assign_quota(0.0)]);
+    }
+    decide_quota(&mut store, 201, 1.0);
+    assert_eq!(store.get_status(&manifest).refused, []);
 }
 
 #[test]

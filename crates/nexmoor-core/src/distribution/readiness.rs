@@ -20,7 +20,8 @@ pub enum ReadinessError {
     Committees(String),
     #[error(
         "the manifest retires or loses so many council members that the switch would wait for the remaining ones that are \
-         down: {0}; restore those, or retire them too. A suspended device may count as down until it is resumed"
+         down: {0}; restore those, or retire them too. If they run, repeat the command in a minute. A suspended device may \
+         count as down until it is resumed"
     )]
     Council(String),
 }
