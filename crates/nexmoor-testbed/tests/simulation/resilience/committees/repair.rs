@@ -268,3 +268,35 @@ fn suspended_devices_that_run_take_the_seats_of_dead_council_members() {
     assert!(run.simulation.get_status(observer).unwrap().round > round);
     assert_eq!(run.get_configuration().council, council);
 }
+
+/// The first round of a restarted proposer lacks the root's reports on the dead member.
+#[test]
+fn a_council_with_a_suspended_and_a_dead_member_stays_the_same() {
+    let mut run = Run::start(&generate_mesh(Topology::Dense, 20, 1, 60.0));
+    let council = run.get_configuration().council.clone();
+    let others = Vec::from_iter(run.mesh.get_nodes().filter(|node| !council.contains(*node)));
+    run.suspend_nodes(&[&others[..], &council.members[14..15]].concat());
+    run.run_cycles(1);
+    run.kill_nodes(&[&others[..], &council.members[15..]].concat());
+    run.run_cycles(3);
+    let (council, observer) =
+        (run.get_configuration().council.clone(), *run.list_survivors().first().unwrap());
+    let get_round = |simulation: &Simulation| simulation.get_status(observer).unwrap().round.0;
+    let first_round = get_round(&run.simulation);
+    run.run_cycles(3);
+    assert_eq!(get_round(&run.simulation), first_round + 3);
+    for _ in 0..4 {
+        run.simulation.run_for(15.0);
+        let proposer = run.get_configuration().list_proposers()[0];
+        assert_ne!(proposer, observer);
+        inject_fault(&mut run.simulation, FaultKind::Crash, &[proposer], 0.05);
+        let has_changed =
+            |mesh: &Simulation| mesh.get_status(observer).unwrap().configuration.council != council;
+        assert!(
+            !run.simulation.wait_until(45.0, has_changed),
+            "{council:?} has become {:?}",
+            run.get_configuration().council
+        );
+    }
+    assert!(get_round(&run.simulation) > first_round + 7);
+}
