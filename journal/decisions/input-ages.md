@@ -50,7 +50,34 @@ For the same reason, the root accepts a time that voids all dates only if its ow
 Adding the time between a decision and the next proposal loses each round's latency, and all time if rounds follow within a second. A tolerance on each increment would let a corrupt proposer gain it in every round.
 So a member keeps one origin for as long as the decisions agree with its own measurement. A proposer whose draft fails discards its measurement, since the other members may have restarted.
 
+## Three histories that still counted an input too long
+
+A model tester reproduced each in the simulator, and each now has a test in `clocks::expiry`.
+
+**A backward step that is shorter than the time since the latest round** extended every input by its length, up to a period. Release 0.4.0 had handled it.
+
+| option | result |
+| --- | --- |
+| Decide the step's length, and move the dates. | That is the mechanism that failed. |
+| State the measured time in an ordinary round. | Its summaries exist by then, so that round, which may be the binding one, would still count expired inputs. |
+| A round of its own decides only that the next one voids the dates. | Chosen. It needs no length, and ordinary rounds keep their bytes. |
+
+The price is the rule's usual one: the inputs expire early, and are listed. A member polls before it endorses, or the wrong clocks around the root could expire all inputs.
+It discounts a thousandth of its monotonic time, so that drift during a long stall shows no step.
+I expected a restart of the proposer to hide the step, but a later proposer has measured it, and takes its turn.
+
+**A record with an unchecked clock waited at its leader** for three minutes, after its device had stopped. The site took the wait for a clock error, although all clocks were right.
+Trusting the device's date would expire the fresh reading of a device with a saved clock. So the leader drops such a record in time. That input was never acknowledged, and stays on its disk.
+
+**An epoch forgot which dates were void,** since three of nine council members cannot attest the log's time. Voiding all dates in that case would expire fresh inputs under correct clocks.
+The migration therefore takes the strictest of the reported clocks. A corrupt reporter can then expire all inputs once, and can revive none.
+
+## A refused input was dated twice
+
+On real agents, a device stored a reading before it knew any round, a plan refused that reading, and the device restarted. When the next plan accepted it again, the site dated it by the disk, which had no date, so it expired after 160 s of an hour.
+The entry now keeps its date if that is valid and the later one (`a_refused_input_keeps_its_date_across_a_restart_of_its_device`).
+
 ## What remains
 
-- A backward step that is shorter than the time since the latest round, plus the tolerance, extends the inputs by its length. A running device could see it on its monotonic clock, but the log would have to decide that measurement, which is the mechanism that failed.
-- A log migration takes the void dates from the council's reports. If too few attest them, as in an epoch after the loss of the council, a voided date counts again once the clocks have reached it.
+- A step within the tolerance, or one that too few root members have measured because they restarted. Nobody can tell that proposer's claim from a corrupt one's.
+- A record with an unchecked clock that waits on its way to the leader, as in a paused relay.

@@ -38,7 +38,7 @@ pub struct Inheritance {
     pub unlogged_parameters: Vec<VersionedParameter>,
     /// [`Report::missing_for`] of the checkpoint. It is empty unless the councils attest it.
     pub missing_for: Vec<(u64, NodeSet)>,
-    /// [`Report::input_clock`] of the checkpoint, under the same condition.
+    /// [`Report::input_clock`] of the checkpoint, or without their attestation a clock that overstates the ages.
     pub input_clock: InputClock,
     /// The plan of each region.
     pub plans: Vec<Arc<DerivationPlan>>,
@@ -272,6 +272,18 @@ impl<'a> ReportSet<'a> {
         self.reports.iter().copied().filter_map(find_claim).find(is_attested).cloned().unwrap_or_default()
     }
 
+    /// Returns the attested input clock of the `selected` checkpoint, or else one that lowers no age by any reported clock.
+    /// A recovery without such a report voids all dates, since the lost log may have voided any of them.
+    fn select_input_clock(&self, selected: Option<Option<CheckpointId>>) -> InputClock {
+        let attested = self.select_claim(selected.flatten(), |report| &report.input_clock);
+        if attested != InputClock::default() || self.mesh.get_policy().max_input_age.is_none() {
+            return attested;
+        }
+        let reported = self.reports.iter().map(|report| &report.input_clock);
+        InputClock::merge_clocks(reported, self.mesh.get_base_round())
+            .unwrap_or_else(|| if selected.is_none() { attested.force_reset() } else { attested })
+    }
+
     /// Returns the tables of `region` that each of `members` holds. Nothing proves them complete.
     fn recover_copies(&self, region: ZoneId, devices: NodeSet, members: &NodeSet) -> Copies {
         let tables = self.list_reports(members).map(|report| list_tables(report, region));
@@ -401,7 +413,7 @@ impl<'a> ReportSet<'a> {
                 .flat_map(|report| report.unlogged_parameters.clone())
                 .collect(),
             missing_for: self.select_claim(selected.flatten(), |report| &report.missing_for),
-            input_clock: self.select_claim(selected.flatten(), |report| &report.input_clock),
+            input_clock: self.select_input_clock(selected),
             plans,
         })
     }

@@ -132,8 +132,14 @@ impl Entry {
             && is_input_admitted
         {
             let Reading { values, submitted_s, .. } = reading.clone();
-            let submitted_s =
-                clock.map_or(submitted_s, |clock| clock.compute_date_s(submitted_s, record.input_age));
+            let submitted_s = clock.map_or(submitted_s, |clock| {
+                // An input whose values a manifest has refused keeps its valid date, which its disk may lack.
+                let held =
+                    self.input.as_ref().filter(|held| held.id == *id && held.round > clock.first_valid_round);
+                clock
+                    .compute_date_s(submitted_s, record.input_age)
+                    .max(held.map_or(0, |held| held.submitted_s))
+            });
             self.input = Some(EntryInput { id: *id, round, values, submitted_s });
         }
         // The boot knows that its device has never had an input.

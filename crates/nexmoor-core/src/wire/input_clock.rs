@@ -72,6 +72,44 @@ impl InputClock {
         self
     }
 
+    /// Returns this clock with a time that every read is behind, so that the next round voids all earlier dates.
+    pub(crate) fn force_reset(self) -> Self {
+        Self { history: Some(TimeHistory { time_s: u64::MAX, ..self.history.unwrap_or_default() }), ..self }
+    }
+
+    /// Returns a clock by which no age is lower than by one of `clocks`, of which any may be outdated or false. They are
+    /// from before `round`. Returns `None` if none has seen a round.
+    pub(crate) fn merge_clocks<'a>(
+        clocks: impl Iterator<Item = &'a Self> + Clone,
+        round: Round,
+    ) -> Option<Self> {
+        let histories = clocks.clone().filter_map(|clock| clock.history);
+        let time_s = histories.clone().map(|history| history.time_s).max()?;
+        let resets = histories.filter_map(|history| history.reset).filter(|reset| reset.round < round);
+        let reset = resets.min_by_key(|reset| (core::cmp::Reverse(reset.round), reset.time_s));
+        let clock =
+            Self { history: Some(TimeHistory { time_s, reset, ..Default::default() }), ..Self::default() };
+        Some(if clocks.into_iter().all(|clock| clock.legacy_steps.is_empty()) {
+            clock
+        } else {
+            clock.force_reset()
+        })
+    }
+
+    /// Returns the highest time of a round since the latest reset, or 0.
+    pub(crate) fn get_time_s(&self) -> u64 {
+        self.history.map_or(0, |history| history.time_s)
+    }
+
+    pub(crate) fn get_tolerance_s(&self) -> u64 {
+        self.history.map_or(0, |history| history.tolerance_s)
+    }
+
+    /// Returns the latest round whose time has gone back, and that time.
+    pub(crate) fn get_reset(&self) -> Option<LogTime> {
+        self.history?.reset
+    }
+
     /// Returns whether a read at `time_s` voids the dates of all earlier rounds.
     pub(crate) fn has_gone_back(&self, time_s: u64) -> bool {
         self.history.is_some_and(|history| history.has_gone_back(time_s))
@@ -156,6 +194,19 @@ mod tests {
             inputs.map(|input| clock.compute_age_s(&input, 9100)),
             [UNKNOWN_AGE_S, UNKNOWN_AGE_S, 410, 60]
         );
+    }
+
+    #[test]
+    fn merged_clocks_keep_the_latest_reset_of_an_earlier_round() {
+        let clocks = [
+            run_rounds(InputClock::default(), &[&[8000]]),
+            run_rounds(InputClock::default(), &[&[8000], &[7900], &[8100]]),
+            run_rounds(InputClock::default(), &[&[8000], &[8000], &[8000], &[8000], &[7000]]),
+            InputClock::default(),
+        ];
+        let merged = InputClock::merge_clocks(clocks.iter(), Round(5)).unwrap();
+        assert_eq!((merged.get_time_s(), merged.find_first_valid_round(8100)), (8100, Round(2)));
+        assert_eq!(InputClock::merge_clocks(clocks[3..].iter(), Round(5)), None);
     }
 
     #[test]

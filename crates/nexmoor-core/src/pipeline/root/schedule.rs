@@ -7,6 +7,7 @@ use alloc::collections::{BTreeMap, BTreeSet};
 
 use super::summaries::{HeldSummary, Summaries};
 
+use crate::clock::{is_time_checked, poll_time_check};
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::log::build_input_clock;
@@ -140,8 +141,11 @@ impl Schedule {
     fn poll_trigger(&mut self, runtime: &mut Runtime, summaries: &Summaries) -> RoundTrigger {
         let (previous, values) = (runtime.get_latest_proposal().clone(), runtime.build_operator_values());
         // The clocks may return to cycles that have had their rounds, and pass the log's time again before the next one.
-        let has_gone_back =
-            build_input_clock(runtime).has_gone_back(runtime.environment.get_mesh_time().as_secs());
+        let time_s = runtime.environment.get_mesh_time().as_secs();
+        let has_gone_back = build_input_clock(runtime).has_gone_back(time_s)
+            || (runtime.step_detector.has_hidden_step(time_s, runtime.environment.now)
+                && !poll_time_check(runtime)
+                && is_time_checked(runtime));
         let (mesh, environment) = (runtime.environment.mesh.clone(), &mut runtime.environment);
         let digest = Digest::compute("operator values", &values);
         if self.last_command.0 != digest {

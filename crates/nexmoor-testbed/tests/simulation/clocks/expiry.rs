@@ -5,6 +5,7 @@ use std::time::Duration;
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
 use nexmoor_core::wire::Item;
+use nexmoor_plan::{Deployment, NewEpoch};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::simulator::Simulation;
 
@@ -132,15 +133,84 @@ fn a_short_forward_step_adds_its_length_to_the_age() {
 
 /// No round shows an earlier time than the one before it. One of the steps ends in the second that the log already states.
 #[test]
-fn a_backward_step_to_the_time_of_the_log_extends_an_input_by_at_most_its_length() {
-    for length_s in [46.0, 47.0, 48.0] {
-        let (mut simulation, submitted_s) = start_with_absent_device();
+fn a_backward_step_that_is_shorter_than_the_time_since_the_latest_round_expires_the_earlier_inputs() {
+    for (length_s, delay_s) in [(46.0, 2.0), (47.0, 0.0), (48.0, 2.0), (40.0, 2.0 * PERIOD_S), (36.0, 2.0)] {
+        let (mut simulation, _) = start_with_absent_device();
         simulation.run_until(2.0 * PERIOD_S - 12.0);
         step_all_clocks(&mut simulation, -length_s);
-        simulation.run_for(2.0);
-        acknowledge_input(&mut simulation, NodeId(0), 2.0);
-        assert_lifetime(&mut simulation, NodeId(6), submitted_s + MAX_AGE_S + length_s, 10.0);
+        simulation.run_for(delay_s);
+        acknowledge_input(&mut simulation, NodeId(0), 3.0);
+        simulation.run_for(10.0);
+        assert_only_new_input_counts(&mut simulation);
+        let submitted_s = simulation.get_time_s();
+        acknowledge_input(&mut simulation, NodeId(5), 50.0);
+        assert_lifetime(&mut simulation, NodeId(5), submitted_s + MAX_AGE_S, 10.0);
     }
+}
+
+#[test]
+fn a_short_backward_step_around_the_root_expires_no_input() {
+    for has_poll_loss in [false, true] {
+        let mut simulation = start_settled_mesh(&limit_input_age(create_ring(40)));
+        let area = list_nearest_devices(&simulation, get_first_proposer(&simulation), 13);
+        simulation.run_until(2.0 * PERIOD_S - 12.0);
+        if has_poll_loss {
+            drop_clock_polls(&mut simulation);
+        }
+        step_clocks(&mut simulation, &area, -40.0);
+        simulation.run_for(PERIOD_S);
+        crate::schedules::clear_edits(&mut simulation);
+        simulation.run_for(2.0 * PERIOD_S);
+        assert_expired_inputs(&mut simulation, &[], 41.0);
+    }
+}
+
+/// Only the proposer has measured the time before the step.
+#[test]
+fn a_short_backward_step_that_the_root_cannot_confirm_stops_no_round() {
+    let (mut simulation, submitted_s) = start_with_absent_device();
+    let proposer = get_first_proposer(&simulation);
+    let others = Vec::from_iter((0..6).map(NodeId).filter(|node| *node != proposer));
+    simulation.run_until(2.0 * PERIOD_S - 13.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &others, 1.0);
+    step_all_clocks(&mut simulation, -40.0);
+    simulation.run_for(30.0);
+    acknowledge_input(&mut simulation, NodeId(0), 3.0);
+    assert_lifetime(&mut simulation, NodeId(6), submitted_s + MAX_AGE_S + 20.0, 30.0);
+}
+
+/// A later proposer has measured the step, and leads once the first one owes that round.
+#[test]
+fn a_short_backward_step_during_a_restart_of_the_proposer_expires_the_earlier_inputs() {
+    let (mut simulation, _) = start_with_absent_device();
+    let proposer = get_first_proposer(&simulation);
+    simulation.run_until(2.0 * PERIOD_S - 13.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &[proposer], 0.1);
+    step_all_clocks(&mut simulation, -40.0);
+    simulation.run_for(2.0 * PERIOD_S);
+    assert_only_new_input_counts(&mut simulation);
+}
+
+/// The clocks have passed the voided dates again, and too few council members are left to attest the log's time.
+#[test]
+fn an_epoch_revives_no_voided_input_and_keeps_the_later_ones() {
+    let scenario = limit_input_age(create_ring(9));
+    let mut simulation = start_settled_mesh(&scenario);
+    simulation.run_until(3.5 * PERIOD_S);
+    step_all_clocks(&mut simulation, -2.0 * PERIOD_S);
+    simulation.run_for(PERIOD_S);
+    acknowledge_input(&mut simulation, NodeId(2), 50.0);
+    let lost = Vec::from_iter((3..9).map(NodeId));
+    inject_fault(&mut simulation, FaultKind::Crash, &lost, PERMANENT_S);
+    let names = Vec::from_iter(lost.iter().map(|node| node.0.to_string()));
+    let unix_time = simulation.get_unix_time() - Duration::from_secs_f64(2.0 * PERIOD_S);
+    let new_epoch = Some(NewEpoch { unix_time, lost: names.clone() });
+    simulation.plan_update(&Deployment { new_epoch, ..scenario.deployment }, &[]).unwrap();
+    assert_eq!(simulation.submit_manifest(NodeId(0), 2), Some(Ok(())));
+    simulation.run_for(2.5 * PERIOD_S);
+    simulation.submit_suspension(NodeId(0), names).unwrap();
+    simulation.run_for(PERIOD_S);
+    assert_eq!(super::measure_inputs(&mut simulation), (52.0, vec![NodeId(1)]));
 }
 
 /// No client asks for a round, and the clocks return to cycles that have had theirs.
@@ -380,6 +450,25 @@ fn an_input_ages_while_its_restarted_device_is_cut_off() {
     simulation.run_until(2.0 * PERIOD_S + 44.0);
     inject_fault(&mut simulation, FaultKind::Crash, &[node], PERMANENT_S);
     assert_lifetime(&mut simulation, node, 2.0 * PERIOD_S + 2.0 + MAX_AGE_S, 10.0);
+}
+
+/// The device stops, so it cannot replace the record that its leader holds.
+#[test]
+fn a_record_with_an_unchecked_clock_does_not_outlast_the_wait_that_a_site_assumes() {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
+    let leader = simulation.get_mesh().get_first_configuration().regions[0].0[0].members[0];
+    let (node, submitted_s) = (NodeId(leader.0 + 1), PERIOD_S + 22.0);
+    simulation.run_until(PERIOD_S + 20.0);
+    isolate_nodes(&mut simulation, &[leader, node], 3.0 * PERIOD_S);
+    inject_fault(&mut simulation, FaultKind::Crash, &[node], 0.1);
+    simulation.run_until(submitted_s);
+    simulation.submit_input(node, &[50.0]).unwrap();
+    simulation.run_for(2.0);
+    inject_fault(&mut simulation, FaultKind::Crash, &[node], MAX_AGE_S + PERIOD_S);
+    for delay_s in [10.0, 2.0 * PERIOD_S] {
+        simulation.run_until(submitted_s + MAX_AGE_S + delay_s);
+        assert_only_new_input_counts(&mut simulation);
+    }
 }
 
 #[test]

@@ -154,3 +154,34 @@ fn a_root_endorses_no_absence_that_it_has_not_measured() {
         );
     }
 }
+
+#[test]
+fn a_root_endorses_no_reset_for_a_step_that_it_has_not_measured() {
+    let mut simulation = start_settled_mesh(&limit_input_age(create_complete_graph()));
+    let mesh = simulation.get_mesh().clone();
+    let nodes = mesh.get_first_configuration().list_proposers();
+    let (corrupt, items) = (nodes[6], Arc::new(Mutex::new(Vec::new())));
+    let (injector, recorded) = (Injector::install_filter(&mut simulation, corrupt), items.clone());
+    crate::schedules::drop_items_if_sent(&mut simulation, move |item| {
+        recorded.lock().unwrap().push(item.clone());
+        matches!(item, Item::Request(request)
+            if request.content.author != corrupt && matches!(request.content.body, RequestBody::EndorseReset { .. }))
+    });
+    injector.restore_filter(&mut simulation);
+    simulation.run_until(2.0 * PERIOD_S - 14.0);
+    let find_proposal = |item: &Item| match item {
+        Item::Endorsement(endorsement) => Some(endorsement.content.proposal.clone()),
+        _ => None,
+    };
+    let mut proposal = Proposal::clone(&items.lock().unwrap().iter().rev().find_map(find_proposal).unwrap());
+    (proposal.round, proposal.extension.is_reset_due) = (proposal.round.get_next(), true);
+    let body = RequestBody::EndorseReset { round: proposal.round };
+    let statement = Endorsement { proposal: Arc::new(proposal) }.get_digest(&mesh);
+    for (offset_s, is_endorsed) in [(0.0, false), (-40.0, true)] {
+        super::step_clocks(&mut simulation, &nodes, offset_s);
+        simulation.run_for(2.0);
+        let request = Request { author: corrupt, statement, body: body.clone() };
+        let has_vote = request_votes((&mut simulation, &injector, &items), request, &nodes[1..6]);
+        assert_eq!(has_vote, is_endorsed, "offset_s {offset_s}");
+    }
+}

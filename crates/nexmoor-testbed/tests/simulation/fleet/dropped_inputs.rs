@@ -95,3 +95,24 @@ fn a_plan_under_which_no_round_is_decided_erases_no_input() {
         }
     }
 }
+
+/// The disk of device 6 has seen no round before its input, and so has no date for it.
+#[test]
+fn a_refused_input_keeps_its_date_across_a_restart_of_its_device() {
+    let mut scenario = create_small_scenario(7);
+    scenario.deployment.workflow.policy.max_input_age = Some(Duration::from_secs(400));
+    let mut simulation = start_simulation(&scenario, 1);
+    add_partition(&mut simulation, [0..6, 6..7], 3.0);
+    super::epochs::wipe_disks(&mut simulation, 6..7);
+    simulation.submit_input(NodeId(6), &[6.5]).unwrap();
+    wait_for_value(&mut simulation, 1, 21.5 / 7.0, 60.0);
+    submit_update(&mut simulation, &lower_maximum(&scenario.deployment), 0);
+    wait_for_value(&mut simulation, 2, 2.0, 120.0);
+    add_fault(&mut simulation, FaultKind::Crash, 6, 0.1);
+    submit_update(&mut simulation, &scenario.deployment, 0);
+    simulation.run_until(380.0);
+    assert_eq!(list_dropped(&simulation), [0; 0]);
+    simulation.submit_input(NodeId(0), &[1.0]).unwrap();
+    simulation.run_until(440.0);
+    assert_eq!(list_dropped(&simulation), [1, 2, 3, 4, 5, 6]);
+}
