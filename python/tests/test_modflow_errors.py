@@ -104,4 +104,7 @@ def test_answers_repeat_the_tolerance_of_the_import(tmp_path):
     )
     with LocalMesh(deployment) as mesh:
         agent = next(iter(mesh.agents.values()))
-        assert [agent.get_answer(stage).head_tolerance_m for stage in ("mean", "groundwater")] == [None, 0.25]
+        assert [agent.get_answer(stage).head_tolerance_m for stage in ("mean_moisture", "groundwater")] == [
+            None,
+            0.25,
+        ]
