@@ -1,7 +1,16 @@
 #!/usr/bin/env bash
 # Runs every test. It needs Rust and Python 3.11; the dashboard's browser test also needs Node.js 20 and Chromium.
+# With --quick, it runs only the Rust unit tests, the model checks, the planner and the scripted schedules.
 set -euo pipefail
 cd "$(dirname "$0")"
+
+if [ "$*" = --quick ]; then
+  cargo test --locked --workspace --lib --test model_checking --test planner --test wire_formats
+  exec cargo test --locked --workspace --test simulation schedules::
+elif [ $# -gt 0 ]; then
+  echo "usage: $0 [--quick]" >&2
+  exit 2
+fi
 
 python/check.sh
 if command -v "${CHROMIUM:-chromium}" >/dev/null && command -v npm >/dev/null; then
