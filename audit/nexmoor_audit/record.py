@@ -77,8 +77,11 @@ class Record:
         )
 
     def is_unconfirmed_input(self, exchange: Exchange) -> bool:
-        """Returns whether an input got `disk_unconfirmed` after a disk loss, and before any status had caught up."""
-        if (exchange.kind, exchange.reply.get("code")) != ("input", "disk_unconfirmed"):
+        """Returns whether an input got `disk_unconfirmed` after a disk loss, and before any status had caught up.
+
+        Until a neighbor tells it otherwise, an agent on an empty disk takes its mesh for `not_started`.
+        """
+        if exchange.kind != "input" or exchange.reply.get("code") not in ("disk_unconfirmed", "not_started"):
             return False
         loss_times_s = [
             outage.start_s
