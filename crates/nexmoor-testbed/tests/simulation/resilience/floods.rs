@@ -147,11 +147,19 @@ fn a_former_flooder_is_readmitted_if_the_council_needs_its_vote() {
 #[should_panic(expected = "expected 6")]
 fn known_issue_a_repaired_sender_of_invalid_messages_stays_shut_out_although_the_council_needs_it() {
     let mut simulation = start_settled_mesh(&create_scenario(5, [(0, 1), (0, 2), (0, 4), (1, 4), (2, 3)]));
-    let firmware = FaultKind::CorruptFirmware(FirmwareMode::Mutate { probability: 1.0 });
-    inject_fault(&mut simulation, firmware, &[NodeId(3)], 10.0);
+    let without_route = Message::Routed(Envelope {
+        route: Vec::new(),
+        trail: Vec::new(),
+        failed_links: Vec::new(),
+        is_repetition: false,
+        queueing_delay_s: 0,
+        item: Item::FetchOutcome { held: [None; 2] },
+    });
+    append_messages(&mut simulation, NodeId(3), vec![without_route]);
     simulation.submit_input(NodeId(3), &[2.0]).unwrap();
     simulation.run_for(9.0);
     inject_fault(&mut simulation, FaultKind::WipeDisk, &[NodeId(4)], 1.0);
+    append_messages(&mut simulation, NodeId(3), Vec::new());
     simulation.run_for(1.1);
     assert!(simulation.get_status(NodeId(2)).unwrap().neighbors[1].has_sent_corrupt_data);
     assert_total(&mut simulation, [0, 1, 4].into_iter(), 6.0);

@@ -1,11 +1,14 @@
 //! Whole sites of one region that are dead or wiped. The region's table is the only copy of an acknowledged input.
 
-use nexmoor_core::{NodeId, Reason};
+use std::sync::{Arc, Mutex};
+
+use nexmoor_core::wire::{Envelope, Item, Message};
+use nexmoor_core::{NodeId, Reason, Round};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::{MEAN, assert_total, create_regions, find_ordinary_device, get_answer, start_settled_mesh};
-use crate::schedules::{SETTLE_S, acknowledge_input, inject_fault, isolate_nodes};
+use crate::schedules::{SETTLE_S, acknowledge_input, inject_fault, isolate_nodes, observe_messages};
 
 /// A mesh that has counted the input 5 of `device`, which is cut off since.
 struct Run {
@@ -96,17 +99,70 @@ fn the_loss_of_two_sites_costs_no_input() {
     [[0, 1], [0, 2], [1, 2]].iter().for_each(|indexes| assert_survival(indexes));
 }
 
+/// The order in which one device has sent configurations and outcomes.
+#[derive(Default)]
+struct FloodLog {
+    /// The round that decided the latest configuration that it has sent.
+    flooded_round: Round,
+    /// The outcome's round, and `flooded_round` at the time.
+    outcomes: Vec<(Round, Round)>,
+}
+
+fn observe_floods(simulation: &mut Simulation, node: NodeId) -> Arc<Mutex<FloodLog>> {
+    let log = Arc::new(Mutex::new(FloodLog::default()));
+    let shared = log.clone();
+    observe_messages(simulation, [node], move |message| {
+        let FloodLog { flooded_round, outcomes } = &mut *shared.lock().unwrap();
+        match message {
+            Message::Configuration(decision) => {
+                *flooded_round = decision.content.proposal.round.max(*flooded_round)
+            }
+            Message::Routed(Envelope { item: Item::Outcome(outcome), trail, .. }) if trail.is_empty() => {
+                outcomes.push((outcome.content.header.round, *flooded_round))
+            }
+            _ => {}
+        }
+    });
+    log
+}
+
+/// The flood of a configuration has the lowest priority. It starts before its round's outcome is sent, but may arrive later.
 #[test]
 fn a_dead_site_is_replaced_although_all_other_devices_restart() {
     for index in 0..3 {
         let mut run = Run::start(&[index], FaultKind::Crash, Fault::NEVER_S, Fault::NEVER_S);
         inject_fault(&mut run.simulation, FaultKind::Crash, &Vec::from_iter((0..96).map(NodeId)), 1.0);
         run.simulation.run_for(1.1);
-        let failed = run.failed.clone();
+        let (failed, deadline_s) = (run.failed.clone(), run.simulation.get_time_s() + SETTLE_S);
+        let unsettled = [&failed[..], &[run.device]].concat();
+        let live_nodes = Vec::from_iter((0..96).map(NodeId).filter(|node| !unsettled.contains(node)));
+        let logs = Vec::from_iter(live_nodes.iter().map(|node| observe_floods(&mut run.simulation, *node)));
         run.suspend_nodes(&failed);
-        run.assert_total(&[&failed[..], &[run.device]].concat(), 95.0);
-        let configuration = run.simulation.get_status(run.observer).unwrap().configuration;
-        assert!(failed.iter().all(|node| !configuration.regions[0].contains(*node)), "site {index}");
+        run.assert_total(&unsettled, 95.0);
+
+        let round = logs.iter().map(|log| log.lock().unwrap().flooded_round).max().unwrap();
+        let outcomes = logs.iter().flat_map(|log| log.lock().unwrap().outcomes.clone());
+        let flooded_rounds =
+            Vec::from_iter(outcomes.filter(|outcome| outcome.0 == round).map(|outcome| outcome.1));
+        assert!(
+            !flooded_rounds.is_empty(),
+            "site {index}: the mesh has settled before the outcome of {round:?}"
+        );
+        assert!(
+            flooded_rounds.iter().all(|flooded| *flooded == round),
+            "site {index}: an outcome preceded the flood"
+        );
+        let is_replaced = |mesh: &Simulation, node: NodeId| {
+            let configuration = mesh.get_status(node).unwrap().configuration;
+            failed.iter().all(|member| !configuration.regions[0].contains(*member))
+        };
+        let informed_count = live_nodes.iter().filter(|node| is_replaced(&run.simulation, **node)).count();
+        assert!(informed_count > 0, "site {index}: the mesh has settled before the replacement");
+        let timeout_s = deadline_s - run.simulation.get_time_s();
+        let is_known = run
+            .simulation
+            .wait_until(timeout_s, |mesh| live_nodes.iter().all(|node| is_replaced(mesh, *node)));
+        assert!(is_known, "site {index}: a device still lists the dead members");
     }
 }
 

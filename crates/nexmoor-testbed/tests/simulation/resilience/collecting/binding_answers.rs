@@ -58,6 +58,10 @@ fn a_site_that_cannot_sign_passes_a_fetch_on() {
 
 /// Returns a mesh whose devices all iterate for the binding round.
 fn start_iterating_mesh() -> Simulation {
+    start_iteration(1)
+}
+
+fn start_iteration(seed: u64) -> Simulation {
     let options = GenerateOptions {
         cycle_count: 1,
         input_window_s: 5.0,
@@ -65,7 +69,7 @@ fn start_iterating_mesh() -> Simulation {
         ..GenerateOptions::new(Kind::Calm, 36, 1)
     };
     let scenario = generate_with(options, &[("groundwater.method", "jacobi")]);
-    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    let mut simulation = Simulation::new(&scenario, seed).unwrap();
     let is_iterating = |mesh: &Simulation, node: NodeId| {
         get_binding_answer(mesh, node, GROUNDWATER)
             .is_some_and(|answer| answer.reason == Some(Reason::InProgress))
@@ -156,19 +160,27 @@ fn known_issue_a_device_that_restarts_as_its_whole_site_dies_gets_its_allocation
     (1..=8).for_each(|seed| check_restart_after_site_failure(seed, false));
 }
 
-#[test]
-#[should_panic(expected = "the binding allocation is late")]
-fn known_issue_the_stages_before_an_iteration_outlive_the_disks_of_its_whole_site() {
-    let mut simulation = start_jacobi_mesh();
+/// Wipes the disks of a whole site after a binding iteration.
+fn check_recovery_after_site_wipe(seed: u64) {
+    let mut simulation = finish_iteration(start_iteration(seed));
     let members = list_site_members(&simulation, 0);
     let get_answer = |mesh: &Simulation, stage_index| get_binding_answer(mesh, members[0], stage_index);
     let expected = get_answer(&simulation, SHARE);
     inject_fault(&mut simulation, FaultKind::WipeDisk, &members, 0.5);
     simulation.run_for(1.0);
     let has_allocation = simulation.wait_until(SETTLE_S, |mesh| get_answer(mesh, SHARE) == expected);
-    assert!(has_allocation, "the binding allocation is late");
+    assert!(has_allocation, "the binding allocation is late with seed {seed}");
     assert_eq!(get_answer(&simulation, GROUNDWATER).unwrap().reason, Some(Reason::NoRound));
-    assert!(simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled), "the mesh settles late");
+    assert!(
+        simulation.wait_until(SETTLE_S, Simulation::is_mesh_settled),
+        "the mesh settles late with seed {seed}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the binding allocation is late")]
+fn known_issue_the_stages_before_an_iteration_outlive_the_disks_of_its_whole_site() {
+    (1..=16).for_each(check_recovery_after_site_wipe);
 }
 
 /// The first member leads the round and its release. Its outcomes and announcements are lost, and it then dies or goes on.

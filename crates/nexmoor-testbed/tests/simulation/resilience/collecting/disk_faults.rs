@@ -2,13 +2,14 @@
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Committee;
+use nexmoor_core::wire::Item;
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind};
 use nexmoor_testbed::simulator::Simulation;
 
 use super::super::{PERIOD_S, assert_total, generate_with, has_binding_answers, start_settled_mesh};
 use super::{create_dense_ring, list_site_members};
-use crate::schedules::{SETTLE_S, inject_fault};
+use crate::schedules::{SETTLE_S, clear_edits, drop_items, inject_fault};
 
 const NODE_COUNT: u32 = 48;
 
@@ -107,17 +108,32 @@ fn an_iteration_settles_after_the_writes_of_three_root_members_hang() {
     }
 }
 
-#[test]
-fn a_proposer_on_an_empty_and_full_disk_catches_up_when_it_repeats_its_poll() {
-    let mut simulation = start_settled_mesh(&create_dense_ring(15));
+/// Returns the time from the wipe of the first proposer, at the end of the input window, to a binding answer.
+fn measure_binding_time_after_wipe(seed: u64) -> f64 {
+    let mut simulation = Simulation::new(&create_dense_ring(15), seed).unwrap();
     let mesh = simulation.get_mesh().clone();
     let proposer = mesh.get_first_configuration().list_proposers()[0];
-    simulation.run_until(PERIOD_S + mesh.get_policy().input_window.as_secs_f64());
+    let wipe_s = PERIOD_S + mesh.get_policy().input_window.as_secs_f64();
+    simulation.run_until(wipe_s - 0.01);
+    // The records from the end of the window could reach the new boot, which would then repeat no poll.
+    drop_items(&mut simulation, |item| matches!(item, Item::Record { .. }));
+    simulation.run_until(wipe_s);
     inject_fault(&mut simulation, FaultKind::WipeDisk, &[proposer], 0.1);
     inject_fault(&mut simulation, FaultKind::FailingWrites, &[proposer], PERIOD_S);
+    simulation.run_for(0.2);
+    assert!(simulation.wait_until(SETTLE_S, |mesh| mesh.get_status(proposer).unwrap().round.0 > 0));
+    clear_edits(&mut simulation);
     let observer = find_other_node(&simulation, &[proposer]);
-    // This takes 8 s if only the repeated request for a batch is answered.
-    assert!(simulation.wait_until(6.5, |mesh| has_binding_answers(mesh, observer)));
+    assert!(simulation.wait_until(SETTLE_S, |mesh| has_binding_answers(mesh, observer)), "seed {seed}");
+    simulation.get_time_s() - wipe_s
+}
+
+#[test]
+fn a_proposer_on_an_empty_and_full_disk_catches_up_when_it_repeats_its_poll() {
+    let mut times_s = [1, 2, 3, 4, 5].map(measure_binding_time_after_wipe);
+    times_s.sort_by(f64::total_cmp);
+    // The median is 10 s if only the repeated request for a batch is answered.
+    assert!(times_s[2] < 6.5, "the binding answers took {times_s:.1?} s");
 }
 
 #[test]

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
-use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
 use nexmoor_core::wire::{Abridged, AbridgedContent, Item, Message, RequestBody, StageState};
+use nexmoor_core::{NodeId, Timer};
 use nexmoor_plan::{KeySource, build_plan};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
@@ -28,7 +28,7 @@ const NODE_COUNT: u32 = 40;
 /// the default radio, under which a round timeout nears the deadline, and no collisions.
 fn start_scenario(mut scenario: Scenario) -> (Simulation, NodeId) {
     scenario.deployment.radio.medium = Medium::Hopping;
-    let options = SimulationOptions::new(1);
+    let options = SimulationOptions { traces_timers: true, ..SimulationOptions::new(1) };
     let plan = build_plan(&scenario.deployment, &options.registry, KeySource::Seeded(1)).unwrap();
     let mut simulation = Simulation::with_channel(&scenario, plan, options, None).unwrap();
     simulation.run_until(30.0);
@@ -114,7 +114,25 @@ fn a_restarted_proposer_resumes_its_endorsed_round() {
     simulation.run_for(60.0);
     start_round(&mut simulation, client);
     inject_fault(&mut simulation, FaultKind::Crash, &proposers[1..2], 0.2);
-    assert_within(&mut simulation, 17.0, |mesh| has_new_total(mesh, client));
+    let crash_s = simulation.get_time_s();
+    simulation.run_for(0.21);
+    let view_authors = Arc::new(Mutex::new(BTreeSet::new()));
+    let shared = view_authors.clone();
+    crate::schedules::drop_items_if_sent(&mut simulation, move |item| {
+        let request = find_request(item);
+        if let Some((author, RequestBody::Prepare { .. })) = request {
+            shared.lock().unwrap().insert(author);
+        }
+        // A repeated offer of the batch could make the proposer build its proposal again.
+        matches!(request, Some((_, RequestBody::Offer { .. })))
+    });
+    simulation.wait_for_timer(None, Timer::ProposerProbe, SETTLE_S).expect("no probe became overdue");
+    assert!(view_authors.lock().unwrap().is_empty(), "a view has opened before the overdue probe");
+    // The next proposer's turn begins 16 s after that probe.
+    assert_within(&mut simulation, 3.0, |_| !view_authors.lock().unwrap().is_empty());
+    let remaining_s = crash_s + SETTLE_S - simulation.get_time_s();
+    assert_within(&mut simulation, remaining_s, |mesh| has_new_total(mesh, client));
+    assert_eq!(*view_authors.lock().unwrap(), BTreeSet::from([proposers[1]]));
 }
 
 /// The first proposer returns, and only its own council seat enters its later view.

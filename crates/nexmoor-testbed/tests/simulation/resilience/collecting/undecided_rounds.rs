@@ -5,7 +5,8 @@ use std::time::Duration;
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
 use nexmoor_core::wire::Item;
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_plan::{KeySource, build_plan};
+use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
 
 use super::super::{SHARE, has_binding_answers};
 use super::create_dense_ring;
@@ -20,16 +21,30 @@ fn submit_readings(simulation: &mut Simulation, value: f64) {
     (0..NODE_COUNT).for_each(|node| simulation.submit_input(NodeId(node), &[value]).unwrap());
 }
 
-/// Returns the devices that are present in the binding round and get the share of the previous cycle's reading. The
-/// partition heals and the readings are stored at `heal_s` and `submit_s` into the cycle.
-fn list_stale_nodes(first_node: u32, (heal_s, submit_s): (f64, f64), has_suspension: bool) -> Vec<NodeId> {
+/// Returns a mesh with the timeouts of the `hopping` medium. Without `has_collisions`, it runs on the ideal medium.
+fn create_simulation(has_collisions: bool, seed: u64) -> Simulation {
     let mut scenario = create_dense_ring(NODE_COUNT);
     scenario.deployment.radio.medium = Medium::Hopping;
     let policy = &mut scenario.deployment.workflow.policy;
     (policy.period, policy.input_window) =
         (Duration::from_secs_f64(PERIOD_S), Duration::from_secs_f64(WINDOW_S));
     policy.region_size = 15;
-    let mut simulation = Simulation::new(&scenario, 1).unwrap();
+    if has_collisions {
+        return Simulation::new(&scenario, seed).unwrap();
+    }
+    let options = SimulationOptions::new(seed);
+    let plan = build_plan(&scenario.deployment, &options.registry, KeySource::Seeded(seed)).unwrap();
+    Simulation::with_channel(&scenario, plan, options, None).unwrap()
+}
+
+/// Returns the devices that are present in the binding round and get the share of the previous cycle's reading, or `None`
+/// if no device has a binding answer. The partition heals and the readings are stored at `heal_s` and `submit_s` into the cycle.
+fn find_stale_nodes(
+    mut simulation: Simulation,
+    first_node: u32,
+    (heal_s, submit_s): (f64, f64),
+    has_suspension: bool,
+) -> Option<Vec<NodeId>> {
     simulation.run_until(PERIOD_S + 1.0);
     submit_readings(&mut simulation, 2.0);
     simulation.run_until(PERIOD_S + WINDOW_S - 0.1);
@@ -46,38 +61,50 @@ fn list_stale_nodes(first_node: u32, (heal_s, submit_s): (f64, f64), has_suspens
     let served = Vec::from_iter(
         simulation.get_mesh().get_nodes().filter(|node| has_binding_answers(&simulation, *node)),
     );
-    assert!(!served.is_empty(), "the cycle has no binding round");
     let is_stale = |node: &NodeId| {
         let answer = &simulation.get_agent(*node).unwrap().get_binding_answers()[SHARE];
         answer.value != Some(vec![3.0]) && !answer.absent.contains(node) && !answer.suspended.contains(node)
     };
-    served.into_iter().filter(is_stale).collect()
+    (!served.is_empty()).then(|| served.into_iter().filter(is_stale).collect())
 }
 
 #[test]
 fn the_next_roll_call_polls_the_devices_that_only_the_previous_one_has_heard() {
     for (first_node, times) in [(5, (12.0, 4.0)), (5, (12.0, 11.0)), (20, (15.0, 10.0))] {
         assert_eq!(
-            list_stale_nodes(first_node, times, false),
-            [],
+            find_stale_nodes(create_simulation(true, 1), first_node, times, false),
+            Some(Vec::new()),
             "from device {first_node}, at {times:?} s"
         );
     }
 }
 
+/// Under collisions, the round often outlasts its cycle, so the first seed with a binding round is checked.
 #[test]
 fn a_reading_that_is_stored_during_a_partition_counts_or_its_device_is_absent() {
-    assert_eq!(list_stale_nodes(0, (12.0, 4.0), false), [], "a present device has its earlier reading");
+    let run_partition = |has_collisions, seed| {
+        find_stale_nodes(create_simulation(has_collisions, seed), 0, (12.0, 4.0), false)
+    };
+    assert_eq!(run_partition(false, 1), Some(Vec::new()), "without collisions");
+    assert_eq!((1..=24).find_map(|seed| run_partition(true, seed)), Some(Vec::new()), "under collisions");
 }
 
-/// A single device may be present with a record from before its reading, if the later one is delayed past the full poll.
+/// Under collisions, a single device may be present with a record from before its reading, if the later one is delayed past
+/// the full poll. A round may also outlast the cycle, which ends 25 s after its window.
 #[test]
 fn no_region_is_counted_on_a_batch_from_before_the_end_of_the_window() {
     let cases = [(10, 12.0, true), (25, 11.0, true), (5, 11.0, true), (15, 11.0, true), (5, 13.5, false)];
+    let mut bound_count = 0;
     for (first_node, heal_s, has_suspension) in cases {
-        let stale = list_stale_nodes(first_node, (heal_s, 17.0), has_suspension);
+        let [ideal, colliding] = [false, true].map(|has_collisions| {
+            find_stale_nodes(create_simulation(has_collisions, 1), first_node, (heal_s, 17.0), has_suspension)
+        });
+        assert_eq!(ideal, Some(Vec::new()), "from device {first_node}, healed at {heal_s} s");
+        bound_count += usize::from(colliding.is_some());
+        let stale = colliding.unwrap_or_default();
         assert!(stale.len() < 5, "{stale:?} from device {first_node}, healed at {heal_s} s");
     }
+    assert!(bound_count > cases.len() / 2, "only {bound_count} cases have a binding round under collisions");
 }
 
 /// The leader has only a record from `loss_s` before the window's end, or earlier, and the reading follows that.

@@ -1,0 +1,15 @@
+# A burst of a few seconds counts as congestion (open)
+
+A model found it by comparing [two tests](../../decisions/marginal-tests-of-the-round.md#collecting-sites-lost-sites-and-floods) with commit 8b27465 on many random streams.
+
+| recovery, on a radio declared as `hopping` | 8b27465 | with congestion control | the same, with its reports ignored |
+| --- | --- | --- | --- |
+| A proposer of 40 devices restarts, and no frames collide: median time to the answer | 16.2 s | 19.6 s | 16.4 s |
+| A partition of 30 devices heals 8 s before the window ends: runs that are bound within 25 s | 23 of 32 | 27 of 64 | 51 of 64 |
+
+**Cause.** A delay of 2 s counts as [congestion](../../decisions/metastable-failures.md) for 8 s, in which the device and those that hear of it keep one frame in flight and extend their timeouts.
+The restarted proposer queues 10 kB of the previous round, which is an estimated 3.4 s. After the partition, queues of about 1 kB have a message that has waited 4 s. Neither load lasts.
+
+**Wrong guess.** That the queue for a dead neighbor was counted. Leaving it out changed no run of the first recovery.
+
+**Failed attempt.** One frame in flight only while the link measures contention restored the first recovery. But the measurement lapses where frames do collide, which changed 4 of 6 sets of runs, and it misses a radio without carrier sense.
