@@ -36,8 +36,8 @@ test("a ledger has no figure before its first cycle", async (context) => {
 });
 
 test("a failed extra round holds no device back", async (context) => {
-  // The cycle is a minute old, so no scheduled round takes the input before an extra one does.
-  const cluster = await startCluster(context, `schedule_offset=${Math.floor(Date.now() / 1000 - 60) % 300}s`);
+  // Cycles follow the wall clock, and the next scheduled round would take the input before an extra one does.
+  const cluster = await startCluster(context, "period=240h");
   const page = await openPage(context, cluster.dashboard_url);
   await waitForText(page, "#stages", "groundwater8 of 8");
   await waitForText(page, "#quota", "100.0%");
