@@ -23,6 +23,10 @@ fn create_mesh(lineage: Lineage) -> Mesh {
 }
 
 fn create_ring(device_count: u8, lineage: Lineage) -> Mesh {
+    create_ring_with_age_limit(device_count, lineage, None)
+}
+
+fn create_ring_with_age_limit(device_count: u8, lineage: Lineage, max_input_age: Option<Duration>) -> Mesh {
     let node_count = u32::from(device_count);
     let create_device = |index: u8| Device {
         name: index.to_string().into(),
@@ -35,7 +39,7 @@ fn create_ring(device_count: u8, lineage: Lineage) -> Mesh {
     };
     let create_link =
         |index| Link { nodes: [NodeId(index), NodeId((index + 1) % node_count)], loss: 0.0, delay_ms: 1.0 };
-    let manifest = Manifest {
+    let mut manifest = Manifest {
         version: 2,
         operator_key: [0; 32],
         delegation: Default::default(),
@@ -50,6 +54,7 @@ fn create_ring(device_count: u8, lineage: Lineage) -> Mesh {
         }],
         workflow: Default::default(),
     };
+    manifest.workflow.policy.max_input_age = max_input_age;
     Mesh::new(manifest).unwrap()
 }
 
@@ -337,4 +342,16 @@ fn a_plan_with_thousands_of_empty_copies_is_refused() {
         )
     };
     assert_eq!([(2, 24), (1, 50_000), (10_000, 0)].map(is_bounded), [true, false, false]);
+}
+
+#[test]
+fn a_recovery_without_a_reported_time_voids_all_dates_if_inputs_expire() {
+    let reports = [create_reports(0..2, &[9], 9), create_empty_reports(2..7)].concat();
+    let voids_dates = |max_input_age| {
+        let mesh = create_ring_with_age_limit(7, create_epoch(), max_input_age);
+        let inheritance =
+            ReportSet { mesh: &mesh, reports: reports.iter().collect() }.select_inheritance(|_| None);
+        inheritance.unwrap().input_clock.has_gone_back(1_800_000_000)
+    };
+    assert_eq!([None, Some(Duration::from_secs(600))].map(voids_dates), [false, true]);
 }
