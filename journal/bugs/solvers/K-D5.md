@@ -16,3 +16,5 @@ Found by a model, by reading the project's records.
 
 **`sleeper`.** A model ran seeds 1 to 20 on 1fa3ab6, with up to four such devices among 40. Seeds 3 and 10 missed the first cycle, which lasts 90 s. Seeds 2, 4, 7 and 13 settled it after 43 to 62 s, and an honest device sent 406 to 651 kB in a cycle, against the limit of 400.
 The other 14 passed. No answer was wrong. `known_issue_a_device_that_turns_corrupt_during_per_device_jacobi_delays_the_cycle` is expected to fail.
+
+**`replay` (1 s).** It is open too: its test had passed by its seed. See [marginal-tests](../../decisions/marginal-tests.md#devices-that-send-a-second-late).

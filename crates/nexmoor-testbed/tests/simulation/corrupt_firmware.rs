@@ -103,6 +103,28 @@ fn assert_outcomes_with_variable_traffic(
     assert!(runs_within_limit.nth(1).is_some(), "seed {seed}: nearly every run exceeds {MAX_SENT_KB} kB");
 }
 
+/// As [`assert_outcome`], in most runs, for a fault whose rounds take most of a cycle, which is a known issue.
+/// Repeats the run until three more have passed than failed. Every run must have right answers, stay below twice the
+/// traffic limit, and miss no cycle after the repair.
+fn assert_median_outcome(scenario: &Scenario, seed: u64) {
+    let mut net_pass_count = 0;
+    for history in list_runs(scenario, seed) {
+        let report = check_run(scenario, &history);
+        let context = format!("seed {seed}: {report}");
+        assert!(
+            report.violations.is_empty() && report.missed_cycles.iter().all(|cycle| *cycle < 2),
+            "{context}"
+        );
+        assert_recovery(scenario, &history, (&report, &context), 2.0 * MAX_SENT_KB);
+        let is_within_limit = report.cycles.iter().all(|cycle| cycle.sent_max_kb.unwrap() < MAX_SENT_KB);
+        net_pass_count += if report.is_passed() && is_within_limit { 1 } else { -1 };
+        if net_pass_count == 3 {
+            return;
+        }
+    }
+    panic!("seed {seed}: about half of the runs or more miss a cycle or exceed {MAX_SENT_KB} kB");
+}
+
 /// Asserts the acknowledgments, the readmission and the last cycle, and then the traffic.
 fn assert_recovery(
     scenario: &Scenario,
@@ -161,6 +183,9 @@ fn assert_jacobi_mode(mode: FirmwareMode, placement: Placement, is_excluded: boo
     if matches!(mode, HugeRound) {
         return get_seeds(1..2)
             .for_each(|seed| assert_outcomes_with_variable_traffic(&create(seed).0, seed, |_| {}));
+    }
+    if mode == (Replay { age_s: 1.0 }) {
+        return get_seeds(1..2).for_each(|seed| assert_median_outcome(&create(seed).0, seed));
     }
     if !matches!(mode, ItemFlood { .. }) {
         return assert_mode(1..2, is_excluded, create);
@@ -223,6 +248,19 @@ fn known_issue_a_device_that_turns_corrupt_during_per_device_jacobi_delays_the_c
             report.is_passed() && report.cycles[0].settle_max_s <= Some(crate::schedules::SETTLE_S),
             "seed {seed}: the first cycle is late or missed\n{report}"
         );
+    }
+}
+
+/// See `journal/decisions/marginal-tests.md`.
+#[test]
+#[should_panic(expected = "the first cycle is late")]
+fn known_issue_devices_that_send_late_delay_per_device_jacobi() {
+    let (scenario, _) = create_scenario_with("jacobi", &Replay { age_s: 1.0 }, Placement::Central, 1);
+    for history in list_runs(&scenario, 1).take(4) {
+        let report = check_run(&scenario, &history);
+        let is_on_time =
+            report.cycles[0].settle_max_s.is_some_and(|time_s| time_s <= crate::schedules::SETTLE_S);
+        assert!(is_on_time, "the first cycle is late\n{report}");
     }
 }
 
