@@ -57,3 +57,13 @@ With the backoff during congestion, that let four more seeds bind again. The who
 - **That a message's waiting time always measures congestion.** After an outage, messages had waited for minutes, and the mesh counted as congested for two more cycles. The time now starts when the peer answers again.
 - **That one factor suits all media.** Four times the delay made a flood on `ideal` miss the 30 s. There the estimate is exact, so the factor is 1.
 - **That the failure detector could simply pause.** That recovered best, but a corrupt relay could then keep dead members seated for ever. Every effect now has a bound.
+
+## Results
+
+The outage passes five new seeds. The masts bind every cycle in 23 to 29 s, and the surveyed mesh of 920 nodes in 55 to 77 s. `overload` at 1,000 devices takes 14 s and 12 MB in the first cycle after its end, against 11 s and 11 MB before it.
+The canal settles all devices in its quiet cycle, in 73 s, but sends 34 MB against 12 MB in its first.
+
+**The search does not pass.** Of 136 new seeds on up to 150 devices, 18 failed, before the last corrections of [poor links](poor-links.md). None broke a safety rule. A later version failed 13 of 92 others. It has hardly been run on larger meshes, and `dusk` at 4,000 devices has not been run.
+
+- Ten are on `shared`, and three of those, all with masts, bound nothing in the judged cycle. Their cause is not traced.
+- In the three traced seeds on other radios, the time had recovered and the bytes had not. Replaced members were still returning, and each new configuration is flooded.

@@ -17,11 +17,13 @@ Simulated on `ideal`, cycles 1 to 3 of two seeds took 11 to 38 s before, 6 to 8 
 
 ## Wrong guesses
 
-- **That only the frame's own loss counts.** At 85% loss and 30 ms the link stayed below the threshold, and 2 of 9 seeds left devices without a binding answer in one cycle. With the loss of acknowledgments too, none did.
 - **That loss and the median round trip describe a link where frames collide.** They describe its load. The links of masts became poor, and the detours raised the load: a faultless mesh of 53 devices on `shared` took 97 to 120 s a cycle instead of 31 to 47 s.
-  Ignoring the estimates during congestion did not help, since they outlive it and an avoided link gets few new samples. Load only adds delay, so those media now use the shortest of the last 4 round trips, which one fast sample resets.
+  Ignoring the estimates during congestion did not help, since they outlive it and an avoided link gets few new samples. Load only adds delay, so links are now judged by the shortest of the last 4 round trips, which one fast sample resets.
   With the last 15, detection took the whole first cycle, in which 3 of 6 seeds left devices without a binding answer.
+- **That loss can count at least on `ideal`.** It fixed a link with 85% loss at its planned delay, on which 2 of 9 seeds had left devices without a binding answer. But when half of all frames were lost, each device's worst links crossed the threshold, and `overload` at 1,000 devices went from 147 to 1,095 MB in a cycle.
+  Requiring another link that works as planned left 228 MB, and the cycle after the overload still took 113 s instead of 11 s. Loss now only scales a long round trip.
 
 ## Open
 
-Where frames collide, a link that loses most frames at its planned delay is not avoided. At 85% loss, that mesh took 20 to 41 s against 15 to 20 s with the link cut.
+A link that loses most frames at its planned delay is not avoided. At 85% loss, that mesh takes up to 34 s on `ideal` and 49 s on Wi-SUN, and a cycle can leave devices without a binding answer.
+It needs a loss estimate that excludes load and expires on an idle link.

@@ -98,15 +98,13 @@ impl Estimator {
         self.round_trip_time + self.jitter_margin + self.ack_latency
     }
 
-    /// Returns the mean time that the link itself adds to a frame, without airtime.
+    /// Returns about the time that the link itself adds to a frame, without airtime. Load raises the loss and the median
+    /// round trip, and a detour would add to that load, so only a long shortest round trip makes this time long.
     pub fn estimate_delivery_time(&self, pacer: &Pacer) -> Duration {
-        if pacer.has_collisions() {
-            // The loss and the median also measure the load, which a detour would raise. A frame waits for the
-            // previous one's round trip, and for its own.
-            return self.min_round_trip_time * 2;
-        }
-        let delivery = 1.0 - self.loss.clamp(0.0, 0.95);
-        self.round_trip_time / 2 + self.get_base_timeout().mul_f32(1.0 / (delivery * delivery) - 1.0)
+        // Where frames collide, a frame also waits for the previous one's round trip.
+        let round_trip_count =
+            if pacer.has_collisions() { 2.0 } else { 1.0 + 2.0 * self.loss.clamp(0.0, 1.0) };
+        self.min_round_trip_time.mul_f32(round_trip_count)
     }
 
     /// Returns the retransmission timeout from a frame's departure. Frames that tolerate a delayed
