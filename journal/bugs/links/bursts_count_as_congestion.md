@@ -13,3 +13,13 @@ The restarted proposer queues 10 kB of the previous round, which is an estimated
 **Wrong guess.** That the queue for a dead neighbor was counted. Leaving it out changed no run of the first recovery.
 
 **Failed attempt.** One frame in flight only while the link measures contention restored the first recovery. But the measurement lapses where frames do collide, which changed 4 of 6 sets of runs, and it misses a radio without carrier sense.
+
+**Higher thresholds.** Each was tried by itself, and neither is in use. The search ran only on up to 40 devices, and the waiting time was introduced for larger meshes.
+
+| threshold where frames collide | partitions bound within 25 s, of 64 | search for metastable failures, seeds 0 to 59 |
+| --- | --- | --- |
+| unchanged | 27 | seed 34 fails |
+| twice the delay | 40 | seeds 6 and 34 fail |
+| twice the waiting time only | 41 | seed 34 fails |
+
+The last one also failed `hidden_terminals_stop_no_round`, which is marginal: without it, that test passed on 2 of 3 streams.
