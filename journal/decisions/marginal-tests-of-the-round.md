@@ -7,8 +7,8 @@ The last column counts the streams on which the replacement fails once its fix i
 | --- | --- | --- | --- | --- |
 | `a_proposer_on_an_empty_and_full_disk_catches_up_when_it_repeats_its_poll` | 18 of 36 | 16 of 36 | 12 of 12 | 12 of 12 |
 | `a_restarted_proposer_resumes_its_endorsed_round` | 26 of 36 | 5 of 36 | 24 of 24 | 15 of 15 miss both limits |
-| `no_region_is_counted_on_a_batch_from_before_the_end_of_the_window` | 32 of 36 | 28 of 36 | 12 of 12 | 12 of 12 |
-| `a_reading_that_is_stored_during_a_partition_counts_or_its_device_is_absent` | 23 of 32 | 11 of 32 | 24 of 24 | not tried |
+| `no_region_is_counted_on_a_batch_from_before_the_end_of_the_window` | 32 of 36 | 28 of 36 | see below | 12 of 12 |
+| `a_reading_that_is_stored_during_a_partition_counts_or_its_device_is_absent` | 23 of 32 | 11 of 32 | see below | not tried |
 | `a_dead_site_is_replaced_although_all_other_devices_restart` | 9 of 12 | 9 of 12 | 12 of 12 | 12 of 12 |
 | `known_issue_the_stages_before_an_iteration_outlive_the_disks_of_its_whole_site` | 10 of 12 | 8 of 12 | 12 of 12 | an expected failure |
 | `known_issue_a_repaired_sender_of_invalid_messages_stays_shut_out_although_the_council_needs_it` | 8 of 12 | 12 of 12 | 12 of 12 | an expected failure |
@@ -24,7 +24,7 @@ The view opens after 0.1 to 1 s, and after 16 s without the fix. The limit of 17
 
 **The partitions.** Their cycle ends 25 s after its window, and under collisions the round needs about 20 s or more. No failing run had a stale device; each lacked its binding round.
 Both tests now also run without collisions, where every case must be bound and have no stale device at all. Under collisions, the checks for stale devices are unchanged.
-There, three of the five cases of the first test must be bound, and the second test checks the first seed that is. The former first test detected its disabled fix on 2 of 6 streams.
+A first replacement let two of the five cases of the first test be unbound there, and checked only the first bound seed of the second. That tolerated the regression, so every case must again be bound on seed 1, and both tests keep the pass rates of the column "after". The former first test detected its disabled fix on 2 of 6 streams.
 
 **The dead site.** A configuration's flood has a head start on the outcome, and [no guarantee of the order](../bugs/rounds/configuration_after_outcome.md). The test read one device, whose configuration came up to 0.8 s after the mesh had settled.
 It now asserts the head start: no device sends the round's outcome before it has sent the configuration. The replacement must be decided when the mesh settles, and every live device must hold it within the same 30 s.

@@ -49,7 +49,7 @@ The link infers contention from round trips of 1.2 to 2 times the median, which 
 With that inference disabled, the longest delay of 72 runs was 0.107 s.
 
 The test now leaves 1.5 s between stalls, in which punctual round trips outweigh that evidence. Its limits apply to the median of three runs, since jitter alone exceeded the limit of 0.105 s about once in 30 runs, and no delay may exceed two round trips.
-The former workload remains as an expected failure. The inference is unchanged, since the delay is short and the scenarios stall a radio once in 10 s.
+The former workload remains as an expected failure, and in a test that keeps its limit on the median in three of five runs and allows no delay of 0.3 s. The inference is unchanged, since the delay is short and the scenarios stall a radio once in 10 s.
 
 ### The host that has missed its phase
 

@@ -56,7 +56,8 @@ With the backoff during congestion, that let four more seeds bind again. The who
 
 - **That a message's waiting time always measures congestion.** After an outage, messages had waited for minutes, and the mesh counted as congested for two more cycles. The time now starts when the peer answers again.
 - **That one factor suits all media.** Four times the delay made a flood on `ideal` miss the 30 s. There the estimate is exact, so the factor is 1.
-- **That the failure detector could simply pause.** That recovered best, but a corrupt relay could then keep dead members seated for ever. Every effect now has a bound.
+- **That the failure detector could simply pause.** That recovered best, but a corrupt relay could then keep dead members seated for ever. Unreachable members are now always probed.
+  Reachable devices are not, so a feigned delay still keeps replaced members from returning: for all of 12 cycles in a simulation, against 2 without it. That is a known issue.
 
 ## Results
 

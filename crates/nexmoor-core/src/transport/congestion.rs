@@ -2,7 +2,7 @@
 //!
 //! A device with a long queue adds its delay to each envelope that it sends. So whoever waits for a reply can tell a
 //! congested route from a failed recipient, and adds neither repetitions nor stand-ins to that queue. The delay is not
-//! authenticated, so each of its effects is bounded. See `journal/decisions/metastable-failures.md`.
+//! authenticated, so its effects on failovers are bounded. See `journal/decisions/metastable-failures.md`.
 
 use crate::Instant;
 use crate::manifest::Medium;

@@ -46,6 +46,16 @@ fn clean_files_give_their_values() {
 }
 
 #[test]
+fn recharge_follows_its_device_names_in_any_order() {
+    let files = [
+        ("recharge.csv", "node_id,recharge\nV-3,3.5\nV-1,1.5\nV-2,2.5"),
+        ("workflow.toml", "rows_in_node_order = true"),
+    ];
+    let (deployment, _) = read_files(&[&CLEAN_FILES[..], &files].concat()).unwrap();
+    assert_eq!(deployment.workflow.stages[2].settings["constant"], Setting::Vector([1.5, 2.5, 3.5].into()));
+}
+
+#[test]
 fn files_as_people_save_them_equal_the_clean_files() {
     let expected = read_with("nodes.csv", NODES).unwrap();
     for (name, clean) in [("nodes.csv", NODES), ("links.csv", LINKS), ("recharge.csv", RECHARGE)] {

@@ -440,3 +440,16 @@ fn the_on_time_share_counts_required_devices_that_settle_the_binding_round_on_th
     run.inputs[7].ack_s = Some(50.1);
     assert!(run.check_events(&options).is_share_missed);
 }
+
+#[test]
+fn a_window_of_up_to_5_s_requires_the_inputs_of_its_first_half() {
+    // The answers of the run follow a window that is 16 s longer.
+    let options = CheckOptions { min_on_time_share: Some(0.9), deadline_s: 46.0, ..CheckOptions::default() };
+    let mut run = Run::new(&[], &[]);
+    run.scenario.deployment.workflow.policy.input_window = std::time::Duration::from_secs(4);
+    (run.inputs[0].submit_s, run.inputs[0].ack_s) = (2.1, None);
+    let report = run.check_events(&options);
+    assert_eq!((report.cycles[0].on_time.input_count, report.is_share_missed), (15, false), "{report}");
+    run.inputs[1..3].iter_mut().for_each(|input| input.ack_s = None);
+    assert!(run.check_events(&options).is_share_missed);
+}

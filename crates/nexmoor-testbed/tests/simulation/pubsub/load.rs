@@ -64,6 +64,16 @@ fn a_neighbor_has_the_newest_value_about_one_round_trip_after_a_stall() {
     }
 }
 
+/// The limit on the longest delay is that of the known issue below.
+#[test]
+fn frequent_stalls_delay_only_few_values() {
+    for stalled_node in [0, 1] {
+        let runs = Vec::from_iter((1..6).map(|seed| measure_stall_delays(stalled_node, 0.4, seed)));
+        let on_time_count = runs.iter().filter(|(median_s, _)| *median_s < ROUND_TRIP_S * 1.25).count();
+        assert!(on_time_count >= 3 && runs.iter().all(|(_, max_s)| *max_s < STALL_S), "{runs:?}");
+    }
+}
+
 /// The link takes the late acknowledgments for contention in a third of the runs. See `journal/decisions/marginal-tests.md`.
 #[test]
 #[should_panic(expected = "the newest value took")]

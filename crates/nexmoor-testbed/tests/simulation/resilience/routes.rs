@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
+use nexmoor_core::wire::Message;
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::search::CycleCost;
 use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
@@ -114,5 +115,30 @@ fn a_poor_link_without_a_detour_cuts_nobody_off() {
         simulation.run_for(30.0);
         simulation.submit_input(NodeId(7), &[value]).unwrap();
         assert_total(&mut simulation, 0..8, 7.0 + value);
+    }
+}
+
+#[test]
+#[should_panic(expected = "delay_ms 1000: the link is reported")]
+fn known_issue_a_slow_link_that_works_as_planned_is_reported_as_poor() {
+    for delay_ms in [100.0, 1000.0] {
+        let mut scenario = create_scenario(24, (0..23).map(|node| (node, node + 1)));
+        let radio = &mut scenario.deployment.radio;
+        (radio.medium, radio.mac_retry_count, radio.frame_overhead_bytes) = (Medium::Hopping, 7, 100);
+        scenario.deployment.links.iter_mut().for_each(|link| link.loss = 0.05);
+        scenario.deployment.links[18].delay_ms = delay_ms;
+        let mut simulation = Simulation::new(&scenario, 1).unwrap();
+        simulation.run_for(0.5);
+        let (sender, masks) = std::sync::mpsc::channel();
+        crate::schedules::observe_messages(&mut simulation, (0..24).map(NodeId), move |message| {
+            if let Message::LinkReport(report, _) = message {
+                _ = sender.send(report.content.failed >> u32::BITS);
+            }
+        });
+        simulation.run_until(4.0 * PERIOD_S);
+        assert!(
+            masks.try_iter().all(|poor_mask| poor_mask == 0),
+            "delay_ms {delay_ms}: the link is reported"
+        );
     }
 }

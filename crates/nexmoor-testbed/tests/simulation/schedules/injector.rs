@@ -35,6 +35,8 @@ pub struct Injector {
     node: NodeId,
     queue: Arc<Mutex<Vec<(NodeId, Item)>>>,
     record_version: Arc<Mutex<Option<RecordVersion>>>,
+    /// The [`Envelope::queueing_delay_s`] of the injected items.
+    pub queueing_delay_s: u8,
 }
 
 impl OutboundFilter for Injector {
@@ -52,7 +54,7 @@ impl OutboundFilter for Injector {
                 trail,
                 failed_links,
                 is_repetition: false,
-                queueing_delay_s: 0,
+                queueing_delay_s: self.queueing_delay_s,
                 item,
             })
         };
@@ -64,7 +66,7 @@ impl OutboundFilter for Injector {
 impl Injector {
     /// It sends nothing until [`Self::restore_filter`], and needs a parameter that has been set.
     pub fn new(node: NodeId) -> Self {
-        Self { node, queue: Arc::default(), record_version: Arc::default() }
+        Self { node, queue: Arc::default(), record_version: Arc::default(), queueing_delay_s: 0 }
     }
 
     /// Sets a parameter, repeats the input 1, and waits for their round. A filter runs only for an outgoing message, so the injector then

@@ -79,32 +79,27 @@ fn the_next_roll_call_polls_the_devices_that_only_the_previous_one_has_heard() {
     }
 }
 
-/// Under collisions, the round often outlasts its cycle, so the first seed with a binding round is checked.
 #[test]
 fn a_reading_that_is_stored_during_a_partition_counts_or_its_device_is_absent() {
-    let run_partition = |has_collisions, seed| {
-        find_stale_nodes(create_simulation(has_collisions, seed), 0, (12.0, 4.0), false)
-    };
-    assert_eq!(run_partition(false, 1), Some(Vec::new()), "without collisions");
-    assert_eq!((1..=24).find_map(|seed| run_partition(true, seed)), Some(Vec::new()), "under collisions");
+    for has_collisions in [false, true] {
+        let stale = find_stale_nodes(create_simulation(has_collisions, 1), 0, (12.0, 4.0), false);
+        assert_eq!(stale, Some(Vec::new()), "has_collisions {has_collisions}");
+    }
 }
 
 /// Under collisions, a single device may be present with a record from before its reading, if the later one is delayed past
-/// the full poll. A round may also outlast the cycle, which ends 25 s after its window.
+/// the full poll.
 #[test]
 fn no_region_is_counted_on_a_batch_from_before_the_end_of_the_window() {
     let cases = [(10, 12.0, true), (25, 11.0, true), (5, 11.0, true), (15, 11.0, true), (5, 13.5, false)];
-    let mut bound_count = 0;
     for (first_node, heal_s, has_suspension) in cases {
         let [ideal, colliding] = [false, true].map(|has_collisions| {
             find_stale_nodes(create_simulation(has_collisions, 1), first_node, (heal_s, 17.0), has_suspension)
         });
         assert_eq!(ideal, Some(Vec::new()), "from device {first_node}, healed at {heal_s} s");
-        bound_count += usize::from(colliding.is_some());
-        let stale = colliding.unwrap_or_default();
+        let stale = colliding.expect("the cycle has no binding round under collisions");
         assert!(stale.len() < 5, "{stale:?} from device {first_node}, healed at {heal_s} s");
     }
-    assert!(bound_count > cases.len() / 2, "only {bound_count} cases have a binding round under collisions");
 }
 
 /// The leader has only a record from `loss_s` before the window's end, or earlier, and the reading follows that.

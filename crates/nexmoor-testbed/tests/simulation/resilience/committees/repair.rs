@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use nexmoor_core::manifest::Configuration;
-use nexmoor_core::wire::{Item, RequestBody, Threshold};
+use nexmoor_core::wire::{Envelope, Item, RequestBody, Threshold};
 use nexmoor_core::{Mesh, NodeId};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
@@ -14,6 +14,7 @@ use nexmoor_testbed::simulator::Simulation;
 use super::survivors::find_survivors;
 use crate::resilience::{generate_with, has_binding_answers};
 use crate::schedules::inject_fault;
+use crate::schedules::injector::Injector;
 
 /// A running mesh with permanent faults.
 pub(super) struct Run {
@@ -299,4 +300,42 @@ fn a_council_with_a_suspended_and_a_dead_member_stays_the_same() {
         );
     }
     assert!(get_round(&run.simulation) > first_round + 7);
+}
+
+/// Asserts that two council members lose their seats while they are off, and have them again six cycles after their restart.
+/// A neighbor of the root's first member states a queue of `queueing_delay_s` to it every 10 s.
+fn assert_members_return(queueing_delay_s: u8) {
+    let mut run = Run::start(&generate_mesh(Topology::Dense, 20, 1, 60.0));
+    let configuration = run.get_configuration();
+    let prober = configuration.roots[0].members[0];
+    let corrupt = run.mesh.get_neighbors(prober)[0].node;
+    let mut injector = Injector::new(corrupt);
+    injector.queueing_delay_s = queueing_delay_s;
+    injector.restore_filter(&mut run.simulation);
+    let members = configuration.council.members.iter().rev().copied();
+    let victims = Vec::from_iter(members.filter(|node| ![prober, corrupt].contains(node)).take(2));
+    inject_fault(&mut run.simulation, FaultKind::Crash, &victims, 180.0);
+    let mut count_seats_after = |duration_s: u32| {
+        for _ in 0..duration_s / 10 {
+            injector.send_request(&mut run.simulation, &[prober], RequestBody::Probe);
+            run.simulation.run_for(10.0);
+        }
+        let configuration = run.simulation.get_status(prober).unwrap().configuration;
+        victims.iter().filter(|node| configuration.council.contains(**node)).count()
+    };
+    assert_eq!(count_seats_after(180), 0, "a dead member has kept its seat");
+    let seat_count = count_seats_after(360);
+    run.assert_binding_round();
+    assert_eq!(seat_count, 2, "a restarted member has not returned");
+}
+
+#[test]
+fn restarted_members_return_although_a_neighbor_probes_the_root() {
+    assert_members_return(0);
+}
+
+#[test]
+#[should_panic(expected = "a restarted member has not returned")]
+fn known_issue_feigned_congestion_keeps_restarted_members_from_their_seats() {
+    assert_members_return(Envelope::MAX_QUEUEING_DELAY_S);
 }
