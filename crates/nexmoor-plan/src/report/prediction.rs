@@ -6,7 +6,7 @@
 //! fitted to simulations; see `journal/decisions/link-prediction.md`.
 
 use nexmoor_core::link::{compute_airtime_budget, estimate_occupancy};
-use nexmoor_core::manifest::Medium;
+use nexmoor_core::manifest::{Medium, Radio};
 use nexmoor_core::stage::StageCost;
 use nexmoor_core::{Mesh, NodeId};
 use serde::Serialize;
@@ -24,12 +24,14 @@ const BYTES_PER_NEIGHBOR: f64 = 370.0;
 /// The hops that depend on no region's position: the trips to the computing sites, and the root's votes.
 const CENTRAL_HOP_COUNT: f64 = 35.0;
 
-/// Returns the time of a round's hop relative to its route cost, and the transmissions for each delivered frame.
-fn get_medium_factors(medium: Medium) -> (f64, f64) {
-    match medium {
-        Medium::Ideal => (2.1, 2.5),
-        Medium::Hopping => (4.6, 2.85),
-        Medium::Shared => (6.5, 4.0),
+/// Returns the time of a round's hop relative to its route cost, the transmissions for each delivered frame, and the
+/// share of the busiest device's backlog that delays the round.
+fn get_medium_factors(radio: &Radio) -> (f64, f64, f64) {
+    match radio.medium {
+        Medium::Ideal => (2.1, 2.5, 1.0),
+        Medium::Hopping if radio.mac_retry_count > 0 => (5.2, 3.7, 0.33),
+        Medium::Hopping => (4.6, 2.85, 1.0),
+        Medium::Shared => (6.5, 4.0, 1.0),
     }
 }
 
@@ -79,7 +81,7 @@ impl<Name> Prediction<Name> {
         let radius_us =
             graph.compute_distances(manifest.zones[0].site[0].to_index()).into_iter().max().unwrap_or(0);
         let (radio, hop_us) = (&manifest.radio, graph.compute_mean_weight());
-        let (hop_factor, transmission_count) = get_medium_factors(radio.medium);
+        let (hop_factor, transmission_count, backlog_share) = get_medium_factors(radio);
         let (hop_count, loads_kb) = evaluate_configuration(mesh, hop_us);
         let transit_s = hop_factor * (hop_count + CENTRAL_HOP_COUNT) * hop_us / 1e6;
         let max_load_bytes = 1e3 * loads_kb.iter().copied().fold(0.0, f64::max);
@@ -118,7 +120,7 @@ impl<Name> Prediction<Name> {
             sweep_s: 2.0 * radius_us as f64 / 1e6,
             round_s: transit_s.max(min_transit_s)
                 + solve_s
-                + backlog.as_secs_f64()
+                + backlog_share * backlog.as_secs_f64()
                 + iterations.iter().map(|stage| stage.time_s).fold(0.0, f64::max),
             median_sent_bytes: median.0 as u64,
             median_duty_cycle: median.0 * byte_duty_cycle,
