@@ -11,6 +11,9 @@ use crate::wire::Envelope;
 
 /// A shorter queue is an ordinary burst, whatever the timeouts.
 const MIN_QUEUEING_DELAY: Duration = Duration::from_secs(2);
+/// On `hopping`, a queue that is long for less time drains by itself, and a reaction only slows the recovery. On one
+/// shared channel, a burst feeds on its collisions. Without collisions, the reaction ends with the burst.
+const MIN_STANDING_TIME: Duration = Duration::from_secs(8);
 /// Where frames collide, a reply can wait this many times the reported delay: it crosses the queue twice, and short
 /// messages drain more slowly than their bytes predict. Elsewhere a radio drains at its full rate.
 const COLLISION_DELAY_FACTOR: u32 = 4;
@@ -21,8 +24,12 @@ pub(crate) struct Congestion {
     /// The longest allowance. One report counts for twice as long.
     max_allowance: Duration,
     delay_factor: u32,
+    /// How long this device's own queue must have been long before it counts.
+    min_standing_time: Duration,
     /// The delay of this device's own queue, or 0 if that is short.
     own_delay_s: u8,
+    /// Since when this device's own queue has been long without interruption.
+    long_since: Option<Instant>,
     /// When the longest reported delay has passed `delay_factor` times.
     end: Instant,
 }
@@ -30,13 +37,24 @@ pub(crate) struct Congestion {
 impl Congestion {
     pub fn new(medium: Medium, max_allowance: Duration) -> Self {
         let delay_factor = if medium == Medium::Ideal { 1 } else { COLLISION_DELAY_FACTOR };
-        Self { max_allowance, delay_factor, own_delay_s: 0, end: Instant::default() }
+        let min_standing_time = if medium == Medium::Hopping { MIN_STANDING_TIME } else { Duration::ZERO };
+        Self {
+            max_allowance,
+            delay_factor,
+            min_standing_time,
+            own_delay_s: 0,
+            long_since: None,
+            end: Instant::default(),
+        }
     }
 
     /// Records that this device needs `drain_time` to send what it holds. The timeouts allow for `planned_delay`.
     pub fn record_own_queue(&mut self, now: Instant, drain_time: Duration, planned_delay: Duration) {
         let delay_s = drain_time.as_secs().min(Envelope::MAX_QUEUEING_DELAY_S.into()) as u8;
-        self.own_delay_s = if drain_time > planned_delay.max(MIN_QUEUEING_DELAY) { delay_s } else { 0 };
+        let is_long = drain_time > planned_delay.max(MIN_QUEUEING_DELAY);
+        self.long_since = is_long.then(|| self.long_since.unwrap_or(now));
+        let is_standing = self.long_since.is_some_and(|since| now - since >= self.min_standing_time);
+        self.own_delay_s = if is_standing { delay_s } else { 0 };
         self.record_delay(now, self.own_delay_s);
     }
 
@@ -81,9 +99,22 @@ mod tests {
         congestion.record_own_queue(now, SECOND * 4, SECOND * 5);
         assert_eq!((congestion.add_own_delay(3), congestion.is_active(now)), (3, false));
         congestion.record_own_queue(now, SECOND * 6, SECOND * 5);
+        assert!(!congestion.is_active(now));
+        let now = now + MIN_STANDING_TIME;
+        congestion.record_own_queue(now, SECOND * 6, SECOND * 5);
         assert_eq!((congestion.add_own_delay(3), congestion.is_active(now)), (9, true));
         assert_eq!(congestion.get_allowance(now + SECOND * 4), SECOND * 20);
         assert!(!congestion.is_active(now + SECOND * 24));
+    }
+
+    #[test]
+    fn separate_bursts_are_no_congestion() {
+        let mut congestion = Congestion::new(Medium::Hopping, SECOND * 60);
+        for elapsed_s in 0..60 {
+            let now = Instant(0) + SECOND * elapsed_s;
+            congestion.record_own_queue(now, SECOND * (7 - elapsed_s % 8), SECOND);
+            assert!(!congestion.is_active(now));
+        }
     }
 
     #[test]
