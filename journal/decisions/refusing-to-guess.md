@@ -21,7 +21,8 @@ The caps.csv files beside the fixtures of earlier releases got those rows, as th
 | **Keep the order of nodes.csv unless other evidence contradicts it.** | Chosen, with `--rows-in-node-order` as the declaration. |
 
 One piece of evidence is the order of recharge.csv. The other is geometry: an aquifer couples nearby cells. For up to 256 rows, the planner ranks each coupled device by its distance. The sum of those ranks is
-refused if it is closer to that of random pairs than to that of nearest neighbors, and only if those two are six standard deviations apart, so a small mesh gets no verdict. Ranks need no length scale, so farms of
+refused if it is closer to that of random pairs than to that of nearest neighbors, and only if those two are twelve standard deviations apart, so a mesh below about 25 devices gets no verdict. Six was a wrong guess: it refused a correct
+mesh of 12, whose sum lay up to 74% of the way to random. From 24 devices on, 120 generated meshes of each size reached at most 39%. Ranks need no length scale, so farms of
 different density do not matter, and missing positions tie at rank 0. A sort that keeps most neighbors together, with a recharge.csv that was sorted too, still passes. Which row is whose thus remains an assumption.
 
 The planner also used to accept a changed matrix if it looked like a permutation of the previous one. That heuristic is deleted, and such a plan needs the declaration.

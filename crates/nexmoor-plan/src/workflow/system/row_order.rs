@@ -6,7 +6,8 @@ pub(super) const ROW_ORDER_REMEDY: &str = "If the k-th device of nodes.csv does 
 /// The most rows whose couplings are compared with the positions.
 const MAX_SAMPLE_COUNT: usize = 256;
 /// How many standard deviations must separate the nearest possible couplings from random ones for any verdict.
-const MIN_SEPARATION: f64 = 6.0;
+/// That takes about 25 devices. In a smaller mesh, a few long couplings between farms can dominate.
+const MIN_SEPARATION: f64 = 12.0;
 
 /// Returns whether the devices of coupled rows are closer to being random pairs than to being nearest neighbors.
 ///
