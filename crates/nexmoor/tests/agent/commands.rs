@@ -28,6 +28,8 @@ fn the_client_commands_print_results_and_exit_codes() {
     for value in [5, 6] {
         run_client(&format!("set-parameter quota_m3={value} --operator-key operator.key"), 0, "saved");
     }
+    // An acknowledgment can precede its round's result, without which `status` exits with 3.
+    run_client("answer --wait", 0, "settled");
     let status: Value = serde_json::from_str(&run_client("status --json", 0, "log_id")).unwrap();
     let (version, log_id) =
         (&status["decided_parameter_versions"]["quota_m3"], status["log_id"].as_str().unwrap());
