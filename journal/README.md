@@ -5,8 +5,7 @@ The [manual](../README.md#documentation) describes the present.
 
 ## Bugs
 
-Each `bug-NAME.md` records one bug: who found it, how it showed, its cause, the fix with its test and cost, and what failed. A name is that of the script that first showed the bug, or an id such as `K-A1` for one that
-earlier entries had recorded. The testers were models. The README lists the [open ones](../docs/known-issues.md), [formats-of-0.4](decisions/formats-of-0.4.md) the formats that the fixes changed, and [corrections-of-0.4](decisions/corrections-of-0.4.md) what they taught.
+[bugs/](bugs/README.md) has one entry for each bug, by component. The manual lists the [open ones](../docs/known-issues.md), [formats-of-0.4](decisions/formats-of-0.4.md) the formats that the fixes changed, and [corrections-of-0.4](decisions/corrections-of-0.4.md) what they taught.
 [earlier-limits](decisions/earlier-limits.md) has the ids that are limits or gaps in the tests.
 
 ## The protocol
@@ -25,6 +24,12 @@ earlier entries had recorded. The testers were models. The README lists the [ope
 | How is the mesh partitioned? | [zones](decisions/zones.md) |
 | Which devices are provably 3-robust? | [robustness](decisions/robustness.md) |
 | How do subscriptions work? | [pubsub](decisions/pubsub.md) |
+| What happens to an input that cannot count? | [input-losses](decisions/input-losses.md) |
+| How old is an input? | [input-ages](decisions/input-ages.md) |
+| How does an operator change a value? | [operator-commands](decisions/operator-commands.md) |
+| Which changes need an epoch? | [epoch-by-refusal](decisions/epoch-by-refusal.md) |
+| How is a format changed? | [format-versions](decisions/format-versions.md) |
+| Why does congestion end with its cause? | [metastable-failures](decisions/metastable-failures.md) |
 
 ## Links
 
@@ -35,6 +40,8 @@ earlier entries had recorded. The testers were models. The README lists the [ope
 | Which messages get a second copy? | [priorities](decisions/priorities.md) |
 | How is congestion detected? | [link-congestion](decisions/link-congestion.md) |
 | How are timeouts and round times predicted? | [link-prediction](decisions/link-prediction.md) |
+| How are hidden terminals handled? | [hidden-terminals](decisions/hidden-terminals.md) |
+| When does a route avoid a link? | [poor-links](decisions/poor-links.md) |
 
 ## Algorithms
 
@@ -61,6 +68,9 @@ earlier entries had recorded. The testers were models. The README lists the [ope
 | How is a MODFLOW model imported? | [modflow-import](decisions/modflow-import.md) |
 | How is each cycle recorded? | [ledger](decisions/ledger.md), [ledger-file](decisions/ledger-file.md) |
 | What does the dashboard draw and claim? | [dashboard](decisions/dashboard.md), [dashboard-sources](decisions/dashboard-sources.md) |
+| How is water claimed, reported and billed? | [claims-and-reports](decisions/claims-and-reports.md), [billing](decisions/billing.md), [ledger-seasons](decisions/ledger-seasons.md) |
+| Which ambiguous files are refused? | [refusing-to-guess](decisions/refusing-to-guess.md) |
+| Which surveyed links are kept? | [survey-pruning](decisions/survey-pruning.md) |
 
 ## Testing
 
@@ -71,6 +81,8 @@ earlier entries had recorded. The testers were models. The README lists the [ope
 | How is corrupt firmware injected? | [firmware-injector](decisions/firmware-injector.md) |
 | How is a run judged? | [history-checker](decisions/history-checker.md), [audit](decisions/audit.md) |
 | How are faults found? | [fault-search](decisions/fault-search.md), [endurance](decisions/endurance.md), [protocol-review](decisions/protocol-review.md), [library-assumptions](decisions/library-assumptions.md) |
+| What did a late answer wait for? | [named-timers](decisions/named-timers.md) |
+| Does a test exercise its fault, on any random stream? | [scripted-edits](decisions/scripted-edits.md), [marginal-tests](decisions/marginal-tests.md), [marginal-tests-of-the-round](decisions/marginal-tests-of-the-round.md) |
 
 ## Replaced designs
 

@@ -1,3 +1,6 @@
+# Tests of the round that passed by their seed
+
+This continues [marginal-tests](marginal-tests.md). "Before" is commit 8b27465, and "after" precedes the [fix for short bursts](../bugs/links/bursts_count_as_congestion.md).
 
 ## Collecting sites, lost sites and floods
 

@@ -1,4 +1,4 @@
-# A burst of a few seconds counts as congestion (open)
+# A burst of a few seconds counts as congestion
 
 A model found it by comparing [two tests](../../decisions/marginal-tests-of-the-round.md#collecting-sites-lost-sites-and-floods) with commit 8b27465 on many random streams.
 
@@ -23,3 +23,15 @@ The restarted proposer queues 10 kB of the previous round, which is an estimated
 | twice the waiting time only | 41 | seed 34 fails |
 
 The last one also failed `hidden_terminals_stop_no_round`, which is marginal: without it, that test passed on 2 of 3 streams.
+
+**Fix.** A burst and a standing queue differ in duration, not in length, which is why higher thresholds traded one test against another. On `hopping`, a queue now counts only after it has been long for 8 s without interruption.
+Passes of 12 random streams, with the tests in their form of 8b27465:
+
+| least duration | restarted proposer, 17 s | reading during a partition | batch from before the window's end | hidden terminals |
+| --- | --- | --- | --- | --- |
+| 0 s | 4 | 6 | 8 | 8 |
+| 2 s | 9 | 5 | 10 | 11 |
+| 4 s | 9 | 6 | 11 | 8 |
+| **8 s** | 9 | 9 | 12 | 9 |
+
+Those are the rates of 8b27465. The same rule on every medium was worse: on `shared`, the undisturbed cycles of search seed 3006 took 230 s instead of 27 s. A burst on one channel does not drain by itself.

@@ -1,0 +1,505 @@
+# Bugs
+
+Each entry records one bug: how it showed, its cause, the fix with its test and cost, and what failed. The testers were models.
+A name is that of the script that first showed the bug, or an id such as `K-A1`. An entry is marked **open** if it names a test that is still expected to fail, or if the [known issues](../../docs/known-issues.md) link to it.
+
+## clients
+
+- [K-C7](clients/K-C7.md): Open: relays do not ration pubsub by sender (**open**)
+- [K-F8](clients/K-F8.md): Subscriptions failed in a run of the audit
+- [K-F9](clients/K-F9.md): Open: subscriptions wait after a restart (**open**)
+- [abandoned_submission_overwrites](clients/abandoned_submission_overwrites.md): An abandoned submission replaced a later one
+- [abandoned_waits_fill_connections](clients/abandoned_waits_fill_connections.md): Abandoned waits kept their connections
+- [answer_wait_mixes_cycles](clients/answer_wait_mixes_cycles.md): `answer --wait` printed the stages of different rounds
+- [client_reuses_closed_connection](clients/client_reuses_closed_connection.md): The Rust client's first call after a restart of the agent fails
+- [expired_subscriptions_block_new_one](clients/expired_subscriptions_block_new_one.md): Expired subscriptions blocked a new one
+- [half_close_gets_no_reply](clients/half_close_gets_no_reply.md): A client that half-closes gets no reply (**open**)
+- [input_read_as_submission_time](clients/input_read_as_submission_time.md): A simulation read an input field as the submission time
+- [long_window_refuses_clients](clients/long_window_refuses_clients.md): An input window of an hour made the clients fail
+- [nested_value_breaks_python_subscriber](clients/nested_value_breaks_python_subscriber.md): A neighbor's nested value raised `RecursionError`
+- [numpy_dtype_truncated](clients/numpy_dtype_truncated.md): `Deployment` truncated some arrays to integers
+- [openapi_dangling_reference](clients/openapi_dangling_reference.md): The OpenAPI description referred to an undefined schema
+- [publisher_return](clients/publisher_return.md): A subscription waited for its backoff after its publisher's return
+- [pubsub_age_after_pause](clients/pubsub_age_after_pause.md): `age_s` was too low after a pause of the publisher
+- [pubsub_stale_backlog](clients/pubsub_stale_backlog.md): Copies of one tag queued behind the airtime budget (**open**)
+- [roll_call_blocks_client](clients/roll_call_blocks_client.md): A roll call without a round blocked waiting clients until the next cycle
+- [status_acknowledges_early](clients/status_acknowledges_early.md): The status acknowledged an input that the reply did not
+- [tag_value_not_exported](clients/tag_value_not_exported.md): `Client::publish_value` took a type that no public crate exported
+- [update_rule_agent_restart](clients/update_rule_agent_restart.md): `iterate_update_rule` did not survive a restart of its agent
+- [update_rule_long_interval](clients/update_rule_long_interval.md): A slow update rule never heard a neighbor
+- [update_rule_retired_neighbor](clients/update_rule_retired_neighbor.md): A Python update rule ended when a neighbor was retired
+- [wait_returns_at_cut_off_agent](clients/wait_returns_at_cut_off_agent.md): `update-manifest --wait` returns at an agent that is cut off
+- [waiting_client_gets_202](clients/waiting_client_gets_202.md): A client that waits again and again gets a 202 (**open**)
+
+## clocks
+
+- [area_in_1970_drops_input](clocks/area_in_1970_drops_input.md): An input from deep inside an area in 1970 got a 200 and did not count
+- [backward_step_revives_expired_input](clocks/backward_step_revives_expired_input.md): A backward step of all clocks revived an expired input
+- [backward_step_round_overdue](clocks/backward_step_round_overdue.md): A backward step of the clocks made every answer overdue
+- [boot_in_1970_expires_fresh_input](clocks/boot_in_1970_expires_fresh_input.md): A reading from before the clock was set got a 200 and never counted
+- [clock_correction_revives_expired_input](clocks/clock_correction_revives_expired_input.md): A correction of the clocks made an expired input count
+- [clock_jump_fills_cycles](clocks/clock_jump_fills_cycles.md): One corrected clock step used up every cycle in between
+- [clock_jump_no_round](clocks/clock_jump_no_round.md): Delivered cycles were "proven" to have had no round after a jump of the clocks
+- [clock_poll_after_gap](clocks/clock_poll_after_gap.md): After an unbound cycle, the council polled the clocks before it voted, and missed the next cycle too
+- [clock_step_expires_pending_input](clocks/clock_step_expires_pending_input.md): A clock step expired an input that no round had held
+- [clock_step_lost_at_switch](clocks/clock_step_lost_at_switch.md): A manifest switch after a clock step dropped acknowledged inputs
+- [clock_step_redates_input](clocks/clock_step_redates_input.md): A step of an area's clocks expired its acknowledged inputs
+- [clock_step_suspends_early](clocks/clock_step_suspends_early.md): A clock step turned an `absence_timeout` of an hour into 41 s
+- [corrected_backward_step_expires_inputs](clocks/corrected_backward_step_expires_inputs.md): Partly open: the correction of a backward step expired recent inputs
+- [date_check_omits_window_reading](clocks/date_check_omits_window_reading.md): A date check kept a reading out of the binding round
+- [epoch_planner_clock](clocks/epoch_planner_clock.md): An epoch used up the cycles until its planner's time
+- [false_backward_step](clocks/false_backward_step.md): The root endorsed backward steps of a false length
+- [future_dated_input_never_expires](clocks/future_dated_input_never_expires.md): A restart kept an input's date in the future
+- [minority_clock_ahead_stops_rounds](clocks/minority_clock_ahead_stops_rounds.md): A few adjacent wrong clocks stopped the rounds
+- [minority_clock_behind_takes_binding](clocks/minority_clock_behind_takes_binding.md): A few clocks in 1970 took every binding round
+- [minority_clock_expires_other_inputs](clocks/minority_clock_expires_other_inputs.md): Four wrong clocks expired the inputs of twelve other devices
+- [one_clock_step_extends_input](clocks/one_clock_step_extends_input.md): One device's clock step kept its input from expiring
+- [partly_undone_step_drops_input](clocks/partly_undone_step_drops_input.md): A partly undone clock step expired a recent input
+- [proposer_boots_with_wrong_clock](clocks/proposer_boots_with_wrong_clock.md): A proposer that booted with a past clock delayed the binding round
+- [reset_clock_expires_fresh_input](clocks/reset_clock_expires_fresh_input.md): A reading from a reset clock can expire at once
+- [restart_freezes_wrong_input_date](clocks/restart_freezes_wrong_input_date.md): A restart kept an input's date in the past
+- [restart_revives_expired_input](clocks/restart_revives_expired_input.md): A restart revived an expired input
+- [saved_clock_backdates_stored_input](clocks/saved_clock_backdates_stored_input.md): Saved clocks backdated a stored input
+- [small_clock_lead_shortens_window](clocks/small_clock_lead_shortens_window.md): Three clocks that were seconds ahead shortened everybody's input window
+- [small_clock_step_keeps_newer_input](clocks/small_clock_step_keeps_newer_input.md): A short clock step left a device partial with `newer_input`
+- [undone_clock_step_extends_input](clocks/undone_clock_step_extends_input.md): An undone clock step extended an input's life
+
+## dashboard
+
+- [dashboard_future_cycle](dashboard/dashboard_future_cycle.md): The dashboard showed a cycle from the future as finished
+- [dashboard_ignores_correction](dashboard/dashboard_ignores_correction.md): An open dashboard ignored a cycle's correction
+- [dashboard_loses_click](dashboard/dashboard_loses_click.md): The dashboard lost a click while its card changed
+- [dashboard_no_water_after_switch](dashboard/dashboard_no_water_after_switch.md): The dashboard had no water figure after a fleet change
+- [dashboard_previous_cycle_water](dashboard/dashboard_previous_cycle_water.md): The dashboard said that an infeasible cycle had released water
+- [dashboard_states](dashboard/dashboard_states.md): Ten states of the dashboard that the agents or the export contradicted
+- [dashboard_unfinished_cycle](dashboard/dashboard_unfinished_cycle.md): The dashboard called a cycle without a stage's result finished
+
+## fleet
+
+- [K-A13](fleet/K-A13.md): An epoch can start with an older order
+- [K-A6](fleet/K-A6.md): A parameter that was set during a rotation was dropped
+- [K-A7](fleet/K-A7.md): `suspend` undid another change, and `rotate-key` retained an older value
+- [K-B8](fleet/K-B8.md): 
+- [K-F5](fleet/K-F5.md): Open: a device that restarts into a new manifest lacks that cycle's binding answer
+- [added_device_acknowledges_early](fleet/added_device_acknowledges_early.md): A binding round omitted an input that an added device had acknowledged
+- [address_change_strands_device](fleet/address_change_strands_device.md): A device that was off missed its neighbor's new address (open if the neighbor is replaced too) (**open**)
+- [alternating_epochs_revert_inputs](fleet/alternating_epochs_revert_inputs.md): Two epochs with opposite lost devices reverted an input
+- [backup_epoch_has_stale_version](fleet/backup_epoch_has_stale_version.md): An epoch from a backup did not stop the lost devices
+- [backup_plan_binds_cycle_twice](fleet/backup_plan_binds_cycle_twice.md): A plan from a backup bound a cycle twice
+- [backup_plan_drops_acknowledged_input](fleet/backup_plan_drops_acknowledged_input.md): A plan from a backup dropped an acknowledged input
+- [backup_plan_drops_cap](fleet/backup_plan_drops_cap.md): A plan from a backup removed a cap if it also raised the version floor
+- [backup_rotation_drops_cap](fleet/backup_rotation_drops_cap.md): A rotation from a backup printed a cap as retained, and removed it
+- [backup_rotation_drops_input](fleet/backup_rotation_drops_input.md): A rotation from a backup counted a silent device's older input
+- [backup_rotation_forgets_epoch](fleet/backup_rotation_forgets_epoch.md): A rotation from a backup forgot an epoch
+- [backup_rotation_loses_orders](fleet/backup_rotation_loses_orders.md): A rotation from a backup deleted the orders of a later daily key
+- [backup_rotation_retires_devices](fleet/backup_rotation_retires_devices.md): A rotation from a backup retired the devices that were added since
+- [burst_loss_suspends_reachable_device](fleet/burst_loss_suspends_reachable_device.md): An `absence_timeout` suspended a device that had answered its poll
+- [canceled_period_binds_twice](fleet/canceled_period_binds_twice.md): A late plan that canceled a longer period bound its cycle again
+- [cap_moves_to_other_farm](fleet/cap_moves_to_other_farm.md): Farms whose names have no ASCII letter shared one cap parameter
+- [cap_reverts](fleet/cap_reverts.md): A cap reverted when a device returned
+- [check_flags_suspended_seal](fleet/check_flags_suspended_seal.md): The checker reported a stale input at a suspended device
+- [check_misses_suspended_cycle](fleet/check_misses_suspended_cycle.md): `nexmoor check` failed a correct run with a suspended device
+- [corrected_period_still_runs](fleet/corrected_period_still_runs.md): A mistyped period stopped the binding rounds although it was corrected
+- [drop_keeps_high_version](fleet/drop_keeps_high_version.md): `--drop-parameters` kept an order with a large version
+- [drop_rotation_blocks_orders](fleet/drop_rotation_blocks_orders.md): After `--drop-parameters`, no order could be signed
+- [drop_rotation_stops_rounds](fleet/drop_rotation_stops_rounds.md): A rotation with `--drop-parameters` stopped the rounds
+- [epoch_at_plain_device](fleet/epoch_at_plain_device.md): An epoch that was handed to a device in no committee never started
+- [epoch_ignores_moved_site](fleet/epoch_ignores_moved_site.md): An epoch lost an input that a moved site held
+- [epoch_planner_panics](fleet/epoch_planner_panics.md): An epoch could not be planned if few devices remained
+- [epoch_second_agent_ignored](fleet/epoch_second_agent_ignored.md): An epoch that was handed to a second agent before its switch never started
+- [epoch_superseded](fleet/epoch_superseded.md): A change before the switch voided an epoch
+- [former_address_expires](fleet/former_address_expires.md): A later switch forgot a neighbor's former address
+- [former_manifest_overwritten](fleet/former_manifest_overwritten.md): A switch overwrites the stored former manifest
+- [high_version_escapes_revocation](fleet/high_version_escapes_revocation.md): A version far above the floor escaped a revocation (open for a replay)
+- [input_mapping_submits_keys](fleet/input_mapping_submits_keys.md): An array input that was a dictionary submitted its keys
+- [late_first_start](fleet/late_first_start.md): A mesh that was installed in two steps never settled again
+- [late_first_start_cannot_vote](fleet/late_first_start_cannot_vote.md): A device that first started after round 1 could not vote
+- [late_schedule_accepted](fleet/late_schedule_accepted.md): A change of period was accepted although its transfer ended too late
+- [lost_devices_return](fleet/lost_devices_return.md): Lost devices that returned together bound a cycle again
+- [manifest_budget_strands_leaf](fleet/manifest_budget_strands_leaf.md): A neighbor served the manifest only three times in an hour
+- [narrowed_parameter_reverts](fleet/narrowed_parameter_reverts.md): A superseded quota returned after its minimum was raised
+- [new_key_strands_device](fleet/new_key_strands_device.md): A device whose neighbors were all replaced kept the former manifest
+- [plan_stuck_behind_replacement](fleet/plan_stuck_behind_replacement.md): A plan did not pass a replaced cut vertex
+- [planned_sites_down](fleet/planned_sites_down.md): A rotation stopped all rounds after planned site members had died
+- [quota_reverts_after_drop](fleet/quota_reverts_after_drop.md): A quota reverted after `--drop-parameters`
+- [quota_reverts_after_epoch](fleet/quota_reverts_after_epoch.md): A quota of a new epoch reverted when a lost device returned
+- [quota_reverts_after_high_version](fleet/quota_reverts_after_high_version.md): A quota reverted after a rotation had dropped an implausible version
+- [recovery_ignores_minority_order](fleet/recovery_ignores_minority_order.md): A recovery ignored an order that a minority of its devices held
+- [recovery_revives_removed_parameter](fleet/recovery_revives_removed_parameter.md): A recovery revived a removed parameter
+- [refused_list_returns_with_device](fleet/refused_list_returns_with_device.md): Partly open: a refused suspension list took effect
+- [refused_quota_after_rotation](fleet/refused_quota_after_rotation.md): A rotation put a refused quota in force
+- [refused_suspension_undoes_acknowledged](fleet/refused_suspension_undoes_acknowledged.md): Running a refused `suspend` again undid an acknowledged one
+- [refused_suspension_wins](fleet/refused_suspension_wins.md): A refused order replaced the acknowledged one on every disk
+- [replace_loses_rotated_quota](fleet/replace_loses_rotated_quota.md): A recovery lost a quota that was set during a rotation
+- [replace_resumes_suspended](fleet/replace_resumes_suspended.md): Replacing a device resumed it
+- [replacement_skips_checks](fleet/replacement_skips_checks.md): A replacement spread a plan that every other agent refused
+- [replanned_mesh_withholds_acknowledgment](fleet/replanned_mesh_withholds_acknowledgment.md): A mesh from a second plan gave no local acknowledgment
+- [replicas_change_drops_input](fleet/replicas_change_drops_input.md): A change from `input_replicas = 0` dropped an acknowledged input
+- [restart_after_switch_loses_binding](fleet/restart_after_switch_loses_binding.md): A restart after a switch lost the binding answer (open for a device that never had it) (**open**)
+- [restored_plan_keeps_operator_key](fleet/restored_plan_keeps_operator_key.md): A second rotation from a backup left the stolen operator key valid
+- [restored_plan_revives_key](fleet/restored_plan_revives_key.md): A plan from a backup made a revoked key valid again
+- [resume_keeps_suspension](fleet/resume_keeps_suspension.md): With an `absence_timeout`, `resume` left a silent device suspended
+- [retained_values_dropped](fleet/retained_values_dropped.md): A rotation reported values as retained that its switch dropped
+- [retried_order_refused_then_decided](fleet/retried_order_refused_then_decided.md): A repeated order got a 409, and was then decided
+- [reused_neighbor_address](fleet/reused_neighbor_address.md): A device that was off missed a neighbor at another neighbor's former address
+- [rollback_after_rotation_invalid](fleet/rollback_after_rotation_invalid.md): After a rollback, `verify` called genuine cycles invalid
+- [rollback_revives_device_keys](fleet/rollback_revives_device_keys.md): The rollback to 0.1.0 made revoked device keys valid again
+- [rotation_after_thief_period](fleet/rotation_after_thief_period.md): A rotation after a stolen key's shorter period bound cycles twice
+- [rotation_enables_absence_timeout](fleet/rotation_enables_absence_timeout.md): A rotation turned the five-minute timeout of 0.1.0 back on
+- [rotation_loses_retained](fleet/rotation_loses_retained.md): A value that was set during a rotation was lost with the retained one
+- [rotation_removes_default_cap](fleet/rotation_removes_default_cap.md): A rotation from a backup removed a cap that had its default
+- [rotation_repeats_cycle_numbers](fleet/rotation_repeats_cycle_numbers.md): A late rotation after an unsubmitted plan repeated cycle numbers
+- [rotation_reverts_default](fleet/rotation_reverts_default.md): A rotation from a backup with a higher version reverted a cap
+- [same_version_copy_erases_state](fleet/same_version_copy_erases_state.md): A copied manifest with the running version number erased the log
+- [second_epoch_reverts_inputs](fleet/second_epoch_reverts_inputs.md): A second epoch resumed the log from before the first
+- [serial_replacements](fleet/serial_replacements.md): One plan for each replaced device started a second log
+- [set_parameter_retry](fleet/set_parameter_retry.md): The retry of `set-parameter` overwrote a later quota
+- [short_period_never_replaces_members](fleet/short_period_never_replaces_members.md): With a period of 5 s, dead members were never replaced
+- [simulate_refuses_period_setting](fleet/simulate_refuses_period_setting.md): Python's `simulate` refused a `period` with a remedy that Python lacks
+- [small_epoch_two_failures](fleet/small_epoch_two_failures.md): An epoch with one root replaced no member
+- [staggered_first_start](fleet/staggered_first_start.md): One failure during an installation stopped the new mesh
+- [stale_endorsers](fleet/stale_endorsers.md): A fleet change needed the first devices of a mesh that had grown
+- [stolen_key_ends_binding_rounds](fleet/stolen_key_ends_binding_rounds.md): A thief of the operator key could end binding rounds for good
+- [stray_manifest_blocks_repair](fleet/stray_manifest_blocks_repair.md): A device with a stray manifest took the correction only from a neighbor
+- [superseded_quota_returns](fleet/superseded_quota_returns.md): A superseded quota returned after its range was narrowed
+- [suspend_at_cut_off_agent](fleet/suspend_at_cut_off_agent.md): `suspend` at a cut-off agent undid an acknowledged suspension
+- [suspend_fails_at_connection_limit](fleet/suspend_fails_at_connection_limit.md): `suspend` fails while readers hold all connections
+- [suspend_farm_stalls](fleet/suspend_farm_stalls.md): Suspending a farm produced sites that could not sign
+- [suspend_stale_device_list](fleet/suspend_stale_device_list.md): `suspend` at a returning agent resumed an added device
+- [suspended_devices_pass_readiness](fleet/suspended_devices_pass_readiness.md): A plan that needed dead, suspended devices was accepted
+- [suspended_members_called_down](fleet/suspended_members_called_down.md): `update-manifest` called suspended council members "down"
+- [suspension_accepts_unknown_name](fleet/suspension_accepts_unknown_name.md): `set_suspension` acknowledges a name that is no device
+- [suspension_blocks_downstream](fleet/suspension_blocks_downstream.md): One suspended device blocked every reader of an iteration
+- [suspension_blocks_fleet_change](fleet/suspension_blocks_fleet_change.md): A large suspension blocked every fleet change
+- [suspension_undone_across_floor](fleet/suspension_undone_across_floor.md): One `suspend` undid another across a fleet change
+- [switch_drops_binding_answer](fleet/switch_drops_binding_answer.md): A switch dropped the cycle's binding answer
+- [switch_erases_subscriptions](fleet/switch_erases_subscriptions.md): A manifest switch erased subscriptions and `last_settled`
+- [switch_restarts_absence_timeout](fleet/switch_restarts_absence_timeout.md): A switch restarted the absence timeout
+- [switch_signs_under_second_boot](fleet/switch_signs_under_second_boot.md): A site leader was missing after a switch
+- [unsubmitted_epoch_binds_twice](fleet/unsubmitted_epoch_binds_twice.md): An ordinary plan started the epoch of a plan that was never submitted
+- [unsubmitted_epoch_discards_checkpoint](fleet/unsubmitted_epoch_discards_checkpoint.md): An unsubmitted epoch turned the next one into a recovery (**open**)
+- [unsubmitted_plan_blocks_mesh](fleet/unsubmitted_plan_blocks_mesh.md): An unsubmitted plan without replicas made absent devices missing
+- [unsubmitted_plan_revokes_cap](fleet/unsubmitted_plan_revokes_cap.md): A plan that was never submitted cost an acknowledged cap
+- [unsubmitted_short_period_runs](fleet/unsubmitted_short_period_runs.md): The period of a plan that was never submitted took effect
+- [wrong_address_stops_agents](fleet/wrong_address_stops_agents.md): A mistyped address stopped an agent for good
+
+## ledger
+
+- [K-A10](ledger/K-A10.md): A plain copy of the ledger can be damaged or old
+- [K-A8](ledger/K-A8.md): A cycle that no holder kept never reached the ledger
+- [K-B14](ledger/K-B14.md): A device that failed after it reported was billed
+- [K-F7](ledger/K-F7.md): Open: recording a cycle can take over a minute
+- [absent_device_unbilled](ledger/absent_device_unbilled.md): An absent device's water was not billed
+- [concluding_iteration_not_recorded](ledger/concluding_iteration_not_recorded.md): A power failure at the end of an iteration lost the cycle
+- [dead_device_billed](ledger/dead_device_billed.md): A device that failed in the input window was billed
+- [export_only_gaps](ledger/export_only_gaps.md): `export` listed no gap in an interval without a recorded cycle
+- [full_disk_log_exit](ledger/full_disk_log_exit.md): `record` panicked if its log was on the full disk
+- [held_back_device_billed](ledger/held_back_device_billed.md): The neighbor of a corrupt leaf was billed for water that it did not get
+- [ledger_foreign_key_blocks_correction](ledger/ledger_foreign_key_blocks_correction.md): A user's foreign key blocked the correction of a bill
+- [ledger_math_index_stops_recording](ledger/ledger_math_index_stops_recording.md): An index with `floor` stopped the recording
+- [old_ledger_read_only](ledger/old_ledger_read_only.md): A ledger of 0.2.0 did not open on read-only storage
+- [pending_needs_agent](ledger/pending_needs_agent.md): Pending cycles stayed out of the ledger while the mesh was off
+- [power_failure_unbilled](ledger/power_failure_unbilled.md): After a power failure, a delivered cycle was not billed
+- [provisional_copy_recorded](ledger/provisional_copy_recorded.md): The ledger kept a provisional copy of a round
+- [record_loses_moved_sites](ledger/record_loses_moved_sites.md): `record` lost every cycle after all sites had moved
+- [recorder_agent_wrong_clock](ledger/recorder_agent_wrong_clock.md): `record` stored nothing through an agent with a wrong clock
+- [recorder_lacks_former_manifest](ledger/recorder_lacks_former_manifest.md): A recorder lacked the manifest of rounds that the sites still held
+- [recorder_misses_intermediate_holders](ledger/recorder_misses_intermediate_holders.md): The recorder missed the cycles of a manifest that its ledger had never seen
+- [region_unbilled](ledger/region_unbilled.md): Delivered water was exported as 0, in silence
+- [released_after_cycle_end](ledger/released_after_cycle_end.md): Water that no agent offered was billed
+- [repaired_neighbor_unbilled](ledger/repaired_neighbor_unbilled.md): Water that followed a neighbor's repair was not billed
+- [replaced_device_fails_verify](ledger/replaced_device_fails_verify.md): Replacing a dead device made `verify` fail
+- [restarted_absent_device_unbilled](ledger/restarted_absent_device_unbilled.md): An absent device offers water after a restart, and is not billed
+- [restarted_recorder_lacks_holders](ledger/restarted_recorder_lacks_holders.md): A restarted recorder lost the cycles before a fleet change
+- [restored_ledger_not_corrected](ledger/restored_ledger_not_corrected.md): A running recorder did not correct a restored ledger again
+- [retired_device_unbilled](ledger/retired_device_unbilled.md): A device that was retired while the recorder was down was unbilled
+- [rollback_breaks_ledger](ledger/rollback_breaks_ledger.md): A rollback made genuine cycles invalid, and stopped `record`
+- [silent_device_fails_verify](ledger/silent_device_fails_verify.md): One failed device made `export` and `verify` exit with 3 for good
+- [stage_order_lost_cycle](ledger/stage_order_lost_cycle.md): A delivered cycle was refused if an iteration preceded the allocation
+- [switch_starves_corrections](ledger/switch_starves_corrections.md): After a switch of the manifest, the recorder fetched no late receipt
+- [utc_offset_ignored](ledger/utc_offset_ignored.md): A UTC offset after fractional seconds was ignored
+- [verify_former_operator_key](ledger/verify_former_operator_key.md): `verify` passed a cycle that was forged with a former operator key
+- [verify_partial_index](ledger/verify_partial_index.md): `verify` passed an index that doubled the export
+- [verify_shadowed_pragma](ledger/verify_shadowed_pragma.md): `verify` passed rewritten allocations
+
+## links
+
+- [K-C8](links/K-C8.md): Open: a flood can evade the budgets (**open**)
+- [K-D4](links/K-D4.md): A flooder stayed cut off after its repair (**open**)
+- [K-E17](links/K-E17.md): Open: the root cannot move away from dead links (**open**)
+- [K-E6](links/K-E6.md): Open: colliding frames miss the 30 s deadline (**open**)
+- [K-E7](links/K-E7.md): Open: long chains and slow radios miss the 30 s deadline (**open**)
+- [bursts_count_as_congestion](links/bursts_count_as_congestion.md): A burst of a few seconds counts as congestion
+- [crash_loop_shuts_link](links/crash_loop_shuts_link.md): A device stayed cut off after a fast crash loop
+- [cycle_start_drops_fragments](links/cycle_start_drops_fragments.md): A long item was dropped while it arrived
+- [degraded_detour_late](links/degraded_detour_late.md): Routes circled a ring to avoid a degraded device
+- [distant_links_untested](links/distant_links_untested.md): A dead leader counted as reachable for 35 s (fixed)
+- [flooder_needed_by_council](links/flooder_needed_by_council.md): No round for a cycle, while the council lacked a repaired flooder (**open**)
+- [forged_trail_flood](links/forged_trail_flood.md): A forged trail bypasses a link's rate limit (**open**)
+- [interest_flood_seeds](links/interest_flood_seeds.md): Partly open: the test of interest floods fails on other seeds (**open**)
+- [link_reports_expire](links/link_reports_expire.md): An hour after a device died, the mesh forgot it for good
+- [outdated_report_isolates_device](links/outdated_report_isolates_device.md): A connected device took the mesh for unreachable
+- [recreated_interface_receives_nothing](links/recreated_interface_receives_nothing.md): An idle agent received nothing after its interface was created again
+- [route_fan_out_exhausts_memory](links/route_fan_out_exhausts_memory.md): One message made a distant agent allocate 1.6 GiB
+- [slow_leader_links_lose_cycles](links/slow_leader_links_lose_cycles.md): A leader with slow links lost cycles
+- [slow_radio_stays_saturated](links/slow_radio_stays_saturated.md): After one fault, a slow radio stayed saturated for good (rarer now) (**open**)
+
+## modflow
+
+- [K-B10](modflow/K-B10.md): Settled heads differ from MODFLOW's
+- [modflow_auxiliary_array](modflow/modflow_auxiliary_array.md): The MODFLOW importer lost a recharge multiplier
+- [modflow_buoyancy_rhs](modflow/modflow_buoyancy_rhs.md): A model with buoyancy on the right-hand side settled on wrong heads
+- [modflow_drains_past_range](modflow/modflow_drains_past_range.md): Heads settled meters off under field drains
+- [modflow_empty_list_hang](modflow/modflow_empty_list_hang.md): The MODFLOW importer hung on a list without rows
+- [modflow_error_splits_path](modflow/modflow_error_splits_path.md): A MODFLOW error names a file with a space in it
+- [modflow_mixed_package_names](modflow/modflow_mixed_package_names.md): The MODFLOW importer failed on named and unnamed packages
+- [modflow_moved_pumping_stays](modflow/modflow_moved_pumping_stays.md): The return flow of a replaced well stayed at the model's rate
+- [modflow_overwrites_results](modflow/modflow_overwrites_results.md): The MODFLOW importer overwrote the model's results
+- [modflow_own_pumping_out_of_range](modflow/modflow_own_pumping_out_of_range.md): An imported model was out of range at its own pumping
+- [modflow_packages_swapped](modflow/modflow_packages_swapped.md): The MODFLOW importer exchanged two unnamed packages
+- [modflow_period_dropped](modflow/modflow_period_dropped.md): The MODFLOW importer dropped a stress period
+- [modflow_single_well_past_tolerance](modflow/modflow_single_well_past_tolerance.md): One busy well took a settled head beyond `head_tolerance_m`
+- [modflow_stream_runs_dry](modflow/modflow_stream_runs_dry.md): Heads settled 2.1 m off, within their valid ranges, when a stream ran dry
+
+## planner
+
+- [K-B11](planner/K-B11.md): Devices that were sorted before the first plan take other rows
+- [K-B9](planner/K-B9.md): A misspelled group that does not resemble the capped one escapes its cap
+- [caps_above_header](planner/caps_above_header.md): Rows above the chosen header vanished
+- [caps_first_export_dropped](planner/caps_first_export_dropped.md): A cap above a second header was lost
+- [caps_grouped_digits](planner/caps_grouped_digits.md): A cap of 1200 with a thousands separator was read as 1.2 or 1
+- [caps_missing_marker](planner/caps_missing_marker.md): `NA` or `NULL` as a farm let a device escape its cap
+- [caps_mixed_thousands](planner/caps_mixed_thousands.md): One column used the point both to group digits and as a decimal mark
+- [caps_unclosed_quote](planner/caps_unclosed_quote.md): An inch mark hid an unclosed quotation mark
+- [deployment_stale_wells](planner/deployment_stale_wells.md): A deployment took over the wells.csv of an earlier one
+- [ditto_marks_swallow_row](planner/ditto_marks_swallow_row.md): Two ditto marks removed a cap
+- [float_node_names_lose_answers](planner/float_node_names_lose_answers.md): Python nodes that are whole floats get no answers
+- [google_sheets_name_drops_caps](planner/google_sheets_name_drops_caps.md): `caps - Sheet1.csv` was ignored in silence
+- [marker_as_share](planner/marker_as_share.md): A dash as an observer's share made it pump
+- [neighbor_zone_unresolved](planner/neighbor_zone_unresolved.md): A device with a routable address could not reach a link-local neighbor
+- [ordinary_files_refused](planner/ordinary_files_refused.md): Four ordinary files were refused by this release's new checks
+- [overrides_written_twice](planner/overrides_written_twice.md): Settings were refused for a workflow that `write_directory` had saved
+- [pandas_labels_ignored](planner/pandas_labels_ignored.md): pandas labels that spelled the nodes differently were read by position
+- [pandas_one_axis_reordered](planner/pandas_one_axis_reordered.md): A matrix with labels on one axis was reordered on that axis only
+- [period_in_months](planner/period_in_months.md): `period = "5M"` was five months
+- [recharge_frame_reads_labels](planner/recharge_frame_reads_labels.md): A DataFrame's column labels became the recharges
+- [recharge_mapping_uses_keys](planner/recharge_mapping_uses_keys.md): `from_irrigation` took a mapping's keys as the recharges
+- [recharge_negative_grouped_digits](planner/recharge_negative_grouped_digits.md): An unquoted `-1,200` was read as -1
+- [recharge_row_ignored](planner/recharge_row_ignored.md): `row` in recharge.csv was ignored beside `node_id`
+- [recharge_series_ignores_index](planner/recharge_series_ignores_index.md): A pandas Series of recharges was read by position
+- [replan_sort_and_add](planner/replan_sort_and_add.md): Sorting and adding a device in one plan mirrored the aquifer
+- [respelled_farm_drops_cap](planner/respelled_farm_drops_cap.md): Respelling a farm dropped the cap that was set for it
+- [second_caps_file_refusal](planner/second_caps_file_refusal.md): A plan with two caps files was refused
+- [summary_size_underestimated](planner/summary_size_underestimated.md): `plan` accepted built-in statistics that stop all rounds
+- [unrelated_file_blocks_plan](planner/unrelated_file_blocks_plan.md): An unrelated workbook blocked a plan
+- [valid_ranges_setting_overwritten](planner/valid_ranges_setting_overwritten.md): A data file replaced a stage's own valid range
+- [wells_range_dropped](planner/wells_range_dropped.md): A valid range in feet was dropped
+- [write_directory_drops_settings](planner/write_directory_drops_settings.md): `write_directory` omitted the settings
+
+## rounds
+
+- [K-A1](rounds/K-A1.md): A stored input on a replaced disk is lost by a restart
+- [K-A11](rounds/K-A11.md): The loss of the newest slot lost a stored input
+- [K-A2](rounds/K-A2.md): An intact disk lost a stored input after 60 unconfirmed boots
+- [K-A3](rounds/K-A3.md): Copied first-start tokens found a second log
+- [K-A4](rounds/K-A4.md): A replaced table admitted a replayed record
+- [K-A5](rounds/K-A5.md): A corrupt member polled a device early
+- [K-A9](rounds/K-A9.md): The later stages of a replaced round could be omitted
+- [K-B1](rounds/K-B1.md): A benchmark showed a settled mean that was off by 4e-5
+- [K-B12](rounds/K-B12.md): Heads that the rounding of a matrix decides
+- [K-B13](rounds/K-B13.md): Heads settled for the wrong period
+- [K-B15](rounds/K-B15.md): The error bound had a floor
+- [K-B2](rounds/K-B2.md): Two devices decide a round again after one empty and one old disk
+- [K-B3](rounds/K-B3.md): Two emptied disks of two decided a round again
+- [K-B5](rounds/K-B5.md): A corrupt site leader could misstate when the inputs were fixed
+- [K-B6](rounds/K-B6.md): A wiped council member could be made to count as intact
+- [K-B7](rounds/K-B7.md): A recovery trusts a table that only one disk holds
+- [K-B8](rounds/K-B8.md): A retired quorum that keeps running allocates the quota too (open where it is cut off)
+- [K-C10](rounds/K-C10.md): An upload with a replayed header held 32 MiB
+- [K-C5](rounds/K-C5.md): Open: any device can fetch a region's inputs
+- [K-C6](rounds/K-C6.md): A corrupt site member's polls made devices sign without a budget
+- [K-D1](rounds/K-D1.md): Not reproduced: no round for 105 s after five leading council members lost their disks
+- [K-D10](rounds/K-D10.md): A withheld table blocked an upgrade, and still blocks a recovery
+- [K-D11](rounds/K-D11.md): A stalled transfer split the mesh when it resumed
+- [K-D12](rounds/K-D12.md): A late switch to a longer period leaves cycles unbound (**open**)
+- [K-D14](rounds/K-D14.md): Open: planning is slow on a large random graph (**open**)
+- [K-D16](rounds/K-D16.md): A killed launcher's test timed out in CI
+- [K-D2](rounds/K-D2.md): Open: 40,000 devices do not finish a cycle (**open**)
+- [K-D3](rounds/K-D3.md): Not reproduced: one first cycle of 1,000 real processes failed
+- [K-D8](rounds/K-D8.md): A corrupt proposer keeps the latest answers partial (**open**)
+- [K-D9](rounds/K-D9.md): Two locks of one round could block a succession
+- [K-E1](rounds/K-E1.md): Open: cycles of `field` are late at 4,000 devices (**open**)
+- [K-E10](rounds/K-E10.md): Open: 1,000 processes are slower than the simulator
+- [K-E11](rounds/K-E11.md): Open: recoveries of 40 real agents take over 30 s (**open**)
+- [K-E13](rounds/K-E13.md): Open: some seeds of the fault search are late or never settle (**open**)
+- [K-E14](rounds/K-E14.md): A corrupt leader made every cycle late
+- [K-E15](rounds/K-E15.md): Open: a round waits for the airtime budget
+- [K-E16](rounds/K-E16.md): Open: answers are partial for long after a fleet change (**open**)
+- [K-E2](rounds/K-E2.md): Open: cycles of `dusk` are late at 4,000 devices (**open**)
+- [K-E3](rounds/K-E3.md): Partly open: a recovery of `storm` is late at 4,000 devices (**open**)
+- [K-E5](rounds/K-E5.md): Open: `steady` is late at 4,000 devices
+- [K-E8](rounds/K-E8.md): Open: MAC retries make a shared channel late (**open**)
+- [K-E9](rounds/K-E9.md): Open: the death of the busiest relay delays a round (**open**)
+- [K-F10](rounds/K-F10.md): Open: a client beyond its ration waits for the scheduled round
+- [K-F11](rounds/K-F11.md): The manual omitted known exceptions
+- [K-F12](rounds/K-F12.md): Not reproduced: the planner predicted half the real time
+- [K-F13](rounds/K-F13.md): One corrupt device can delay or stop rounds
+- [K-F6](rounds/K-F6.md): Open: a period below a round's time skips cycles (**open**)
+- [K-G1](rounds/K-G1.md): The fault search leaves out a schedule that failed
+- [K-G10](rounds/K-G10.md): Three more fault tests had been loosened
+- [K-G12](rounds/K-G12.md): Two fault tests had been deleted without a successor
+- [K-G17](rounds/K-G17.md): The audit could not detect one of its planted faults
+- [K-G2](rounds/K-G2.md): The fault search excused too many lost inputs
+- [K-G8](rounds/K-G8.md): The limits of the restart loop had been raised
+- [K-G9](rounds/K-G9.md): The test of a wiped member of two had been loosened
+- [binding_after_outage](rounds/binding_after_outage.md): Site members that had missed the binding round never got its answer
+- [binding_fetch_dropped](rounds/binding_fetch_dropped.md): A release to all devices dropped the fetches of the binding round (fixed)
+- [binding_rerun_stalls](rounds/binding_rerun_stalls.md): The binding allocation did not return after a power failure (fixed)
+- [binding_rerun_without_configuration](rounds/binding_rerun_without_configuration.md): No proposer ran the binding round again after a power failure (fixed)
+- [binding_uses_stale_summary](rounds/binding_uses_stale_summary.md): A binding round used a whole region's summary of the previous cycle
+- [boot_lacks_configuration](rounds/boot_lacks_configuration.md): A restarted device did not fetch the configuration of its outcome (fixed)
+- [budget_wait_restarts](rounds/budget_wait_restarts.md): The airtime budget's wait left no time for the round (partly fixed) (**open**)
+- [busy_devices_stall_batch](rounds/busy_devices_stall_batch.md): Fast sensors stalled their region's batch
+- [concluded_phase_unanswered](rounds/concluded_phase_unanswered.md): Signers ignored a request for a phase that they had concluded (fixed)
+- [configuration_after_outcome](rounds/configuration_after_outcome.md): A new configuration reached devices after their outcome (fixed)
+- [council_chain_fills_state](rounds/council_chain_fills_state.md): The chain of councils filled the state, and no device could write
+- [council_chain_growth](rounds/council_chain_growth.md): Every change of the council stayed in every device's state
+- [crash_loop_table_limit](rounds/crash_loop_table_limit.md): A leader's crash loop used up its tables
+- [cut_vertex_holds_council](rounds/cut_vertex_holds_council.md): One dead device cut six council members off (fixed; five devices still can) (**open**)
+- [dead_devices_elected](rounds/dead_devices_elected.md): Repair gave the seats of dead members to other dead devices
+- [dead_replacements](rounds/dead_replacements.md): Members that died two at a time were replaced by earlier dead ones
+- [decision_never_released](rounds/decision_never_released.md): A decided binding round never reached the devices (fixed)
+- [degraded_mesh_lists_working_devices_absent](rounds/degraded_mesh_lists_working_devices_absent.md): Working devices stayed absent after more than ten were off
+- [earlier_boot_displaces_record](rounds/earlier_boot_displaces_record.md): An emptied leader stayed `catching_up` for a round timeout (fixed)
+- [emptied_leader_fetches_deleted_table](rounds/emptied_leader_fetches_deleted_table.md): An emptied leader waited for a table that nobody held
+- [failover_postponed](rounds/failover_postponed.md): A proposer that could not finish a round kept it for minutes
+- [false_accuser_delays_input](rounds/false_accuser_delays_input.md): One false accuser delayed its neighbors' inputs until the next cycle
+- [first_reading_lost](rounds/first_reading_lost.md): A device was present without its first reading
+- [fresh_call_blocks_boot](rounds/fresh_call_blocks_boot.md): A `fresh=true` call during the binding iteration delayed a restarted device
+- [full_disks_break_quorum](rounds/full_disks_break_quorum.md): Full disks on a third of the devices stopped the binding rounds
+- [full_disks_in_site](rounds/full_disks_in_site.md): Three full disks in a collecting site stopped the mesh (**open**)
+- [full_disks_return_to_council](rounds/full_disks_return_to_council.md): Members that were replaced for full disks got their seats back, and all rounds stopped
+- [full_disks_stop_rounds](rounds/full_disks_stop_rounds.md): Three full disks among 36 devices stopped all rounds
+- [future_round_fetches](rounds/future_round_fetches.md): A request for a round that does not exist drew a fetch every second
+- [late_recoveries](rounds/late_recoveries.md): Partly open: some recoveries of real agents take over 30 s (**open**)
+- [leader_crash_loop_exhausts_tables](rounds/leader_crash_loop_exhausts_tables.md): Twelve restarts of a leader stopped the rounds until the scheduled one
+- [leader_exhausts_table_limit](rounds/leader_exhausts_table_limit.md): A leader's restarts during an outage delayed the recovery
+- [lost_demands](rounds/lost_demands.md): A stored input got no round in time (fixed)
+- [mid_round](rounds/mid_round.md): A proposer on an empty and full disk polled for a decided round
+- [missed_configuration](rounds/missed_configuration.md): Devices that missed a configuration could not verify their outcomes
+- [one_message_stops_rounds](rounds/one_message_stops_rounds.md): One message of 4 kB stopped all rounds for over 200 s
+- [power_failure_without_site](rounds/power_failure_without_site.md): A region recovers late from a power failure without its collecting site (**open**)
+- [previous_cycle_lacks_stage](rounds/previous_cycle_lacks_stage.md): The dashboard did not say that a failed previous cycle had released its water
+- [proposer_ends_own_views](rounds/proposer_ends_own_views.md): A proposer kept ending its own views
+- [record_lost_after_receipt](rounds/record_lost_after_receipt.md): A leader's restart lost a confirmed record (**open**)
+- [refused_input_counts_after_restart](rounds/refused_input_counts_after_restart.md): An input that got a 507 counted after a restart
+- [rerun_after_reconfiguration](rounds/rerun_after_reconfiguration.md): A binding round could not run again after its sites had changed
+- [restart_with_late_input_stalls](rounds/restart_with_late_input_stalls.md): A restart and a late input during the binding iteration delayed the restarted device (**open**)
+- [restarted_proposer_forgets_round](rounds/restarted_proposer_forgets_round.md): A restarted proposer left its endorsed round undecided (fixed)
+- [restarting_leader_stops_rounds](rounds/restarting_leader_stops_rounds.md): A leader in a crash loop stopped the rounds
+- [roll_call_skips_poll_after_partition](rounds/roll_call_skips_poll_after_partition.md): A roll call took the previous cycle's records as heard
+- [scheduled_round_skipped](rounds/scheduled_round_skipped.md): A roll call that was decided after the window canceled the binding round
+- [second_reading_lost](rounds/second_reading_lost.md): A binding round counted the first of two readings of its window (**open**)
+- [site_needs_corrupt_member](rounds/site_needs_corrupt_member.md): One corrupt site member got honest devices suspended (fixed) (**open**)
+- [slow_failover](rounds/slow_failover.md): Dead collecting members cost a reading 34 to 90 s (**open**)
+- [slow_writes_interrupt_views](rounds/slow_writes_interrupt_views.md): Partly open: writes of a few seconds stalled the rounds of a small mesh (**open**)
+- [stale_poll_omits_acknowledged_input](rounds/stale_poll_omits_acknowledged_input.md): The answer to an old poll bound a later cycle
+- [stealth_firmware_stops_rounds](rounds/stealth_firmware_stops_rounds.md): A corrupt first proposer stopped a mesh with a short period (**open**)
+- [streaming_regression](rounds/streaming_regression.md): Streaming sensors made every region run two roll calls (**open**)
+- [superseded_plan_drops_input](rounds/superseded_plan_drops_input.md): A plan under which no round was decided erased an acknowledged input
+- [suspension_blocks_council_repair](rounds/suspension_blocks_council_repair.md): A suspension kept dead council members from being replaced
+- [table_decoding_blocks_agent](rounds/table_decoding_blocks_agent.md): 22 bytes decoded to 58,000 entries at every relay
+- [two_sites_lost](rounds/two_sites_lost.md): The loss of two sites of the only region stopped the mesh (**open**)
+- [undecided_tables_fill_state](rounds/undecided_tables_fill_state.md): The tables of an undecided round filled the stored state
+- [unprotected_views_stop_decision](rounds/unprotected_views_stop_decision.md): A corrupt proposer and a dead one stopped all decisions
+- [view_change_waits](rounds/view_change_waits.md): The council protected a view that nobody would finish (partly fixed)
+- [wiped_device_acknowledges_locally](rounds/wiped_device_acknowledges_locally.md): A wiped device acknowledged under its installed manifest
+
+## solvers
+
+- [K-B4](solvers/K-B4.md): A random 2% could double an iteration's result with a probability of 3e-4
+- [K-D5](solvers/K-D5.md): Corrupt firmware cost per-device Jacobi its cycles (**open**)
+- [K-D6](solvers/K-D6.md): One corrupt device keeps a neighbor iteration partial (**open**)
+- [K-D7](solvers/K-D7.md): Jacobi ended as not converged at the smallest values
+- [K-E12](solvers/K-E12.md): Partly open: a crash during a binding Jacobi iteration holds newer inputs back
+- [K-E18](solvers/K-E18.md): Open: neighbor iterations miss the deadline (**open**)
+- [K-E4](solvers/K-E4.md): Open: Jacobi misses the 30 s deadline (**open**)
+- [K-G6](solvers/K-G6.md): Per-device Jacobi was exempt from the checks of three firmware modes (**open**)
+- [auto_jacobi_short_period](solvers/auto_jacobi_short_period.md): `auto` selected Jacobi although the period was shorter than the iteration
+- [binding_heads_not_refetched](solvers/binding_heads_not_refetched.md): The binding heads are not fetched from a site that boots late (**open**)
+- [binding_iteration_lost](solvers/binding_iteration_lost.md): The binding heads of an iteration were lost in a power failure (partly fixed) (**open**)
+- [block_jacobi_never_falls_back](solvers/block_jacobi_never_falls_back.md): Block Jacobi outlasted the cycle
+- [coupled_error_is_lost](solvers/coupled_error_is_lost.md): The error of a coupled processor was lost
+- [custom_allocation_ignores_caps](solvers/custom_allocation_ignores_caps.md): An allocation with a custom cost ignored caps.csv
+- [empty_root_disks_lose_binding_heads](solvers/empty_root_disks_lose_binding_heads.md): Empty disks in a root cost a cycle's binding heads (fixed) (**open**)
+- [fixed_head_penalty_row](solvers/fixed_head_penalty_row.md): A penalty row kept every head partial
+- [gossip_mean_with_downstream_stage](solvers/gossip_mean_with_downstream_stage.md): A gossip mean that nearly cancels was late if another stage read it
+- [gradient_tracking_single_device](solvers/gradient_tracking_single_device.md): Gradient tracking never moved on a single device
+- [hung_root_disks_stop_jacobi](solvers/hung_root_disks_stop_jacobi.md): Three hung disks in a root kept `jacobi` partial in every cycle
+- [iteration_starves_rounds](solvers/iteration_starves_rounds.md): An iteration used up the airtime of the rounds
+- [iteration_waits_for_unconfirmed_hosts](solvers/iteration_waits_for_unconfirmed_hosts.md): The binding iteration waited for hosts that waited for it (fixed)
+- [iteration_zero_never_settles](solvers/iteration_zero_never_settles.md): An iteration whose exact answer is 0 never settled (**open**)
+- [iterations_on_slow_radio](solvers/iterations_on_slow_radio.md): Open: restarts during an iteration at 50 kbit/s delay the heads by minutes (**open**)
+- [jacobi_blocks_downstream](solvers/jacobi_blocks_downstream.md): A stage that reads a Jacobi solve never settled
+- [jacobi_restart_loses_binding](solvers/jacobi_restart_loses_binding.md): Restarted signers lost the binding round of a Jacobi solve (**open**)
+- [jacobi_single_attempt](solvers/jacobi_single_attempt.md): Jacobi gave up after one attempt
+- [least_squares_false_infeasible](solvers/least_squares_false_infeasible.md): Least squares called independent features dependent
+- [oversized_summary_stall](solvers/oversized_summary_stall.md): Large statistics stopped the log
+- [power_method_pause_not_converged](solvers/power_method_pause_not_converged.md): The power method does not converge after one pause
+- [reducer_context_is_empty](solvers/reducer_context_is_empty.md): A reducer's map saw an empty context
+- [reducer_nan_term_dropped](solvers/reducer_nan_term_dropped.md): A reducer's NaN term was dropped
+- [root_below_iteration_quorum](solvers/root_below_iteration_quorum.md): A root with five live members lost the binding heads of an iteration (**open**)
+- [scaled_rows_called_singular](solvers/scaled_rows_called_singular.md): A matrix with rows of very different scales was called singular
+- [small_coefficient_partial](solvers/small_coefficient_partial.md): One tiny feature keeps a whole `admm` stage partial (**open**)
+- [small_element_error](solvers/small_element_error.md): A small element of any stage missed its bound
+- [small_head_rounded](solvers/small_head_rounded.md): A small head was rounded beyond the tolerance
+- [small_ridge_called_infeasible](solvers/small_ridge_called_infeasible.md): A regression with a small ridge was called infeasible
+- [stage_graph_hang](solvers/stage_graph_hang.md): A stage graph with many paths hung the agents
+- [stale_iterate_on_link](solvers/stale_iterate_on_link.md): A restarted host used an older iterate than before its restart
+- [tolerance_ignored_by_caps](solvers/tolerance_ignored_by_caps.md): The allocation ignored a small tolerance
+- [warm_start_never_reaches_zero](solvers/warm_start_never_reaches_zero.md): A regression never settled on zero
+
+## testbed
+
+- [launcher_lock_outlives_cluster](testbed/launcher_lock_outlives_cluster.md): A work directory stayed locked for a moment after its cluster had ended
+- [resumed_launcher_races_agents](testbed/resumed_launcher_races_agents.md): A resumed launcher raced the agents of the killed one
+- [short_audit_late](testbed/short_audit_late.md): The short audit took over 30 s to recover from empty disks
+- [simulate_drops_incomplete_input](testbed/simulate_drops_incomplete_input.md): Python's `simulate` left out an input that lacked a field
+- [simulate_ignores_period](testbed/simulate_ignores_period.md): Python's `simulate` ignored a `period` in the settings
+- [stopped_cluster_loses_ports](testbed/stopped_cluster_loses_ports.md): A stopped cluster lost its ports to the next one
+
+## upgrades
+
+- [downgrade_drops_stored_input](upgrades/downgrade_drops_stored_input.md): Open: an earlier build of 0.4.0 takes a newer state for damage
+- [gradual_upgrade](upgrades/gradual_upgrade.md): An upgrade that visited the council a few devices at a time never resumed
+- [quota_reverts_after_upgrade](upgrades/quota_reverts_after_upgrade.md): A quota reverted in an epoch that 0.3.0 had planned
+- [rolling_upgrade](upgrades/rolling_upgrade.md): Two builds of 0.4.0 connect and exclude each other
+- [upgrade_after_large_epoch](upgrades/upgrade_after_large_epoch.md): An upgraded mesh never decided if its epoch had left few devices
+- [upgrade_before_first_round](upgrades/upgrade_before_first_round.md): An upgrade from 7fad743 before its first decision never resumed
+- [upgrade_ignores_tokens](upgrades/upgrade_ignores_tokens.md): The fix for late first starts did not reach an upgraded mesh
+- [upgrade_loses_binding_heads](upgrades/upgrade_loses_binding_heads.md): An upgrade from 0.3.0 loses that cycle's iterated binding heads (**open**)
+- [upgraded_device_reverts_cap](upgrades/upgraded_device_reverts_cap.md): A device that missed the upgrade reverted a cap
+- [upgraded_input_expires_early](upgrades/upgraded_input_expires_early.md): Inputs of 0.1.0 expire early under a new `max_input_age`
+
+## valve
+
+- [checkpoint_skips_billed_cycle](valve/checkpoint_skips_billed_cycle.md): A valve controller with an intact checkpoint skipped a billed cycle
+- [valve_clock_ahead_skips_cycle](valve/valve_clock_ahead_skips_cycle.md): A boot with a clock in the next cycle skipped a round
+- [valve_clock_jump_stalls](valve/valve_clock_jump_stalls.md): A short forward jump of the clock stopped the valve controller for the length of the jump
+- [valve_leaf_clock_delivers_late](valve/valve_leaf_clock_delivers_late.md): A leaf followed a step of its own clock for seconds
+- [valve_new_mesh_never_delivers](valve/valve_new_mesh_never_delivers.md): A running valve controller never delivered in a new mesh
+- [valve_no_outage_water_after_restart](valve/valve_no_outage_water_after_restart.md): A valve controller that started without its agent gave no outage water
+- [valve_outage_after_pause](valve/valve_outage_after_pause.md): A paused valve controller delivered outage water beside a binding round
+- [valve_outage_blocks_future_cycles](valve/valve_outage_blocks_future_cycles.md): Outage water under a wrong clock blocked later cycles
+- [valve_outage_despite_binding_round](valve/valve_outage_despite_binding_round.md): The valve controller delivered outage water beside a binding round
+- [valve_outage_hung_agent](valve/valve_outage_hung_agent.md): A hung agent cost every third cycle its outage water
+- [valve_outage_water_slow_disk](valve/valve_outage_water_slow_disk.md): The valve example delivered outage water beside an allocation of 0
+- [valve_pause_stale_round](valve/valve_pause_stale_round.md): A paused valve controller delivered a past cycle's allocation
+- [valve_reboot_clock_erases_checkpoint](valve/valve_reboot_clock_erases_checkpoint.md): A boot with a wrong clock erased the valve's checkpoint
+- [valve_reboot_delivers_twice](valve/valve_reboot_delivers_twice.md): The valve controller delivered a cycle twice after a reboot
+- [valve_sensor_error_resets_outage](valve/valve_sensor_error_resets_outage.md): One sensor error restarted the valve's outage time
+- [valve_skips_billed_cycle](valve/valve_skips_billed_cycle.md): The valve controller skipped cycles that the ledger billed
+- [valve_slow_disk](valve/valve_slow_disk.md): The valve controller ignored the binding rounds of an agent with a slow disk
+- [valve_stale_checkpoint_delivers_twice](valve/valve_stale_checkpoint_delivers_twice.md): Two spellings of the agent's address delivered a cycle twice
+- [valve_stale_outage_period](valve/valve_stale_outage_period.md): Outage water followed a former period
+- [valve_stays_open_after_agent_failure](valve/valve_stays_open_after_agent_failure.md): The valve example completed a delivery after its agent had failed
