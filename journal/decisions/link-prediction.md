@@ -78,3 +78,15 @@ The constants were fitted to `valley`, seeds 1 to 3, 11 and 12. Predicted / the 
 | `hopping`, 4,000 | 99 / 211; 104 / 68 | 7.4 / 11.0; 8.1 / 6.3 | 348 / 973; 379 / 229 |
 
 A first cycle sends up to three times the median bytes. On `hopping`, meshes with equal predictions differ threefold, so no factor fits them all.
+
+## Under MAC retries
+
+With one frame in flight, the model overestimated the profile `wisun` by up to 75% from 120 devices on. Three forms were fitted to 30 meshes of 12 to 1,000 devices (`calm`, seeds 1 to 5):
+
+| model | predicted / simulated |
+| --- | --- |
+| the transit time alone | 0.62 to 1.36 |
+| with a share of the busiest device's whole relay time | 0.71 to 1.22 |
+| **with a third of its backlog beyond the input window** | 0.74 to 1.19 |
+
+On 18 meshes of the seeds 21 to 23, the chosen form gives 0.86 to 1.32, and 16 are within a quarter. The median device's bytes are underestimated by up to 58% in the smallest meshes. It was not checked at 4,000 devices.
