@@ -68,3 +68,9 @@ The canal settles all devices in its quiet cycle, in 73 s, but sends 34 MB again
 
 - Ten are on `shared`, and three of those, all with masts, bound nothing in the judged cycle. Their cause is not traced.
 - In the three traced seeds on other radios, the time had recovered and the bytes had not. Replaced members were still returning, and each new configuration is flooded.
+
+## Probes that outlasted a false alarm
+
+After the [rule for short bursts](../bugs/links/bursts_count_as_congestion.md), seed 9 on 40 devices failed by its bytes alone. The guess was that members had been replaced, since congestion was now detected later. Counting a very long queue at once did not help, and was dropped.
+The message counts showed no replacement, but 60 kB of probes and confirmations in every later cycle. An overload had made members suspect, and their possible successors became candidates. Only a new configuration cleared the candidates, and none came.
+They are now also cleared once no member is silent and no repair selects any. Seeds 5 to 9 then pass on 12 of 12 random streams, against 10 before. The figures above predate this fix.

@@ -248,7 +248,14 @@ impl FailureDetector {
             && silent == unresponsive
             && next != *configuration
             && next != compute_repair(&NodeSet::default(), &present).configuration;
-        if unconfirmed.iter().any(|node| !self.candidates.1.contains(node)) {
+        // After a false alarm the configuration stays, so nothing else would end the probes of its candidates.
+        if !self.candidates.1.is_empty()
+            && stalled_regions.is_empty()
+            && !silent.iter().any(|node| configuration.has_member(node))
+            && compute_repair(&NodeSet::default(), &NodeSet::default()).unconfirmed.is_empty()
+        {
+            self.candidates.1.clear();
+        } else if unconfirmed.iter().any(|node| !self.candidates.1.contains(node)) {
             // The unreachable devices around a dead candidate would come next, one timeout after another. Reachable ones
             // are not added: their replies would delay other replies, and each late reply would add further candidates.
             let sources = unconfirmed.iter().copied().filter(is_silent).map(|node| (node, 0));
