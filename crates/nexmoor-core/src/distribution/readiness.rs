@@ -41,7 +41,7 @@ fn format_names(mesh: &Mesh, nodes: impl Iterator<Item = NodeId>) -> String {
 impl Mesh {
     /// Returns whether the first committees can decide the log migration and a round without the `unavailable` devices.
     pub fn can_start_without(&self, unavailable: &NodeSet) -> bool {
-        let (Configuration { council, roots, regions }, lineage) =
+        let (Configuration { council, roots, regions, .. }, lineage) =
             (&**self.get_first_configuration(), &self.get_manifest().lineage);
         let list_available = |members: &[NodeId]| {
             Vec::from_iter(members.iter().copied().filter(|node| !unavailable.contains(*node)))

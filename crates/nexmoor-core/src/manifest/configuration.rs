@@ -1,5 +1,6 @@
 //! Which devices form each committee. The manifest implies the first configuration, and decisions name later ones.
 
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
@@ -92,7 +93,7 @@ impl Sites {
 }
 
 /// All committees of a mesh.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Configuration {
     /// Decides rounds and configurations.
     pub council: Committee,
@@ -100,14 +101,24 @@ pub struct Configuration {
     pub roots: Vec<Committee>,
     /// The sites of each of [`Mesh::get_regions`].
     pub regions: Vec<Sites>,
+    /// The collecting site of each shard that is not a whole region.
+    pub collecting_sites: BTreeMap<ZoneId, Committee>,
 }
 
 static NO_SITES: Sites = Sites(Vec::new());
+static NO_COMMITTEE: Committee = Committee { members: Vec::new(), quorum: 0 };
 
 impl Configuration {
     /// Returns the sites of `region`. There are none if that zone is not a region.
     pub fn get_sites(&self, mesh: &Mesh, region: ZoneId) -> &Sites {
         mesh.find_region_index(region).and_then(|index| self.regions.get(index)).unwrap_or(&NO_SITES)
+    }
+
+    /// Returns the site that collects the records of `shard`. For a whole region, that is its first storing site.
+    /// It has no members if that zone is neither.
+    pub fn get_collecting_site(&self, mesh: &Mesh, shard: ZoneId) -> &Committee {
+        let site = self.collecting_sites.get(&shard).or_else(|| self.get_sites(mesh, shard).0.first());
+        site.unwrap_or(&NO_COMMITTEE)
     }
 
     /// Returns the first region in one of whose sites `node` is a member.
@@ -126,7 +137,8 @@ impl Configuration {
 
     /// Returns every site, every root and the council.
     pub fn list_committees(&self) -> impl Iterator<Item = &Committee> {
-        self.regions.iter().flat_map(|sites| &sites.0).chain(&self.roots).chain([&self.council])
+        let sites = self.regions.iter().flat_map(|sites| &sites.0).chain(self.collecting_sites.values());
+        sites.chain(&self.roots).chain([&self.council])
     }
 
     /// Returns whether `node` is a member of a committee.
@@ -134,7 +146,7 @@ impl Configuration {
         self.list_committees().any(|committee| committee.contains(node))
     }
 
-    /// Returns whether every region has a site, no committee is empty, and every member is in `mesh`.
+    /// Returns whether every region and shard has a site, no committee is empty, and every member is in `mesh`.
     pub fn is_well_formed(&self, mesh: &Mesh) -> bool {
         let is_valid = |committee: &Committee| {
             (1..=committee.members.len()).contains(&committee.quorum.into())
@@ -143,6 +155,7 @@ impl Configuration {
         self.regions.len() == mesh.get_regions().len()
             && !self.roots.is_empty()
             && self.regions.iter().all(|sites| !sites.0.is_empty())
+            && self.collecting_sites.keys().eq(mesh.get_first_configuration().collecting_sites.keys())
             && self.list_committees().all(is_valid)
     }
 }

@@ -129,6 +129,7 @@ impl From<PolicyV1> for Policy {
             weak_nodes: policy.weak_nodes,
             witness_count: policy.witness_count,
             region_size: policy.region_size,
+            shard_size: 0,
             assume_no_corrupt_devices: policy.assume_no_corrupt_devices,
             tolerance: policy.tolerance,
             deadline: policy.deadline,

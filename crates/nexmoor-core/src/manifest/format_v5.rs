@@ -11,14 +11,17 @@ use super::format_v4::FieldsV4;
 use crate::crypto::Digest;
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct FieldsV5 {}
+pub(super) struct FieldsV5 {
+    shard_size: u32,
+}
 
 impl FieldsV5 {
-    pub(super) fn from_manifest(_manifest: &Manifest) -> Self {
-        Self {}
+    pub(super) fn from_manifest(manifest: &Manifest) -> Self {
+        Self { shard_size: manifest.workflow.policy.shard_size }
     }
 
-    pub(super) fn apply_fields(self, manifest: Manifest) -> Manifest {
+    pub(super) fn apply_fields(self, mut manifest: Manifest) -> Manifest {
+        manifest.workflow.policy.shard_size = self.shard_size;
         manifest
     }
 }

@@ -2,6 +2,7 @@
 
 mod acknowledgment_rule;
 mod configuration;
+mod configuration_codec;
 mod delegation;
 mod extent;
 mod format_v1;

@@ -188,6 +188,10 @@ pub struct Policy {
     /// The most devices in a region, for inputs of up to four fields, and proportionally fewer for more.
     /// Larger regions load their sites more and the root less. With 0, each cell has its own sites.
     pub region_size: u32,
+    /// The most devices in a shard, whose records one site collects. A larger cell is a shard too. With 0, as in
+    /// every manifest before format 5, each region is one shard.
+    #[serde(skip)]
+    pub shard_size: u32,
     /// Lets stages settle that cannot be verified against corrupt devices. It is off because one corrupt device can
     /// then make a settled answer wrong. Turn it on only for a custom processor without a check, on a mesh whose
     /// devices are all trusted. See `journal/decisions/processor-trait.md`.
@@ -240,6 +244,7 @@ impl Default for Policy {
             weak_nodes: WeakNodePolicy::default(),
             witness_count: 3,
             region_size: 400,
+            shard_size: 0,
             assume_no_corrupt_devices: false,
             tolerance: 1e-6,
             deadline: Duration::from_secs(30),

@@ -12,7 +12,7 @@ use crate::{LayoutSettings, RadioSettings};
 
 const KEYS: &str = "period, schedule_offset, input_window, min_round_interval, rounds_per_device, absence_timeout, \
     max_input_age, quorum, input_replicas, weak_nodes, witness_count, assume_no_corrupt_devices, tolerance, deadline, \
-    cell_size, zone_fan_out, region_size, rows_in_node_order, [[input]], [[parameter]], [[stage]]";
+    cell_size, zone_fan_out, region_size, shard_size, rows_in_node_order, [[input]], [[parameter]], [[stage]]";
 /// Keeps sums and multiples of durations far from overflow in the agents.
 const MAX_DURATION: Duration = Duration::from_secs(366 * 86_400);
 
@@ -61,6 +61,7 @@ impl Options {
             "input_window" => policy.input_window = convert_duration(&value)?,
             "min_round_interval" => policy.min_round_interval = convert_duration(&value)?,
             "region_size" => policy.region_size = convert_value(value)?,
+            "shard_size" => policy.shard_size = convert_value(value)?,
             "rounds_per_device" => policy.rounds_per_device = convert_value(value)?,
             "absence_timeout" => policy.absence_timeout = convert_optional_duration(&value)?,
             "max_input_age" => policy.max_input_age = convert_optional_duration(&value)?,
