@@ -11,8 +11,22 @@ const COARSEST_NODE_COUNT: usize = 32;
 const START_COUNT: usize = 6;
 /// A refinement pass stops after this many moves without a better score.
 const MAX_MOVES_WITHOUT_GAIN: usize = 40;
-/// The score doubles when one side, relative to its target size, exceeds the other by this fraction.
-const IMBALANCE_SCALE: f64 = 0.8;
+
+/// The expected sizes of a bisection's sides.
+#[derive(Clone, Copy)]
+pub(super) struct Balance {
+    /// The first side's target share of the weight.
+    pub(super) first_fraction: f64,
+    /// The score doubles when one side, relative to its target size, exceeds the other by this fraction.
+    pub(super) imbalance_scale: f64,
+}
+
+impl Balance {
+    /// Returns the balance with which the first side gets half of `part_count` parts, and a small cut comes first.
+    pub(super) fn for_parts(part_count: usize) -> Self {
+        Self { first_fraction: (part_count / 2) as f64 / part_count as f64, imbalance_scale: 0.8 }
+    }
+}
 
 /// A split of a graph with weighted nodes into a first and a second side.
 #[derive(Clone)]
@@ -24,17 +38,11 @@ pub(super) struct Bisection<'a> {
     gains: Vec<i64>,
     cut_weight: i64,
     side_weights: [u64; 2],
-    first_fraction: f64,
+    balance: Balance,
 }
 
 impl<'a> Bisection<'a> {
-    /// `first_fraction` is the first side's target share of the weight.
-    pub(super) fn new(
-        graph: &'a Graph,
-        weights: &'a [u64],
-        is_first: Vec<bool>,
-        first_fraction: f64,
-    ) -> Self {
+    pub(super) fn new(graph: &'a Graph, weights: &'a [u64], is_first: Vec<bool>, balance: Balance) -> Self {
         let (mut gains, mut cut_weight, mut side_weights) = (vec![0; weights.len()], 0, [0; 2]);
         for (first, second, weight) in graph.iterate_edges() {
             let gain = if is_first[first] == is_first[second] { -(weight as i64) } else { weight as i64 };
@@ -43,7 +51,7 @@ impl<'a> Bisection<'a> {
             cut_weight += gain.max(0);
         }
         weights.iter().zip(&is_first).for_each(|(weight, side)| side_weights[usize::from(*side)] += weight);
-        Self { graph, weights, is_first, gains, cut_weight, side_weights, first_fraction }
+        Self { graph, weights, is_first, gains, cut_weight, side_weights, balance }
     }
 
     /// Returns the cut weight, scaled up by the imbalance. It is infinite if a side is empty.
@@ -53,9 +61,10 @@ impl<'a> Bisection<'a> {
 
     fn compute_score_with(&self, cut_weight: i64, first_weight: u64) -> f64 {
         let second_weight = self.side_weights[0] + self.side_weights[1] - first_weight;
-        let first_load = first_weight as f64 / self.first_fraction;
-        let second_load = second_weight as f64 / (1.0 - self.first_fraction);
-        let imbalance = (first_load.max(second_load) / first_load.min(second_load) - 1.0) / IMBALANCE_SCALE;
+        let first_load = first_weight as f64 / self.balance.first_fraction;
+        let second_load = second_weight as f64 / (1.0 - self.balance.first_fraction);
+        let imbalance =
+            (first_load.max(second_load) / first_load.min(second_load) - 1.0) / self.balance.imbalance_scale;
         (cut_weight + 1) as f64 * (1.0 + imbalance * imbalance)
     }
 
@@ -158,9 +167,9 @@ fn match_nodes(graph: &Graph, weights: &[u64], order: &[usize]) -> (Vec<usize>, 
 }
 
 /// Returns whether each node is on the first side. The graph must be connected and have at least two nodes.
-pub(super) fn bisect_graph(graph: &Graph, weights: &[u64], first_fraction: f64, seed: u64) -> Vec<bool> {
+pub(super) fn bisect_graph(graph: &Graph, weights: &[u64], balance: Balance, seed: u64) -> Vec<bool> {
     let refine_sides = |is_first| {
-        let mut bisection = Bisection::new(graph, weights, is_first, first_fraction);
+        let mut bisection = Bisection::new(graph, weights, is_first, balance);
         bisection.refine_cut(|_, _| true);
         bisection
     };
@@ -171,10 +180,10 @@ pub(super) fn bisect_graph(graph: &Graph, weights: &[u64], first_fraction: f64, 
             .iterate_edges()
             .map(|(first, second, weight)| (coarse_nodes[first], coarse_nodes[second], weight));
         let coarse_graph = Graph::from_edges(coarse_weights.len(), edges);
-        let coarse_sides = bisect_graph(&coarse_graph, &coarse_weights, first_fraction, seed);
+        let coarse_sides = bisect_graph(&coarse_graph, &coarse_weights, balance, seed);
         return refine_sides(coarse_nodes.iter().map(|node| coarse_sides[*node]).collect()).is_first;
     }
-    let target_weight = first_fraction * weights.iter().sum::<u64>() as f64;
+    let target_weight = balance.first_fraction * weights.iter().sum::<u64>() as f64;
     let hop_graph = Graph::from_edges(weights.len(), graph.iterate_edges().map(|edge| (edge.0, edge.1, 1)));
     let mut search = Search::new(&hop_graph);
     let grow_side = |start: &usize| {

@@ -4,13 +4,17 @@ use nexmoor_core::manifest::{Setting, StageSpec, Workflow, Zone};
 use nexmoor_core::{NodeId, ZoneId};
 
 use super::LayoutSettings;
-use super::bisect::{Bisection, bisect_graph};
+use super::bisect::{Balance, Bisection, bisect_graph};
 use crate::graph::Graph;
 
 /// How many independent bisections of each part are compared.
 const TRIAL_COUNT: u64 = 4;
 /// A node stays on its side unless a search of this many nodes proves that the side is connected without it.
 const MAX_CONNECTIVITY_VISITS: usize = 48;
+/// The size of a typical region or shard, relative to its limit.
+const TARGET_FILL: f64 = 0.8;
+/// A round waits for its largest region and shard, so their sizes count for more than those of other zones.
+const EVEN_IMBALANCE_SCALE: f64 = 0.25;
 
 /// A connected set of devices.
 struct Part {
@@ -88,12 +92,12 @@ impl Part {
         unreached.is_empty()
     }
 
-    fn bisect_part(&self, first_fraction: f64) -> [Self; 2] {
+    fn bisect_part(&self, balance: Balance) -> [Self; 2] {
         let weights = vec![1; self.nodes.len()];
         let run_trial = |seed| {
-            let mut is_first = bisect_graph(&self.cut_graph, &weights, first_fraction, seed);
+            let mut is_first = bisect_graph(&self.cut_graph, &weights, balance, seed);
             self.connect_sides(&mut is_first);
-            let mut bisection = Bisection::new(&self.cut_graph, &weights, is_first, first_fraction);
+            let mut bisection = Bisection::new(&self.cut_graph, &weights, is_first, balance);
             bisection.refine_cut(|is_first, node| self.can_move(is_first, node));
             bisection
         };
@@ -117,11 +121,66 @@ impl Part {
         if part_count <= 1 {
             return vec![self];
         }
-        let [first, second] = self.bisect_part((part_count / 2) as f64 / part_count as f64);
+        let [first, second] = self.bisect_part(Balance::for_parts(part_count));
         let share = (part_count * first.nodes.len()) as f64 / self.nodes.len() as f64;
         let first_count = (share.round() as usize).clamp(1, part_count - 1);
         first.split(first_count).into_iter().chain(second.split(part_count - first_count)).collect()
     }
+
+    /// Splits the part into parts of even size, with at most `size_limit` devices each.
+    fn split_within(self, size_limit: usize) -> Vec<Self> {
+        if self.nodes.len() <= size_limit {
+            return vec![self];
+        }
+        let balance = Balance::for_parts(count_parts(self.nodes.len(), size_limit));
+        let sides = self.bisect_part(Balance { imbalance_scale: EVEN_IMBALANCE_SCALE, ..balance });
+        sides.into_iter().flat_map(|side| side.split_within(size_limit)).collect()
+    }
+
+    /// Returns the children of the part's zone, each with the most levels below it. A cell has none.
+    fn split_zone(
+        self,
+        max_height: u32,
+        size_limits: &[usize],
+        settings: LayoutSettings,
+    ) -> Vec<(Self, u32)> {
+        let node_count = self.nodes.len();
+        let (children, height) = match size_limits.iter().find(|limit| node_count > **limit) {
+            Some(&limit) => {
+                match choose_fan_out(count_parts(node_count, limit), u32::MAX, settings.fan_out) {
+                    (1, _) => (self.split_within(limit), u32::MAX),
+                    (_, child_count) => (self.split(child_count), u32::MAX),
+                }
+            }
+            None => match choose_shape(node_count, max_height, settings) {
+                (0, _) => return Vec::new(),
+                (height, child_count) => (self.split(child_count), height - 1),
+            },
+        };
+        children.into_iter().map(|child| (child, height)).collect()
+    }
+}
+
+/// Returns the number of parts that leaves room for uneven sizes below `size_limit`, which `node_count` exceeds.
+fn count_parts(node_count: usize, size_limit: usize) -> usize {
+    ((node_count as f64 / (TARGET_FILL * size_limit as f64)).round() as usize).max(2)
+}
+
+/// Returns the most devices in a region and in a shard, unless every region is one shard.
+fn list_size_limits(workflow: &Workflow, settings: LayoutSettings) -> Vec<usize> {
+    let (region_limit, shard_limit) = (workflow.get_region_limit(), workflow.policy.shard_size as usize);
+    let shard_limit =
+        Some(shard_limit).filter(|limit| *limit > 0).map(|limit| limit.max(2 * settings.cell_size));
+    shard_limit.filter(|limit| *limit < region_limit).map_or(Vec::new(), |limit| vec![region_limit, limit])
+}
+
+/// Returns the height of a tree with `leaf_count` leaves, and the number of its root's children.
+fn choose_fan_out(leaf_count: usize, max_height: u32, fan_out: usize) -> (u32, usize) {
+    let height =
+        (1..max_height).find(|height| 2 * fan_out.pow(*height) >= leaf_count).unwrap_or(max_height.max(1));
+    let child_count =
+        (2..2 * fan_out).find(|count| (*count as f64 + 0.5).powi(height as i32) >= leaf_count as f64);
+    (height, child_count.unwrap_or(2 * fan_out))
 }
 
 /// Returns the number of levels below a zone of `node_count` devices, and its number of children.
@@ -133,12 +192,7 @@ fn choose_shape(node_count: usize, max_height: u32, settings: LayoutSettings) ->
     if node_count <= max_cell_size {
         return (0, 0);
     }
-    let cell_count = (node_count + cell_size / 2) / cell_size;
-    let height =
-        (1..max_height).find(|height| 2 * fan_out.pow(*height) >= cell_count).unwrap_or(max_height.max(1));
-    let child_count =
-        (2..2 * fan_out).find(|count| (*count as f64 + 0.5).powi(height as i32) >= cell_count as f64);
-    (height, child_count.unwrap_or(2 * fan_out))
+    choose_fan_out((node_count + cell_size / 2) / cell_size, max_height, fan_out)
 }
 
 /// Returns the zones in breadth-first order, without anchors. `radio_graph` must be connected.
@@ -153,17 +207,14 @@ pub(super) fn partition_mesh(
         cut_graph: build_cut_graph(radio_graph, workflow),
     };
     let mut queue = std::collections::VecDeque::from([(root, u32::MAX)]);
-    let mut zones = Vec::new();
+    let (mut zones, size_limits) = (Vec::new(), list_size_limits(workflow, settings));
     while let Some((part, max_height)) = queue.pop_front() {
-        let mut zone = Zone::default();
-        match choose_shape(part.nodes.len(), max_height, settings) {
-            (0, _) => zone.members = part.nodes.iter().map(|node| NodeId(*node as u32)).collect(),
-            (height, child_count) => {
-                for child in part.split(child_count) {
-                    queue.push_back((child, height - 1));
-                    zone.children.push(ZoneId((zones.len() + queue.len()) as u32));
-                }
-            }
+        let mut zone =
+            Zone { members: part.nodes.iter().map(|node| NodeId(*node as u32)).collect(), ..Zone::default() };
+        for child in part.split_zone(max_height, &size_limits, settings) {
+            queue.push_back(child);
+            zone.members = Vec::new();
+            zone.children.push(ZoneId((zones.len() + queue.len()) as u32));
         }
         zones.push(zone);
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use nexmoor_core::manifest::SparseMatrix;
 
-use super::bisect::bisect_graph;
+use super::bisect::{Balance, bisect_graph};
 use crate::graph::Graph;
 
 /// Links that follow couplings are added up to this many neighbors.
@@ -68,8 +68,7 @@ fn split_rows(couplings: &Graph, rows: Vec<usize>, device_count: usize, parts: &
     let components = subgraph.find_components(|_| true);
     let bridges = components.windows(2).map(|pair| (pair[0][0], pair[1][0], 1));
     let connected = Graph::from_edges(rows.len(), subgraph.iterate_edges().chain(bridges));
-    let is_first =
-        bisect_graph(&connected, &vec![1; rows.len()], (device_count / 2) as f64 / device_count as f64, 0);
+    let is_first = bisect_graph(&connected, &vec![1; rows.len()], Balance::for_parts(device_count), 0);
     let select_rows = |side: bool| -> Vec<usize> {
         rows.iter().zip(&is_first).filter(|(_, is_first)| **is_first == side).map(|(row, _)| *row).collect()
     };
