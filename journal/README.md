@@ -82,6 +82,7 @@ The [manual](../README.md#documentation) describes the present.
 | How is a run judged? | [history-checker](decisions/history-checker.md), [audit](decisions/audit.md) |
 | How are faults found? | [fault-search](decisions/fault-search.md), [endurance](decisions/endurance.md), [protocol-review](decisions/protocol-review.md), [library-assumptions](decisions/library-assumptions.md) |
 | What did a late answer wait for? | [named-timers](decisions/named-timers.md) |
+| How is a round's critical path traced? | [round-account](decisions/round-account.md) |
 | Does a test exercise its fault, on any random stream? | [scripted-edits](decisions/scripted-edits.md), [marginal-tests](decisions/marginal-tests.md), [marginal-tests-of-the-round](decisions/marginal-tests-of-the-round.md) |
 
 ## Replaced designs

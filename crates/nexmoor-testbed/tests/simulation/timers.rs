@@ -32,6 +32,31 @@ fn tracing_changes_no_event() {
 }
 
 #[test]
+fn the_account_of_a_cycle_leads_from_the_window_to_the_last_answer_and_changes_no_event() {
+    let scenario = create_scenario().add_readings(1, |index| vec![f64::from(index) + 1.0]);
+    let [(plain_events, _), (events, account)] = [false, true].map(|traces_rounds| {
+        let options = SimulationOptions { traces_rounds, ..SimulationOptions::new(1) };
+        let mut simulation = Simulation::with_options(&scenario, options).unwrap();
+        simulation.run_until(120.0);
+        let events = simulation.take_history();
+        let account = simulation.take_round_account(&scenario, 1, &events);
+        (events, account)
+    });
+    assert_eq!(plain_events, events);
+    let binding_round = account.rounds.values().find(|round| round.is_binding).unwrap();
+    assert_eq!(binding_round.settled_count, scenario.get_node_count());
+    let path = &account.critical_path;
+    assert!(
+        path[0].time_s < 0.001 && path.is_sorted_by(|first, second| first.time_s <= second.time_s),
+        "{account}"
+    );
+    assert_eq!(path.last().map(|step| step.time_s), binding_round.settle_s.map(|settle_s| settle_s.max));
+    assert!(
+        account.steps.iter().any(|step| step.kind == "Record") && account.mesh_messages.contains_key("Hello")
+    );
+}
+
+#[test]
 fn the_trace_has_each_expiry_once_across_a_restart_and_a_switch() {
     let (scenario, node) = (create_scenario().add_fault(FaultKind::Crash, [3], 20.0, 30.0), NodeId(3));
     let mut simulation = start_simulation(&scenario, true);

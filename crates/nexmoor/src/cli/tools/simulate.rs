@@ -13,7 +13,9 @@ use nexmoor_testbed::check::{
     CheckOptions, OnTimeCounts, OnTimeShares, check_history, is_irrigation_workflow,
 };
 use nexmoor_testbed::history::{HistoryEvent, HistoryFormat};
-use nexmoor_testbed::simulator::{CycleSummary, MessageCounts, Simulation, SimulationOptions, TimerExpiry};
+use nexmoor_testbed::simulator::{
+    CycleSummary, MessageCounts, RoundAccount, Simulation, SimulationOptions, TimerExpiry,
+};
 use serde::Serialize;
 
 use super::input_files::InputArguments;
@@ -49,6 +51,9 @@ pub(super) struct Arguments {
     /// Also print each expiry of an agent's timer, with its time and device
     #[arg(long)]
     timers: bool,
+    /// Also print each cycle's rounds, the times of their steps, the critical path, and the bytes by kind
+    #[arg(long)]
+    trace_rounds: bool,
 }
 
 #[derive(Serialize)]
@@ -64,6 +69,8 @@ struct CycleReport {
     summary: CycleSummary,
     #[serde(skip_serializing_if = "MessageCounts::is_empty")]
     messages: MessageCounts,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    account: Option<RoundAccount>,
 }
 
 #[derive(Default, Serialize)]
@@ -109,6 +116,7 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
         panics_on_violation: false,
         counts_messages: arguments.messages,
         traces_timers: arguments.timers,
+        traces_rounds: arguments.trace_rounds,
         has_waiting_clients: true,
         ..SimulationOptions::new(arguments.seed)
     };
@@ -147,11 +155,13 @@ pub(super) fn run_command(arguments: Arguments, context: &Context) -> anyhow::Re
             result.and_then(|()| file.flush()).with_context(describe_history)?;
         }
         let summary = CycleSummary::compute(&scenario, simulation.get_mesh(), arguments.seed, cycle, &events);
+        let account =
+            arguments.trace_rounds.then(|| simulation.take_round_account(&scenario, cycle, &events));
         on_time_counts.push(summary.on_time);
         let is_partial =
             |event: &HistoryEvent| matches!(event, HistoryEvent::Answer(answer) if !answer.is_settled());
         checked_events.extend(events.into_iter().filter(|event| is_checkable && !is_partial(event)));
-        let report = CycleReport { summary, messages: simulation.take_message_counts() };
+        let report = CycleReport { summary, messages: simulation.take_message_counts(), account };
         progress
             .suspend(|| context.print_result(&report, || format_cycle(&report, scenario.get_node_count())))?;
     }
@@ -191,7 +201,7 @@ fn summarize_run(simulation: &Simulation) -> RunReport {
     report
 }
 
-fn format_cycle(CycleReport { summary, messages }: &CycleReport, device_count: usize) -> String {
+fn format_cycle(CycleReport { summary, messages, account }: &CycleReport, device_count: usize) -> String {
     let CycleSummary { cycle, honest_count, quiet_s, round_count, .. } = summary;
     let mut text = format!(
         "cycle {cycle}: {honest_count} honest devices, quiet from {quiet_s:.2} s, rounds: {round_count}\n"
@@ -235,7 +245,7 @@ fn format_cycle(CycleReport { summary, messages }: &CycleReport, device_count: u
             "    {kind:<38} {byte_count:9.0} bytes in {message_count:7.1} messages per device"
         );
     }
-    text
+    text + &account.as_ref().map(ToString::to_string).unwrap_or_default()
 }
 
 fn format_run(report: &RunReport) -> String {

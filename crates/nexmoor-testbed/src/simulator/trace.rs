@@ -1,0 +1,114 @@
+//! What each device sends, receives and waits for, from which a [`RoundAccount`](super::RoundAccount) is computed.
+//!
+//! A kind's name is derived from the variant of its message, so a new variant needs no change here.
+
+use std::collections::BTreeMap;
+
+use nexmoor_core::crypto::{Digest, decode_value, encode_value};
+use nexmoor_core::metering::run_unmetered;
+use nexmoor_core::wire::{Fragment, Item, Message};
+use nexmoor_core::{Event, Mesh, NodeId, Round};
+
+use super::messages::{describe_item, describe_kind};
+
+/// Identifies an item at its source and at its targets.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct ItemId(u64);
+
+impl ItemId {
+    fn compute(item: &Item) -> Self {
+        Self(run_unmetered(|| Digest::compute("traced item", item)).to_short())
+    }
+}
+
+/// A message that an agent has handed to one link.
+pub(super) struct Transmission {
+    pub kind: String,
+    pub byte_count: usize,
+    /// Set if the device is the source of a routed item.
+    pub own_item: Option<ItemId>,
+    /// Set until [`resolve_fragments`] has found the kind.
+    fragment: Option<Box<Fragment>>,
+}
+
+impl Transmission {
+    pub fn new(mesh: &Mesh, message: &Message) -> Self {
+        let envelope = if let Message::Routed(envelope) = message { Some(envelope) } else { None };
+        let own_envelope = envelope.filter(|envelope| envelope.trail.is_empty());
+        let fragment = match envelope.map(|envelope| &envelope.item) {
+            Some(Item::Fragment(fragment)) => Some(Box::new(fragment.clone())),
+            _ => None,
+        };
+        Self {
+            kind: describe_kind(message),
+            byte_count: message.encode(mesh).len(),
+            own_item: own_envelope.map(|envelope| ItemId::compute(&envelope.item)),
+            fragment,
+        }
+    }
+}
+
+/// A whole item that has reached one of its targets over the radio.
+pub(super) struct Arrival {
+    pub kind: String,
+    pub item: ItemId,
+    pub source: NodeId,
+    pub hop_count: usize,
+    pub byte_count: usize,
+}
+
+pub(super) enum TraceEvent {
+    Transmission(Transmission),
+    Arrival(Arrival),
+    /// The expiry of a timer, or a submission.
+    LocalCause(String),
+    Proposal(Round),
+}
+
+impl TraceEvent {
+    /// Returns the trace's form of an agent's `event`, if it has one.
+    pub fn from_event(event: &Event) -> Option<Self> {
+        Some(match event {
+            Event::ItemArrived { source, hop_count, is_repetition, item } => Self::Arrival(Arrival {
+                kind: describe_item(item, *is_repetition),
+                item: ItemId::compute(item),
+                source: *source,
+                hop_count: *hop_count,
+                byte_count: encode_value(item).len(),
+            }),
+            Event::TimerExpired(timer) => Self::LocalCause(format!("timer {timer:?}")),
+            Event::Submission { receipt: nexmoor_core::agent::Receipt::Stored, .. } => {
+                Self::LocalCause("submission stored".into())
+            }
+            Event::RoundProposed { round, .. } => Self::Proposal(*round),
+            _ => return None,
+        })
+    }
+}
+
+/// The events of one device with their times, in causal order.
+pub(super) type DeviceTrace = Vec<(f64, TraceEvent)>;
+
+/// Gives each relayed fragment the kind of its item, if the traces hold all of that item's fragments.
+pub(super) fn resolve_fragments(traces: &mut [DeviceTrace]) {
+    let mut slices = BTreeMap::<_, BTreeMap<_, _>>::new();
+    let mut kinds = Vec::new();
+    for (_, event) in traces.iter_mut().flatten() {
+        if let TraceEvent::Transmission(Transmission { kind, fragment, .. }) = event
+            && let Some(fragment) = fragment.take()
+        {
+            slices.entry(fragment.id).or_default().insert(fragment.index, fragment.bytes);
+            kinds.push((fragment.id, kind));
+        }
+    }
+    let describe_slices = |(id, slices): (_, BTreeMap<_, Vec<u8>>)| {
+        let item: Item = decode_value(&Vec::from_iter(slices.into_values().flatten()))?;
+        Some((id, describe_item(&item, false)))
+    };
+    let names = BTreeMap::from_iter(slices.into_iter().filter_map(describe_slices));
+    for (id, kind) in kinds {
+        if let Some(name) = names.get(&id) {
+            *kind = kind.replace("Fragment", name);
+        }
+    }
+}
