@@ -8,6 +8,7 @@ use std::sync::Arc;
 use nexmoor_core::crypto::{DeviceKeys, SigningKey};
 use nexmoor_core::manifest::{Device, Lineage, MAX_CHUNK_BYTES, SignedManifest, Zone};
 use nexmoor_core::stage::{Algorithm, Registry, SettingError, StageCost};
+use nexmoor_core::wire::{Certificate, Signatures, Statement};
 use nexmoor_core::{Manifest, Mesh, NodeId};
 
 use crate::deployment::check_device_count;
@@ -42,6 +43,16 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Returns `content` with the signatures of `signers`, for tests. Panics unless the plan has every device's keys.
+    pub fn certify_statement<T: Statement>(&self, content: T, signers: &[NodeId]) -> Arc<Certificate<T>> {
+        let digest = content.get_digest(&self.mesh);
+        let shares = signers
+            .iter()
+            .map(|node| Signatures::sign(*node, &self.device_keys[node.to_index()].to_signing_key(), digest));
+        let signatures = shares.fold(Signatures::default(), |sum, share| sum.merge(&share).unwrap_or(sum));
+        Arc::new(Certificate { content, signatures })
+    }
+
     /// Returns each of `device_keys` with its device.
     pub fn list_device_keys(&self) -> impl Iterator<Item = (&Device, &DeviceKeys)> {
         let secrets: HashMap<_, _> =

@@ -96,7 +96,7 @@ fn a_relay_does_not_expand_a_table() {
     let plan = create_plan();
     let reply = LogMigrationReply::Derivation(Arc::new(Certificate {
         content: Derivation { plan: Digest::default(), table: Digest::default() },
-        signatures: Vec::new(),
+        signatures: Default::default(),
     }));
     let message = build_message(vec![HAS_CHILD, 1 | IS_TARGET], Item::LogMigration(reply.clone()));
     let mut prefix = message.encode(&plan.mesh);

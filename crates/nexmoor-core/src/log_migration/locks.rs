@@ -26,7 +26,7 @@ fn verify_ballot(
     let listed_keys = environment.mesh.get_manifest().devices.iter().map(|device| &device.signing_key);
     let signers = log.index.council.iter().filter(|(member, prefix)| {
         let key = council_keys.iter().chain(listed_keys.clone()).find(|key| key.starts_with(prefix));
-        let signature = signatures.iter().find(|(signer, _)| signer == member);
+        let signature = signatures.individual.iter().find(|(signer, _)| signer == member);
         key.zip(signature).is_some_and(|(key, (_, signature))| {
             environment.verifier.verify_signature(key, digest, signature)
         })

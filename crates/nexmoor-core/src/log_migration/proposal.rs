@@ -25,7 +25,7 @@ const MAX_REPORT_BYTES: usize = 16_000;
 
 /// Returns the index of the one of `sites` that has signed `certificate`, without verifying the signatures.
 pub(super) fn find_signing_site(sites: &Sites, certificate: &DerivationCertificate) -> Option<usize> {
-    sites.find_index(certificate.signatures.first()?.0)
+    sites.find_index(certificate.signatures.get_first_signer()?)
 }
 
 pub(super) fn verify_derivation(

@@ -6,8 +6,8 @@ use core::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-use super::signed::verify_device;
-use crate::crypto::{Digest, Signature, Verifier};
+use super::Signatures;
+use crate::crypto::{Digest, Verifier};
 use crate::manifest::Committee;
 use crate::{Mesh, NodeId};
 
@@ -20,17 +20,6 @@ pub trait Statement: Serialize {
     fn get_digest(&self, mesh: &Mesh) -> Digest {
         Digest::compute(Self::DOMAIN, &(mesh.get_digest(), self))
     }
-}
-
-/// One member's signature on a statement, sent to the device that asked for it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Vote {
-    /// The prefix of the statement's digest.
-    pub statement: [u8; 4],
-    /// The member.
-    pub signer: NodeId,
-    /// Its signature on the whole digest.
-    pub signature: Signature,
 }
 
 /// Whose signatures make a certificate.
@@ -98,22 +87,7 @@ impl Threshold {
                 || mesh.get_node_count() <= 2
                 || find_pair(mesh, signers).is_some())
     }
-
-    /// Returns the fewest of the verified `votes` that meet the threshold, ascending by signer.
-    pub(crate) fn select_signatures(&self, mesh: &Mesh, votes: &[(NodeId, Signature)]) -> Option<Signatures> {
-        let signers: Vec<NodeId> = votes.iter().map(|(signer, _)| *signer).collect();
-        self.is_met(mesh, &signers).then_some(())?;
-        let pair = find_pair(mesh, &signers).unwrap_or_default();
-        let mut indexes: Vec<usize> = (0..votes.len()).collect();
-        indexes.sort_by_key(|index| !pair.contains(index));
-        indexes.truncate(self.count);
-        indexes.sort_by_key(|index| signers[*index]);
-        Some(indexes.into_iter().map(|index| votes[index]).collect())
-    }
 }
-
-/// The signatures of a certificate, ascending by signer.
-pub type Signatures = Vec<(NodeId, Signature)>;
 
 /// A statement with signatures that have not been verified.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,16 +110,13 @@ impl<T: Statement> Certified<T> {
         threshold: &Threshold,
         certificate: &Arc<Certificate<T>>,
     ) -> Option<Self> {
-        let signers: Vec<NodeId> = certificate.signatures.iter().map(|(signer, _)| *signer).collect();
-        (signers.is_sorted_by(|a, b| a < b) && threshold.is_met(mesh, &signers)).then_some(())?;
-        let digest = certificate.content.get_digest(mesh);
-        let mut signatures = certificate.signatures.iter();
-        signatures
-            .all(|(signer, signature)| verify_device(mesh, verifier, *signer, digest, signature))
-            .then(|| Self(certificate.clone()))
+        let Certificate { content, signatures } = &**certificate;
+        (threshold.is_met(mesh, &signatures.list_signers())
+            && signatures.verify(mesh, verifier, content.get_digest(mesh)))
+        .then(|| Self(certificate.clone()))
     }
 
-    /// Joins `content` with signatures that the transport has verified against its digest.
+    /// Joins `content` with signatures that a [`VoteCollector`](super::VoteCollector) has verified against its digest.
     pub(crate) fn from_votes(content: T, signatures: Signatures) -> Self {
         Self(Arc::new(Certificate { content, signatures }))
     }

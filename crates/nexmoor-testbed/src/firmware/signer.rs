@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use nexmoor_core::crypto::{Digest, SigningKey, sign_digest};
 use nexmoor_core::wire::{
-    Certificate, Envelope, Item, Message, Request, RequestBody, Signable, Signed, Statement,
+    Certificate, Envelope, Item, Message, Request, RequestBody, Signable, Signatures, Signed, Statement,
 };
 use nexmoor_core::{Mesh, NodeId};
 use serde::de::DeserializeOwned;
@@ -26,6 +26,11 @@ impl Signer {
 
     pub fn sign_request(&self, statement: Digest, body: RequestBody) -> Item {
         Item::Request(self.sign_value(Request { author: self.node, statement, body }).into())
+    }
+
+    /// Returns this device's signature on `digest`, attributed to `signer`.
+    pub fn sign_share(&self, signer: NodeId, digest: Digest) -> Signatures {
+        Signatures::sign(signer, &self.key, digest)
     }
 
     fn renew_signature<T: Signable>(&self, signed: &mut Signed<T>) {
@@ -61,7 +66,7 @@ impl Signer {
         alter_reals(content, |real| real * factor);
         let digest = content.get_digest(&self.mesh);
         let keys = self.accomplices.iter().map(|(node, key)| (*node, key)).chain([(self.node, &self.key)]);
-        *signatures = keys.map(|(node, key)| (node, sign_digest(key, digest))).collect();
-        signatures.sort_by_key(|(node, _)| *node);
+        let shares = keys.map(|(node, key)| Signatures::sign(node, key, digest));
+        *signatures = shares.fold(Signatures::default(), |sum, share| sum.merge(&share).unwrap_or(sum));
     }
 }

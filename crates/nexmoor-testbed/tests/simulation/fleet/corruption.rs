@@ -21,7 +21,7 @@ type Rewrite = fn(&Mesh, &SigningKey, &Item) -> Option<Item>;
 #[derive(Default)]
 struct Transcript {
     forgeries: Vec<Item>,
-    voted_statements: Vec<[u8; 4]>,
+    voted_statements: Vec<[u8; 3]>,
 }
 
 struct LogMigrationFirmware {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use nexmoor_core::crypto::{SoftwareVerifier, sign_digest};
-use nexmoor_core::wire::{Certificate, Certified, Endorsement, Proposal, Statement, Threshold};
+use nexmoor_core::wire::{Certificate, Certified, Endorsement, Proposal, Signatures, Statement, Threshold};
 use nexmoor_core::{NodeId, Round};
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::simulator::Simulation;
@@ -25,7 +25,7 @@ fn a_certificate_needs_distinct_members_with_a_common_neighbor_and_one_content()
         };
         let certificate = Certificate {
             content: endorse_round(round),
-            signatures: signers.iter().map(sign_vote).collect(),
+            signatures: Signatures { individual: signers.iter().map(sign_vote).collect() },
         };
         Certified::verify(mesh, &SoftwareVerifier, &threshold, &Arc::new(certificate)).is_some()
     };

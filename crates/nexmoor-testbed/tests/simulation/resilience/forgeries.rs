@@ -3,8 +3,8 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
-use nexmoor_core::crypto::{Digest, sign_digest};
-use nexmoor_core::wire::{Certificate, Item, Message, Outcome, Statement};
+use nexmoor_core::crypto::Digest;
+use nexmoor_core::wire::{Certificate, Item, Message, Outcome, Signatures, Statement};
 use nexmoor_core::{NodeId, Reason, Round};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind};
@@ -24,11 +24,10 @@ fn create_certifier<T: Statement>(
     signers: &[NodeId],
 ) -> impl Fn(T) -> Arc<Certificate<T>> + use<T> {
     let (mesh, keys) = (simulation.get_mesh().clone(), &simulation.get_plan().device_keys);
-    let mut keys = Vec::from_iter(signers.iter().map(|node| (*node, keys[node.to_index()].to_signing_key())));
-    keys.sort_by_key(|(node, _)| *node);
+    let keys = Vec::from_iter(signers.iter().map(|node| (*node, keys[node.to_index()].to_signing_key())));
     move |content| {
-        let signatures =
-            keys.iter().map(|(node, key)| (*node, sign_digest(key, content.get_digest(&mesh)))).collect();
+        let shares = keys.iter().map(|(node, key)| Signatures::sign(*node, key, content.get_digest(&mesh)));
+        let signatures = shares.reduce(|sum, share| sum.merge(&share).unwrap()).unwrap();
         Arc::new(Certificate { content, signatures })
     }
 }

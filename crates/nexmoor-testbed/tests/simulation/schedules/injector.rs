@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use nexmoor_core::command::{Assignment, OperatorCommand};
-use nexmoor_core::crypto::{Digest, sign_digest};
+use nexmoor_core::crypto::Digest;
 use nexmoor_core::wire::{
     Certificate, Envelope, Item, Message, RecordVersion, Request, RequestBody, Signable, Signed, Statement,
 };
@@ -19,15 +19,7 @@ pub fn certify_statement<T: Statement>(
     content: T,
     signers: &[NodeId],
 ) -> Arc<Certificate<T>> {
-    let (plan, mut signers) = (simulation.get_plan(), signers.to_vec());
-    signers.sort();
-    let sign = |node: NodeId| {
-        (
-            node,
-            sign_digest(&plan.device_keys[node.to_index()].to_signing_key(), content.get_digest(&plan.mesh)),
-        )
-    };
-    Arc::new(Certificate { signatures: signers.into_iter().map(sign).collect(), content })
+    simulation.get_plan().certify_statement(content, signers)
 }
 
 #[derive(Clone)]
