@@ -12,7 +12,7 @@ use nexmoor_core::manifest::StageSpec;
 use nexmoor_core::metering::{Work, record_work};
 use nexmoor_core::stage::{
     Algorithm, Context, Estimate, Forecast, Iteration, IterationStart, Member, Payload, Query, Reduction,
-    Sample, StageError, Step, Survey, Update,
+    Sample, Speculation, StageError, Step, Survey, Update,
 };
 use nexmoor_core::{Mesh, NodeId, Reason, Round, Version, ZoneId};
 
@@ -115,6 +115,14 @@ struct MonitoredAlgorithm {
 impl Algorithm for MonitoredAlgorithm {
     fn get_survey(&self) -> Option<&dyn Survey> {
         self.inner.get_survey()
+    }
+
+    fn get_speculation(&self) -> Option<&dyn Speculation> {
+        self.inner.get_speculation()
+    }
+
+    fn has_common_value(&self) -> bool {
+        self.inner.has_common_value()
     }
 
     fn is_verifiable(&self) -> bool {

@@ -24,6 +24,15 @@ pub struct Workflow {
 }
 
 impl Workflow {
+    /// Returns the value of each parameter in `states`, or its default.
+    pub(crate) fn resolve_parameters(&self, states: &[crate::wire::ParameterState]) -> Vec<Option<f64>> {
+        let resolve_parameter = |(index, field): (usize, &ParameterField)| {
+            let state = states.get(index).copied().unwrap_or_default();
+            state.get_value().or(field.default.filter(|_| !state.is_unknown()))
+        };
+        self.parameters.iter().enumerate().map(resolve_parameter).collect()
+    }
+
     /// Returns whether another stage reads the values of `spec`.
     pub fn has_downstream(&self, spec: &StageSpec) -> bool {
         let mut upstream = self.stages.iter().flat_map(StageSpec::get_upstream_indexes);

@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 use crate::environment::Environment;
 use crate::ids::collect_unique_ids;
 use crate::manifest::Workflow;
-use crate::stage::{Context, Estimate, Member, Payload, Settled, StageError, sanitize_result};
+use crate::stage::{Conclusion, Context, Estimate, Member, Payload, Settled, StageError, sanitize_result};
 use crate::time::Duration;
 use crate::wire::{Phase, RoundHeader, StageState};
 use crate::{Mesh, NodeId, Reason, ZoneId};
@@ -25,21 +25,18 @@ pub(crate) struct Evaluator {
     /// The excluded and suspended devices, ascending.
     pub inactive: Vec<NodeId>,
     pub stages: Vec<StageState>,
+    /// The latest conclusion of each stage that speculates. Only committee members hold them.
+    pub conclusions: Vec<Option<Conclusion>>,
     /// By stage index and cell, for the finished stages that have details.
     pub cell_results: BTreeMap<(usize, ZoneId), Result<Payload, StageError>>,
 }
 
 impl Evaluator {
     pub fn new(mesh: &Mesh, header: Arc<RoundHeader>) -> Self {
-        let fields = mesh.get_manifest().workflow.parameters.iter().enumerate();
         let inactive = header.membership.excluded.iter().chain(header.membership.suspended.iter());
         Self {
-            parameters: fields
-                .map(|(index, field)| {
-                    let state = header.parameters.get(index).copied().unwrap_or_default();
-                    state.get_value().or(field.default.filter(|_| !state.is_unknown()))
-                })
-                .collect(),
+            parameters: mesh.get_manifest().workflow.resolve_parameters(&header.parameters),
+            conclusions: Vec::new(),
             inactive: collect_unique_ids(inactive),
             stages: Vec::new(),
             cell_results: BTreeMap::new(),

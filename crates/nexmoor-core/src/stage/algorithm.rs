@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Context, Forecast, Iteration, IterationPlan, IterationStart, Member};
+use super::{Context, Forecast, Iteration, IterationPlan, IterationStart, Member, Speculation};
 use crate::manifest::StageSpec;
 use crate::{Mesh, NodeId, Reason, ZoneId};
 
@@ -146,6 +146,16 @@ pub trait Algorithm: Send + Sync {
     /// Returns this stage's pre-aggregation.
     fn get_survey(&self) -> Option<&dyn Survey> {
         None
+    }
+
+    /// Returns this stage's speculation, with which it may finish without a phase.
+    fn get_speculation(&self) -> Option<&dyn Speculation> {
+        None
+    }
+
+    /// Returns whether the stage is done after its pre-aggregation, with the same value at every device.
+    fn has_common_value(&self) -> bool {
+        false
     }
 
     /// Returns whether a corrupt device is unable to change the result. If not, the answer is settled only

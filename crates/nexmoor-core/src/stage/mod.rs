@@ -12,6 +12,7 @@ mod processor;
 mod reducer;
 mod registry;
 mod settings;
+mod speculation;
 
 pub(crate) use self::algorithm::sanitize_result;
 pub use self::algorithm::{Algorithm, Estimate, Payload, Query, Reduction, StageError, Step, Survey};
@@ -27,3 +28,6 @@ pub use self::processor::{
 pub use self::reducer::{Outcome, Reducer};
 pub use self::registry::{Factory, Preparation, Registry, SettingError, StageCost};
 pub use self::settings::Settings;
+pub use self::speculation::{
+    Conclusion, Expansion, InputSample, Resolution, SpeculatedTerms, Speculation, Verdict,
+};

@@ -107,6 +107,12 @@ pub trait Reducer: Send + Sync + 'static {
         false
     }
 
+    /// Returns whether the reducer needs one phase, and `evaluate` ignores its `member`. If that phase is a
+    /// pre-aggregation, the stages that read this one can [speculate](super::Speculation).
+    fn has_common_value(&self) -> bool {
+        false
+    }
+
     /// Returns a pre-aggregation, whose result `begin` receives.
     fn get_survey(&self) -> Option<&dyn Survey> {
         None
@@ -235,6 +241,10 @@ impl<R: Reducer> Survey for Adapter<R> {
 impl<R: Reducer> Algorithm for Adapter<R> {
     fn get_survey(&self) -> Option<&dyn Survey> {
         if self.is_in_census { Some(self) } else { self.reducer.get_survey() }
+    }
+
+    fn has_common_value(&self) -> bool {
+        self.is_in_census && self.reducer.allows_pre_aggregation() && self.reducer.has_common_value()
     }
 
     fn begin(&self, context: &Context<'_>, survey: Option<&Payload>) -> Result<Step, StageError> {

@@ -21,7 +21,7 @@ pub use self::boot::{BootState, HeldInput};
 pub use self::dating::BatchClock;
 pub use self::entry::{Entry, EntryInput};
 pub use self::store::TableStore;
-pub(crate) use self::summary::{compute_summary, get_counted_values, merge_surveys};
+pub(crate) use self::summary::{compute_summary, get_counted_values, merge_surveys, reduce_inputs};
 
 /// One entry for each device of a region, in the order of [`Mesh::get_zone_nodes`].
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,9 +5,12 @@ use alloc::vec::Vec;
 use crate::crypto::Digest;
 use crate::environment::Environment;
 use crate::input::validate_input;
+use crate::speculation::speculate_region;
 use crate::stage::{Context, Member, Payload, StageError, sanitize_result};
 use crate::table::{Entry, Table};
-use crate::wire::{BatchHeader, InputClock, Membership, NodeSet, Summary, SummaryQuery};
+use crate::wire::{
+    BatchHeader, Guess, InputClock, Membership, NodeSet, RegionSpeculation, Summary, SummaryQuery, Surveys,
+};
 use crate::{Mesh, NodeId, ZoneId};
 
 /// Returns the values of `node` that a round counts, given who is excluded and suspended and the time of the read with the round's clock.
@@ -45,6 +48,24 @@ pub(crate) fn merge_surveys(
         survey.merge(&Context::for_survey(&environment.mesh), &terms.iter().collect::<Vec<_>>())
     };
     Some(sanitize_result(terms.and_then(merge), Payload::is_valid))
+}
+
+/// Returns the pre-aggregations and the speculated reductions of `members`, which are all devices of `region`.
+pub(crate) fn reduce_inputs(
+    environment: &Environment,
+    guess: &Guess,
+    region: ZoneId,
+    members: &[Member<'_>],
+) -> (Surveys, RegionSpeculation) {
+    let (context, speculation) =
+        (Context::for_survey(&environment.mesh), speculate_region(environment, guess, region, members));
+    let compute_survey = |index: usize| {
+        let survey =
+            environment.stages[index].get_survey().filter(|_| !speculation.replaces_survey(index))?;
+        let contributors = members.iter().filter(|member| member.input.is_some());
+        merge_surveys(environment, index, contributors.map(|member| survey.map(&context, member)))
+    };
+    ((0..environment.stages.len()).map(compute_survey).collect(), speculation)
 }
 
 fn classify_devices(mesh: &Mesh, region: ZoneId, table: &Table, query: &SummaryQuery) -> Membership {
@@ -94,27 +115,20 @@ pub(crate) fn compute_summary(
     let mut membership = classify_devices(mesh, region, table, query);
     let entries = mesh.get_zone_nodes(region).iter().zip(table.get_entries());
     let build_member = |(node, entry): (&NodeId, _)| {
-        let values = get_counted_values(mesh, &membership, (read_s, clock), *node, entry)?;
-        Some(Member { node: *node, input: Some(values), upstream: Vec::new() })
+        let input = get_counted_values(mesh, &membership, (read_s, clock), *node, entry);
+        Member { node: *node, input, upstream: Vec::new() }
     };
     let polled = entries.clone().filter(|(node, _)| {
         mesh.get_policy().input_replicas == 0
             && ![&membership.excluded, &membership.suspended].iter().any(|set| set.contains(**node))
     });
     let polled_s = polled.map(|(_, entry)| entry.polled_s).min();
-    let members: Vec<Member<'_>> = entries.filter_map(build_member).collect();
-    let compute_survey = |stage_index: usize| {
-        let survey = environment.stages[stage_index].get_survey()?;
-        merge_surveys(
-            environment,
-            stage_index,
-            members.iter().map(|member| survey.map(&Context::for_survey(mesh), member)),
-        )
-    };
+    let members = Vec::from_iter(entries.map(build_member));
+    let (surveys, speculation) = reduce_inputs(environment, &query.guess, region, &members);
     let inputs = Vec::from_iter(table.get_entries().iter().map(|entry| &entry.input));
-    let counted = NodeSet::from_iter(members.iter().map(|member| member.node));
+    let counted = NodeSet::from_iter(members.iter().filter_map(|member| member.input.and(Some(member.node))));
     membership.dropped = list_dropped_devices(mesh.get_zone_nodes(region), table, &membership, &counted);
-    membership.contributor_count = members.len() as u32;
+    membership.contributor_count = counted.get_count() as u32;
     Summary {
         round: query.round,
         full_poll_round: query.full_poll_round,
@@ -125,7 +139,8 @@ pub(crate) fn compute_summary(
         read_s,
         polled_s,
         inputs: Digest::compute("inputs", &(region, inputs, counted, &query.suspended)),
-        surveys: (0..environment.stages.len()).map(compute_survey).collect(),
+        surveys,
+        speculation,
         membership,
     }
 }

@@ -158,6 +158,7 @@ mod tests {
                 read_offsets_s: times_s.to_vec(),
                 surveys: Vec::new(),
                 root_index: 0,
+                speculation: Default::default(),
             };
             clock.add_snapshot(Some(&snapshot)).start_round(round.get_next(), MAX_AGE_S, TOLERANCE_S)
         })

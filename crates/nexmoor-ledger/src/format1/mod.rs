@@ -199,6 +199,7 @@ pub(crate) fn verify_certificates(
         contributor_count: snapshot.contributor_count,
         parameters: snapshot.parameters,
         surveys: snapshot.surveys,
+        speculation: Default::default(),
         snapshot_digest,
         phases: phases.ok_or(ReplayError::InvalidCertificate("result"))?,
     };

@@ -48,6 +48,10 @@ impl<S: Statistic> Reducer for SingleSweep<S> {
         true
     }
 
+    fn has_common_value(&self) -> bool {
+        true
+    }
+
     fn map(&self, _: &Context<'_>, _: &(), member: &Member<'_>) -> Result<S::Term, StageError> {
         self.0.map(member)
     }

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 
 use crate::crypto::Digest;
 use crate::stage::{Payload, StageError, Step};
-use crate::wire::{NodeSet, UsedCycles};
+use crate::wire::{NodeSet, RoundSpeculation, UsedCycles};
 use crate::{Mesh, NodeId, Round, ZoneId};
 
 /// Why an archived round is invalid.
@@ -55,6 +55,8 @@ pub struct CertifiedRound {
     pub parameters: Vec<Option<f64>>,
     /// The finished pre-aggregation of each stage.
     pub surveys: Vec<Option<Result<Payload, StageError>>>,
+    /// The guesses of the regions, and what the root has concluded from them.
+    pub speculation: RoundSpeculation,
     /// The digest from which the id of each stage's first phase follows.
     pub snapshot_digest: Digest,
     /// The result of every phase.

@@ -31,6 +31,11 @@ pub(crate) fn compute_phase_result(
     };
     let aggregates: BTreeMap<_, _> =
         mesh.get_regions().iter().enumerate().map(find_aggregate).collect::<Option<_>>()?;
+    if let Some(guess) = computation.evaluator.find_retry(environment, stage_index) {
+        let regions = mesh.get_regions().iter().map(|region| &aggregates[region].upward);
+        let step = Ok(computation.evaluator.conclude_retry(environment, &guess, regions));
+        return Some((PhaseResult { phase: id, details: Default::default(), step }, Details::new()));
+    }
     let (algorithm, context, mut details) =
         (&*environment.stages[stage_index], computation.evaluator.get_context(mesh), Details::new());
     let get_reduction =

@@ -103,6 +103,7 @@ mod tests {
             inputs: Digest::default(),
             membership: Membership::default(),
             surveys: Vec::new(),
+            speculation: Default::default(),
         }
     }
 

@@ -109,6 +109,7 @@ mod tests {
             read_offsets_s: [0].into(),
             surveys: Default::default(),
             root_index: 0,
+            speculation: Default::default(),
         };
         let clock = detector.clock.add_snapshot(Some(&snapshot));
         detector

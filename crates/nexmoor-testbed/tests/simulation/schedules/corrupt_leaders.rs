@@ -119,6 +119,7 @@ impl Fixture {
             inputs: Digest::default(),
             membership: Membership { absent: absent.iter().copied().collect(), ..Membership::default() },
             surveys: vec![None],
+            speculation: Default::default(),
         }
     }
 
@@ -141,8 +142,13 @@ impl Fixture {
             },
             ..RoundHeader::clone(previous.get_header().unwrap())
         };
-        let snapshot =
-            InputSnapshot { header: Arc::new(header), read_offsets_s, surveys: vec![None], root_index: 0 };
+        let snapshot = InputSnapshot {
+            header: Arc::new(header),
+            read_offsets_s,
+            speculation: Default::default(),
+            surveys: vec![None],
+            root_index: 0,
+        };
         Proposal {
             round,
             snapshot: Some(Arc::new(snapshot)),
@@ -288,7 +294,7 @@ fn known_issue_a_corrupt_proposer_carries_every_region_of_a_connected_mesh() {
     let mut fixture = Fixture::new(7, |proposers| proposers[6]);
     let (previous, mesh) = (fixture.get_decided_proposal(), fixture.simulation.get_mesh().clone());
     let round = previous.round.get_next();
-    let query = SummaryQuery { round, full_poll_round: round, suspended: NodeSet::default() };
+    let query = SummaryQuery { round, full_poll_round: round, ..SummaryQuery::default() };
     fixture.send_request(RequestBody::Summarize { region: mesh.get_regions()[0], query });
     fixture.simulation.run_for(1.0);
     let summary = fixture.find_latest(|item| match item {
@@ -342,8 +348,12 @@ fn a_proposer_that_keeps_changing_the_query_stops_no_summary() {
     fixture.assert_total_despite(12.0, |fixture, index| {
         // No member signs a summary for the unknown device 7.
         let (round, suspended) = (get_next_round(&fixture.simulation, device), NodeId(u32::from(index) % 8));
-        let query =
-            SummaryQuery { round, full_poll_round: round, suspended: NodeSet::from_iter([suspended]) };
+        let query = SummaryQuery {
+            round,
+            full_poll_round: round,
+            suspended: NodeSet::from_iter([suspended]),
+            guess: Default::default(),
+        };
         fixture.send_request(RequestBody::Summarize { region, query });
     });
 }
