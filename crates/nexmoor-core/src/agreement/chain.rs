@@ -33,6 +33,9 @@ struct Link {
     decision: Decision,
     /// The council that signed it.
     signers: Committee,
+    /// The configuration that the decision names. See [`Chain::restore_configurations`].
+    #[serde(skip)]
+    configuration: Option<Arc<Configuration>>,
 }
 
 impl Link {
@@ -42,7 +45,13 @@ impl Link {
 
     /// Returns the council of the following rounds.
     fn get_council(&self) -> &Committee {
-        self.decision.content.proposal.configuration.as_ref().map_or(&self.signers, |next| &next.council)
+        self.decision.content.proposal.configuration.as_ref().map_or(&self.signers, |next| next.get_council())
+    }
+
+    fn restore_configuration(&mut self, mesh: &Mesh) {
+        let change = self.decision.content.proposal.configuration.as_ref();
+        self.configuration =
+            change.map(|change| Arc::new(change.build_configuration(mesh.get_first_configuration())));
     }
 }
 
@@ -75,21 +84,21 @@ impl Chain {
         &'a self,
         mesh: &'a Mesh,
     ) -> impl Iterator<Item = (Round, &'a Arc<Configuration>)> {
-        let proposals = self.links.iter().rev().map(|link| &link.decision.content.proposal);
         let decided =
-            proposals.filter_map(|proposal| Some((proposal.round, proposal.configuration.as_ref()?)));
+            self.links.iter().rev().filter_map(|link| Some((link.get_round(), link.configuration.as_ref()?)));
         decided.chain([(mesh.get_initial_proposal().round, mesh.get_first_configuration())])
     }
 
-    /// Returns whether every decision fits `mesh`, as verified ones do.
-    pub fn is_well_formed(&self, mesh: &Mesh) -> bool {
+    /// Builds the configurations of a chain that was read from a disk. Returns whether every decision fits `mesh`, as
+    /// verified ones do.
+    pub fn restore_configurations(&mut self, mesh: &Mesh) -> bool {
+        self.links.iter_mut().for_each(|link| link.restore_configuration(mesh));
         let mut decisions = self.links.iter().map(|link| &link.decision).chain(self.list_current_decisions());
         decisions.all(|decision| decision.content.proposal.is_well_formed(mesh))
     }
 
     pub fn get_configuration<'a>(&'a self, mesh: &'a Mesh) -> &'a Arc<Configuration> {
-        let decided =
-            self.links.last().and_then(|link| link.decision.content.proposal.configuration.as_ref());
+        let decided = self.links.last().and_then(|link| link.configuration.as_ref());
         decided.unwrap_or(mesh.get_first_configuration())
     }
 
@@ -219,11 +228,12 @@ impl Chain {
 
     /// Inserts a decision for which [`Self::needs_decision`] holds, or replaces the certificate of a held one.
     pub fn insert_decision(&mut self, mesh: &Mesh, decision: &Certified<Ballot>, signers: Committee) {
-        self.insert_link(mesh, Link { decision: decision.to_certificate(), signers });
+        self.insert_link(mesh, Link { decision: decision.to_certificate(), signers, configuration: None });
         self.prune_links(mesh);
     }
 
-    fn insert_link(&mut self, mesh: &Mesh, link: Link) {
+    fn insert_link(&mut self, mesh: &Mesh, mut link: Link) {
+        link.restore_configuration(mesh);
         let proposal = &link.decision.content.proposal;
         if self.is_extended_by(mesh, proposal) {
             self.latest = proposal.configuration.is_none().then(|| link.decision.clone());

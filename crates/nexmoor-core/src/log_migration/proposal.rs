@@ -2,6 +2,7 @@
 //!
 //! Invariant: a proposal names only tables that two sites have stored, or a quorum of a region's only site (T3).
 
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::derivation::omit_recovered_copies;
@@ -9,6 +10,7 @@ use super::operator_values::inherit_values;
 use super::selection::{Inheritance, ReportSet};
 use crate::crypto::{Digest, encode_value};
 use crate::environment::Environment;
+use crate::manifest::ConfigurationChange;
 use crate::manifest::{Sites, get_log_version};
 use crate::runtime::Runtime;
 use crate::time::Duration;
@@ -88,7 +90,10 @@ pub(super) fn build_proposal(runtime: &Runtime, inheritance: &Inheritance, table
         round: mesh.get_base_round(),
         tables,
         // A decision with a configuration reaches every device.
-        configuration: Some(mesh.get_first_configuration().clone()),
+        configuration: Some(Arc::new(ConfigurationChange::new(
+            mesh.get_first_configuration(),
+            mesh.get_first_configuration(),
+        ))),
         configuration_round: mesh.get_base_round(),
         used_cycles: UsedCycles::from_intervals(policy, elapsed).merge_cycles(&checkpoint.used_cycles),
         missing_since: inheritance.missing_for.clone(),

@@ -2,7 +2,7 @@
 
 mod acknowledgment_rule;
 mod configuration;
-mod configuration_codec;
+mod configuration_change;
 mod delegation;
 mod extent;
 mod format_v1;
@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::acknowledgment_rule::ReplicaChangeError;
 pub use self::configuration::{Committee, Configuration, Sites};
+pub use self::configuration_change::ConfigurationChange;
 pub use self::delegation::{Delegation, OperatorCertificate, VERSIONS_PER_GENERATION};
 pub(crate) use self::extent::Extent;
 
