@@ -130,7 +130,8 @@ pub struct Zone {
     /// The devices of a cell, ascending.
     pub members: Vec<NodeId>,
     /// The first element is the anchor: the device around which the zone's committee is placed. It need not be a
-    /// member of the zone. Only manifests of release 0.1.0 have further elements, which are ignored.
+    /// member of the zone. In a mesh with collecting sites, a region's further elements are the anchors of its further
+    /// sites. Those of a manifest of release 0.1.0 are ignored.
     pub site: Vec<NodeId>,
 }
 

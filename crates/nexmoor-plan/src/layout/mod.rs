@@ -1,5 +1,6 @@
 //! The zone tree and the anchor of each committee. Together they decide how long a round takes.
 
+mod anchors;
 mod bisect;
 mod partition;
 mod placement;
@@ -47,13 +48,17 @@ pub(crate) fn build_zones(mesh: &Mesh, settings: LayoutSettings) -> Result<Vec<Z
     zones.iter_mut().for_each(|zone| zone.site = vec![NodeId(0)]);
     let mesh = Mesh::new(Manifest { zones: zones.clone(), ..manifest.clone() })
         .map_err(|error| PlanError::new(error.to_string()))?;
-    let anchors = placement::choose_anchors(&mesh, graph.compute_mean_weight());
-    for (id, zone) in (0..).zip(&mut zones) {
-        zone.site = mesh
-            .get_path_to_root(ZoneId(id))
-            .find_map(|zone| anchors.get(&zone).copied())
+    let hop_us = graph.compute_mean_weight();
+    let anchors = match mesh.has_collecting_sites() {
+        true => anchors::choose_anchors(&mesh, hop_us),
+        false => placement::choose_anchors(&mesh, hop_us)
             .into_iter()
-            .collect();
+            .map(|(zone, node)| (zone, vec![node]))
+            .collect(),
+    };
+    for (id, zone) in (0..).map(ZoneId).zip(&mut zones) {
+        let inherited = mesh.get_path_to_root(id).find_map(|zone| anchors.get(&zone)?.first().copied());
+        zone.site = anchors.get(&id).cloned().unwrap_or(Vec::from_iter(inherited));
     }
     Ok(zones)
 }

@@ -35,6 +35,11 @@ impl Mesh {
         &self.shards
     }
 
+    /// Returns whether a region has several shards, each with a collecting site of its own.
+    pub fn has_collecting_sites(&self) -> bool {
+        self.shards.len() > self.regions.len()
+    }
+
     /// Returns the index of `shard` in [`Self::get_shards`]. Any id is accepted.
     pub fn find_shard_index(&self, shard: ZoneId) -> Option<usize> {
         let index = self.count_shards_before(self.zones.get(shard.to_index())?.positions.start);

@@ -114,11 +114,19 @@ impl<'a> LiveGraph<'a> {
             .filter(|node| self.is_live[node.to_index()])
     }
 
+    /// Returns the `count` live devices that are nearest to `start`.
+    fn list_nearest(&self, start: NodeId, count: usize) -> Vec<NodeId> {
+        let mut nodes = self.list_component(start, &mut self.is_live.clone(), count);
+        nodes.truncate(count);
+        nodes
+    }
+
     /// Returns the devices that `start` reaches through those with `is_open`, nearest first, and clears their flags.
-    fn list_component(&self, start: NodeId, is_open: &mut [bool]) -> Vec<NodeId> {
+    /// The search stops once it has found `count` devices.
+    fn list_component(&self, start: NodeId, is_open: &mut [bool], count: usize) -> Vec<NodeId> {
         let (mut nodes, mut index) =
             (Vec::from_iter(core::mem::take(&mut is_open[start.to_index()]).then_some(start)), 0);
-        while let Some(&node) = nodes.get(index) {
+        while let Some(&node) = nodes.get(index).filter(|_| nodes.len() < count) {
             nodes.extend(
                 self.list_neighbors(node).filter(|next| core::mem::take(&mut is_open[next.to_index()])),
             );
@@ -132,8 +140,11 @@ impl<'a> LiveGraph<'a> {
     fn find_survivors(&self, lost: impl IntoIterator<Item = NodeId>) -> Option<(Vec<bool>, usize)> {
         let mut is_open = self.is_live.clone();
         lost.into_iter().for_each(|node| is_open[node.to_index()] = false);
-        let largest =
-            self.mesh.get_nodes().map(|node| self.list_component(node, &mut is_open)).max_by_key(Vec::len)?;
+        let largest = self
+            .mesh
+            .get_nodes()
+            .map(|node| self.list_component(node, &mut is_open, usize::MAX))
+            .max_by_key(Vec::len)?;
         let quorum = self.mesh.get_policy().quorum * self.mesh.get_node_count() as f64;
         let spare_count = Some(largest.len() as f64 - quorum + 1e-9).filter(|count| *count >= 0.0)?;
         largest.iter().for_each(|node| is_open[node.to_index()] = true);
@@ -144,10 +155,10 @@ impl<'a> LiveGraph<'a> {
     /// else `TOLERATED_LOSS_COUNT + 1`. `margin` concerns `members`.
     fn count_critical_devices(&self, start: NodeId, members: &[NodeId], margin: &Margin<'_>) -> usize {
         let (nearest, mut critical_count) =
-            (self.list_component(start, &mut self.is_live.clone()), TOLERATED_LOSS_COUNT + 1);
+            (self.list_nearest(start, MAX_SEARCH_NODE_COUNT), TOLERATED_LOSS_COUNT + 1);
         let mut counts = BTreeMap::new();
         for percent in SEARCH_PERCENTS {
-            let inner = &nearest[..nearest.len().min(MAX_SEARCH_NODE_COUNT) * percent / 100];
+            let inner = &nearest[..nearest.len() * percent / 100];
             let node_count = self.is_live.len();
             let mut paths = Paths {
                 graph: self,
@@ -177,10 +188,7 @@ impl<'a> LiveGraph<'a> {
     /// the farms of the members and those near the first start.
     pub fn measure_exposure(&self, members: &[NodeId], starts: &[NodeId], margin: &Margin<'_>) -> Exposure {
         let get_farm = |node: NodeId| self.mesh.get_manifest().devices[node.to_index()].group.as_str();
-        let nearest = self
-            .list_component(starts[0], &mut self.is_live.clone())
-            .into_iter()
-            .take(FARM_SEARCH_NODE_COUNT);
+        let nearest = self.list_nearest(starts[0], FARM_SEARCH_NODE_COUNT).into_iter();
         let farms = BTreeSet::from_iter(nearest.chain(members.iter().copied()).map(get_farm));
         let is_fatal = |farm| {
             let find_survivors =

@@ -54,15 +54,15 @@ impl Committee {
     /// Returns the collecting site that a region would have around `anchor`, if there were no other committee.
     pub fn select_site(mesh: &Mesh, anchor: NodeId) -> Self {
         let size = get_site_size(mesh);
-        let shape = Shape { anchor, size, domain_limit: size, others: Vec::new() };
-        Placement { mesh, is_failed: &|_| false, busy: Vec::new() }.select_committee(&shape, &[])
+        let shape = Shape::new(anchor, size, Vec::new());
+        Placement::new(mesh, &|_| false).select_committee(&shape, &[])
     }
 }
 
 impl Configuration {
     /// Returns the first configuration of `mesh`.
     pub(super) fn plan_committees(mesh: &Mesh) -> Self {
-        let mut placement = Placement { mesh, is_failed: &|_| false, busy: Vec::new() };
+        let mut placement = Placement::new(mesh, &|_| false);
         let mut roots = vec![placement.select_root(&[], &[])];
         let is_small = mesh.get_node_count() <= COUNCIL_SIZE;
         let device_count =
@@ -87,7 +87,7 @@ impl Configuration {
             }
             roots.push(placement.select_root(&roots, &[]));
         }
-        let council = Placement { mesh, is_failed: &|_| false, busy: Vec::new() }.select_council(&[]);
+        let council = Placement::new(mesh, &|_| false).select_council(&[]);
         if let Some(graph) = placement.build_live_graph() {
             // Longer routes gain nothing once the council is the easier one to cut off.
             let goal = (&graph, measure_council(&graph, &council.members, &council.members));
@@ -114,6 +114,7 @@ impl Configuration {
                 _ => !can_sign(mesh, &Threshold::for_computing_quorum(root), &|_| false),
             });
         }
+        placement.busy.extend(&council.members);
         let shards = mesh.get_shards().iter().filter(|shard| mesh.find_region_index(**shard).is_none());
         let collecting_sites =
             shards.map(|shard| (*shard, placement.select_collecting_site(*shard, &[]))).collect();

@@ -245,7 +245,7 @@ impl Configuration {
             if placement.count_failed(&next) > 0 {
                 // No other device is left for these seats. A suspended one that runs is better than a dead one.
                 let is_failed = &|node| is_failed(node) && !(availability.is_reserve)(node);
-                let refilled = Placement { mesh, is_failed, busy: Vec::new() }.select_council(&next.members);
+                let refilled = Placement::new(mesh, is_failed).select_council(&next.members);
                 // The order of the same members would depend on whether the round has the results of the probes.
                 if refilled.members.iter().any(|member| !next.contains(*member)) {
                     next = refilled;

@@ -3,7 +3,7 @@
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use super::{COUNCIL_SIZE, get_root_size, get_site_size};
+use super::{COUNCIL_SIZE, SITE_SPARE_COUNT, get_root_size, get_site_size};
 use crate::manifest::{Committee, Neighbor, PathSearch, Sites};
 use crate::wire::find_pair;
 use crate::{Mesh, NodeId, ZoneId};
@@ -21,16 +21,46 @@ pub(super) struct Shape {
     pub domain_limit: usize,
     /// The members of the region's other sites, or of the other root. They are never selected, and their farms are avoided.
     pub others: Vec<NodeId>,
+    pub signer_layout: SignerLayout,
+}
+
+/// Where the first members lie, which sign each certificate while none has failed.
+#[derive(Clone, Copy)]
+pub(super) enum SignerLayout {
+    /// Wherever they add the least to the leader's multicast tree.
+    Tree,
+    /// As near to the leader as they can be.
+    Star,
+    /// On the path from the leader to this device.
+    Path(NodeId),
+}
+
+impl Shape {
+    /// Returns the shape of a committee without a limit for each farm.
+    pub fn new(anchor: NodeId, size: usize, others: Vec<NodeId>) -> Self {
+        Self { anchor, size, domain_limit: size, others, signer_layout: SignerLayout::Tree }
+    }
 }
 
 pub(super) struct Placement<'a> {
     pub mesh: &'a Mesh,
     pub is_failed: &'a dyn Fn(NodeId) -> bool,
     /// The members of other committees, which are avoided to spread the load and the risk.
-    pub busy: Vec<NodeId>,
+    pub busy: BTreeSet<NodeId>,
+}
+
+/// Returns the shortest path from `source` to `target`, or only `source` if there is none.
+fn find_path(mesh: &Mesh, source: NodeId, target: NodeId) -> Vec<NodeId> {
+    let mut search = PathSearch::from_source(mesh, source);
+    let end = search.find(|(node, _)| *node == target).map_or(source, |_| target);
+    search.trace_path(end)
 }
 
 impl<'a> Placement<'a> {
+    pub fn new(mesh: &'a Mesh, is_failed: &'a dyn Fn(NodeId) -> bool) -> Self {
+        Self { mesh, is_failed, busy: BTreeSet::new() }
+    }
+
     fn get_farm(&self, node: NodeId) -> &str {
         &self.mesh.get_manifest().devices[node.to_index()].group
     }
@@ -58,7 +88,12 @@ impl<'a> Placement<'a> {
     /// add the least to the leader's multicast tree, since every record crosses each of its links.
     pub fn add_members(&self, shape: &Shape, members: &mut Vec<NodeId>, size: usize) {
         let candidates = self.list_candidates(*members.first().unwrap_or(&shape.anchor));
+        let signer_path = match (shape.signer_layout, members.first()) {
+            (SignerLayout::Path(target), Some(leader)) => find_path(self.mesh, *leader, target),
+            _ => Vec::new(),
+        };
         for _ in members.len()..size {
+            let is_signer = members.len() + SITE_SPARE_COUNT < shape.size;
             let paths = candidates.iter().filter(|(node, _)| members.contains(node)).map(|(_, path)| path);
             let links: BTreeSet<&[NodeId]> = paths.flat_map(|path| path.windows(2)).collect();
             let farms: BTreeSet<&str> = members.iter().map(|member| self.get_farm(*member)).collect();
@@ -71,8 +106,11 @@ impl<'a> Placement<'a> {
                 let shared_count = path.windows(2).take_while(|link| links.contains(link)).count();
                 let sibling_count =
                     links.iter().filter(|link| link[0] == path[shared_count] && link[0] != *node).count();
-                let tree_cost = if shape.size == COUNCIL_SIZE {
+                let is_on_path = is_signer && signer_path.get(members.len()) == Some(node);
+                let tree_cost = if shape.size == COUNCIL_SIZE || is_on_path {
                     0
+                } else if is_signer && matches!(shape.signer_layout, SignerLayout::Star) {
+                    path.len()
                 } else {
                     2 * (path.len() - shared_count) + 3 * sibling_count + path.len()
                 };
@@ -134,10 +172,7 @@ impl<'a> Placement<'a> {
     /// none of the farms of `others`.
     fn find_computing_anchor(&self, region: ZoneId, others: &[NodeId]) -> NodeId {
         let (center, anchor) = (self.mesh.get_anchor(ZoneId::ROOT), self.mesh.get_anchor(region));
-        let mut search = PathSearch::from_source(self.mesh, center);
-        let path = search
-            .find(|(node, _)| *node == anchor)
-            .map_or(Vec::from([center]), |_| search.trace_path(anchor));
+        let path = find_path(self.mesh, center, anchor);
         let nearest = PathSearch::from_source(self.mesh, path[COMPUTING_SITE_HOPS.min(path.len() - 1)]);
         let is_suitable = |node: &NodeId| {
             !(self.is_failed)(*node)
@@ -151,18 +186,25 @@ impl<'a> Placement<'a> {
         let previous = sites.0.get(index).map_or(&[][..], |site| &site.members);
         let others =
             Vec::from_iter(sites.list_members().into_iter().filter(|member| !previous.contains(member)));
-        let anchor = if index == 0 {
-            self.mesh.get_anchor(region)
-        } else {
-            self.find_computing_anchor(region, &others)
+        let (mesh, has_shards) = (self.mesh, self.mesh.has_collecting_sites());
+        let anchor = match mesh.get_zone(region).site.get(index) {
+            Some(anchor) if index == 0 || has_shards => *anchor,
+            _ => self.find_computing_anchor(region, &others),
         };
-        let size = get_site_size(self.mesh);
-        self.select_committee(&Shape { anchor, size, domain_limit: size, others }, previous)
+        let mut shape = Shape::new(anchor, get_site_size(mesh), others);
+        // The first two sites face each other, so that their signers relay the batch.
+        if has_shards && index < 2 {
+            shape.signer_layout = SignerLayout::Path(mesh.get_anchor([ZoneId::ROOT, region][index]));
+        }
+        self.select_committee(&shape, previous)
     }
 
     pub fn select_collecting_site(&mut self, shard: ZoneId, previous: &[NodeId]) -> Committee {
-        let (anchor, size) = (self.mesh.get_anchor(shard), get_site_size(self.mesh));
-        self.select_committee(&Shape { anchor, size, domain_limit: size, others: Vec::new() }, previous)
+        let mesh = self.mesh;
+        let signer_layout = SignerLayout::Path(mesh.get_anchor(mesh.get_shard_region(shard)));
+        let shape =
+            Shape { signer_layout, ..Shape::new(mesh.get_anchor(shard), get_site_size(mesh), Vec::new()) };
+        self.select_committee(&shape, previous)
     }
 
     /// Selects a root committee outside the farms of `others`, so that no farm holds all of them.
@@ -173,7 +215,10 @@ impl<'a> Placement<'a> {
             |node: &NodeId| others.iter().all(|other| self.get_farm(*other) != self.get_farm(*node));
         let anchor =
             self.list_candidates(center).into_iter().map(|(node, _)| node).find(is_apart).unwrap_or(center);
-        let size = get_root_size(self.mesh);
-        self.select_committee(&Shape { anchor, size, domain_limit: size, others }, previous)
+        let mut shape = Shape::new(anchor, get_root_size(self.mesh), others);
+        if self.mesh.has_collecting_sites() {
+            shape.signer_layout = SignerLayout::Star;
+        }
+        self.select_committee(&shape, previous)
     }
 }

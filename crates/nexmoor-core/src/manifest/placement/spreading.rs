@@ -30,6 +30,8 @@ impl<'a> Placement<'a> {
         count_margin: impl Fn(&[NodeId]) -> usize,
     ) -> Committee {
         let other_members = Vec::from_iter(others.iter().flat_map(|other| &other.members).copied());
+        let are_far_apart =
+            others.len() > 1 && self.mesh.has_collecting_sites() && self.mesh.get_regions().len() > 2;
         let measure_exposure = |last: &Committee| {
             let committees = || others.iter().chain([last]);
             let margin = |is_connected: &dyn Fn(NodeId) -> bool| {
@@ -39,7 +41,9 @@ impl<'a> Placement<'a> {
                 committees().map(|committee| count_margin(&list_connected(committee))).sum()
             };
             let starts = Vec::from_iter(committees().map(|committee| committee.members[0]));
-            graph.measure_exposure(&[&other_members[..], &last.members].concat(), &starts, &margin)
+            // A cut that disables all committees also disables the last, so one search suffices where they lie far apart.
+            let starts = &starts[if are_far_apart { others.len() } else { 0 }..];
+            graph.measure_exposure(&[&other_members[..], &last.members].concat(), starts, &margin)
         };
         let (size, mut best) = (last.members.len(), (measure_exposure(&last), last));
         let nearest =
@@ -49,7 +53,7 @@ impl<'a> Placement<'a> {
             if best.0 <= target {
                 break;
             }
-            let shape = Shape { anchor, size, domain_limit: size, others: other_members.clone() };
+            let shape = Shape::new(anchor, size, other_members.clone());
             let mut members = Vec::from_iter(
                 Some(anchor).filter(|node| !self.is_lost(*node) && !other_members.contains(node)),
             );
@@ -66,7 +70,7 @@ impl<'a> Placement<'a> {
     /// Selects a compact council, or one that is spread out if a farm or fewer devices could cut off that one's quorum.
     pub fn select_council(&mut self, previous: &[NodeId]) -> Committee {
         let anchor = self.mesh.get_anchor(ZoneId::ROOT);
-        let shape = Shape { anchor, size: COUNCIL_SIZE, domain_limit: COUNCIL_SIZE / 4, others: Vec::new() };
+        let shape = Shape { domain_limit: COUNCIL_SIZE / 4, ..Shape::new(anchor, COUNCIL_SIZE, Vec::new()) };
         let compact = self.select_committee(&shape, previous);
         let Some(graph) = self.build_live_graph() else { return compact };
         let measure_exposure =

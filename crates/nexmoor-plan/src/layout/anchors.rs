@@ -1,0 +1,149 @@
+//! Chooses the anchors of a mesh with collecting sites, around which the core selects each committee.
+//!
+//! A site waits for its farthest source and then sends to its parent, so it lies where the sum of both delays is least.
+//! The first delay counts for more, since a site receives more than it sends. `journal/decisions/site-placement.md` has the
+//! measurements.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use nexmoor_core::manifest::PathSearch;
+use nexmoor_core::{Mesh, NodeId, ZoneId};
+
+/// How many mutually distant devices stand for the edge of a zone.
+const LANDMARK_COUNT: usize = 8;
+/// The core prefers a leader with this many neighbors, and each one fewer costs an anchor this many hops.
+const LEADER_DEGREE: (usize, f64) = (4, 4.0);
+/// How many of the most central devices are compared as the root's anchor.
+const ROOT_CANDIDATE_COUNT: usize = 300;
+const COUNCIL_QUORUM: usize = 11;
+const MAX_COUNCIL_MEMBERS_PER_FARM: usize = 4;
+const COUNCIL_CANDIDATE_COUNT: usize = 250;
+
+/// The weight of the delay to the parent, for a collecting site and for a region's first and second site.
+const COLLECTING_SITE_PULL: f64 = 0.6;
+const FIRST_SITE_PULL: f64 = 0.6;
+const SECOND_SITE_PULL: f64 = 0.7;
+/// The weight of the delay from the root to the council's quorum.
+const COUNCIL_WEIGHT: f64 = 1.5;
+/// An anchor pays [`PENALTY_PER_HOP`] for each hop by which it is nearer than this to an earlier one.
+const PENALTY_RANGE_HOPS: u64 = 4;
+const PENALTY_PER_HOP: f64 = 1.5;
+
+/// Returns the delay in microseconds from `source` to each device that is no farther than the last of `targets`.
+fn compute_delays(mesh: &Mesh, source: NodeId, targets: &BTreeSet<NodeId>) -> BTreeMap<NodeId, u64> {
+    let mut remaining_count = targets.len();
+    let is_needed = |(node, _): &(NodeId, u64)| {
+        let is_needed = remaining_count > 0;
+        remaining_count -= usize::from(targets.contains(node));
+        is_needed
+    };
+    PathSearch::from_source(mesh, source).take_while(is_needed).collect()
+}
+
+/// Returns for the devices in and around `zone` a lower bound on the delay to its farthest device.
+fn estimate_eccentricities(mesh: &Mesh, zone: ZoneId) -> BTreeMap<NodeId, u64> {
+    let nodes = BTreeSet::from_iter(mesh.get_zone_nodes(zone).iter().copied());
+    let mut nearest = compute_delays(mesh, mesh.get_zone_nodes(zone)[0], &nodes);
+    let mut farthest = nearest.clone();
+    for _ in 0..LANDMARK_COUNT {
+        let Some(landmark) = nodes.iter().max_by_key(|node| nearest.get(node)) else { break };
+        let delays = compute_delays(mesh, *landmark, &nodes);
+        nearest.retain(|node, least| delays.get(node).map(|delay| *least = (*least).min(*delay)).is_some());
+        farthest.retain(|node, most| delays.get(node).map(|delay| *most = (*most).max(*delay)).is_some());
+    }
+    farthest
+}
+
+/// Returns the delay from `anchor` to the farthest member of the nearest quorum of a council around it.
+fn estimate_quorum_delay(mesh: &Mesh, anchor: NodeId) -> u64 {
+    let mut member_counts = BTreeMap::new();
+    let is_member = |(node, _): &(NodeId, u64)| {
+        let count = member_counts.entry(&mesh.get_manifest().devices[node.to_index()].group).or_insert(0);
+        *count += 1;
+        *count <= MAX_COUNCIL_MEMBERS_PER_FARM
+    };
+    let nearest = Vec::from_iter(PathSearch::from_source(mesh, anchor).take(COUNCIL_CANDIDATE_COUNT));
+    let farthest =
+        nearest.iter().copied().filter(is_member).nth(COUNCIL_QUORUM - 1).or(nearest.last().copied());
+    farthest.map_or(0, |(_, delay)| delay)
+}
+
+struct AnchorSearch<'a> {
+    mesh: &'a Mesh,
+    hop_us: f64,
+    /// For each device, the hops that an anchor there pays for sharing the air with earlier ones.
+    penalties: Vec<f64>,
+}
+
+impl AnchorSearch<'_> {
+    /// Returns the candidate with the least delay in microseconds and the least penalty, and penalizes its surroundings.
+    fn select_anchor(&mut self, candidates: impl Iterator<Item = (NodeId, f64)>) -> Option<NodeId> {
+        let compute_cost = |(node, delay_us): (NodeId, f64)| {
+            let lacking_count = LEADER_DEGREE.0.saturating_sub(self.mesh.get_neighbors(node).len());
+            let hop_count = self.penalties[node.to_index()] + LEADER_DEGREE.1 * lacking_count as f64;
+            ((delay_us + hop_count * self.hop_us) as u64, node)
+        };
+        let (_, anchor) = candidates.map(compute_cost).min()?;
+        let nearby = PathSearch::new(self.mesh, [(anchor, 0)], |_| Some(1));
+        for (node, hop_count) in nearby.take_while(|(_, hop_count)| *hop_count < PENALTY_RANGE_HOPS) {
+            self.penalties[node.to_index()] += PENALTY_PER_HOP * (PENALTY_RANGE_HOPS - hop_count) as f64;
+        }
+        Some(anchor)
+    }
+
+    /// Returns the anchor of the root and the council. A round crosses the mesh's radius twice, and the council's four times.
+    fn select_root(&mut self) -> NodeId {
+        let mesh = self.mesh;
+        let mut candidates = Vec::from_iter(estimate_eccentricities(mesh, ZoneId::ROOT));
+        candidates.sort_by_key(|(_, eccentricity)| *eccentricity);
+        let add_council = |(node, eccentricity): (NodeId, u64)| {
+            (node, eccentricity as f64 + COUNCIL_WEIGHT * estimate_quorum_delay(mesh, node) as f64)
+        };
+        self.select_anchor(candidates.into_iter().take(ROOT_CANDIDATE_COUNT).map(add_council))
+            .unwrap_or_default()
+    }
+
+    /// Returns the anchor of the site that receives from all of `zone`, and sends to `parent`.
+    fn select_center(&mut self, zone: ZoneId, parent: NodeId, parent_weight: f64) -> NodeId {
+        let eccentricities = estimate_eccentricities(self.mesh, zone);
+        let candidates = eccentricities.keys().copied().collect();
+        let delays = compute_delays(self.mesh, parent, &candidates);
+        let add_parent = |(node, eccentricity): (NodeId, u64)| {
+            (node, eccentricity as f64 + parent_weight * delays[&node] as f64)
+        };
+        self.select_anchor(eccentricities.into_iter().map(add_parent)).unwrap_or_default()
+    }
+
+    /// Returns the anchor of a region's second site, on the way from its `first` to the `root`, but in another farm.
+    fn select_second_anchor(&mut self, first: NodeId, root: NodeId) -> Option<NodeId> {
+        let mesh = self.mesh;
+        let get_farm = |node: NodeId| &mesh.get_manifest().devices[node.to_index()].group;
+        let list_nearby = |node| {
+            PathSearch::new(mesh, [(node, 0)], |_| Some(1)).take_while(|(_, hop_count)| *hop_count <= 2)
+        };
+        let farms = BTreeSet::from_iter(list_nearby(first).map(|(node, _)| get_farm(node)));
+        let from_first = compute_delays(mesh, first, &BTreeSet::from([root]));
+        let from_root = compute_delays(mesh, root, &from_first.keys().copied().collect());
+        let is_apart = |node: NodeId| list_nearby(node).all(|(node, _)| !farms.contains(get_farm(node)));
+        let candidates = from_first.into_iter().filter(|(node, _)| is_apart(*node));
+        self.select_anchor(
+            candidates.map(|(node, delay)| (node, delay as f64 + SECOND_SITE_PULL * from_root[&node] as f64)),
+        )
+    }
+}
+
+/// Returns the anchor of the root and of each shard, and those of the first two sites of each region.
+pub(super) fn choose_anchors(mesh: &Mesh, hop_us: f64) -> BTreeMap<ZoneId, Vec<NodeId>> {
+    let mut search = AnchorSearch { mesh, hop_us, penalties: vec![0.0; mesh.get_node_count()] };
+    let root = search.select_root();
+    let mut anchors = BTreeMap::from([(ZoneId::ROOT, vec![root])]);
+    for &region in mesh.get_regions().iter().filter(|region| **region != ZoneId::ROOT) {
+        let first = search.select_center(region, root, FIRST_SITE_PULL);
+        anchors.insert(region, [first].into_iter().chain(search.select_second_anchor(first, root)).collect());
+    }
+    for &shard in mesh.get_shards().iter().filter(|shard| mesh.find_region_index(**shard).is_none()) {
+        let parent = anchors[&mesh.get_shard_region(shard)][0];
+        anchors.insert(shard, vec![search.select_center(shard, parent, COLLECTING_SITE_PULL)]);
+    }
+    anchors
+}
