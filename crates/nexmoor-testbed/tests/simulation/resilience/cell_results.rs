@@ -51,7 +51,7 @@ fn no_device_fetches_in_a_round_without_faults() {
     run_round(&scenario, &mut simulation);
     let counts = simulation.take_message_counts();
     assert!(
-        counts.contains_key("OutcomePart") && !counts.keys().any(|kind| kind.contains("Fetch")),
+        counts.contains_key("Outcome") && !counts.keys().any(|kind| kind.contains("Fetch")),
         "{counts:?}"
     );
 }
@@ -80,7 +80,7 @@ fn devices_fetch_their_cell_results_if_no_site_pushes_them() {
     let (mut simulation, has_fetch) = (start_simulation(&scenario), AtomicBool::new(false));
     drop_items(&mut simulation, move |item| {
         !has_fetch.fetch_or(matches!(item, Item::FetchOutcome { .. }), Ordering::Relaxed)
-            && matches!(item, Item::OutcomePart(_))
+            && matches!(item, Item::Outcome(_))
     });
     assert_eq!(run_round(&scenario, &mut simulation), expected);
 }

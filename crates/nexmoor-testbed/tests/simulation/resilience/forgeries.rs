@@ -74,15 +74,10 @@ fn neighbors_cannot_advance_a_restarted_device_without_a_certificate() {
 fn a_restarted_device_does_not_settle_on_a_replayed_outcome() {
     let mut simulation = start_settled_mesh(&create_ring(10));
     let device = simulation.get_mesh().get_first_configuration().regions[0].list_members()[9];
-    let earlier = Arc::new([OnceLock::new(), OnceLock::new()]);
+    let earlier = Arc::new(OnceLock::new());
     let replay_item = move |item: &mut Item| {
-        let Some(index) = [matches!(item, Item::Outcome(_)), matches!(item, Item::OutcomePart(_))]
-            .iter()
-            .position(|is_match| *is_match)
-        else {
-            return false;
-        };
-        *item = earlier[index].get_or_init(|| item.clone()).clone();
+        let Item::Outcome(outcome) = item else { return false };
+        *outcome = Arc::clone(earlier.get_or_init(|| outcome.clone()));
         true
     };
     simulation.submit_input(device, &[5.0]).unwrap();
@@ -214,8 +209,9 @@ fn assert_forgery_is_not_used(forge: fn(&mut Item) -> bool) {
 #[test]
 fn a_cell_result_that_the_outcome_does_not_name_is_not_used() {
     assert_forgery_is_not_used(|item| {
-        let Item::OutcomePart(part) = item else { return false };
-        let results = Arc::make_mut(part).iter_mut().flat_map(|cell| &mut cell.results).flatten().flatten();
+        let Item::Outcome(outcome) = item else { return false };
+        let results = Arc::make_mut(outcome).content.part.results.iter_mut();
+        let results = results.flat_map(|(_, results)| results).flatten();
         results.map(|payload| payload.bytes.push(0)).count() > 0
     });
 }

@@ -141,7 +141,7 @@ impl OutboundFilter for OutcomeDelay {
     fn filter_message(&mut self, _: Instant, neighbor: NodeId, message: Message) -> Vec<Message> {
         match message {
             _ if neighbor != self.host => vec![message],
-            Message::Routed(Envelope { item: Item::Outcome(_) | Item::OutcomePart(_), .. }) => {
+            Message::Routed(Envelope { item: Item::Outcome(_), .. }) => {
                 self.held.extend((!self.is_dropping.load(Ordering::Relaxed)).then_some(message));
                 Vec::new()
             }

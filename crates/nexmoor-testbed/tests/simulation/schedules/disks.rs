@@ -279,7 +279,7 @@ fn a_stored_input_survives_a_hundred_unconfirmed_boots() {
     let device = members[6];
     inject_fault(&mut simulation, FaultKind::Crash, &[device], 0.5);
     simulation.run_for(0.501);
-    drop_items(&mut simulation, |item| matches!(item, Item::OutcomePart(_)));
+    drop_items(&mut simulation, |item| matches!(item, Item::Outcome(_)));
     simulation.submit_input(device, &[3.0]).unwrap();
     assert!(simulation.wait_until(SETTLE_S, |mesh| get_total(mesh, members[0]) == Some(9.0)));
     isolate_nodes(&mut simulation, &[device], 17.0);

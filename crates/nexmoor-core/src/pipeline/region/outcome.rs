@@ -1,0 +1,132 @@
+//! Builds a region's outcome from a member's copy of a round.
+
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+
+use super::state::{RegionState, evaluate_stages, list_iteration_keys};
+use crate::crypto::encode_value;
+use crate::environment::Environment;
+use crate::pipeline::computation::Computation;
+use crate::pipeline::hosting::is_hosted_elsewhere;
+use crate::stage::StageError;
+use crate::table::EntryInput;
+use crate::wire::{NodeSet, Outcome, OutcomePart, Progress, StageState};
+use crate::{Mesh, NodeId, Reason, ZoneId};
+
+/// A larger part is split. See `journal/decisions/outcomes.md` for the measurements.
+const MAX_PART_BYTES: usize = 750;
+
+/// Returns the indexes of the stages that have ended with an iteration, and of those that read one.
+fn list_iterated_stages(mesh: &Mesh, computation: &Computation, region: ZoneId) -> BTreeSet<usize> {
+    let mut indexes = BTreeSet::from_iter(list_iteration_keys(computation, region).map(|(index, _)| index));
+    for (index, stage) in mesh.get_manifest().workflow.stages.iter().enumerate() {
+        if stage.get_upstream_indexes().any(|upstream_index| indexes.contains(&upstream_index)) {
+            indexes.insert(index);
+        }
+    }
+    indexes
+}
+
+/// Returns the progress of an outcome of a decided round, and the indexes of the stages that it leaves out. It leaves out
+/// none unless it `omits_iterations`, and its progress is then lower, so that a whole outcome replaces it.
+pub(super) fn describe_outcome(
+    mesh: &Mesh,
+    computation: &Computation,
+    region: ZoneId,
+    omits_iterations: bool,
+) -> Option<(Progress, BTreeSet<usize>)> {
+    let mut progress = computation.get_progress()?;
+    let omitted =
+        if omits_iterations { list_iterated_stages(mesh, computation, region) } else { BTreeSet::new() };
+    progress.phase_result_count -=
+        omitted.iter().map(|index| computation.history[*index].len() as u32).sum::<u32>();
+    Some((progress, omitted))
+}
+
+struct PartBuilder<'a> {
+    mesh: &'a Mesh,
+    computation: &'a Computation,
+    state: &'a RegionState,
+    explicit: &'a NodeSet,
+    /// The indexes of the stages that the outcome leaves out.
+    omitted: &'a BTreeSet<usize>,
+}
+
+impl PartBuilder<'_> {
+    fn build_part(&self, zone: ZoneId) -> OutcomePart {
+        let Self { mesh, computation, state, .. } = self;
+        let (nodes, evaluator) = (mesh.get_zone_nodes(zone), &computation.evaluator);
+        let compute_tag = |node: &NodeId| {
+            let entry = state.table.get_entry(mesh, *node);
+            computation.snapshot.header.compute_entry_tag(
+                *node,
+                entry.record_version,
+                entry.input.as_ref().map(EntryInput::to_input).as_ref(),
+                state.get_values(mesh, computation, *node).is_some(),
+            )
+        };
+        let find_explicit_entry = |node: &NodeId| {
+            let entry = state.table.get_entry(mesh, *node);
+            (self.explicit.contains(*node) || (entry.is_input_refused && !entry.is_faulty))
+                .then(|| (*node, entry.clone()))
+        };
+        let find_hosted_input = |node: &NodeId| {
+            let mut plans = evaluator.list_phases().filter_map(|(_, phase)| phase.query.iteration.as_ref());
+            plans.find(|plan| is_hosted_elsewhere(evaluator, plan, *node))?;
+            Some((*node, state.get_values(mesh, computation, *node)?.to_vec()))
+        };
+        let find_results = |index: usize| {
+            let results = mesh.get_zone_cells(zone).map(|cell| evaluator.cell_results.get(&(index, cell)).cloned());
+            Some((index, results.collect::<Option<_>>()?))
+        };
+        let stage_indexes = (0..evaluator.stages.len()).filter(|index| !self.omitted.contains(index));
+        OutcomePart {
+            zone,
+            entry_tags: nodes.iter().map(compute_tag).collect(),
+            entries: nodes.iter().filter_map(find_explicit_entry).collect(),
+            results: stage_indexes.filter_map(find_results).collect(),
+            hosted_inputs: nodes.iter().filter_map(find_hosted_input).collect(),
+        }
+    }
+
+    /// Returns the parts of the largest zones within `zone` that fit [`MAX_PART_BYTES`] or are cells.
+    fn split_zone(&self, zone: ZoneId) -> Vec<OutcomePart> {
+        let children = &self.mesh.get_zone(zone).children;
+        let may_fit = children.is_empty() || self.mesh.get_zone_nodes(zone).len() <= MAX_PART_BYTES / 6;
+        let part = may_fit.then(|| self.build_part(zone));
+        match part.filter(|part| children.is_empty() || encode_value(part).len() <= MAX_PART_BYTES) {
+            Some(part) => Vec::from([part]),
+            None => children.iter().flat_map(|child| self.split_zone(*child)).collect(),
+        }
+    }
+}
+
+/// Returns the outcomes of a decided round for `cells`, or for all of `region`. They state the whole entries of the
+/// `explicit` devices, and of those whose inputs the table has refused.
+pub(super) fn build_outcomes(
+    environment: &Environment,
+    computation: &mut Computation,
+    region: ZoneId,
+    (cells, explicit): (Option<&[ZoneId]>, &NodeSet),
+    omits_iterations: bool,
+) -> Option<Vec<Outcome>> {
+    let mesh = &*environment.mesh;
+    let (progress, omitted) = describe_outcome(mesh, computation, region, omits_iterations)?;
+    evaluate_stages(environment, computation, region, &omitted)?;
+    let state = computation.regions.get(&region)?;
+    (state.table.get_digest() == computation.proposal.tables[mesh.find_region_index(region)?]).then_some(())?;
+    let builder = PartBuilder { mesh, computation, state, explicit, omitted: &omitted };
+    let parts = match cells {
+        None => builder.split_zone(region),
+        Some(cells) => {
+            let cells = mesh.get_zone_cells(region).filter(|cell| cells.contains(cell));
+            cells.map(|cell| builder.build_part(cell)).collect()
+        }
+    };
+    let mut stages = computation.evaluator.stages.clone();
+    for index in omitted {
+        let message = "the members that held this round's iteration have restarted or failed";
+        stages[index] = StageState::Failed(StageError::new(Reason::NoRound, message));
+    }
+    Some(Outcome::from_parts(&computation.snapshot.header, progress, &stages, parts))
+}

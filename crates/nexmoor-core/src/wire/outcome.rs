@@ -1,0 +1,137 @@
+//! What a site certifies to its region's devices.
+//!
+//! The region is split into **parts**. The site signs once, on the root of a Merkle tree of the parts, and each device gets
+//! only its own part with the proof.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::Digest;
+use crate::stage::{Payload, StageError};
+use crate::table::Entry;
+use crate::wire::{Progress, RoundHeader, StageState, Statement};
+use crate::{Mesh, NodeId, ZoneId};
+
+/// What the devices of one zone need beyond the mesh-wide values.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OutcomePart {
+    /// The zone.
+    pub zone: ZoneId,
+    /// [`RoundHeader::compute_entry_tag`] of each of [`Mesh::get_zone_nodes`].
+    pub entry_tags: Vec<[u8; 6]>,
+    /// The entries of the devices that may not recognize their tags.
+    pub entries: Vec<(NodeId, Entry)>,
+    /// The index of each stage that is done and has details, with the result of each of [`Mesh::get_zone_cells`].
+    pub results: Vec<(usize, Vec<Result<Payload, StageError>>)>,
+    /// The counted inputs of the devices whose units another device hosts in a running iteration.
+    pub hosted_inputs: Vec<(NodeId, Vec<f64>)>,
+}
+
+impl OutcomePart {
+    /// Returns the entry tag of `node`, if it is a device of the zone.
+    pub fn find_tag(&self, mesh: &Mesh, node: NodeId) -> Option<&[u8; 6]> {
+        let nodes = mesh.has_zone(self.zone).then(|| mesh.get_zone_nodes(self.zone))?;
+        self.entry_tags.get(nodes.iter().position(|other| *other == node)?)
+    }
+
+    fn compute_leaf(&self) -> Digest {
+        Digest::compute("outcome part", self)
+    }
+}
+
+/// Returns the parent of two nodes of the Merkle tree. It is symmetric, so a proof needs no index.
+fn hash_siblings(first: Digest, second: Digest) -> Digest {
+    Digest::compute("outcome parts", &[first.min(second), first.max(second)])
+}
+
+/// Returns the root of the Merkle tree of `leaves`, and appends to each leaf's proof the siblings from that leaf upward.
+fn build_proofs(leaves: &mut [(Digest, Vec<Digest>)]) -> Digest {
+    if let [(leaf, _)] = leaves {
+        return *leaf;
+    }
+    let (left, right) = leaves.split_at_mut(leaves.len() / 2);
+    let (left_root, right_root) = (build_proofs(left), build_proofs(right));
+    left.iter_mut().for_each(|(_, proof)| proof.push(right_root));
+    right.iter_mut().for_each(|(_, proof)| proof.push(left_root));
+    hash_siblings(left_root, right_root)
+}
+
+/// The state of a decided round for the devices of one part. Each signer has stored the decision.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// The header of the decision's input snapshot.
+    pub header: Arc<RoundHeader>,
+    /// The round is the decision's, whose table the part describes.
+    pub progress: Progress,
+    /// The state of each stage.
+    pub stages: Vec<StageState>,
+    /// The part.
+    pub part: OutcomePart,
+    /// The siblings on the way from `part` to the root of the Merkle tree.
+    pub proof: Vec<Digest>,
+}
+
+impl Outcome {
+    /// Returns an outcome for each of `parts`. All have the same digest, so one certificate serves them all.
+    pub fn from_parts(
+        header: &Arc<RoundHeader>,
+        progress: Progress,
+        stages: &[StageState],
+        parts: Vec<OutcomePart>,
+    ) -> Vec<Self> {
+        let mut leaves = Vec::from_iter(parts.iter().map(|part| (part.compute_leaf(), Vec::new())));
+        if !leaves.is_empty() {
+            build_proofs(&mut leaves);
+        }
+        let build_outcome =
+            |(part, (_, proof))| Self { header: header.clone(), progress, stages: stages.into(), part, proof };
+        parts.into_iter().zip(leaves).map(build_outcome).collect()
+    }
+
+    fn compute_root(&self) -> Digest {
+        self.proof.iter().copied().fold(self.part.compute_leaf(), hash_siblings)
+    }
+}
+
+impl Statement for Outcome {
+    const DOMAIN: &'static str = "outcome";
+
+    fn get_digest(&self, mesh: &Mesh) -> Digest {
+        let content = (&self.header, self.progress, &self.stages, self.compute_root());
+        Digest::compute(Self::DOMAIN, &(mesh.get_digest(), content))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_outcomes(part_count: u32) -> Vec<Outcome> {
+        let create_part = |index| OutcomePart {
+            zone: ZoneId(index),
+            entry_tags: Vec::from([[index as u8; 6]]),
+            entries: Vec::new(),
+            results: Vec::new(),
+            hosted_inputs: Vec::new(),
+        };
+        let parts = (0..part_count).map(create_part).collect();
+        Outcome::from_parts(&Arc::default(), Progress::default(), &[], parts)
+    }
+
+    #[test]
+    fn all_parts_prove_one_root_and_an_altered_part_does_not() {
+        assert!(create_outcomes(0).is_empty());
+        for part_count in 1..=9 {
+            let outcomes = create_outcomes(part_count);
+            let root = outcomes[0].compute_root();
+            for mut outcome in outcomes {
+                assert_eq!(outcome.compute_root(), root);
+                assert!(outcome.proof.len() as u32 <= part_count.next_power_of_two().ilog2());
+                outcome.part.entry_tags[0][5] ^= 1;
+                assert_ne!(outcome.compute_root(), root);
+            }
+        }
+    }
+}
