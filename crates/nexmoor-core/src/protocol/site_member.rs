@@ -117,13 +117,13 @@ impl SiteMember {
             RequestBody::Reduce { phase, commits, .. } => {
                 return self.stages.handle_reduce(runtime, computations, header, *phase, commits);
             }
-            RequestBody::Release { snapshot, progress, cells, explicit, .. } => {
+            RequestBody::Release { snapshot, progress, scope, .. } => {
                 return self.stages.handle_release(
                     runtime,
                     computations,
                     header,
                     (*snapshot, *progress),
-                    (cells.as_deref(), explicit),
+                    scope,
                 );
             }
             _ if !sites.contains(node) => return Verdict::Done,

@@ -1,5 +1,6 @@
 //! A set of devices in about one byte for each isolated id or run of consecutive ids.
 
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 use core::ops::Range;
 
@@ -51,6 +52,11 @@ impl NodeSet {
     /// Returns whether `node` is in the set.
     pub fn contains(&self, node: NodeId) -> bool {
         self.get_runs().any(|run| run.contains(&node.0))
+    }
+
+    /// Returns the symmetric difference.
+    pub fn toggle_nodes(&self, other: &Self) -> Self {
+        BTreeSet::from_iter(self.iter()).symmetric_difference(&other.iter().collect()).copied().collect()
     }
 
     /// Returns the number of ids.

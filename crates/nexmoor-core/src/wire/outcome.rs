@@ -11,16 +11,27 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::Digest;
 use crate::stage::{Payload, StageError};
 use crate::table::Entry;
-use crate::wire::{Progress, RoundHeader, StageState, Statement};
-use crate::{Mesh, NodeId, ZoneId};
+use crate::wire::{EntryTag, EntryTags, NodeSet, Progress, RoundHeader, StageState, Statement};
+use crate::{Mesh, NodeId, Round, ZoneId};
+
+/// What a leader chooses about an outcome. No choice can make an outcome state anything false.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OutcomeScope {
+    /// The cells that get a part each. With `None`, the parts cover the region.
+    pub cells: Option<Vec<ZoneId>>,
+    /// The devices whose whole entries are stated.
+    pub explicit: NodeSet,
+    /// The devices that may not recognize a short tag. With `None`, all get a long one.
+    pub long_tagged: Option<NodeSet>,
+}
 
 /// What the devices of one zone need beyond the mesh-wide values.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OutcomePart {
     /// The zone.
     pub zone: ZoneId,
-    /// [`RoundHeader::compute_entry_tag`] of each of [`Mesh::get_zone_nodes`].
-    pub entry_tags: Vec<[u8; 6]>,
+    /// The tag of each of [`Mesh::get_zone_nodes`].
+    pub entry_tags: EntryTags,
     /// The entries of the devices that may not recognize their tags.
     pub entries: Vec<(NodeId, Entry)>,
     /// The index of each stage that is done and has details, with the result of each of [`Mesh::get_zone_cells`].
@@ -31,9 +42,9 @@ pub struct OutcomePart {
 
 impl OutcomePart {
     /// Returns the entry tag of `node`, if it is a device of the zone.
-    pub fn find_tag(&self, mesh: &Mesh, node: NodeId) -> Option<&[u8; 6]> {
+    pub fn find_tag(&self, mesh: &Mesh, node: NodeId) -> Option<EntryTag> {
         let nodes = mesh.has_zone(self.zone).then(|| mesh.get_zone_nodes(self.zone))?;
-        self.entry_tags.get(nodes.iter().position(|other| *other == node)?)
+        self.entry_tags.find_tag(nodes.iter().position(|other| *other == node)?)
     }
 
     fn compute_leaf(&self) -> Digest {
@@ -63,6 +74,9 @@ fn build_proofs(leaves: &mut [(Digest, Vec<Digest>)]) -> Digest {
 pub struct Outcome {
     /// The header of the decision's input snapshot.
     pub header: Arc<RoundHeader>,
+    /// If set, the header's membership is the difference from that of the header of this round. The signatures cover the
+    /// restored header.
+    pub base_round: Option<Round>,
     /// The round is the decision's, whose table the part describes.
     pub progress: Progress,
     /// The state of each stage.
@@ -85,9 +99,21 @@ impl Outcome {
         if !leaves.is_empty() {
             build_proofs(&mut leaves);
         }
-        let build_outcome =
-            |(part, (_, proof))| Self { header: header.clone(), progress, stages: stages.into(), part, proof };
+        let build_outcome = |(part, (_, proof))| Self {
+            header: header.clone(),
+            base_round: None,
+            progress,
+            stages: stages.into(),
+            part,
+            proof,
+        };
         parts.into_iter().zip(leaves).map(build_outcome).collect()
+    }
+
+    /// Converts the header to or from its difference from `base`.
+    pub fn toggle_header(&mut self, base: &RoundHeader) {
+        Arc::make_mut(&mut self.header).membership = self.header.membership.toggle_sets(&base.membership);
+        self.base_round = self.base_round.xor(Some(base.round));
     }
 
     fn compute_root(&self) -> Digest {
@@ -99,7 +125,7 @@ impl Statement for Outcome {
     const DOMAIN: &'static str = "outcome";
 
     fn get_digest(&self, mesh: &Mesh) -> Digest {
-        let content = (&self.header, self.progress, &self.stages, self.compute_root());
+        let content = (&self.header, self.base_round, self.progress, &self.stages, self.compute_root());
         Digest::compute(Self::DOMAIN, &(mesh.get_digest(), content))
     }
 }
@@ -111,13 +137,30 @@ mod tests {
     fn create_outcomes(part_count: u32) -> Vec<Outcome> {
         let create_part = |index| OutcomePart {
             zone: ZoneId(index),
-            entry_tags: Vec::from([[index as u8; 6]]),
+            entry_tags: EntryTags::from_iter([EntryTag::Short(1)]),
             entries: Vec::new(),
             results: Vec::new(),
             hosted_inputs: Vec::new(),
         };
         let parts = (0..part_count).map(create_part).collect();
         Outcome::from_parts(&Arc::default(), Progress::default(), &[], parts)
+    }
+
+    #[test]
+    fn a_header_is_restored_from_its_difference() {
+        let create_header = |round, absent: &[u32]| {
+            let mut header = RoundHeader { round: Round(round), ..RoundHeader::default() };
+            header.membership.absent = absent.iter().copied().map(NodeId).collect();
+            header
+        };
+        let base = create_header(4, &[1, 20, 300]);
+        let original =
+            Outcome { header: create_header(5, &[1, 7, 300]).into(), ..create_outcomes(1).remove(0) };
+        let mut outcome = original.clone();
+        outcome.toggle_header(&base);
+        assert_eq!((outcome.base_round, &*outcome.header), (Some(Round(4)), &create_header(5, &[7, 20])));
+        outcome.toggle_header(&base);
+        assert_eq!(outcome, original);
     }
 
     #[test]
@@ -129,7 +172,7 @@ mod tests {
             for mut outcome in outcomes {
                 assert_eq!(outcome.compute_root(), root);
                 assert!(outcome.proof.len() as u32 <= part_count.next_power_of_two().ilog2());
-                outcome.part.entry_tags[0][5] ^= 1;
+                outcome.part.entry_tags = EntryTags::from_iter([EntryTag::Short(2)]);
                 assert_ne!(outcome.compute_root(), root);
             }
         }

@@ -1,6 +1,7 @@
 //! Builds a region's outcome from a member's copy of a round.
 
 use alloc::collections::BTreeSet;
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::state::{RegionState, evaluate_stages, list_iteration_keys};
@@ -9,12 +10,54 @@ use crate::environment::Environment;
 use crate::pipeline::computation::Computation;
 use crate::pipeline::hosting::is_hosted_elsewhere;
 use crate::stage::StageError;
-use crate::table::EntryInput;
-use crate::wire::{NodeSet, Outcome, OutcomePart, Progress, StageState};
+use crate::table::{EntryInput, Table};
+use crate::wire::{
+    EntryTag, NodeSet, Outcome, OutcomePart, OutcomeScope, Progress, RoundHeader, StageState, TaggedEntry,
+};
 use crate::{Mesh, NodeId, Reason, ZoneId};
 
 /// A larger part is split. See `journal/decisions/outcomes.md` for the measurements.
-const MAX_PART_BYTES: usize = 750;
+const MAX_PART_BYTES: usize = 600;
+/// A zone with more devices is split before its part is built.
+const MAX_PART_NODE_COUNT: usize = 100;
+/// A device that has signed this many records in one round may have forgotten some, and then needs a long tag.
+const MAX_SEQUENCE_STEP: u32 = 8;
+
+/// The round before an outcome's, as the devices that are up to date know it.
+#[derive(Clone)]
+pub(super) struct Base {
+    pub header: Arc<RoundHeader>,
+    pub table: Arc<Table>,
+}
+
+impl Base {
+    /// Returns [`OutcomeScope::long_tagged`] for the next `table` of `region`.
+    pub fn list_long_tagged(&self, mesh: &Mesh, region: ZoneId, table: &Table) -> NodeSet {
+        let needs_long_tag = |node: &NodeId| {
+            let [old, new] = [&*self.table, table].map(|table| table.get_entry(mesh, *node).record_version);
+            old.boot != new.boot || new.sequence.abs_diff(old.sequence) >= MAX_SEQUENCE_STEP
+        };
+        mesh.get_zone_nodes(region).iter().copied().filter(needs_long_tag).collect()
+    }
+
+    /// Replaces the header of `outcome` by its difference, if that is shorter and no recipient has restarted or returned.
+    pub fn abridge_header(&self, outcome: &mut Outcome, scope: &OutcomeScope, recipients: &[NodeId]) {
+        let is_silent = |header: &RoundHeader, node| {
+            header.membership.absent.contains(node) || header.membership.missing.contains(node)
+        };
+        let holds_base = |node: &NodeId| {
+            scope.long_tagged.as_ref().is_some_and(|nodes| !nodes.contains(*node))
+                && (!is_silent(&self.header, *node) || is_silent(&outcome.header, *node))
+        };
+        let membership = &outcome.header.membership;
+        let difference = (self.header.round, membership.toggle_sets(&self.header.membership));
+        if encode_value(&difference).len() < encode_value(membership).len()
+            && recipients.iter().all(holds_base)
+        {
+            outcome.toggle_header(&self.header);
+        }
+    }
+}
 
 /// Returns the indexes of the stages that have ended with an iteration, and of those that read one.
 fn list_iterated_stages(mesh: &Mesh, computation: &Computation, region: ZoneId) -> BTreeSet<usize> {
@@ -47,27 +90,30 @@ struct PartBuilder<'a> {
     mesh: &'a Mesh,
     computation: &'a Computation,
     state: &'a RegionState,
-    explicit: &'a NodeSet,
+    scope: &'a OutcomeScope,
     /// The indexes of the stages that the outcome leaves out.
     omitted: &'a BTreeSet<usize>,
 }
 
 impl PartBuilder<'_> {
+    fn compute_tag(&self, node: NodeId) -> EntryTag {
+        let (entry, header) =
+            (self.state.table.get_entry(self.mesh, node), &self.computation.snapshot.header);
+        let input = entry.input.as_ref().map(EntryInput::to_input);
+        let tagged = TaggedEntry { node, record_version: entry.record_version, input: input.as_ref() };
+        let is_counted = self.state.get_values(self.mesh, self.computation, node).is_some();
+        let may_be_short = !(entry.is_input_refused || entry.is_faulty || entry.is_unknown)
+            && self.scope.long_tagged.as_ref().is_some_and(|nodes| !nodes.contains(node));
+        let short_tag = may_be_short.then(|| tagged.compute_short_tag(header, is_counted)).flatten();
+        short_tag.unwrap_or_else(|| tagged.compute_long_tag(header, is_counted))
+    }
+
     fn build_part(&self, zone: ZoneId) -> OutcomePart {
         let Self { mesh, computation, state, .. } = self;
         let (nodes, evaluator) = (mesh.get_zone_nodes(zone), &computation.evaluator);
-        let compute_tag = |node: &NodeId| {
-            let entry = state.table.get_entry(mesh, *node);
-            computation.snapshot.header.compute_entry_tag(
-                *node,
-                entry.record_version,
-                entry.input.as_ref().map(EntryInput::to_input).as_ref(),
-                state.get_values(mesh, computation, *node).is_some(),
-            )
-        };
         let find_explicit_entry = |node: &NodeId| {
             let entry = state.table.get_entry(mesh, *node);
-            (self.explicit.contains(*node) || (entry.is_input_refused && !entry.is_faulty))
+            (self.scope.explicit.contains(*node) || (entry.is_input_refused && !entry.is_faulty))
                 .then(|| (*node, entry.clone()))
         };
         let find_hosted_input = |node: &NodeId| {
@@ -76,13 +122,14 @@ impl PartBuilder<'_> {
             Some((*node, state.get_values(mesh, computation, *node)?.to_vec()))
         };
         let find_results = |index: usize| {
-            let results = mesh.get_zone_cells(zone).map(|cell| evaluator.cell_results.get(&(index, cell)).cloned());
+            let results =
+                mesh.get_zone_cells(zone).map(|cell| evaluator.cell_results.get(&(index, cell)).cloned());
             Some((index, results.collect::<Option<_>>()?))
         };
         let stage_indexes = (0..evaluator.stages.len()).filter(|index| !self.omitted.contains(index));
         OutcomePart {
             zone,
-            entry_tags: nodes.iter().map(compute_tag).collect(),
+            entry_tags: nodes.iter().map(|node| self.compute_tag(*node)).collect(),
             entries: nodes.iter().filter_map(find_explicit_entry).collect(),
             results: stage_indexes.filter_map(find_results).collect(),
             hosted_inputs: nodes.iter().filter_map(find_hosted_input).collect(),
@@ -92,7 +139,7 @@ impl PartBuilder<'_> {
     /// Returns the parts of the largest zones within `zone` that fit [`MAX_PART_BYTES`] or are cells.
     fn split_zone(&self, zone: ZoneId) -> Vec<OutcomePart> {
         let children = &self.mesh.get_zone(zone).children;
-        let may_fit = children.is_empty() || self.mesh.get_zone_nodes(zone).len() <= MAX_PART_BYTES / 6;
+        let may_fit = children.is_empty() || self.mesh.get_zone_nodes(zone).len() <= MAX_PART_NODE_COUNT;
         let part = may_fit.then(|| self.build_part(zone));
         match part.filter(|part| children.is_empty() || encode_value(part).len() <= MAX_PART_BYTES) {
             Some(part) => Vec::from([part]),
@@ -101,22 +148,23 @@ impl PartBuilder<'_> {
     }
 }
 
-/// Returns the outcomes of a decided round for `cells`, or for all of `region`. They state the whole entries of the
-/// `explicit` devices, and of those whose inputs the table has refused.
+/// Returns the outcomes of a decided round in `scope`. They also state the whole entry of each device whose input the table
+/// has refused.
 pub(super) fn build_outcomes(
     environment: &Environment,
     computation: &mut Computation,
     region: ZoneId,
-    (cells, explicit): (Option<&[ZoneId]>, &NodeSet),
+    scope: &OutcomeScope,
     omits_iterations: bool,
 ) -> Option<Vec<Outcome>> {
     let mesh = &*environment.mesh;
     let (progress, omitted) = describe_outcome(mesh, computation, region, omits_iterations)?;
     evaluate_stages(environment, computation, region, &omitted)?;
     let state = computation.regions.get(&region)?;
-    (state.table.get_digest() == computation.proposal.tables[mesh.find_region_index(region)?]).then_some(())?;
-    let builder = PartBuilder { mesh, computation, state, explicit, omitted: &omitted };
-    let parts = match cells {
+    (state.table.get_digest() == computation.proposal.tables[mesh.find_region_index(region)?])
+        .then_some(())?;
+    let builder = PartBuilder { mesh, computation, state, scope, omitted: &omitted };
+    let parts = match &scope.cells {
         None => builder.split_zone(region),
         Some(cells) => {
             let cells = mesh.get_zone_cells(region).filter(|cell| cells.contains(cell));
