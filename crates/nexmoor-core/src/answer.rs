@@ -103,6 +103,9 @@ pub struct Answer {
     pub parameters: Vec<Option<f64>>,
     /// The hash of the records that the answer rests on.
     pub records_digest: Option<Digest>,
+    /// The hash of the stage's mesh-wide result, such as a mean or a price, which is the same at all devices in one round.
+    #[serde(skip)]
+    pub result_digest: Option<Digest>,
     /// The values of this device that the round counts, in the order of the workflow's fields.
     #[serde(skip)]
     pub counted_input: Option<Vec<f64>>,
@@ -135,6 +138,7 @@ impl Answer {
             dropped: Vec::new(),
             parameters: Vec::new(),
             records_digest: None,
+            result_digest: None,
             counted_input: None,
             input_id: None,
             is_input_outdated: false,

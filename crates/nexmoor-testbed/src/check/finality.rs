@@ -7,6 +7,7 @@ use nexmoor_core::Round;
 use super::index::HistoryIndex;
 use super::model::Model;
 use super::{Rule, Violation};
+use crate::fault::FaultKind;
 use crate::history::AnswerEvent;
 
 /// Returns what differs between the results of two answers.
@@ -20,6 +21,35 @@ pub(super) fn find_difference(first: &AnswerEvent, second: &AnswerEvent) -> Opti
         ("parameters", has_parameters && first.parameters != second.parameters),
     ];
     differences.into_iter().find_map(|(subject, is_different)| is_different.then_some(subject))
+}
+
+/// Returns a violation for each round in which two answers of a stage differ in any bit of a shared value: the mean, or the
+/// hash of a stage's mesh-wide result. A device's own value is shared between its boots.
+fn check_shared_bits(model: &Model, history: &HistoryIndex) -> impl Iterator<Item = Violation> {
+    let (mut first_answers, mut conflicts) = (BTreeMap::new(), BTreeMap::new());
+    for answer in history.settled_answers.iter().filter(|answer| model.is_honest_answer(answer)) {
+        let value =
+            answer.value.as_ref().map(|values| Vec::from_iter(values.iter().map(|value| value.to_bits())));
+        let hash = answer.result_hash.map(|hash| vec![hash.into()]);
+        // A device that was corrupt may not know which input of its own has counted.
+        let was_corrupt = model.has_fault(answer.node, FaultKind::is_corrupt_firmware, 0.0, answer.time_s);
+        let owner = Some(answer.node).filter(|_| answer.stage_index > 0);
+        let value = value.filter(|_| owner.is_none() || !was_corrupt);
+        for (subject, owner, bits) in [("value", owner, value), ("result_hash", None, hash)] {
+            let Some(bits) = bits else { continue };
+            let key = (answer.round, answer.stage_index, subject, owner);
+            let (first, first_bits) = first_answers.entry(key).or_insert_with(|| (answer, bits.clone()));
+            if *first_bits != bits {
+                let name = model.names.get_name(first.node);
+                let cause =
+                    format!("{subject} has other bits than at device {name} at {:.3} s", first.time_s);
+                conflicts
+                    .entry(answer.round)
+                    .or_insert_with(|| model.build_violation(Rule::Finality, answer, &cause));
+            }
+        }
+    }
+    conflicts.into_values()
 }
 
 pub(super) fn check_finality(model: &Model, history: &HistoryIndex) -> Vec<Violation> {
@@ -48,5 +78,9 @@ pub(super) fn check_finality(model: &Model, history: &HistoryIndex) -> Vec<Viola
         }
     };
     binding_rounds.retain(|_, rounds| rounds.len() > 1);
-    conflicts.into_values().chain(binding_rounds.into_iter().map(build_violation)).collect()
+    conflicts
+        .into_values()
+        .chain(check_shared_bits(model, history))
+        .chain(binding_rounds.into_iter().map(build_violation))
+        .collect()
 }

@@ -76,6 +76,8 @@ enum Line {
         error_bound: Option<f64>,
         #[serde(skip_serializing_if = "Option::is_none")]
         method: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        result_hash: Option<u32>,
         contributor_count: u32,
         binding_cycle: Option<usize>,
         #[serde(flatten)]
@@ -206,6 +208,7 @@ impl HistoryFormat {
                 }),
                 error_bound: answer.error_bound,
                 method: answer.method,
+                result_hash: answer.result_hash,
                 contributor_count: answer.contributor_count,
                 binding_cycle: answer.binding_cycle,
                 parameters: self
@@ -260,6 +263,7 @@ impl HistoryFormat {
                 value,
                 error_bound,
                 method,
+                result_hash,
                 contributor_count,
                 binding_cycle,
                 parameters,
@@ -284,6 +288,7 @@ impl HistoryFormat {
                 }),
                 error_bound,
                 method,
+                result_hash,
                 contributor_count,
                 excluded: parse_list("excluded", excluded)?,
                 absent: parse_list("absent", absent)?,

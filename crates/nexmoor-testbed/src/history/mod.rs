@@ -114,6 +114,8 @@ pub struct AnswerEvent {
     pub error_bound: Option<f64>,
     /// The method that computed the value.
     pub method: Option<String>,
+    /// The first 32 bits of [`Answer::result_digest`], if the client can see it.
+    pub result_hash: Option<u32>,
     /// The number of devices whose inputs count.
     pub contributor_count: u32,
     /// The excluded devices, ascending. Events of one run may share a list.
@@ -140,6 +142,7 @@ impl AnswerEvent {
             value: answer.value,
             error_bound: answer.error_bound,
             method: answer.method.map(Into::into),
+            result_hash: answer.result_digest.map(|digest| u32::from_be_bytes(digest.to_prefix())),
             contributor_count: answer.contributor_count,
             excluded: answer.excluded.into(),
             absent: answer.absent.into(),

@@ -67,6 +67,7 @@ impl Run {
                     reason: None,
                     value: solution.get_value(stage_index, node.to_index()).map(|value| vec![value]),
                     error_bound: Some(1e-8),
+                    result_hash: None,
                     method: None,
                     contributor_count: solution.contributor_count as u32,
                     excluded: excluded.iter().copied().map(NodeId).collect(),
@@ -159,7 +160,7 @@ fn each_alteration_violates_its_rule() {
         }
     }
     type Alteration = fn(&mut Run);
-    let cases: [(Rule, Alteration); 26] = [
+    let cases: [(Rule, Alteration); 29] = [
         (Rule::WrongValue, |run| run.answers[2].value.as_mut().unwrap()[0] *= 1.0 + 2e-6),
         (Rule::WrongValue, |run| run.answers[2].value = Some(vec![f64::NAN])),
         (Rule::WrongValue, |run| run.answers[2].value = None),
@@ -181,6 +182,16 @@ fn each_alteration_violates_its_rule() {
         (Rule::Finality, |run| run.answers[9].absent = [NodeId(5)].into()),
         (Rule::Finality, |run| run.answers[9].suspended = [NodeId(5)].into()),
         (Rule::Finality, |run| run.answers[11].parameters = vec![Some(1e3)]),
+        (Rule::Finality, |run| {
+            run.answers[9].value.iter_mut().flatten().for_each(|mean| *mean = mean.next_up())
+        }),
+        (Rule::Finality, |run| {
+            (run.answers[1].result_hash, run.answers[10].result_hash) = (Some(1), Some(2))
+        }),
+        (Rule::Finality, |run| {
+            let value = run.answers[11].value.as_ref().map(|values| vec![values[0].next_up()]);
+            run.answers.insert(12, AnswerEvent { value, ..run.answers[11].clone() })
+        }),
         (Rule::BindingRound, |run| run.answers[50].binding_cycle = Some(0)),
         (Rule::Conditions, |run| run.scenario.deployment.radio.medium = Medium::Hopping),
         (Rule::Conditions, |run| run.scenario.readings[0].at_s = Some(100.0)),
