@@ -12,7 +12,8 @@ use crate::pipeline::hosting::is_hosted_elsewhere;
 use crate::stage::StageError;
 use crate::table::{EntryInput, Table};
 use crate::wire::{
-    EntryTag, NodeSet, Outcome, OutcomePart, OutcomeScope, Progress, RoundHeader, StageState, TaggedEntry,
+    EntryTag, Membership, NodeSet, Outcome, OutcomePart, OutcomeScope, Progress, RoundHeader, StageState,
+    TaggedEntry,
 };
 use crate::{Mesh, NodeId, Reason, ZoneId};
 
@@ -31,24 +32,24 @@ pub(super) struct Base {
 }
 
 impl Base {
-    /// Returns [`OutcomeScope::long_tagged`] for the next `table` of `region`.
+    /// Returns [`OutcomeScope::long_tagged`] for the next `table` of `region`: the devices that have restarted, have
+    /// returned, or have signed many records.
     pub fn list_long_tagged(&self, mesh: &Mesh, region: ZoneId, table: &Table) -> NodeSet {
+        let Membership { absent, missing, suspended, .. } = &self.header.membership;
+        let was_silent = |node| [absent, missing, suspended].iter().any(|set| set.contains(node));
         let needs_long_tag = |node: &NodeId| {
             let [old, new] = [&*self.table, table].map(|table| table.get_entry(mesh, *node).record_version);
-            old.boot != new.boot || new.sequence.abs_diff(old.sequence) >= MAX_SEQUENCE_STEP
+            old.boot != new.boot
+                || new.sequence.abs_diff(old.sequence) >= MAX_SEQUENCE_STEP
+                || (old != new && was_silent(*node))
         };
         mesh.get_zone_nodes(region).iter().copied().filter(needs_long_tag).collect()
     }
 
-    /// Replaces the header of `outcome` by its difference, if that is shorter and no recipient has restarted or returned.
+    /// Replaces the header of `outcome` by its difference, if that is shorter and no recipient may lack the base.
     pub fn abridge_header(&self, outcome: &mut Outcome, scope: &OutcomeScope, recipients: &[NodeId]) {
-        let is_silent = |header: &RoundHeader, node| {
-            header.membership.absent.contains(node) || header.membership.missing.contains(node)
-        };
-        let holds_base = |node: &NodeId| {
-            scope.long_tagged.as_ref().is_some_and(|nodes| !nodes.contains(*node))
-                && (!is_silent(&self.header, *node) || is_silent(&outcome.header, *node))
-        };
+        let holds_base =
+            |node: &NodeId| scope.long_tagged.as_ref().is_some_and(|nodes| !nodes.contains(*node));
         let membership = &outcome.header.membership;
         let difference = (self.header.round, membership.toggle_sets(&self.header.membership));
         if encode_value(&difference).len() < encode_value(membership).len()
