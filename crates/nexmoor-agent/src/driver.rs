@@ -132,6 +132,7 @@ impl Driver {
         let mut buffer = vec![0; usize::from(u16::MAX)];
         let mut poller = Poller::new()?;
         let waker = poller.create_waker();
+        self.hooks.register_waker(&waker);
         let (context, mut due_pass_count) = (&mut Context::from_waker(&waker), 0_u32);
         self.update_neighbors();
         loop {

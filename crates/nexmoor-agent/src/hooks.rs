@@ -1,5 +1,6 @@
 //! The points at which a test harness can wrap an agent. Every default leaves the agent unchanged.
 
+use std::task::Waker;
 use std::time::{Duration, SystemTime};
 
 use nexmoor_core::{Agent, Event, Instant, Mesh, NodeId};
@@ -38,6 +39,9 @@ pub trait Hooks {
 
     /// Runs before the state machine handles anything, and again after each change of the manifest.
     fn configure_agent(&mut self, _agent: &mut Agent, _mesh: &Mesh, _node: NodeId) {}
+
+    /// Runs once, before the event loop. Another thread can use `waker` to cause a call of [`Self::poll_frame`].
+    fn register_waker(&mut self, _waker: &Waker) {}
 
     /// Returns whether a write that starts now fails, as on a full disk.
     fn has_failing_writes(&self) -> bool {

@@ -14,7 +14,7 @@ fn run_nexmoor(directory: &Path, arguments: &str) -> Output {
 }
 
 #[test]
-fn only_the_simulator_applies_a_medium_and_a_cpu_profile() {
+fn only_the_simulator_applies_a_cpu_profile() {
     let directory = tempfile::tempdir().unwrap();
     for arguments in [
         "generate streaming --nodes 4 --cycles 1 --cycle-s 40 --medium hopping --cpu cortex_a --out mesh",
@@ -25,7 +25,7 @@ fn only_the_simulator_applies_a_medium_and_a_cpu_profile() {
     }
     let output = run_nexmoor(directory.path(), "cluster run mesh --history run.jsonl");
     assert_eq!(output.status.code(), Some(1));
-    assert!(String::from_utf8_lossy(&output.stderr).contains("the scenario has medium \"hopping\""));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("supports only cpu_profile \"none\""));
     let history = std::fs::read_to_string(directory.path().join("run.jsonl")).unwrap();
     assert!(history.starts_with(r#"{"type":"run","medium":"hopping","cpu_profile":"cortex_a"}"#));
 }

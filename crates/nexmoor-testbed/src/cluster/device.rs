@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::task::Waker;
 use std::thread::{self, JoinHandle};
 use std::time::{self, Duration};
 
@@ -15,13 +16,14 @@ use nexmoor_core::wire::Message;
 use nexmoor_core::{Agent, Event, Instant, Mesh, NodeId};
 
 use super::history_file::HistoryWriter;
+use super::medium::{MediumClient, MediumFrame};
 use super::protocol::{Control, PROTOCOL_VERSION, Setup};
 use super::traffic::TrafficFile;
 use super::{ClusterError, describe_path, disk, get_unix_time_s};
 use crate::fault::{DeviceCondition, Fault, FaultKind};
 use crate::firmware::Firmware;
 use crate::history::{EventRecorder, EvidenceWriter, HistoryFormat};
-use crate::radio::DeviceRadio;
+use crate::radio::{Delivery, DeviceRadio};
 
 /// Runs the device in `directory` for the launcher on standard input. It exits when the launcher does.
 pub fn run_device(directory: &Path, registry: &Registry) -> Result<(), ClusterError> {
@@ -64,6 +66,7 @@ pub fn run_device(directory: &Path, registry: &Registry) -> Result<(), ClusterEr
         controls,
         control: None,
         model: None,
+        medium: None,
         condition: DeviceCondition::default(),
         firmware: Arc::default(),
         held_frames: BTreeMap::new(),
@@ -83,6 +86,10 @@ fn exit_on_error<T>(result: Result<T, impl std::fmt::Display>, subject: &str) ->
         eprintln!("error: cannot {subject}: {error}");
         std::process::exit(1)
     })
+}
+
+fn get_name(mesh: &Mesh, node: NodeId) -> &str {
+    &mesh.get_manifest().devices[node.to_index()].name
 }
 
 #[derive(Default)]
@@ -151,6 +158,8 @@ struct DeviceHooks {
     controls: mpsc::Receiver<Control>,
     control: Option<Control>,
     model: Option<Model>,
+    /// `None` on the ideal medium.
+    medium: Option<MediumClient>,
     /// The start of the agent's monotonic clock. Each reading of that clock gives an upper bound.
     origin: Option<time::Instant>,
     /// The latest reading of the scenario's clock. It never decreases.
@@ -214,6 +223,40 @@ impl DeviceHooks {
         self.frame_count += 1;
     }
 
+    /// Sends `bytes` on the ideal medium.
+    fn transmit_frame(&mut self, neighbor: NodeId, bytes: Vec<u8>) {
+        let (now_s, Some(Model { radio, mesh, .. })) = (self.time_s, &mut self.model) else { return };
+        let byte_count = bytes.len() as u64 + u64::from(mesh.get_manifest().radio.frame_overhead_bytes);
+        let Ok(deliveries) = radio.send_frame(now_s, neighbor, bytes) else { return };
+        if now_s >= 0.0 {
+            let cycle = (now_s / mesh.get_policy().period.as_secs_f64()) as usize;
+            exit_on_error(self.traffic.add_bytes(cycle, byte_count), "count the traffic");
+        }
+        for Delivery { arrival_s, frame: bytes, .. } in deliveries {
+            self.hold_frame(arrival_s, Frame { direction: Direction::Outbound, neighbor, bytes });
+        }
+    }
+
+    /// Holds the frames that the launcher's medium has returned until they arrive.
+    fn receive_medium_frames(&mut self) {
+        while let Some(MediumFrame { receiver, bytes, arrival_s, .. }) =
+            self.medium.as_ref().and_then(MediumClient::poll_frame)
+        {
+            self.update_condition();
+            let Some(Model { mesh, node, .. }) = &self.model else { continue };
+            let mut neighbors = mesh.get_neighbors(*node).iter().map(|neighbor| neighbor.node);
+            let Some(neighbor) = neighbors.find(|neighbor| get_name(mesh, *neighbor) == receiver) else {
+                continue;
+            };
+            match arrival_s {
+                Some(arrival_s) => {
+                    self.hold_frame(arrival_s, Frame { direction: Direction::Outbound, neighbor, bytes })
+                }
+                None => self.transmit_frame(neighbor, bytes),
+            }
+        }
+    }
+
     fn finish_seal_sync(&mut self, sequence: u64) {
         if let Some((_, sync)) = self.seal_sync.take_if(|(first_sequence, _)| *first_sequence <= sequence) {
             exit_on_error(sync.join().unwrap_or(Ok(())), "sync the history");
@@ -261,6 +304,12 @@ impl Hooks for DeviceHooks {
         agent.set_outbound_filter(Box::new(FirmwareFilter(self.firmware.clone())));
     }
 
+    fn register_waker(&mut self, waker: &Waker) {
+        let connect =
+            |address| exit_on_error(MediumClient::connect(address, waker.clone()), "connect to the medium");
+        self.medium = self.setup.medium_address.map(connect);
+    }
+
     fn has_failing_writes(&self) -> bool {
         self.condition.has_failing_writes
     }
@@ -292,7 +341,7 @@ impl Hooks for DeviceHooks {
 
     fn filter_frame(&mut self, _now: Instant, frame: Frame) -> Option<Frame> {
         self.update_condition();
-        let (now_s, Model { radio, mesh, .. }) = (self.time_s, self.model.as_mut()?);
+        let (now_s, Model { radio, mesh, node, .. }) = (self.time_s, self.model.as_mut()?);
         if frame.direction == Direction::Inbound {
             let release_s = radio.get_release_time(now_s);
             if release_s <= now_s {
@@ -301,22 +350,18 @@ impl Hooks for DeviceHooks {
             self.hold_frame(release_s, frame);
             return None;
         }
-        let byte_count = frame.bytes.len() as u64 + u64::from(mesh.get_manifest().radio.frame_overhead_bytes);
-        let deliveries = radio.send_frame(now_s, frame.neighbor, frame.bytes).ok()?;
-        if now_s >= 0.0 {
-            let cycle = (now_s / mesh.get_policy().period.as_secs_f64()) as usize;
-            exit_on_error(self.traffic.add_bytes(cycle, byte_count), "count the traffic");
-        }
-        for delivery in deliveries {
-            self.hold_frame(
-                delivery.arrival_s,
-                Frame { direction: Direction::Outbound, neighbor: delivery.receiver, bytes: delivery.frame },
-            );
+        match &self.medium {
+            Some(medium) => {
+                let [sender, receiver] = [*node, frame.neighbor].map(|node| get_name(mesh, node).into());
+                medium.send_frame(&MediumFrame { sender, receiver, bytes: frame.bytes, arrival_s: None });
+            }
+            None => self.transmit_frame(frame.neighbor, frame.bytes),
         }
         None
     }
 
     fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
+        self.receive_medium_frames();
         self.origin = self.origin.into_iter().chain(time::Instant::now().checked_sub(now - Instant(0))).min();
         let entry = self.held_frames.first_entry().filter(|entry| entry.key().0 <= time::Instant::now())?;
         let ((_, sequence), frame) = entry.remove_entry();

@@ -1,5 +1,6 @@
 //! The state that the launcher's tasks share, and the handle that observes it.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -26,6 +27,8 @@ pub(super) struct Device {
     pub api_address: SocketAddr,
     pub client: Client,
     pub faults: watch::Sender<Vec<Fault>>,
+    /// The bytes that a colliding medium has transmitted for it, by cycle.
+    pub medium_bytes: watch::Sender<BTreeMap<usize, u64>>,
     /// The state and the process id.
     pub process: watch::Sender<(ProcessState, Option<u32>)>,
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io;
+use std::net::UdpSocket;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use super::addresses::get_loopback_address;
 use super::client::{submit_inputs, submit_parameter, submit_suspension};
 use super::handle::{Device, Shared};
 use super::history_file::{HistoryWriter, remove_fragments};
+use super::medium::run_medium;
 use super::planning::{PreparedRun, prepare_run};
 use super::protocol::{PROTOCOL_VERSION, Setup};
 use super::start::start_log;
@@ -30,6 +32,7 @@ use super::{
 };
 use crate::fault::{Fault, FaultKind, FirmwareMode, group_faults_by_node};
 use crate::history::{HistoryEvent, HistoryFormat, RunEvent};
+use crate::radio::create_channel;
 use crate::scenario::Scenario;
 use crate::workload::Workload;
 
@@ -70,15 +73,19 @@ fn prepare_history(path: &Path, is_resumed: bool) -> io::Result<PathBuf> {
     Ok(path)
 }
 
-fn validate_hardware(scenario: &Scenario) -> Result<(), ClusterError> {
-    let conditions = RunEvent::from_scenario(scenario);
-    if conditions == RunEvent::default() {
+fn validate_hardware(scenario: &Scenario, options: &ClusterOptions) -> Result<(), ClusterError> {
+    let (conditions, default) = (RunEvent::from_scenario(scenario), RunEvent::default());
+    let limit = if conditions.cpu_profile != default.cpu_profile {
+        "a process cluster supports only cpu_profile \"none\""
+    } else if conditions.medium != default.medium
+        && options.hosts.as_ref().is_some_and(|hosts| hosts.names.len() > 1)
+    {
+        "a process cluster on several machines supports only medium \"ideal\""
+    } else {
         return Ok(());
-    }
+    };
     Err(ClusterError::Invalid(format!(
-        "the scenario has {conditions}, but a process cluster supports only {}; \
-         use `nexmoor simulate`, or change scenario.json",
-        RunEvent::default()
+        "the scenario has {conditions}, but {limit}; use `nexmoor simulate`, or change scenario.json"
     )))
 }
 
@@ -111,6 +118,7 @@ fn build_devices(
             api_address,
             client: Client::new(api_address).map_err(io::Error::other)?.with_timeout(REQUEST_TIMEOUT),
             faults: watch::Sender::new(faults.into_iter().map(localize_fault).collect()),
+            medium_bytes: watch::Sender::default(),
             process: watch::Sender::new((ProcessState::Starting, None)),
         })
     };
@@ -126,8 +134,12 @@ impl Cluster {
         // A deployment with no cycles may have any schedule.
         if scenario.cycle_count > 0 {
             scenario.validate()?;
-            validate_hardware(scenario)?;
+            validate_hardware(scenario, &options)?;
         }
+        // Without cycles, nothing is measured, and the radio of a real deployment would only slow its clients.
+        let channel = create_channel(scenario.deployment.radio).filter(|_| scenario.cycle_count > 0);
+        let conditions = channel.as_ref().map_or(RunEvent::default(), |_| RunEvent::from_scenario(scenario));
+        let medium_socket = channel.as_ref().map(|_| UdpSocket::bind(get_loopback_address(0))).transpose()?;
         options.validate(node_count)?;
         process::raise_file_limit(
             (0..node_count).filter(|index| options.is_local(*index, node_count)).count(),
@@ -146,6 +158,7 @@ impl Cluster {
             setup: Setup {
                 protocol_version: PROTOCOL_VERSION,
                 api_address: get_loopback_address(0),
+                medium_address: medium_socket.as_ref().map(UdpSocket::local_addr).transpose()?,
                 history_path,
                 work_directory: work_directory.path.clone(),
                 syncs_history: !work_directory.is_temporary(),
@@ -163,6 +176,14 @@ impl Cluster {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let handle = ClusterHandle { shared: Arc::new(shared) };
         let mut cluster = Self { handle, run, tasks: JoinSet::new(), runtime, work_directory };
+        if let Some((socket, channel)) = medium_socket.zip(channel) {
+            cluster.spawn_task(|shared| async move {
+                tokio::select! {
+                    result = run_medium(&shared, socket, channel) => result,
+                    () = shared.wait_for_stop() => Ok(()),
+                }
+            });
+        }
         cluster.spawn_tasks(scenario)?;
         cluster.wait_for_agents()?;
         if !cluster.is_resumed() {
@@ -172,7 +193,7 @@ impl Cluster {
                 cluster
                     .shared
                     .history
-                    .append_event(&cluster.shared.format, &HistoryEvent::Run(RunEvent::default()))?;
+                    .append_event(&cluster.shared.format, &HistoryEvent::Run(conditions))?;
             }
         }
         Ok(cluster)

@@ -26,6 +26,7 @@ mod handle;
 mod history_file;
 mod identity;
 mod launcher;
+mod medium;
 mod options;
 mod planning;
 mod process;

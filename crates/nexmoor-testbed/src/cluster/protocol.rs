@@ -11,12 +11,14 @@ use serde::{Deserialize, Serialize};
 use crate::fault::Fault;
 
 /// Detects an executable that was replaced by another release during a run.
-pub(super) const PROTOCOL_VERSION: u32 = 1;
+pub(super) const PROTOCOL_VERSION: u32 = 2;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Setup {
     pub protocol_version: u32,
     pub api_address: SocketAddr,
+    /// The launcher's socket for the frames of a colliding medium.
+    pub medium_address: Option<SocketAddr>,
     pub history_path: PathBuf,
     pub work_directory: PathBuf,
     /// Whether a seal must be on the disk before the record leaves the process.

@@ -72,7 +72,8 @@ pub(super) async fn report_traffic(
             let directory = device.directory.get_path();
             let sent_bytes = TrafficFile::open(directory)
                 .and_then(|file| file.read_total(cycle))
-                .map_err(describe_path(directory))?;
+                .map_err(describe_path(directory))?
+                + device.medium_bytes.borrow().get(&cycle).unwrap_or(&0);
             let event = HistoryEvent::Traffic(TrafficEvent { node: device.node, cycle, sent_bytes });
             shared
                 .history

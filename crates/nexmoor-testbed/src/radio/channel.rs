@@ -1,4 +1,4 @@
-//! The interface between the simulator and a model of the medium.
+//! The interface between the simulator or the process cluster and a model of the medium.
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::{Medium, Radio};
@@ -33,6 +33,11 @@ pub trait Stations {
 
     /// Schedules the arrival of a frame from `sender`.
     fn deliver_frame(&mut self, sender: NodeId, delivery: Delivery);
+
+    /// Counts the bytes of a transmission that `node` starts at `now_s`.
+    fn count_bytes(&mut self, node: NodeId, now_s: f64, byte_count: u64) {
+        self.get_radio(node).count_bytes(now_s, byte_count);
+    }
 
     /// Counts an attempt of `sender`.
     fn record_attempt(&mut self, _sender: NodeId, _outcome: FrameOutcome) {}

@@ -151,7 +151,7 @@ impl ContentionChannel {
             |other| self.log.has_overlap(other, (now, now + 1), |channel| channels.contains(&channel));
         if !self.log.is_busy_after(sender, now) && !radio.get_neighbors().any(is_heard) {
             let byte_count = frame.len() as u64 + u64::from(self.profile.frame_overhead_bytes);
-            radio.count_bytes(now_s, byte_count);
+            stations.count_bytes(sender, now_s, byte_count);
             let end = now + self.parameters.turnaround + compute_airtime(&self.profile, byte_count);
             let transmission =
                 Transmission { start: now + self.parameters.turnaround, end, channel: channels[0] };
@@ -195,7 +195,7 @@ impl ContentionChannel {
             .then_some(Transmission { start, end, ..transmission });
         if let Some(acknowledgment) = acknowledgment {
             self.log.add_transmission(self.now, receiver, acknowledgment);
-            stations.get_radio(receiver).count_bytes(now_s, self.parameters.acknowledgment_bytes);
+            stations.count_bytes(receiver, now_s, self.parameters.acknowledgment_bytes);
         }
         self.events.push_event(end, (sender, 0), MacEvent::EndAcknowledgment(acknowledgment));
     }

@@ -138,6 +138,13 @@ impl DeviceRadio {
         }
     }
 
+    /// Replaces all faults of this device.
+    pub fn replace_faults(&mut self, faults: &[Fault]) {
+        (self.frame_faults, self.power_outages_s) = Default::default();
+        (self.transmit_stalls, self.receive_stalls, self.bursts) = Default::default();
+        faults.iter().for_each(|fault| self.add_fault(fault));
+    }
+
     /// Adds a fault that affects this device. A fault that is not about the radio is ignored.
     pub fn add_fault(&mut self, fault: &Fault) {
         let stream_index =

@@ -6,6 +6,7 @@ use std::time::SystemTime;
 
 use nexmoor::NodeId;
 use nexmoor::agent::types::WaitOptions;
+use nexmoor::manifest::Medium;
 use nexmoor::testbed::check::{CheckOptions, check_history};
 use nexmoor::testbed::cluster::{Cluster, ClusterOptions, ProcessState};
 use nexmoor::testbed::fault::FaultKind;
@@ -61,6 +62,33 @@ fn scheduled_faults_act_on_real_processes_and_disks() {
             .count(),
         9
     );
+}
+
+#[test]
+fn real_processes_settle_on_a_colliding_medium_with_mac_retries() {
+    let mut scenario = build_scenario(3.0).add_fault(FaultKind::Crash, [0], 0.0, 1.5);
+    (scenario.deployment.radio.medium, scenario.deployment.radio.mac_retry_count) = (Medium::Shared, 3);
+    let mut cluster = Cluster::start(&scenario, build_options()).unwrap();
+    let mut history = cluster.open_history().unwrap();
+    cluster.run_until(3.0).unwrap();
+    wait_until("all agents run", || {
+        cluster.list_devices().iter().all(|device| device.state == ProcessState::Running)
+    });
+    for device in cluster.list_devices() {
+        let client = cluster.get_client(device.node).unwrap();
+        cluster.block_on(client.wait_for_answer("groundwater", WaitOptions::default())).unwrap();
+        // A process counts only the frames that it models itself.
+        assert_eq!(fs::read(device.directory.join("traffic.v1")).unwrap(), [0_u8; 0]);
+    }
+    assert!(cluster.stop().unwrap().list_unexpected_exits().is_empty());
+    let events = history.read_new_events().unwrap();
+    assert_safety(&scenario, &events);
+    assert!(
+        events.iter().any(|event| matches!(event, HistoryEvent::Run(run) if run.medium == Medium::Shared))
+    );
+    let has_traffic =
+        |event: &&HistoryEvent| matches!(event, HistoryEvent::Traffic(traffic) if traffic.sent_bytes > 0);
+    assert_eq!(events.iter().filter(has_traffic).count(), 9);
 }
 
 #[test]
