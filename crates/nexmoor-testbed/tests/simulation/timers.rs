@@ -5,7 +5,7 @@ use std::time::Duration;
 use nexmoor_core::{NodeId, Timer};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
-use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
+use nexmoor_testbed::simulator::{Role, Simulation, SimulationOptions};
 
 use crate::schedules::{SETTLE_S, get_total, inject_fault};
 use crate::support::create_ring;
@@ -81,7 +81,7 @@ fn a_test_can_crash_a_proposer_at_the_expiry_of_its_timer() {
     let mut simulation = start_simulation(&scenario, true);
     assert_eq!(simulation.wait_for_timer(None, Timer::AbsenceTimeout, 50.0), None);
     inject_fault(&mut simulation, FaultKind::Crash, &[NodeId(6)], 1e5);
-    let proposer = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    let proposer = simulation.find_leader(Role::Proposer);
     let expiry = simulation.wait_for_timer(Some(proposer), Timer::AbsenceTimeout, 120.0).unwrap();
     assert!(expiry.time_s > 95.0 && simulation.get_time_s() - expiry.time_s <= 0.011, "{expiry:?}");
     assert_eq!(get_total(&simulation, proposer), None);

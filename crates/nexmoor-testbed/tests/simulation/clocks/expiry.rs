@@ -7,7 +7,7 @@ use nexmoor_core::manifest::Medium;
 use nexmoor_core::wire::Item;
 use nexmoor_plan::{Deployment, NewEpoch};
 use nexmoor_testbed::fault::FaultKind;
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Role, Simulation};
 
 use super::{
     MAX_AGE_S, PERIOD_S, PERMANENT_S, assert_expired_inputs, assert_lifetime, drop_clock_polls,
@@ -75,7 +75,7 @@ fn wrong_clocks_at_the_leaders_expire_no_input() {
 fn wrong_clocks_around_a_collecting_site_misdate_no_input() {
     for delay_s in [0.2, 1.0] {
         let mut simulation = start_settled_mesh(&limit_input_age(create_ring(40)));
-        let leader = simulation.get_mesh().get_first_configuration().regions[0].0[0].members[0];
+        let leader = simulation.find_leader(Role::RegionLeader(0));
         let (area, node) = (list_nearest_devices(&simulation, leader, 11), NodeId((leader.0 + 20) % 40));
         step_clocks(&mut simulation, &area, -7200.0);
         inject_fault(&mut simulation, FaultKind::Crash, &area, 0.1);
@@ -441,7 +441,7 @@ fn a_record_that_waits_for_its_batch_loses_no_age() {
 #[test]
 fn an_input_ages_while_its_restarted_device_is_cut_off() {
     let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
-    let leader = simulation.get_mesh().get_first_configuration().regions[0].0[0].members[0];
+    let leader = simulation.find_leader(Role::RegionLeader(0));
     let node = NodeId(leader.0 + 1);
     isolate_nodes(&mut simulation, &[leader, node], 2.0 * PERIOD_S + 25.0);
     inject_fault(&mut simulation, FaultKind::Crash, &[node], 0.1);
@@ -456,7 +456,7 @@ fn an_input_ages_while_its_restarted_device_is_cut_off() {
 #[test]
 fn a_record_with_an_unchecked_clock_does_not_outlast_the_wait_that_a_site_assumes() {
     let mut simulation = start_settled_mesh(&limit_input_age(create_ring(7)));
-    let leader = simulation.get_mesh().get_first_configuration().regions[0].0[0].members[0];
+    let leader = simulation.find_leader(Role::RegionLeader(0));
     let (node, submitted_s) = (NodeId(leader.0 + 1), PERIOD_S + 22.0);
     simulation.run_until(PERIOD_S + 20.0);
     isolate_nodes(&mut simulation, &[leader, node], 3.0 * PERIOD_S);

@@ -17,7 +17,7 @@ use nexmoor_core::NodeId;
 use nexmoor_core::wire::{Item, RequestBody};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::scenario::Scenario;
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Role, Simulation};
 
 use crate::schedules::{SETTLE_S, acknowledge_input, get_total, inject_fault};
 use crate::support::create_scenario;
@@ -97,7 +97,7 @@ fn list_nearest_devices(simulation: &Simulation, center: NodeId, count: usize) -
 }
 
 fn get_first_proposer(simulation: &Simulation) -> NodeId {
-    simulation.get_mesh().get_first_configuration().list_proposers()[0]
+    simulation.find_leader(Role::Proposer)
 }
 
 /// Shifts the wall clocks of `nodes` for the rest of the run.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Role, Simulation};
 
 use super::{
     PERIOD_S, create_grid, get_first_proposer, get_time_error_s, list_nearest_devices, start_settled_mesh,
@@ -18,7 +18,7 @@ fn clocks_that_are_seconds_ahead_around_the_leaders_do_not_shorten_the_window() 
     scenario.deployment.radio.medium = Medium::Hopping;
     let mut simulation = Simulation::new(&scenario, 1).unwrap();
     simulation.run_until(40.0);
-    let collector = simulation.get_mesh().get_first_configuration().regions[0].0[0].members[0];
+    let collector = simulation.find_leader(Role::RegionLeader(0));
     let mut area = [get_first_proposer(&simulation), collector]
         .map(|leader| list_nearest_devices(&simulation, leader, 3))
         .concat();

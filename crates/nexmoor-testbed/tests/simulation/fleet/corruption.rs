@@ -11,6 +11,7 @@ use nexmoor_core::wire::{
 };
 use nexmoor_core::{Mesh, Round};
 use nexmoor_testbed::fault::FirmwareMode;
+use nexmoor_testbed::simulator::Role;
 
 use super::*;
 
@@ -148,7 +149,7 @@ fn a_change_succeeds_past_a_first_proposer_with_corrupt_firmware() {
         let mut scenario = create_dense_scenario();
         scenario.deployment.workflow.policy.weak_nodes = WeakNodePolicy::SettleIfVerified;
         let mut simulation = start_simulation(&scenario, 3);
-        let corrupt = simulation.get_mesh().get_first_configuration().list_proposers()[0].0;
+        let corrupt = simulation.find_leader(Role::Proposer).0;
         let [absent, entry] = [11, 12].map(|step| (corrupt + step) % 24);
         add_fault(&mut simulation, FaultKind::Crash, absent, 1e6);
         add_fault(&mut simulation, FaultKind::CorruptFirmware(mode.clone()), corrupt, 1e6);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
 use nexmoor_testbed::fault::{Fault, FaultKind};
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Role, Simulation};
 
 use super::{create_scenario, has_binding_answers};
 use crate::schedules::{SETTLE_S, get_total, inject_fault};
@@ -33,7 +33,7 @@ fn start_mesh(seed: u64, medium: Medium) -> (Simulation, NodeId) {
     let mut simulation = Simulation::new(&scenario, seed).unwrap();
     simulation.run_until(FAULT_START_S);
     assert!(simulation.is_mesh_settled());
-    let leader = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    let leader = simulation.find_leader(Role::Proposer);
     (simulation, leader)
 }
 

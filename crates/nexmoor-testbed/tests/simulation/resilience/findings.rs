@@ -8,7 +8,7 @@ use nexmoor_testbed::check::{CheckOptions, check_history};
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology, generate_scenario};
 use nexmoor_testbed::scenario::Scenario;
-use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
+use nexmoor_testbed::simulator::{Role, Simulation, SimulationOptions};
 
 use super::{PERIOD_S, assert_total, create_ring, create_scenario, list_settled_answers, start_settled_mesh};
 use crate::schedules::{SETTLE_S, acknowledge_input, drop_items, inject_fault, isolate_nodes};
@@ -180,7 +180,7 @@ fn another_member_polls_a_region_whose_leader_closes_no_batch() {
     scenario.deployment.layout.cell_size = 4;
     scenario.deployment.workflow.policy.region_size = 4;
     let mut simulation = start_settled_mesh(&scenario);
-    let leader = simulation.get_mesh().get_first_configuration().regions[1].0[0].members[0];
+    let leader = simulation.find_leader(Role::RegionLeader(1));
     drop_items(
         &mut simulation,
         move |item| matches!(item, Item::Request(signed) if signed.content.author == leader && matches!(signed.content.body, RequestBody::SignBatch { .. })),

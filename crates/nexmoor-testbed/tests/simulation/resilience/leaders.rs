@@ -9,7 +9,7 @@ use nexmoor_core::manifest::WeakNodePolicy;
 use nexmoor_core::wire::{Envelope, Item, Message, RequestBody};
 use nexmoor_testbed::fault::{Fault, FaultKind, FirmwareMode};
 use nexmoor_testbed::scenario::Scenario;
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Role, Simulation};
 
 use super::{
     MEAN, PERIOD_S, SHARE, WINDOW_S, create_regions, create_ring, has_binding_answers, list_settled_answers,
@@ -74,7 +74,7 @@ fn a_failed_computing_leader_costs_a_view() {
 fn list_served_cycles(mode: FirmwareMode) -> BTreeSet<usize> {
     let period_s = 12.0;
     let mut simulation = start_cycles(create_ring(9), period_s);
-    let leader = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    let leader = simulation.find_leader(Role::Proposer);
     inject_fault(&mut simulation, FaultKind::CorruptFirmware(mode), &[leader], 20.0 * period_s);
     simulation.run_until(30.0 * period_s);
     let answers = list_settled_answers(simulation.get_history())
@@ -146,7 +146,7 @@ fn a_leader_of_any_role_that_withholds_its_work_is_demoted_under_a_short_period(
 #[should_panic(expected = "cycles are lost")]
 fn known_issue_a_leader_that_withholds_its_work_costs_short_cycles_until_its_demotion() {
     let mut simulation = start_cycles(create_ring(9), 12.0);
-    let leader = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    let leader = simulation.find_leader(Role::Proposer);
     withhold_work(&mut simulation, leader);
     assert_lost_cycles(&measure_latencies(&mut simulation, leader, 3), 0);
 }
@@ -154,7 +154,7 @@ fn known_issue_a_leader_that_withholds_its_work_costs_short_cycles_until_its_dem
 #[test]
 fn a_leader_that_fails_again_is_demoted_for_twice_as_long() {
     let mut simulation = start_cycles(create_ring(9), 12.0);
-    let leader = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    let leader = simulation.find_leader(Role::Proposer);
     withhold_work(&mut simulation, leader);
     assert_lost_cycles(&measure_latencies(&mut simulation, leader, 70), 2);
 }
@@ -162,7 +162,7 @@ fn a_leader_that_fails_again_is_demoted_for_twice_as_long() {
 #[test]
 fn a_leader_that_leaves_devices_missing_is_demoted_under_a_short_period() {
     let mut simulation = start_cycles(create_ring(9), 12.0);
-    let leader = simulation.get_mesh().get_first_configuration().regions[0].list_members()[0];
+    let leader = simulation.find_leader(Role::RegionLeader(0));
     edit_messages(&mut simulation, [leader], |message| {
         let Message::Routed(Envelope { item: Item::Request(signed), trail, .. }) = message else {
             return true;

@@ -9,7 +9,7 @@ use nexmoor_core::wire::{Envelope, Item, Message};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::scenario::Scenario;
 use nexmoor_testbed::search::{CycleCost, FailureKind, MetastabilityCase};
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Role, Simulation};
 
 use super::{
     PERIOD_S, WINDOW_S, create_regions, create_ring, create_scenario, find_ordinary_device,
@@ -174,7 +174,7 @@ fn feigned_congestion_does_not_hide_a_dead_proposer() {
     let scenario = add_cycles(create_ring(24), 2);
     let mut simulation = start_settled_mesh(&scenario);
     feign_congestion(&mut simulation, Envelope::MAX_QUEUEING_DELAY_S, |_| false);
-    let proposer = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    let proposer = simulation.find_leader(Role::Proposer);
     simulation.run_until(PERIOD_S + WINDOW_S);
     inject_fault(&mut simulation, FaultKind::Crash, &[proposer], Fault::NEVER_S);
     assert_eq!(CycleCost::measure_cycle(&mut simulation, &scenario, 1).unsettled_count, 1);

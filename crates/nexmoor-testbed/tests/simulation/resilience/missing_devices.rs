@@ -7,7 +7,7 @@ use nexmoor_core::wire::{Item, RequestBody};
 use nexmoor_core::{NodeId, Reason};
 use nexmoor_testbed::fault::{Fault, FaultKind};
 use nexmoor_testbed::scenario::Scenario;
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Role, Simulation};
 
 use super::{
     MEAN, PERIOD_S, WINDOW_S, assert_total, create_ring, get_answer, list_settled_answers, start_settled_mesh,
@@ -151,7 +151,7 @@ fn a_leader_that_ignores_a_returning_device_does_not_keep_it_suspended() {
     scenario.deployment.workflow.policy.absence_timeout = Some(Duration::from_secs(60));
     let mut simulation = start_waiting_without_replicas(scenario, 120.0);
     assert_total(&mut simulation, 0..9, 10.0);
-    let leader = simulation.get_mesh().get_first_configuration().regions[0].list_members()[0];
+    let leader = simulation.find_leader(Role::RegionLeader(0));
     assert_ne!(leader, NodeId(9));
     // The leader never gets the device's answer to its polls, but takes its other records.
     let poller = std::sync::Mutex::new(None);

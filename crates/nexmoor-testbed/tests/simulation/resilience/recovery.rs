@@ -11,7 +11,7 @@ use nexmoor_core::{Instant, NodeId, OutboundFilter};
 use nexmoor_testbed::fault::{FaultKind, FirmwareMode};
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
 use nexmoor_testbed::scenario::Scenario;
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Role, Simulation};
 
 use super::{
     GROUNDWATER, PERIOD_S, assert_total, create_ring, create_scenario, generate_with, has_binding_answers,
@@ -320,7 +320,7 @@ fn a_flood_is_cut_off_on_a_radio_without_a_bit_rate() {
 fn a_proposal_for_a_past_cycle_holds_back_no_round_once_the_clocks_are_right() {
     let links = [(0, 1), (0, 3), (1, 2), (1, 4), (2, 5), (3, 4), (4, 5)];
     let mut simulation = start_settled_mesh(&create_scenario(6, links));
-    let leader = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    let leader = simulation.find_leader(Role::Proposer);
     // Half of the clocks around the leader outvote the others there, and nowhere else.
     let nodes = [leader, NodeId(if leader.0 < 3 { 0 } else { 3 })];
     inject_fault(&mut simulation, FaultKind::ClockJump { offset_s: -1e6 }, &nodes, 6.0);

@@ -7,7 +7,7 @@ use nexmoor_core::manifest::Medium;
 use nexmoor_core::wire::Message;
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::search::CycleCost;
-use nexmoor_testbed::simulator::{Simulation, SimulationOptions};
+use nexmoor_testbed::simulator::{Role, Simulation, SimulationOptions};
 
 use super::{PERIOD_S, assert_total, create_scenario, start_settled_mesh};
 
@@ -86,7 +86,7 @@ fn measure_ring_with_changed_link(medium: Medium, loss: f64, delay_s: f64) -> f6
     let scenario =
         (1..4).fold(ring, |scenario, cycle| scenario.add_readings(cycle, |_| vec![1.0 + cycle as f64]));
     let mut simulation = start_settled_mesh(&scenario);
-    let proposer = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    let proposer = simulation.find_leader(Role::Proposer);
     simulation.run_until(PERIOD_S);
     simulation.set_link_quality([proposer, NodeId((proposer.0 + 1) % 24)], loss, delay_s);
     let costs = [2, 3].map(|cycle| CycleCost::measure_cycle(&mut simulation, &scenario, cycle));

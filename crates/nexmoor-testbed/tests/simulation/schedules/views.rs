@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 use nexmoor_core::wire::{Item, Request, RequestBody};
+use nexmoor_testbed::simulator::Role;
 
 use super::injector::Injector;
 use super::{SETTLE_S, create_scenario, drop_items, get_next_round, get_total, start_settled_mesh};
@@ -11,7 +12,7 @@ use super::{SETTLE_S, create_scenario, drop_items, get_next_round, get_total, st
 #[test]
 fn the_refusal_of_a_delayed_request_does_not_end_the_current_view() {
     let (mut simulation, members) = start_settled_mesh(&create_scenario());
-    let (leader, relay) = (simulation.get_mesh().get_first_configuration().list_proposers()[0], members[6]);
+    let (leader, relay) = (simulation.find_leader(Role::Proposer), members[6]);
     let injector = Injector::install_filter(&mut simulation, relay);
     let prepares = Arc::new(Mutex::new(Vec::new()));
     let shared = prepares.clone();

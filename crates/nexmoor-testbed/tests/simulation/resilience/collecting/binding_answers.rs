@@ -4,7 +4,7 @@ use nexmoor_core::wire::{Item, Message};
 use nexmoor_core::{Answer, NodeId, Reason};
 use nexmoor_testbed::fault::FaultKind;
 use nexmoor_testbed::generate::{GenerateOptions, Kind, Topology};
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Role, Simulation};
 
 use super::super::{
     GROUNDWATER, PERIOD_S, SHARE, WINDOW_S, create_ring, generate_with, has_binding_answers,
@@ -342,7 +342,7 @@ fn the_other_root_concludes_an_iteration_if_the_endorsing_one_lacks_its_quorum()
 #[should_panic(expected = "the binding heads are in progress")]
 fn known_issue_a_root_that_loses_its_quorum_ends_the_binding_iteration() {
     let mut simulation = start_iterating_mesh();
-    let proposer = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    let proposer = simulation.find_leader(Role::Proposer);
     crash_root_followers(&mut simulation);
     simulation.run_for(2.0 * SETTLE_S);
     assert_eq!(get_binding_answer(&simulation, proposer, SHARE).unwrap().reason, None);

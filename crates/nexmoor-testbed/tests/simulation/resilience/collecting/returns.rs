@@ -8,7 +8,7 @@ use nexmoor_core::NodeId;
 use nexmoor_core::manifest::Medium;
 use nexmoor_core::wire::{Item, Message, RequestBody};
 use nexmoor_testbed::fault::FaultKind;
-use nexmoor_testbed::simulator::Simulation;
+use nexmoor_testbed::simulator::{Role, Simulation};
 
 use super::super::{PERIOD_S, WINDOW_S, has_binding_answers, start_settled_mesh};
 use super::{create_dense_ring, list_site_members};
@@ -57,7 +57,7 @@ pub(super) fn assert_within(
 #[test]
 fn a_restarted_proposer_confirms_boots_before_it_has_recomputed_the_latest_round() {
     let (mut simulation, _) = start_mesh();
-    let proposer = simulation.get_mesh().get_first_configuration().list_proposers()[0];
+    let proposer = simulation.find_leader(Role::Proposer);
     let victims = [proposer, list_site_members(&simulation, 1)[0]];
     inject_fault(&mut simulation, FaultKind::Crash, &victims, 0.5);
     simulation.run_for(0.6);
