@@ -21,5 +21,11 @@ elif [ -n "${CI:-}" ]; then
 else
   echo "skipping the browser test: chromium or npm is not installed" >&2
 fi
-cargo test --locked --workspace
+# nextest runs all test binaries at once, which takes half the time.
+if command -v cargo-nextest >/dev/null; then
+  cargo nextest run --locked --workspace --no-fail-fast --status-level slow
+  cargo test --locked --workspace --doc
+else
+  cargo test --locked --workspace
+fi
 (cd audit && ../target/python/bin/python -m nexmoor_audit --short --devices 12 --binary ../target/debug/nexmoor)
