@@ -17,6 +17,7 @@ const TARGET_FILL: f64 = 0.8;
 const EVEN_IMBALANCE_SCALE: f64 = 0.25;
 
 /// A connected set of devices.
+#[derive(Clone)]
 struct Part {
     /// Ascending. Node `k` of both graphs is `nodes[k]`.
     nodes: Vec<usize>,
@@ -148,7 +149,10 @@ impl Part {
         let (children, height) = match size_limits.iter().find(|limit| node_count > **limit) {
             Some(&limit) => {
                 match choose_fan_out(count_parts(node_count, limit), u32::MAX, settings.fan_out) {
-                    (1, _) => (self.split_within(limit), u32::MAX),
+                    (1, _) => match self.clone().split_within(limit) {
+                        children if children.len() <= 2 * settings.fan_out => (children, u32::MAX),
+                        _ => (self.split(2), u32::MAX),
+                    },
                     (_, child_count) => (self.split(child_count), u32::MAX),
                 }
             }

@@ -5,12 +5,15 @@ use nexmoor_core::wire::Threshold;
 use nexmoor_core::{Mesh, NodeId};
 use serde::Serialize;
 
+/// The share of the devices that collude, chosen at random, in [`CommitteeReport::collusion_probability`].
+const COLLUDING_SHARE: f64 = 0.02;
+
 /// The least that the committees of one kind tolerate.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct CommitteeReport {
-    /// `site`, `root` or `council`.
+    /// `collecting site`, `site` (which stores a table), `root` or `council`.
     pub kind: &'static str,
-    /// The number of such committees; of sites, in one region. Any of them can do another's job.
+    /// The number of such committees; of sites, in one region.
     pub committee_count: usize,
     /// The number of members of each.
     pub member_count: usize,
@@ -18,6 +21,25 @@ pub struct CommitteeReport {
     pub max_corrupt_count: usize,
     /// How many members may be unavailable, whichever they are, without stopping it.
     pub max_unavailable_count: usize,
+    /// The probability that a random 2% of the devices hold more than `max_corrupt_count` seats of one given committee.
+    pub collusion_probability: f64,
+}
+
+/// Returns the probability that more than `max_corrupt_count` of `member_count` members collude.
+fn compute_collusion_probability(member_count: usize, max_corrupt_count: usize) -> f64 {
+    let (mut probability, mut tail) = ((1.0 - COLLUDING_SHARE).powi(member_count as i32), 0.0);
+    for count in 1..=member_count {
+        probability *=
+            (member_count + 1 - count) as f64 / count as f64 * COLLUDING_SHARE / (1.0 - COLLUDING_SHARE);
+        tail += if count > max_corrupt_count { probability } else { 0.0 };
+    }
+    tail
+}
+
+/// Returns an upper bound on the probability that a random 2% of the devices can forge or double a mesh-wide value.
+pub(super) fn compute_mesh_wide_probability(reports: &[CommitteeReport]) -> f64 {
+    let mesh_wide = reports.iter().filter(|report| ["root", "council"].contains(&report.kind));
+    mesh_wide.map(|report| report.committee_count as f64 * report.collusion_probability).sum()
 }
 
 /// Returns whether `signers` meet `threshold` without any `removed_count` of those from `first_index` on.
@@ -61,7 +83,15 @@ fn build_report<'a>(
         committees.map(|(committee, [corrupt, unavailable])| [committee.members.len(), corrupt, unavailable]);
     let [member_count, max_corrupt_count, max_unavailable_count] =
         figures.reduce(|left, right| std::array::from_fn(|index| left[index].min(right[index])))?;
-    Some(CommitteeReport { kind, committee_count, member_count, max_corrupt_count, max_unavailable_count })
+    let collusion_probability = compute_collusion_probability(member_count, max_corrupt_count);
+    Some(CommitteeReport {
+        kind,
+        committee_count,
+        member_count,
+        max_corrupt_count,
+        max_unavailable_count,
+        collusion_probability,
+    })
 }
 
 /// Returns the reports of the sites, the roots and the council of the first round.
@@ -74,6 +104,10 @@ pub(super) fn list_committee_reports(mesh: &Mesh) -> Vec<CommitteeReport> {
             (site, compute_tolerances(mesh, site, thresholds, sites.0.len() == 1))
         })
     });
+    let collecting_sites = configuration.collecting_sites.values().map(|site| {
+        let threshold = Threshold::for_region_value(mesh, site);
+        (site, compute_tolerances(mesh, site, [threshold.clone(), threshold], false))
+    });
     let roots = configuration.roots.iter().map(|root| {
         let thresholds = [Threshold::for_root_value(mesh, root), Threshold::for_computing_quorum(root)];
         (root, compute_tolerances(mesh, root, thresholds, true))
@@ -82,6 +116,7 @@ pub(super) fn list_committee_reports(mesh: &Mesh) -> Vec<CommitteeReport> {
     let council_tolerances = [council.get_fault_tolerance(), council.get_spare_count()];
     let site_count = configuration.regions.iter().map(|Sites(sites)| sites.len()).min().unwrap_or(0);
     let reports = [
+        build_report("collecting site", configuration.collecting_sites.len(), collecting_sites),
         build_report("site", site_count, sites),
         build_report("root", configuration.roots.len(), roots),
         build_report("council", 1, [(council, council_tolerances)].into_iter()),

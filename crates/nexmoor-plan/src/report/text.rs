@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use super::committees::compute_mesh_wide_probability;
 use super::{CommitteeReport, Prediction, Report, SuggestedLink};
 
 const MAX_LISTED_COUNT: usize = 10;
@@ -39,7 +40,14 @@ impl<Name: Display> Display for Prediction<Name> {
 
 impl Display for CommitteeReport {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let Self { kind, committee_count, member_count, max_corrupt_count, max_unavailable_count } = self;
+        let Self {
+            kind,
+            committee_count,
+            member_count,
+            max_corrupt_count,
+            max_unavailable_count,
+            collusion_probability,
+        } = self;
         match (*kind, committee_count) {
             ("site", _) => write!(formatter, "site ({committee_count} for each region)")?,
             (_, 1) => write!(formatter, "{kind}")?,
@@ -48,7 +56,7 @@ impl Display for CommitteeReport {
         write!(
             formatter,
             ": of {member_count} members, {max_corrupt_count} may be corrupt or on a rolled-back disk, and \
-             {max_unavailable_count} may be unavailable"
+             {max_unavailable_count} may be unavailable (collusion: {collusion_probability:.0e})"
         )
     }
 }
@@ -84,6 +92,12 @@ impl<Name: Display> Display for Report<Name> {
         }
         writeln!(formatter, "\nCommittees:")?;
         self.committees.iter().try_for_each(|committee| writeln!(formatter, "  {committee}"))?;
+        writeln!(
+            formatter,
+            "  \"collusion\" is the probability that a random 2% of the devices exceed one committee's tolerance.\n  \
+             They can forge or double a mesh-wide value with a probability of {:.0e}.",
+            compute_mesh_wide_probability(&self.committees)
+        )?;
         writeln!(formatter, "\nWeak devices: {} of {device_count}", self.weak_devices.len())?;
         if !self.weak_devices.is_empty() {
             writeln!(

@@ -33,7 +33,8 @@ fn assert_layout_invariants(plan: &Plan, settings: LayoutSettings) {
         };
         assert!(expected_counts.contains(&sites.0.len()), "{node_count} devices have {sites:?}");
     }
-    let sites = configuration.regions.iter().flat_map(|sites| &sites.0).map(|site| (site, 5));
+    let sites = configuration.regions.iter().flat_map(|sites| &sites.0);
+    let sites = sites.chain(configuration.collecting_sites.values()).map(|site| (site, 5));
     let roots = configuration.roots.iter().map(|root| (root, 8));
     for (committee, size) in sites.chain(roots).chain([(&configuration.council, 16)]) {
         let member_count = plan.mesh.get_nodes().filter(|node| committee.contains(*node)).count();
@@ -55,6 +56,60 @@ fn zones_are_connected_and_committees_can_certify_on_trees_sparse_and_dense_grap
             fan_out: 2 + random.draw_below(7) as usize,
         };
         assert_layout_invariants(&plan_deployment(&deployment), deployment.layout);
+    }
+}
+
+fn plan_shards(node_count: u32, edges: Vec<(u32, u32)>, [region_size, shard_size]: [u32; 2]) -> Plan {
+    let mut deployment = Deployment::from_edges(node_count, edges, Workflow::default());
+    (deployment.workflow.policy.region_size, deployment.workflow.policy.shard_size) =
+        (region_size, shard_size);
+    plan_deployment(&deployment)
+}
+
+#[test]
+fn the_shards_of_a_region_are_consecutive_slices_of_its_table_and_each_has_a_site() {
+    for seed in 0..24 {
+        let mut random = Random(seed);
+        let node_count = 20 + random.draw_below(200);
+        let edges = random.build_graph(node_count, node_count * [0, 1, 10][seed as usize % 3]);
+        let sizes = [[0, 30], [400, 0], [400, 1], [100, 30], [30, 100], [400, 30]][seed as usize / 4];
+        let plan = plan_shards(node_count, edges, sizes);
+        assert_layout_invariants(&plan, LayoutSettings::default());
+        let (mesh, configuration) = (&plan.mesh, plan.mesh.get_first_configuration());
+        assert!(configuration.is_well_formed(mesh));
+        for &region in mesh.get_regions() {
+            let (shards, mut end) = (mesh.get_region_shards(region), 0);
+            assert_eq!(shards == [region], !configuration.collecting_sites.contains_key(&shards[0]));
+            for &shard in shards {
+                let (range, nodes) = (mesh.get_shard_range(shard), mesh.get_zone_nodes(shard));
+                assert_eq!((range.start, &mesh.get_zone_nodes(region)[range.clone()]), (end, nodes));
+                assert!(
+                    sizes[1] == 0 || nodes.len() <= sizes[1] as usize || mesh.get_cell(nodes[0]) == shard
+                );
+                assert!(nodes.iter().all(|node| mesh.get_node_shard(*node) == shard));
+                assert_eq!(mesh.get_shards()[mesh.find_shard_index(shard).unwrap()], shard);
+                assert_eq!(configuration.get_collecting_site(mesh, shard).members.len(), 5);
+                end = range.end;
+            }
+            assert_eq!(end, mesh.get_zone_nodes(region).len());
+        }
+        let zones = (0..=mesh.get_manifest().zones.len() as u32).map(ZoneId);
+        assert_eq!(zones.filter_map(|zone| mesh.find_shard_index(zone)).count(), mesh.get_shards().len());
+    }
+}
+
+#[test]
+fn shards_are_even_and_their_signers_are_adjacent_devices_without_another_seat() {
+    let plan = plan_shards(1024, build_grid(32, 32), [320, 80]);
+    let (mesh, configuration) = (&plan.mesh, plan.mesh.get_first_configuration());
+    assert_eq!((mesh.get_regions().len(), mesh.get_shards().len()), (4, 16));
+    for (shard, site) in &configuration.collecting_sites {
+        assert!((50..=80).contains(&mesh.get_zone_nodes(*shard).len()));
+        let count_seats = |node| configuration.list_committees().filter(|other| other.contains(node)).count();
+        assert!(site.members.iter().all(|member| count_seats(*member) == 1), "{site:?}");
+        let is_adjacent =
+            |index| site.members[..index].iter().any(|other| mesh.are_neighbors(*other, site.members[index]));
+        assert!(is_adjacent(1) && is_adjacent(2), "{site:?}");
     }
 }
 

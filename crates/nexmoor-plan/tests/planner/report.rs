@@ -40,7 +40,7 @@ fn the_suggested_link_closes_an_open_ring() {
 fn committees_are_listed_with_what_they_tolerate() {
     let build_report = |node_count, edges: Vec<(u32, u32)>| {
         let mut deployment = Deployment::from_edges(node_count, edges, Workflow::default());
-        deployment.workflow.policy.region_size = 100;
+        (deployment.workflow.policy.region_size, deployment.workflow.policy.shard_size) = (100, 30);
         Report::build(&plan_deployment(&deployment), String::from)
     };
     let list_tolerances = |report: &Report| {
@@ -68,7 +68,12 @@ fn committees_are_listed_with_what_they_tolerate() {
     let report = build_report(200, build_chain(200));
     assert_eq!(
         list_tolerances(&report),
-        [("site", [3, 5, 2, 1]), ("root", [2, 8, 3, 2]), ("council", [1, 16, 5, 5])]
+        [
+            ("collecting site", [9, 5, 2, 1]),
+            ("site", [3, 5, 2, 1]),
+            ("root", [2, 8, 3, 2]),
+            ("council", [1, 16, 5, 5])
+        ]
     );
     assert!(report.root_witnesses.len() == 8 && report.region_witnesses.len() >= 2);
     assert!(report.region_witnesses.iter().all(|members| members.len() == 15));
@@ -76,6 +81,7 @@ fn committees_are_listed_with_what_they_tolerate() {
         report.to_string().contains("site (3 for each region): of 5 members, 2 may be corrupt"),
         "{report}"
     );
+    assert!(report.to_string().contains("mesh-wide value with a probability of 2e-5"), "{report}");
     assert!(report.to_string().contains("council: of 16 members, 5 may be corrupt"), "{report}");
     // Three signers certify a region's value and four the root's, however many members there are.
     let report = build_report(16, build_clique(16));
@@ -101,8 +107,9 @@ fn a_random_2_percent_exceed_the_tolerance_of_a_mesh_wide_committee_with_less_th
                 distribution = padded.windows(2).map(|pair| pair[0] * 0.02 + pair[1] * 0.98).collect();
             }
             let tail: f64 = distribution[committee.max_corrupt_count + 1..].iter().sum();
+            assert!((committee.collusion_probability / tail - 1.0).abs() < 1e-9, "{committee:?}");
             probability +=
-                if committee.kind == "site" { 0.0 } else { tail * committee.committee_count as f64 };
+                if committee.kind.ends_with("site") { 0.0 } else { tail * committee.committee_count as f64 };
         }
         assert!(probability < 1e-4, "{node_count} devices: {probability}");
     }

@@ -114,10 +114,14 @@ impl Configuration {
                 _ => !can_sign(mesh, &Threshold::for_computing_quorum(root), &|_| false),
             });
         }
-        placement.busy.extend(&council.members);
-        let shards = mesh.get_shards().iter().filter(|shard| mesh.find_region_index(**shard).is_none());
-        let collecting_sites =
-            shards.map(|shard| (*shard, placement.select_collecting_site(*shard, &[]))).collect();
-        Self { council, roots, regions, collecting_sites }
+        let mut configuration = Self { council, roots, regions, ..Self::default() };
+        placement.busy =
+            configuration.list_committees().flat_map(|committee| committee.members.clone()).collect();
+        for &shard in mesh.get_shards().iter().filter(|shard| mesh.find_region_index(**shard).is_none()) {
+            let site = placement.select_collecting_site(shard, &[]);
+            placement.busy.extend(&site.members);
+            configuration.collecting_sites.insert(shard, site);
+        }
+        configuration
     }
 }

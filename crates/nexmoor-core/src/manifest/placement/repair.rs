@@ -174,7 +174,7 @@ impl Configuration {
     pub(crate) fn replace_members(&self, mesh: &Mesh, availability: &Availability<'_>) -> Repair {
         let Availability { is_failed, is_present, .. } = *availability;
         let busy = self.list_committees().flat_map(|committee| &committee.members).copied();
-        let busy = busy.filter(|_| mesh.get_regions().len() > 1).collect();
+        let busy = busy.filter(|_| mesh.get_shards().len() > 1).collect();
         let mut placement = Placement { mesh, is_failed, busy };
         let (planned, mut repair) =
             (mesh.get_first_configuration(), Repair { configuration: self.clone(), unconfirmed: Vec::new() });
