@@ -35,6 +35,10 @@ pub enum Timer {
     RecordRateLimit,
     /// The last copy of a further reading is sent before the input window ends.
     RecordLastRetry,
+    /// A confirmed record is sent again, since no outcome has shown it.
+    ReceiptExpiry,
+    /// A device asks the next member to lead, since its records have had no effect.
+    RecordStall,
     /// A write has taken long enough to count as slow.
     SlowWrite,
     /// A write has taken long enough to count as failed.

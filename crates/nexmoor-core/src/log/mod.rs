@@ -12,6 +12,7 @@ mod input_timer;
 mod pool;
 mod rank;
 mod requests;
+pub(crate) mod submitter;
 mod summarizer;
 mod tables;
 mod time_checks;

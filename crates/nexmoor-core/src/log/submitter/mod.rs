@@ -1,0 +1,455 @@
+//! Decides when this device signs a record, and to whom and how often it sends the latest one.
+//!
+//! No safety property rests on this module: [`Client`](super::Client) decides what a record states and what an outcome
+//! acknowledges. `docs/protocol.md` has the state diagram.
+
+mod stall;
+#[cfg(test)]
+mod tests;
+
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+
+use self::stall::StallDetector;
+use crate::environment::CyclePosition;
+use crate::time::Duration;
+use crate::timer::Timer;
+use crate::wire::RecordVersion;
+use crate::{Instant, NodeId, Round};
+
+/// Records that follow each other closely, before they are limited to one in a timeout.
+const RECORD_BURST_COUNT: u32 = 3;
+
+/// Why the table needs a record of this device, the least urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Need {
+    None,
+    /// The device has a newer input, or has withdrawn an accusation. The scheduled round suffices.
+    Update,
+    /// The entry holds another boot of a device that is confirmed.
+    Repair,
+    /// The boot is unconfirmed, or a client waits for a round.
+    Round,
+}
+
+/// What the device would put into a record now.
+#[derive(Clone, Copy)]
+pub(crate) struct Draft {
+    pub need: Need,
+    /// Whether it differs from the latest record that no outcome has shown, apart from the [`RecordFlags`].
+    pub is_changed: bool,
+    /// The ids of the stored input, and of the one in the decided table.
+    pub input_id: Option<RecordVersion>,
+    pub acknowledged_input_id: Option<RecordVersion>,
+    /// Whether the stored input is of this cycle, and unacknowledged.
+    pub has_reading: bool,
+    /// Whether a submission is being written.
+    pub is_writing: bool,
+    /// Whether a further record displaces the oldest one that the device could recognize in an outcome.
+    pub is_history_full: bool,
+}
+
+/// The members that take this device's records, each list in the order in which they lead.
+pub(crate) struct Collectors {
+    /// The collecting site of the shard, unless the shard is a whole region.
+    pub shard: Vec<NodeId>,
+    /// The storing sites of the region.
+    pub region: Vec<NodeId>,
+    /// The index in `region` of the first member that is asked to stand in.
+    pub stand_in_index: usize,
+}
+
+pub(crate) struct Context<'a> {
+    pub now: Instant,
+    pub position: CyclePosition,
+    /// The Unix second at which the window of this cycle ends.
+    pub window_end_s: u64,
+    /// Whether the scheduled round is too near for any other.
+    pub is_scheduled_round_next: bool,
+    pub has_replicas: bool,
+    pub can_reach_council: bool,
+    /// The time within which a record nearly always reaches its leader.
+    pub timeout: Duration,
+    pub round_timeout: Duration,
+    /// How much longer than planned known queues let a record take.
+    pub queueing_allowance: Duration,
+    pub draft: Draft,
+    pub collectors: &'a Collectors,
+    /// The member that the transport sends the repeated record to, and whether it has yet to repeat it.
+    pub target: Option<(NodeId, bool)>,
+    /// Returns the one of these members that leads.
+    pub select_leader: &'a dyn Fn(&[NodeId]) -> Option<NodeId>,
+    /// Returns since when a wait with this start is not explained by congestion.
+    pub excuse_wait: &'a dyn Fn(Instant) -> Instant,
+}
+
+/// The fields of a record that follow from the submitter's state.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct RecordFlags {
+    pub is_provisional: bool,
+    /// Without replicas: the round of the poll that it answers, and [`Record::polled_s`](crate::wire::Record::polled_s).
+    pub polled: Option<(Round, u64)>,
+}
+
+/// How a copy of the latest record asks to be handled.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Handling {
+    pub needs_reply: bool,
+    /// Whether the recipient is asked to lead, since the leader has kept this device out of the log.
+    pub is_for_recipient: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Action {
+    /// Sign the draft, which becomes the latest record.
+    Sign(RecordFlags),
+    /// Send the latest record once to each of these members.
+    Send(Vec<NodeId>, Handling),
+    /// Repeat the latest record to the first of these members that answers, until a pass lacks this action.
+    Publish(Vec<NodeId>, Handling),
+    /// Run another pass at this time.
+    Arm(Timer, Instant),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Event {
+    /// A member asks for a record for `round`. It has arrived at the Unix second `time_s`.
+    Poll { leader: NodeId, round: Round, time_s: u64, is_repetition: bool },
+    /// A leader has confirmed the latest record.
+    Receipt,
+    /// A member has begun to lead, and lacks the records that were confirmed before.
+    Takeover,
+    /// The outcome of `round` has arrived. It has newly shown a record of this boot if `is_admitted`, and one that this
+    /// boot has not signed if `is_forged`.
+    Outcome { round: Round, is_admitted: bool, has_unshown_record: bool, is_forged: bool },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) enum State {
+    /// An outcome has shown the latest record.
+    #[default]
+    Idle,
+    /// The latest record is repeated until a leader confirms it.
+    Sending,
+    /// A leader has the latest record, or will poll this device if it lacks it. A receipt counts until `receipt_expiry`.
+    AwaitingDecision { receipt_expiry: Option<Instant> },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum PollStatus {
+    /// It has arrived since the previous pass, and is a repetition if the flag is set.
+    New(bool),
+    /// It is answered at the latest with the window's end.
+    Due,
+    /// A record was on its way to the sender.
+    Crossed,
+    Answered,
+}
+
+/// The latest poll since the latest outcome.
+#[derive(Clone, Copy)]
+struct Poll {
+    leader: NodeId,
+    round: Round,
+    time_s: u64,
+    status: PollStatus,
+}
+
+/// The records of one cycle that are not provisional. A leader that holds one does not poll this device, so its full poll
+/// counts that input unless a later record reaches it.
+#[derive(Default)]
+struct FinalRecords {
+    /// The input of the first of them.
+    input_id: Option<RecordVersion>,
+    holders: BTreeSet<NodeId>,
+}
+
+/// The latest record, while no outcome has shown it.
+struct LatestRecord {
+    flags: RecordFlags,
+    input_id: Option<RecordVersion>,
+    time: Instant,
+    cycle: u64,
+    /// Whether no full poll is about to collect it.
+    needs_reply: bool,
+    /// The leader that it was last addressed to, and whether that was asked to stand in.
+    addressee: Option<(NodeId, bool)>,
+    /// The later member that has confirmed a record of `cycle`, since the leader was silent.
+    fallback: Option<NodeId>,
+    final_records: Option<FinalRecords>,
+    /// The last time at which a copy reaches the full poll, if it supersedes a reading and has no receipt.
+    last_retry_time: Option<Instant>,
+}
+
+impl LatestRecord {
+    /// Returns the final records of its cycle, if the first of them has an earlier input.
+    fn find_superseded_records(&self) -> Option<&FinalRecords> {
+        self.final_records.as_ref().filter(|records| records.input_id != self.input_id)
+    }
+
+    fn insert_holder(&mut self, holder: Option<NodeId>) {
+        if let Some(records) = self.final_records.as_mut().filter(|_| !self.flags.is_provisional) {
+            records.holders.extend(holder);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Submitter {
+    state: State,
+    /// `None` exactly in [`State::Idle`].
+    latest: Option<LatestRecord>,
+    poll: Option<Poll>,
+    stall: StallDetector,
+    /// When the burst of records is whole again.
+    budget_end: Instant,
+}
+
+impl Submitter {
+    /// Returns whether [`Self::advance_state`] does nothing while there is no [`Need`].
+    pub fn is_dormant(&self) -> bool {
+        self.state == State::Idle
+            && !self.stall.is_waiting()
+            && self.poll.is_none_or(|poll| poll.status == PollStatus::Answered)
+    }
+
+    /// Returns whether a record that should have started a round has had no effect for longer than rounds take.
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        self.stall.find_turn(now).is_some()
+    }
+
+    pub fn handle_event(&mut self, context: &Context<'_>, event: Event) {
+        match event {
+            Event::Poll { leader, round, time_s, is_repetition } => {
+                self.poll = Some(Poll { leader, round, time_s, status: PollStatus::New(is_repetition) });
+            }
+            Event::Receipt => {
+                let Some(latest) = &mut self.latest else { return };
+                self.state =
+                    State::AwaitingDecision { receipt_expiry: Some(context.now + context.round_timeout) };
+                let target = context.target.map(|(target, _)| target);
+                latest.insert_holder(target);
+                latest.last_retry_time = None;
+                if target.is_some() && target != latest.addressee.map(|(leader, _)| leader) {
+                    latest.fallback = target;
+                }
+            }
+            Event::Takeover => {
+                if let State::AwaitingDecision { receipt_expiry: Some(expiry) } = &mut self.state {
+                    *expiry = (*expiry).min(context.now + context.timeout / 2);
+                }
+            }
+            Event::Outcome { round, is_admitted, has_unshown_record, is_forged } => {
+                // Each new boot id starts a round, which is in vain while the firmware is faulty.
+                if is_forged {
+                    self.budget_end = context.now + context.round_timeout * 2;
+                }
+                self.poll.take_if(|poll| poll.round <= round);
+                if is_admitted {
+                    self.stall.record_admission(context.position.cycle);
+                }
+                match self.latest.as_mut().filter(|_| has_unshown_record) {
+                    // In the window, the full poll is still to come.
+                    Some(latest) => latest.needs_reply |= !context.position.is_in_window,
+                    None => (self.state, self.latest) = (State::Idle, None),
+                }
+            }
+        }
+    }
+
+    /// Returns the flags of a record that is signed now.
+    fn select_flags(
+        &self,
+        Context { now, position, draft, has_replicas, window_end_s, .. }: &Context<'_>,
+    ) -> RecordFlags {
+        // An answer from before the window's end cannot bind the cycle, so the device answers again then.
+        let earliest_s = if position.is_in_window { 0 } else { *window_end_s };
+        let polled =
+            self.poll.filter(|_| !has_replicas).map(|poll| (poll.round, poll.time_s.max(earliest_s)));
+        // A device usually gets one input in a window, so it expects another if it has none, or if they come in a burst.
+        // One that is being written when the window ends is still expected.
+        let (was_provisional, is_burst) = match &self.latest {
+            Some(latest) if latest.input_id == draft.input_id => (latest.flags.is_provisional, false),
+            Some(latest) => (false, latest.input_id != draft.acknowledged_input_id && self.budget_end > *now),
+            None => (false, false),
+        };
+        let expects_input = was_provisional || is_burst || polled.is_some() || !draft.has_reading;
+        RecordFlags {
+            is_provisional: (position.is_in_window && expects_input) || (draft.is_writing && was_provisional),
+            polled,
+        }
+    }
+
+    /// Returns whether the latest record reaches `leader` about as soon as an answer to its poll would.
+    fn is_on_way(&self, context: &Context<'_>, leader: NodeId, is_repetition: bool) -> bool {
+        let Some(latest) = self.latest.as_ref().filter(|_| context.has_replicas) else { return false };
+        match self.state {
+            State::Sending if context.draft.need > Need::Update => context.target == Some((leader, true)),
+            _ => {
+                !is_repetition
+                    && context.draft.need == Need::Update
+                    && !latest.flags.is_provisional
+                    && latest.addressee == Some((leader, false))
+                    && context.now < latest.time + context.timeout
+            }
+        }
+    }
+
+    /// Returns whether the poll is answered now. Shortly before the window's end, that of the shard's site is a reminder:
+    /// a device without a reading waits for one or for the end, since an earlier answer would need a second record.
+    fn is_answer_due(&mut self, context: &Context<'_>) -> bool {
+        let Some(mut poll) = self.poll else { return false };
+        poll.status = match poll.status {
+            PollStatus::New(is_repetition) if self.is_on_way(context, poll.leader, is_repetition) => {
+                PollStatus::Crossed
+            }
+            PollStatus::New(_) => PollStatus::Due,
+            PollStatus::Crossed if self.state == State::Idle => PollStatus::Due,
+            status => status,
+        };
+        self.poll = Some(poll);
+        let Context { position, draft, .. } = context;
+        let awaits_reading = match position.is_in_window {
+            true => context.is_scheduled_round_next && !draft.has_reading,
+            false => draft.is_writing && position.elapsed < position.window + context.timeout,
+        };
+        let is_reminder = context.has_replicas && context.collectors.shard.contains(&poll.leader);
+        poll.status == PollStatus::Due && !(is_reminder && awaits_reading)
+    }
+
+    /// Returns when a changed record may be signed. The last input of a window does not wait past its end.
+    fn find_budget_time(&self, Context { now, position, timeout, .. }: &Context<'_>) -> Instant {
+        let wait = (self.budget_end - *now).saturating_sub(*timeout * (RECORD_BURST_COUNT - 1));
+        *now + match position.elapsed.checked_sub(position.window) {
+            None => wait.min(position.window - position.elapsed),
+            Some(elapsed) if elapsed < *timeout && wait < *timeout => Duration::ZERO,
+            Some(_) => wait,
+        }
+    }
+
+    fn sign_record(&mut self, context: &Context<'_>, flags: RecordFlags) {
+        let Context { now, position, draft, timeout, .. } = *context;
+        let previous = self.latest.take().filter(|previous| previous.cycle == position.cycle);
+        let (fallback, final_records) =
+            previous.map_or((None, None), |previous| (previous.fallback, previous.final_records));
+        let first_records = (!flags.is_provisional)
+            .then(|| FinalRecords { input_id: draft.input_id, holders: BTreeSet::new() });
+        let mut latest = LatestRecord {
+            flags,
+            input_id: draft.input_id,
+            time: now,
+            cycle: position.cycle,
+            needs_reply: draft.is_history_full
+                || (self.poll.is_none() && (draft.need > Need::Update || !position.is_in_window)),
+            addressee: None,
+            fallback,
+            final_records: final_records.or(first_records),
+            last_retry_time: None,
+        };
+        if latest.find_superseded_records().is_some() {
+            let remaining = position.window.saturating_sub(position.elapsed);
+            latest.needs_reply = true;
+            latest.last_retry_time = (remaining > timeout * 3 / 2).then(|| now + (remaining - timeout / 2));
+        }
+        (self.state, self.latest) = (State::AwaitingDecision { receipt_expiry: None }, Some(latest));
+        self.poll.iter_mut().for_each(|poll| poll.status = PollStatus::Answered);
+        // Further records would only wait behind this one.
+        self.budget_end = self.budget_end.max(now) + timeout + context.queueing_allowance / 2;
+    }
+
+    /// Returns the members that are asked for the latest record, in order. After `turn` stalls, those are stand-ins, so
+    /// that a leader which confirms records and drops them cannot keep this device out of the log.
+    fn list_recipients(&self, collectors: &Collectors, turn: Option<usize>) -> Vec<NodeId> {
+        if let Some(turn) = turn {
+            let mut members = collectors.region.clone();
+            members.rotate_left((collectors.stand_in_index + turn) % collectors.region.len());
+            return members;
+        }
+        let mut members = collectors.shard.clone();
+        members.extend(collectors.region.iter().filter(|member| !collectors.shard.contains(member)));
+        let preferred =
+            self.poll.map(|poll| poll.leader).or(self.latest.as_ref().and_then(|latest| latest.fallback));
+        members.sort_by_key(|member| Some(*member) != preferred);
+        members
+    }
+
+    /// Sends the latest record, which `is_new` if this pass has signed it, and as an answer to a poll if `is_answer`.
+    fn deliver_record(
+        &mut self,
+        context: &Context<'_>,
+        (is_new, is_answer): (bool, bool),
+        actions: &mut Vec<Action>,
+    ) {
+        let (now, need, turn) = (context.now, context.draft.need, self.stall.find_turn(context.now));
+        let members = self.list_recipients(context.collectors, turn);
+        let Some(latest) = &mut self.latest else { return };
+        let needs_reply = need > Need::Update || (need > Need::None && latest.needs_reply);
+        let handling = Handling { needs_reply, is_for_recipient: turn.is_some() };
+        let leader = (context.select_leader)(&members);
+        let addressee = leader.map(|leader| (leader, handling.is_for_recipient));
+        let previous = core::mem::replace(&mut latest.addressee, addressee);
+        let is_confirmed_by_fallback = turn.is_none() && leader.is_some() && leader == latest.fallback;
+        self.state = match self.state {
+            State::AwaitingDecision { receipt_expiry: Some(expiry) }
+                if now < expiry && (previous == addressee || is_confirmed_by_fallback) =>
+            {
+                actions.push(Action::Arm(Timer::ReceiptExpiry, expiry));
+                self.state
+            }
+            _ if needs_reply => {
+                actions.push(Action::Publish(members, handling));
+                State::Sending
+            }
+            _ => {
+                if previous != addressee && (is_new || need > Need::None) {
+                    actions.push(Action::Send(Vec::from_iter(leader), handling));
+                }
+                State::AwaitingDecision { receipt_expiry: None }
+            }
+        };
+        if let Some(poll) = self.poll.filter(|_| is_new) {
+            // The batch of another member may lose against the full poll's.
+            if is_answer && handling.is_for_recipient {
+                actions.push(Action::Send(Vec::from([poll.leader]), handling));
+            }
+            // A poll turns this device to its sender, but the root may take the full poll of the previous recipient.
+            let holders = latest.find_superseded_records().into_iter().flat_map(|records| &records.holders);
+            let others = Vec::from_iter(holders.copied().filter(|holder| *holder != poll.leader));
+            actions.extend((!others.is_empty()).then(|| Action::Send(others, Handling::default())));
+        }
+        let target = context.target.map(|(target, _)| target).filter(|_| !is_new);
+        latest.insert_holder(target.or(leader));
+        // No poll asks for a further reading, and its timeout or backoff may outlast the window.
+        match latest.last_retry_time {
+            Some(time) if time > now => actions.push(Action::Arm(Timer::RecordLastRetry, time)),
+            Some(_) => {
+                latest.last_retry_time = None;
+                actions.push(Action::Send(Vec::from_iter(leader), handling));
+            }
+            None => {}
+        }
+    }
+
+    /// Returns what to do in this pass, in order.
+    pub fn advance_state(&mut self, context: &Context<'_>) -> Vec<Action> {
+        let (mut actions, flags, need) = (Vec::new(), self.select_flags(context), context.draft.need);
+        let is_outdated = match &self.latest {
+            Some(latest) => context.draft.is_changed || latest.flags != flags,
+            None => need > Need::None,
+        };
+        let (is_answer, budget_time) = (self.is_answer_due(context), self.find_budget_time(context));
+        let is_new = is_answer || (is_outdated && budget_time <= context.now);
+        if is_new {
+            self.sign_record(context, flags);
+            actions.push(Action::Sign(flags));
+        } else if is_outdated {
+            actions.push(Action::Arm(Timer::RecordRateLimit, budget_time));
+        }
+        let next_turn_time =
+            self.stall.update_wait(context, if self.latest.is_some() { need } else { Need::None });
+        actions.extend(next_turn_time.map(|time| Action::Arm(Timer::RecordStall, time)));
+        self.deliver_record(context, (is_new, is_answer), &mut actions);
+        debug_assert_eq!(self.state == State::Idle, self.latest.is_none());
+        actions
+    }
+}

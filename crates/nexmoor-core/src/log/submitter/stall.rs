@@ -1,0 +1,59 @@
+//! Measures for how long this device's records have gone without effect, which is evidence against their leader.
+
+use super::{Context, Need};
+use crate::Instant;
+use crate::time::Duration;
+
+#[derive(Clone, Copy)]
+struct Wait {
+    start: Instant,
+    /// From when the wait is overdue.
+    overdue_time: Instant,
+    /// When the turn of the first stand-in begins, and the length of each turn.
+    turns: (Instant, Duration),
+}
+
+#[derive(Default)]
+pub(super) struct StallDetector {
+    wait: Option<Wait>,
+    /// The cycle in which an outcome has last shown a new record.
+    admitted_cycle: Option<u64>,
+}
+
+impl StallDetector {
+    pub fn is_waiting(&self) -> bool {
+        self.wait.is_some()
+    }
+
+    pub fn record_admission(&mut self, cycle: u64) {
+        *self = Self { wait: None, admitted_cycle: Some(cycle) };
+    }
+
+    /// Returns the index of the stand-in whose turn it is at `now`, if the wait is overdue.
+    pub fn find_turn(&self, now: Instant) -> Option<usize> {
+        let (first_time, length) = self.wait.filter(|wait| now >= wait.overdue_time)?.turns;
+        Some(((now - first_time).as_micros() / length.as_micros()) as usize)
+    }
+
+    /// Continues the wait while the latest record serves a `need`, and returns when the next turn begins.
+    pub fn update_wait(&mut self, context: &Context<'_>, need: Need) -> Option<Instant> {
+        let (now, position, turn_length) = (context.now, context.position, context.round_timeout * 2);
+        // No leader can admit a record without the council, so that time is no evidence against the leader.
+        let previous = self.wait.take();
+        (need > Need::None && context.can_reach_council).then_some(())?;
+        let start = previous.map_or(now, |wait| wait.start);
+        let first_turn_time = (context.excuse_wait)(start) + turn_length;
+        let mut overdue_time =
+            first_turn_time + if need == Need::Round { Duration::ZERO } else { position.period };
+        // Budgets hold back the later rounds of a cycle, so the wait starts anew at the end of the window after an admitted record.
+        if self.admitted_cycle.is_some_and(|cycle| cycle + 1 == position.cycle) {
+            overdue_time =
+                overdue_time.max(now + (position.window + turn_length).saturating_sub(position.elapsed));
+        }
+        self.wait = Some(Wait { start, overdue_time, turns: (first_turn_time, turn_length) });
+        Some(
+            self.find_turn(now)
+                .map_or(overdue_time, |turn| first_turn_time + turn_length * (turn as u32 + 1)),
+        )
+    }
+}

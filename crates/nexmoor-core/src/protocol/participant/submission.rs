@@ -1,0 +1,94 @@
+//! Connects the [`Submitter`](crate::log::submitter::Submitter) to the device's state and to the transport.
+
+use alloc::vec::Vec;
+
+use super::Participant;
+use crate::NodeId;
+use crate::crypto::Digest;
+use crate::log::submitter::{Action, Collectors, Context, Draft, Event, Handling, Need};
+use crate::runtime::Runtime;
+use crate::transport::{Audience, OutboundRequest, Topic};
+use crate::wire::{Item, RoundTrigger};
+
+pub(super) fn list_collectors(runtime: &Runtime) -> Collectors {
+    let (mesh, node, configuration) =
+        (&runtime.environment.mesh, runtime.environment.node, runtime.get_configuration());
+    let sites = configuration.get_sites(mesh, mesh.get_node_region(node));
+    let shard_site = configuration.collecting_sites.get(&mesh.get_node_shard(node));
+    Collectors {
+        shard: shard_site.map_or_else(Vec::new, |site| site.members.clone()),
+        region: sites.list_members(),
+        // A small site's third member may not stand in.
+        stand_in_index: sites.0[0].get_fault_tolerance().clamp(1, 2),
+    }
+}
+
+/// Calls `update` with the submitter's context.
+fn call_with_context<T>(runtime: &mut Runtime, draft: Draft, update: impl FnOnce(&Context<'_>) -> T) -> T {
+    let slot = runtime.transport.get_slot(Topic::Record);
+    let target = slot.and_then(|slot| Some((slot.get_target()?, slot.is_awaiting_first_reply())));
+    let (environment, position) = (&runtime.environment, runtime.environment.get_cycle_position());
+    let (policy, round_timeout) = (environment.mesh.get_policy(), environment.timing.get_round_timeout());
+    update(&Context {
+        now: environment.now,
+        position,
+        window_end_s: policy.get_window_end(position.cycle).as_secs(),
+        is_scheduled_round_next: !environment.has_spare_time(),
+        has_replicas: policy.input_replicas > 0,
+        can_reach_council: runtime.can_reach_council(),
+        timeout: environment.timing.get_timeout(0),
+        round_timeout,
+        queueing_allowance: environment.get_queueing_allowance(),
+        draft,
+        collectors: &list_collectors(runtime),
+        target,
+        select_leader: &|members: &[NodeId]| runtime.find_first_reachable(members),
+        excuse_wait: &|start| environment.congestion.excuse_wait(start, policy.period.max(round_timeout)),
+    })
+}
+
+impl Participant {
+    pub(super) fn notify_submitter(&mut self, runtime: &mut Runtime, event: Event) {
+        let draft = self.client.describe_draft(runtime);
+        call_with_context(runtime, draft, |context| self.submitter.handle_event(context, event));
+    }
+
+    /// Keeps the leader up to date.
+    pub(super) fn advance_submission(&mut self, runtime: &mut Runtime, trigger: RoundTrigger) {
+        self.client.acknowledge_local_write(runtime);
+        let neighbors = &runtime.transport.forwarder.neighbors;
+        let accused = neighbors.compute_mask(|neighbor| neighbor.has_sent_corrupt_data());
+        let need = self.client.find_need(runtime.get_device_state(), accused, trigger);
+        if need == Need::None && self.submitter.is_dormant() {
+            return;
+        }
+        let (record, call) =
+            (self.client.build_record(runtime, accused, trigger), self.requests.get_latest_call());
+        let is_changed = self.client.poll_stale_age(runtime) || !self.client.is_latest_record(&record, call);
+        let draft = Draft { need, is_changed, ..self.client.describe_draft(runtime) };
+        for action in call_with_context(runtime, draft, |context| self.submitter.advance_state(context)) {
+            match action {
+                Action::Sign(flags) => self.client.sign_record(runtime, (accused, trigger, call), flags),
+                Action::Send(members, handling) => {
+                    if let Some(item) = self.build_record_item(handling) {
+                        runtime.send_item(Audience::Each, &members, &item);
+                    }
+                }
+                Action::Publish(members, handling) => {
+                    let Some(item) = self.build_record_item(handling) else { continue };
+                    let id = Digest::compute("record topic", &(self.client.get_record_version(), &members));
+                    let response_time = runtime.environment.timing.get_timeout(0);
+                    runtime.transport.publish_topic(Topic::Record, id, || OutboundRequest {
+                        response_time,
+                        ..OutboundRequest::new(Audience::Any, members, item)
+                    });
+                }
+                Action::Arm(timer, time) => _ = runtime.environment.poll_deadline(timer, time),
+            }
+        }
+    }
+
+    fn build_record_item(&self, Handling { needs_reply, is_for_recipient }: Handling) -> Option<Item> {
+        Some(Item::Record { record: self.client.get_latest_record()?.clone(), needs_reply, is_for_recipient })
+    }
+}
