@@ -10,7 +10,7 @@ use super::proposal::{build_proposal, find_signing_site, select_derivations, ver
 use super::publish_request;
 use super::selection::Inheritance;
 use crate::Instant;
-use crate::agreement::Proposer;
+use crate::agreement::{Proposer, ProposerEvent, poll_decision};
 use crate::crypto::Digest;
 use crate::runtime::{Runtime, Verdict};
 use crate::time::Duration;
@@ -140,12 +140,9 @@ impl LogMigrationLeader {
         let proposal = Arc::new(build_proposal(runtime, inheritance, tables));
         if self.proposer.get_candidate().is_none_or(|candidate| *candidate.get_proposal() != proposal) {
             let (reports, checkpoint) = (reports.clone(), inheritance.checkpoint.clone());
-            self.proposer.set_candidate(Justification::LogMigration(Arc::new(LogMigration {
-                proposal,
-                reports,
-                checkpoint,
-                derivations,
-            })));
+            self.proposer.handle_event(ProposerEvent::Proposed(Justification::LogMigration(Arc::new(
+                LogMigration { proposal, reports, checkpoint, derivations },
+            ))));
         }
         Some(())
     }
@@ -164,7 +161,7 @@ impl LogMigrationLeader {
         if self.proposer.get_candidate().is_none_or(|candidate| candidate.get_lock_view().is_none()) {
             self.update_candidate(runtime, collector);
         }
-        if let Some(decision) = self.proposer.poll_decision(runtime, true, crate::Instant(0)) {
+        if let Some(decision) = poll_decision(runtime, &mut self.proposer, true, crate::Instant(0)) {
             let recipients = [&configuration.council.members[..], &proposers].concat();
             runtime.send_item(Audience::Committee, &recipients, &Item::Decision(decision.to_certificate()));
         }

@@ -13,7 +13,7 @@ mod proposal;
 mod report;
 mod selection;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -131,7 +131,12 @@ impl LogMigrationRoles {
         let request = match body {
             RequestBody::LogMigration(request) => request,
             RequestBody::Refusal { view, lock, .. } => {
-                self.leader.proposer.handle_refusal(runtime, header.author, *view, lock.as_ref());
+                crate::agreement::handle_refusal(
+                    runtime,
+                    &mut self.leader.proposer,
+                    (header.author, *view),
+                    lock.as_ref(),
+                );
                 return Verdict::Done;
             }
             _ => return Verdict::Deferred,

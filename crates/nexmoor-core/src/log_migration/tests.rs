@@ -22,7 +22,7 @@ fn create_mesh(lineage: Lineage) -> Mesh {
     create_ring(7, lineage)
 }
 
-fn create_ring(device_count: u8, lineage: Lineage) -> Mesh {
+pub(crate) fn create_ring(device_count: u8, lineage: Lineage) -> Mesh {
     create_ring_with_age_limit(device_count, lineage, None)
 }
 

@@ -49,8 +49,7 @@ pub(crate) enum Topic {
     /// By the position of the council in the proof.
     Countersign(usize),
     Endorse,
-    Prepare,
-    Commit,
+    Ballot,
     /// Of the log migration: by the recipient, by the region and the index of the site, and by the plan.
     Report(NodeId),
     Derive(ZoneId, usize),

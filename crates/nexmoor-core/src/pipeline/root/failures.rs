@@ -87,7 +87,7 @@ struct Findings {
 }
 
 #[derive(Default)]
-pub(crate) struct FailureDetector {
+pub(crate) struct EvictionMonitor {
     /// By the member that has asked.
     tasks: BTreeMap<NodeId, WitnessTask>,
     /// The regions of which a site member has reported that they cannot store a batch, with its round and the report's expiry.
@@ -106,7 +106,7 @@ pub(crate) struct FailureDetector {
     is_resolved: bool,
 }
 
-impl FailureDetector {
+impl EvictionMonitor {
     /// Starts to probe `suspects` for `author`, and notes the regions of `author` that cannot store a batch without them.
     pub fn handle_suspects(&mut self, runtime: &Runtime, author: NodeId, suspects: &NodeSet) {
         let Runtime { environment, .. } = runtime;

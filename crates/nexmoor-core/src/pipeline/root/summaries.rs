@@ -148,6 +148,14 @@ impl Summaries {
         )
     }
 
+    /// Returns the best summary of each region.
+    pub(super) fn select_best(&self, runtime: &Runtime, is_full_poll: bool) -> Vec<Option<&HeldSummary>> {
+        let regions = runtime.environment.mesh.get_regions().iter();
+        regions
+            .map(|region| self.find_best(runtime, *region, &runtime.build_query(*region, is_full_poll)))
+            .collect()
+    }
+
     pub fn handle_endorse(
         &mut self,
         runtime: &mut Runtime,

@@ -1,0 +1,73 @@
+//! Connects a [`Proposer`] to the transport: sends its ballots, and turns the council's replies into its events.
+
+use alloc::sync::Arc;
+
+use super::acceptor::{binds_wrong_cycle, verify_lock};
+use super::proposer::{Context, Event, Proposer};
+use crate::crypto::Digest;
+use crate::runtime::Runtime;
+use crate::transport::Topic;
+use crate::wire::{Ballot, Certificate, Certified, Justification, Threshold};
+use crate::{Instant, NodeId};
+
+/// A candidate without a lock may be replaced after this many timeouts.
+const CANDIDATE_TIMEOUT_COUNT: u32 = 3;
+
+/// Returns whether this device still asks for votes on the ballot `statement`. A member also refuses a delayed request of a
+/// view that the proposer has left, and then states the proposer's own current view, which must not end that one.
+pub(crate) fn is_current_ballot(runtime: &mut Runtime, statement: Digest) -> bool {
+    runtime.transport.get_slot(Topic::Ballot).is_some_and(|slot| slot.get_id() == statement)
+}
+
+fn count_timeouts(runtime: &mut Runtime) -> Option<u32> {
+    runtime.transport.get_slot(Topic::Ballot).map(|slot| slot.get_timeout_count())
+}
+
+/// Returns whether the council will not prepare the candidate, or has not after several timeouts, so that a newer one
+/// may follow.
+pub(crate) fn is_candidate_stuck(runtime: &mut Runtime, proposer: &Proposer) -> bool {
+    proposer.get_candidate().filter(|candidate| candidate.get_lock_view().is_none()).is_some_and(
+        |candidate| {
+            binds_wrong_cycle(runtime, candidate.get_proposal())
+                || count_timeouts(runtime) > Some(CANDIDATE_TIMEOUT_COUNT)
+        },
+    )
+}
+
+pub(crate) fn handle_refusal(
+    runtime: &Runtime,
+    proposer: &mut Proposer,
+    (member, view): (NodeId, u64),
+    lock: Option<&Arc<Certificate<Ballot>>>,
+) -> Option<()> {
+    let candidate =
+        proposer.get_candidate().filter(|_| runtime.get_configuration().council.contains(member))?;
+    proposer.handle_event(Event::Refused { member, view });
+    let lock = lock.filter(|lock| {
+        Some(lock.content.view) > candidate.get_lock_view()
+            && lock.content.proposal.round == candidate.get_proposal().round
+            && verify_lock(runtime, lock)
+    })?;
+    proposer.handle_event(Event::Proposed(Justification::Locked(lock.clone())));
+    Some(())
+}
+
+/// Returns the decision once the council has made it. [`Context`] describes `has_turn` and `view_time`.
+pub(crate) fn poll_decision(
+    runtime: &mut Runtime,
+    proposer: &mut Proposer,
+    has_turn: bool,
+    view_time: Instant,
+) -> Option<Certified<Ballot>> {
+    let configuration = &runtime.get_configuration();
+    loop {
+        let context = Context { configuration, has_turn, view_time, timeout_count: count_timeouts(runtime) };
+        let (ballot, request) = proposer.poll_ballot(&mut runtime.environment, &context)?;
+        let threshold = Threshold::for_quorum(&configuration.council);
+        let certified = runtime.poll_certificate(Topic::Ballot, threshold, &ballot, || request)?;
+        if ballot.is_commit {
+            return Some(certified);
+        }
+        proposer.handle_event(Event::Prepared(certified.to_certificate()));
+    }
+}

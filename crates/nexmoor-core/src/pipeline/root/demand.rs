@@ -1,0 +1,102 @@
+//! Derives the [`Demand`] for a round from the summaries, the operator's commands and the clocks.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+
+use super::scheduler::Demand;
+use super::summaries::{HeldSummary, Summaries};
+use crate::Instant;
+use crate::clock::{is_time_checked, poll_time_check};
+use crate::log::build_input_clock;
+use crate::runtime::Runtime;
+use crate::timer::Timer;
+use crate::wire::{OperatorValues, RoundTrigger};
+
+/// The reciprocal of the share of the devices that counts as many.
+const MANY_DEVICES_DIVISOR: usize = 100;
+
+/// Returns whether the log itself needs a round: for a step of the clocks, an `absence_timeout` or a log migration.
+fn poll_log_repair(runtime: &mut Runtime) -> bool {
+    // The clocks may return to cycles that have had their rounds, and pass the log's time again before the next one.
+    let time_s = runtime.environment.get_mesh_time().as_secs();
+    let has_gone_back = build_input_clock(runtime).has_gone_back(time_s)
+        || (runtime.step_detector.has_hidden_step(time_s, runtime.environment.now)
+            && !poll_time_check(runtime)
+            && is_time_checked(runtime));
+    let (previous, environment) = (runtime.get_latest_proposal().clone(), &mut runtime.environment);
+    let timeout_s = environment.mesh.get_policy().absence_timeout.unwrap_or_default().as_secs();
+    let (decided_s, absences) = previous.list_absences();
+    let has_expired = absences.iter().any(|(since_s, nodes)| {
+        let end_s = since_s.saturating_add(timeout_s).saturating_add(1);
+        previous.get_header().is_some_and(|header| {
+            decided_s < Some(end_s) && !nodes.iter().all(|node| header.membership.suspended.contains(node))
+        }) && environment.poll_deadline(Timer::AbsenceTimeout, runtime.absence_clock.compute_instant(end_s))
+    });
+    has_gone_back
+        || has_expired
+        || (previous.snapshot.is_none() && environment.mesh.get_manifest().has_earlier_log())
+}
+
+/// The operator's values for the next round, and when they last changed.
+#[derive(Default)]
+pub(super) struct DemandMonitor(OperatorValues, Instant);
+
+impl DemandMonitor {
+    /// Returns the most urgent trigger of a round that the root does not see in its own state.
+    pub fn poll_trigger(&mut self, runtime: &mut Runtime, summaries: &Summaries) -> RoundTrigger {
+        let (previous, values) = (runtime.get_latest_proposal().clone(), runtime.build_operator_values());
+        if self.0 != values {
+            *self = Self(values, runtime.environment.now);
+        }
+        let quiet_end = self.1 + runtime.environment.mesh.get_policy().min_round_interval;
+        let has_command = previous.snapshot.is_some()
+            && self.0 != previous.operator_values
+            && runtime.environment.poll_deadline(Timer::CommandDebounce, quiet_end);
+        let is_recovery = poll_log_repair(runtime)
+            || summaries
+                .list_summaries()
+                .any(|held| previous.unreadable_regions.contains(&held.summary.region));
+        (summaries.list_summaries().map(|held| held.summary.get_trigger()))
+            .chain(has_command.then_some(RoundTrigger::Input))
+            .chain(is_recovery.then_some(RoundTrigger::Recovery))
+            .max()
+            .unwrap_or_default()
+    }
+
+    pub fn build_demand(
+        &self,
+        runtime: &Runtime,
+        summaries: &Summaries,
+        trigger: RoundTrigger,
+    ) -> Option<Demand> {
+        (trigger > RoundTrigger::None).then_some(())?;
+        let (mut record_counts, mut tables) = (BTreeMap::new(), BTreeSet::new());
+        for HeldSummary { summary, .. } in summaries.list_summaries() {
+            let count = record_counts.entry(summary.region).or_insert(0);
+            *count = summary.record_count.max(*count);
+        }
+        // Stand-ins summarize the same table again.
+        let triggering = (summaries.list_summaries()).filter(|held| {
+            held.summary.get_trigger() > RoundTrigger::None && tables.insert(held.summary.table)
+        });
+        let find_time = |held: &HeldSummary| {
+            let notices = summaries.list_notices().filter(|other| other.notice.region == held.summary.region);
+            notices.map(|notice| notice.start).max().unwrap_or(held.arrival)
+        };
+        let summary_time = triggering.map(find_time).max();
+        let (record_count, environment) =
+            (record_counts.values().sum::<u32>() as usize, &runtime.environment);
+        let header = runtime.get_latest_proposal().get_header();
+        Some(Demand {
+            is_urgent: trigger >= RoundTrigger::Recovery,
+            // Every device needs the round that finds the missing ones.
+            is_widespread: trigger >= RoundTrigger::Client
+                || header.is_some_and(|header| !header.membership.missing.is_empty())
+                || (record_count > 1
+                    && record_count * MANY_DEVICES_DIVISOR >= environment.mesh.get_node_count()),
+            // In a window, only a record from before it, or an urgent one, closes a batch.
+            is_carried_over: summary_time.is_some()
+                || (trigger == RoundTrigger::Input && environment.precedes_cycle(self.1)),
+            latest_time: summary_time.unwrap_or_default().max(self.1),
+        })
+    }
+}

@@ -1,0 +1,237 @@
+//! Gathers the summaries of a planned round, builds its proposal, and has that endorsed.
+
+use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::gathering::{Action, Context, Gathering, RegionStatus};
+use super::proposal::build_proposal;
+use super::regions::{describe_region, find_passed_proposer, request_full_poll, request_summary};
+use super::scheduler::Plan;
+use super::step_detector::build_reset_proposal;
+use super::summaries::{HeldSummary, Summaries, get_notice_expiry};
+use crate::agreement::binds_wrong_cycle;
+use crate::clock::{is_time_checked, poll_time_check};
+use crate::crypto::Digest;
+use crate::ids::collect_unique_ids;
+use crate::interface::Event;
+use crate::runtime::Runtime;
+use crate::time::Duration;
+use crate::timer::Timer;
+use crate::transport::{Audience, ProbeTarget, Topic};
+use crate::wire::{
+    Certificate, Endorsement, FailureEvidence, Proposal, ProposalChoice, RequestBody, RoundTrigger, Threshold,
+};
+use crate::{Instant, NodeId, ZoneId};
+
+/// A draft that the root has not endorsed after this many timeouts is built anew.
+const DRAFT_TIMEOUT_COUNT: u32 = 3;
+
+/// The members that led each region's latest full poll and summary.
+pub(super) type SiteLeaders = BTreeMap<ZoneId, [Option<NodeId>; 2]>;
+
+pub(super) struct DraftContext<'a> {
+    pub plan: &'a Plan,
+    pub trigger: RoundTrigger,
+    pub summaries: &'a Summaries,
+    pub disabled_regions: Vec<ZoneId>,
+    pub evidence: Option<FailureEvidence>,
+    /// How long the stages of the previous input snapshot took.
+    pub stage_time: Duration,
+    pub may_keep_snapshot: bool,
+    pub must_keep_snapshot: bool,
+    /// Since when this proposer has had its rank.
+    pub ranked_since: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Drafter {
+    pub gathering: Gathering,
+    /// The prefixes of the summaries that the other signers have been sent.
+    forwarded: Vec<[u8; 4]>,
+    /// The proposal that is being endorsed, and the request for that.
+    draft: Option<(Endorsement, RequestBody)>,
+    /// The cycle that the latest draft was to bind.
+    pub cycle: Option<u64>,
+    /// From when a draft may suspend a reachable device.
+    suspension_time: Option<Instant>,
+}
+
+impl Drafter {
+    /// Stops the work, since another proposer leads.
+    pub fn abandon_draft(&mut self) {
+        *self = Self { cycle: self.cycle, suspension_time: self.suspension_time, ..Self::default() };
+    }
+
+    /// Returns the summary of each region, or `None` for an unreadable one, once the round should be proposed.
+    fn poll_summaries<'a>(
+        &mut self,
+        runtime: &mut Runtime,
+        draft_context: &DraftContext<'a>,
+        signers: &Threshold,
+    ) -> Option<Vec<Option<&'a HeldSummary>>> {
+        let DraftContext { plan, summaries, stage_time, trigger, .. } = *draft_context;
+        let (mesh, configuration, round) =
+            (runtime.environment.mesh.clone(), runtime.get_configuration(), runtime.get_next_round());
+        let selected = summaries.select_best(runtime, plan.is_full_poll);
+        let describe = |(region, best): (&ZoneId, &Option<&HeldSummary>)| RegionStatus {
+            is_disabled: draft_context.disabled_regions.contains(region),
+            ..describe_region(runtime, summaries, plan, (*region, *best))
+        };
+        let notices = summaries.list_notices().filter(|held| !held.is_fulfilled);
+        let recoveries =
+            summaries.list_summaries().filter(|held| held.summary.get_trigger() == RoundTrigger::Recovery);
+        let context = Context {
+            plan: plan.clone(),
+            trigger: if plan.is_scheduled { RoundTrigger::None } else { trigger },
+            regions: mesh.get_regions().iter().zip(&selected).map(describe).collect(),
+            notices: notices
+                .map(|held| (held.notice.trigger, get_notice_expiry(&runtime.environment, held)))
+                .collect(),
+            recovery_arrival: recoveries.map(|held| held.arrival).max(),
+            is_rival: find_passed_proposer(runtime).is_some(),
+            stage_time,
+        };
+        for held in selected.iter().flatten() {
+            if !self.forwarded.contains(&held.prefix) {
+                self.forwarded.push(held.prefix);
+                runtime.send_to_signers(signers, &held.to_item());
+            }
+        }
+        for action in self.gathering.poll_actions(&mut runtime.environment, &context) {
+            match action {
+                Action::ProbeRoutes => {
+                    let leaders = configuration
+                        .regions
+                        .iter()
+                        .flat_map(|sites| &sites.0[1..])
+                        .map(|site| site.members[0]);
+                    let members = leaders.chain(configuration.council.members.iter().copied());
+                    runtime.publish_probe(ProbeTarget::Routes(None), round.0, Audience::Each, || {
+                        collect_unique_ids(members)
+                    });
+                }
+                Action::RequestFullPoll(region) => request_full_poll(runtime, region, plan),
+                Action::RequestSummary(region) => request_summary(runtime, region, plan.is_full_poll),
+                Action::SendHeartbeat => {
+                    let heartbeat = runtime.sign_request(Digest::default(), RequestBody::Heartbeat { round });
+                    runtime.send_item(Audience::Each, &configuration.list_proposers(), &heartbeat);
+                }
+                Action::Propose => return Some(selected),
+            }
+        }
+        None
+    }
+
+    /// Returns whether `proposal` has waited long enough for the devices that it lists as missing or suspends.
+    fn poll_late_devices(
+        &mut self,
+        runtime: &mut Runtime,
+        proposal: &Proposal,
+        ranked_since: Instant,
+    ) -> bool {
+        // A reachable device may have answered just after the batch closed, or to another leader.
+        let suspends_reachable =
+            proposal.missing_since.iter().flat_map(|(_, nodes)| nodes.iter()).any(|node| {
+                proposal.is_timed_out(node)
+                    && !runtime.get_latest_proposal().is_timed_out(node)
+                    && runtime.transport.is_reachable(&runtime.environment, node)
+            });
+        let (timeout, environment) =
+            (runtime.environment.timing.get_round_timeout(), &mut runtime.environment);
+        // Just after an outage, the missing devices are about to report, and one round can count them all.
+        (proposal.get_header().is_none_or(|header| header.membership.missing.is_empty())
+            || environment.poll_deadline(Timer::PartialRoundDelay, ranked_since + timeout))
+            && (!suspends_reachable || {
+                let end = *self.suspension_time.get_or_insert(environment.now + timeout / 2);
+                environment.poll_deadline(Timer::SuspensionGrace, end)
+            })
+    }
+
+    fn build_draft(
+        &mut self,
+        runtime: &mut Runtime,
+        context: &DraftContext<'_>,
+        (root_index, signers): (u8, &Threshold),
+        site_leaders: &mut SiteLeaders,
+    ) -> Option<(Endorsement, RequestBody)> {
+        let (selected, plan) = (self.poll_summaries(runtime, context, signers)?, context.plan);
+        let choice = ProposalChoice {
+            root_index,
+            is_full_poll: plan.is_full_poll,
+            cycle: plan.cycle,
+            may_keep_snapshot: context.may_keep_snapshot,
+            evidence: context.evidence.clone(),
+            time_s: runtime.environment.get_mesh_time().as_secs(),
+            absence_clock_s: runtime.absence_clock.find_reading_s(runtime.environment.now),
+        };
+        let contents = Vec::from_iter(selected.iter().map(|held| Some(&*(*held)?.summary)));
+        let proposal = Arc::new(build_proposal(runtime, &contents, &choice)?);
+        (!binds_wrong_cycle(runtime, &proposal)
+            && self.poll_late_devices(runtime, &proposal, context.ranked_since)
+            && (!context.must_keep_snapshot || proposal.snapshot == runtime.get_latest_proposal().snapshot))
+            .then_some(())?;
+        for held in selected.iter().flatten() {
+            let leaders = site_leaders.entry(held.summary.region).or_default();
+            let collector =
+                held.summary.batch.filter(|header| header.is_full_poll).map(|header| header.leader);
+            *leaders = [if plan.is_full_poll { collector } else { leaders[0] }, Some(held.leader)];
+        }
+        let round = proposal.round;
+        if let Some(header) = proposal.get_header().filter(|header| header.round == round) {
+            let regions = contents.iter().flatten().map(|summary| summary.inputs).collect();
+            runtime.environment.events.push_back(Event::RoundProposed {
+                round,
+                inputs_digest: header.inputs,
+                regions,
+            });
+        }
+        self.cycle = plan.cycle;
+        let summaries = selected.iter().map(|held| Some((*held)?.prefix)).collect();
+        Some((Endorsement { proposal }, RequestBody::Endorse { round, choice, summaries }))
+    }
+
+    /// Returns the endorsement once the root has given it, and notes the leaders of its summaries in `site_leaders`.
+    pub fn poll_endorsement(
+        &mut self,
+        runtime: &mut Runtime,
+        context: &DraftContext<'_>,
+        site_leaders: &mut SiteLeaders,
+    ) -> Option<Arc<Certificate<Endorsement>>> {
+        let (configuration, now) = (runtime.get_configuration(), runtime.environment.now);
+        let root_index =
+            configuration.roots.iter().position(|root| root.contains(runtime.environment.node))?;
+        let threshold =
+            Threshold::for_root_value(&runtime.environment.mesh, &configuration.roots[root_index]);
+        if let Some((draft, request)) = &self.draft {
+            let slot = runtime.transport.get_slot(Topic::Endorse);
+            let has_failed = slot
+                .is_some_and(|slot| !slot.is_finished() && slot.get_timeout_count() > DRAFT_TIMEOUT_COUNT);
+            let is_reset = matches!(request, RequestBody::EndorseReset { .. });
+            match (has_failed, is_reset) {
+                (true, true) => runtime.step_detector.restart_measurement(now),
+                (true, false) => runtime.absence_clock.restart_measurement(now),
+                (false, _) => {}
+            }
+            if has_failed || (!is_reset && draft.proposal.operator_values != runtime.build_operator_values())
+            {
+                self.draft = None;
+                runtime.environment.request_pass();
+                return None;
+            }
+        } else if runtime.step_detector.has_hidden_step(runtime.environment.get_mesh_time().as_secs(), now) {
+            (!poll_time_check(runtime)).then_some(())?;
+            if is_time_checked(runtime) {
+                let request = RequestBody::EndorseReset { round: runtime.get_next_round() };
+                (self.draft, self.cycle) = (Some((build_reset_proposal(runtime), request)), None);
+            }
+        }
+        if self.draft.is_none() {
+            self.draft = self.build_draft(runtime, context, (root_index as u8, &threshold), site_leaders);
+        }
+        let (draft, request) = self.draft.as_ref()?;
+        let endorsement = runtime.poll_certificate(Topic::Endorse, threshold, draft, || request.clone())?;
+        self.draft = None;
+        Some(endorsement.to_certificate())
+    }
+}

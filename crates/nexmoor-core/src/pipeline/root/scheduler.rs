@@ -1,0 +1,299 @@
+//! The state machine that decides when the next round starts, and of which kind it is.
+//!
+//! The scheduled round depends only on the clock. Every other one has a [`Demand`], fits one airtime budget, and leaves
+//! the radio to the scheduled one.
+
+use alloc::collections::BTreeSet;
+
+use crate::environment::Environment;
+use crate::time::Duration;
+use crate::timer::Timer;
+use crate::timing::MAX_BUDGET_WAIT;
+use crate::wire::Proposal;
+use crate::{Instant, ZoneId};
+
+/// Rounds may keep the leader's radio busy for the reciprocal of this as a share of the time. The airtime is measured,
+/// so rounds become rarer when losses and repetitions make them dearer. See `journal/decisions/overload.md`.
+const BUDGET_DIVISOR: u32 = 12;
+/// The refill time up to which the budget admits a round that few devices need. So single restarts share the one round
+/// that may follow the scheduled one at once.
+const NARROW_BURST: Duration = Duration::from_secs(160);
+/// The same for [`Demand::is_widespread`], so that a recovery gets several rounds in a row.
+const WIDE_BURST: Duration = Duration::from_secs(420);
+/// The refill time of the radio's duty-cycle budget when a quarter of it is used.
+const MAX_DUTY_REFILL_TIME: Duration = Duration::from_secs(225);
+
+/// The reason for a round other than the scheduled one.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Demand {
+    /// Whether a client waits or the mesh recovers. Otherwise only inputs or operator commands are new.
+    pub is_urgent: bool,
+    /// Whether many devices need the round, or a client waits for it.
+    pub is_widespread: bool,
+    /// Whether it arose before the input window, so that it does not wait for the window's end.
+    pub is_carried_over: bool,
+    /// When its latest cause arrived.
+    pub latest_time: Instant,
+}
+
+/// The kind of the next round.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Plan {
+    pub is_scheduled: bool,
+    pub is_full_poll: bool,
+    /// The cycle that it is to bind.
+    pub cycle: Option<u64>,
+    /// The time from which its summaries can arrive.
+    pub start: Instant,
+    /// The regions whose first leader it skips, since that may have withheld the records of the missing devices.
+    pub retried_regions: BTreeSet<ZoneId>,
+}
+
+pub(super) struct Context<'a> {
+    pub previous: &'a Proposal,
+    pub demand: Option<Demand>,
+    pub needs_full_poll: bool,
+    /// When the previous round leaves the radio to one for `demand`.
+    pub earliest_start: Instant,
+}
+
+#[derive(Default)]
+enum State {
+    #[default]
+    Idle,
+    Planned(Plan),
+}
+
+/// The full poll under other leaders that follows a round with missing devices.
+#[derive(Default)]
+struct Retry {
+    due_time: Option<Instant>,
+    /// The regions with missing devices since the latest complete round. Others keep their leader, since their second
+    /// member may be the corrupt one.
+    regions: BTreeSet<ZoneId>,
+    /// The cycle, and the regions in which a retry of that cycle has left devices missing.
+    failures: (u64, BTreeSet<ZoneId>),
+}
+
+impl Retry {
+    /// Follows the `decided` proposal, for which this proposer had `plan`.
+    fn handle_decision(&mut self, environment: &Environment, decided: &Proposal, plan: Option<&Plan>) {
+        let header = decided.get_header().filter(|_| decided.unreadable_regions.is_empty());
+        // A device that `absence_timeout` has suspended may be unheard only because of its leader.
+        let list_timed_out = || decided.missing_since.iter().flat_map(|(_, nodes)| nodes.iter());
+        let missing =
+            header.iter().flat_map(|header| header.membership.missing.iter().chain(list_timed_out()));
+        let incomplete = BTreeSet::from_iter(missing.map(|node| environment.mesh.get_node_region(node)));
+        let cycle = environment.get_cycle_position().cycle;
+        if self.failures.0 != cycle {
+            self.failures = (cycle, BTreeSet::new());
+        }
+        self.failures.1.extend(plan.iter().flat_map(|plan| plan.retried_regions.intersection(&incomplete)));
+        if incomplete.is_subset(&self.failures.1) {
+            (self.due_time, self.regions) = Default::default();
+        } else {
+            self.due_time.get_or_insert(environment.now + environment.timing.get_round_timeout());
+            self.regions = &(&self.regions | &incomplete) - &self.failures.1;
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Scheduler {
+    state: State,
+    /// The cycle in which a round of this proposer was decided, and could not bind that cycle.
+    attempted_cycle: Option<u64>,
+    retry: Retry,
+    /// When the budget is whole again.
+    budget_end: Instant,
+    /// The rounds in a row that have started beyond the budget.
+    overdraft_count: u32,
+    /// Until when the latest decision is being sent to the members, which is most of the airtime of a short round.
+    spread_end: Instant,
+    /// The device's airtime when a round was last seen to be running.
+    airtime: Option<Duration>,
+}
+
+impl Scheduler {
+    fn get_plan(&self) -> Option<&Plan> {
+        if let State::Planned(plan) = &self.state { Some(plan) } else { None }
+    }
+
+    /// Ends the plan. `own_cycle` is the cycle that this proposer's proposal for the round was to bind, if it had one.
+    pub fn handle_decision(
+        &mut self,
+        environment: &Environment,
+        decided: &Proposal,
+        own_cycle: Option<Option<u64>>,
+    ) {
+        let plan = self.get_plan().cloned();
+        self.state = State::Idle;
+        self.retry.handle_decision(environment, decided, plan.as_ref());
+        let Some(plan) = plan else { return };
+        self.spread_end = environment.now + environment.timing.get_local_timeout();
+        // Only a full poll without a result shows that the cycle cannot be bound, and whatever changes that triggers a round.
+        // Another proposer may have left out readable regions, but cannot have hidden all inputs. A round that was
+        // proposed for an earlier cycle is no attempt at this one.
+        if plan.cycle.is_some()
+            && decided.get_header().is_some_and(|header| !header.has_result())
+            && decided.full_poll_round == decided.round
+            && own_cycle.map_or(decided.unreadable_regions.is_empty(), |cycle| cycle == plan.cycle)
+        {
+            self.attempted_cycle = plan.cycle.filter(|_| environment.now >= plan.start);
+        }
+    }
+
+    /// Charges the budget with the airtime since the previous call, if a round was running then.
+    pub fn charge_airtime(&mut self, environment: &Environment, has_open_round: bool) {
+        let now = environment.now;
+        let is_running =
+            has_open_round || self.get_plan().is_some_and(|plan| plan.start <= now) || now < self.spread_end;
+        if let Some(previous) =
+            core::mem::replace(&mut self.airtime, is_running.then_some(environment.airtime))
+        {
+            let charged = self.budget_end.max(now) + (environment.airtime - previous) * BUDGET_DIVISOR;
+            self.budget_end = charged.min(now + WIDE_BURST + MAX_BUDGET_WAIT);
+        }
+    }
+
+    /// Returns whether a round for few devices has to wait for the budget. A planned one has been admitted.
+    pub fn is_budget_spent(&self, now: Instant) -> bool {
+        self.get_plan().is_none() && self.budget_end > now + NARROW_BURST
+    }
+
+    /// Returns whether the full poll that follows a round with missing devices is due.
+    pub fn poll_retry(&self, environment: &mut Environment) -> bool {
+        self.retry.due_time.is_some_and(|time| environment.poll_deadline(Timer::MissingDeviceRetry, time))
+    }
+
+    /// Returns whether a round for `demand` may start now. `earliest` is when the previous one leaves it the radio.
+    fn poll_admission(&mut self, environment: &mut Environment, demand: Demand, earliest: Instant) -> bool {
+        let (timing, deadline) = (environment.timing, environment.mesh.get_policy().deadline);
+        let burst = if demand.is_widespread { WIDE_BURST } else { NARROW_BURST };
+        let budget_time = environment.now + (self.budget_end - environment.now).saturating_sub(burst);
+        // The budget rations demands that never stop. A round soon follows the last of them, and the first one beyond
+        // the budget may be for the last devices of a recovery.
+        let is_rationed = !demand.is_widespread && (self.overdraft_count > 0 || !demand.is_urgent);
+        let interval = timing.get_round_airtime() * BUDGET_DIVISOR * u32::from(is_rationed);
+        let base_time = (deadline / 5).max(timing.get_round_time() / 2);
+        // The wait doubles, but leaves time for the round wherever the deadline can be met.
+        let limit = if timing.get_round_time() * 3 < deadline { deadline / 2 } else { Duration::MAX };
+        let quiet_time = (base_time * (1 << self.overdraft_count.min(8))).max(interval).min(limit);
+        // A record that has just missed a round needs two. So the wait counts from that one while the duty cycle allows it.
+        let quiet_end = match limit < Duration::MAX && environment.budget_refill_time < MAX_DUTY_REFILL_TIME {
+            true => (earliest + quiet_time).max(demand.latest_time + base_time),
+            false => demand.latest_time.max(earliest) + quiet_time,
+        };
+        let is_in_window = environment.get_cycle_position().is_in_window;
+        let has_time = (is_in_window && demand.is_urgent && environment.poll_spare_time())
+            || ((!is_in_window || demand.is_carried_over) && environment.fits_before_scheduled_round());
+        let is_admitted = has_time
+            && environment.poll_deadline(Timer::RoundAdmission, budget_time.min(quiet_end).max(earliest));
+        if is_admitted {
+            self.overdraft_count = if budget_time > environment.now { self.overdraft_count + 1 } else { 0 };
+        }
+        is_admitted
+    }
+
+    /// Returns the plan of the next round, once that round is needed.
+    pub fn poll_plan(&mut self, environment: &mut Environment, context: &Context<'_>) -> Option<Plan> {
+        let (now, position, timeout) =
+            (environment.now, environment.get_cycle_position(), environment.timing.get_round_timeout());
+        // After a step of the mesh time, the planned cycle may lie in the future, or too far in the past to be bound.
+        let earliest_time = environment.get_mesh_time().saturating_sub(timeout * 2);
+        let bindable_cycles = environment.mesh.get_policy().locate_cycle(earliest_time).0..=position.cycle;
+        if let Some(Plan { cycle: Some(cycle), start, .. }) = self.get_plan()
+            && (!bindable_cycles.contains(cycle) || (*cycle != position.cycle && now >= *start + timeout))
+        {
+            self.state = State::Idle;
+        }
+        let unused_cycle =
+            Some(position.cycle).filter(|cycle| !context.previous.used_cycles.contains(*cycle));
+        let due_cycle = unused_cycle.and(environment.poll_due_cycle());
+        let is_scheduled = unused_cycle.is_some()
+            && unused_cycle != self.attempted_cycle
+            && environment.poll_scheduled_lead();
+        match &mut self.state {
+            State::Planned(plan) if plan.cycle.is_some() || !is_scheduled => {
+                if context.needs_full_poll && !plan.is_full_poll {
+                    (plan.is_full_poll, plan.start) = (true, now);
+                }
+            }
+            _ => {
+                let (cycle, start) = if is_scheduled {
+                    self.overdraft_count = 0;
+                    (unused_cycle, now + position.window.saturating_sub(position.elapsed))
+                } else {
+                    self.poll_admission(environment, context.demand?, context.earliest_start)
+                        .then_some((due_cycle, now))?
+                };
+                // Any round may outlast `absence_timeout`, and one leader alone must not have a device suspended.
+                let is_retry = environment.mesh.get_manifest().get_absence_timeout().is_some()
+                    || (!is_scheduled && self.poll_retry(environment));
+                let retried_regions = if is_retry { self.retry.regions.clone() } else { BTreeSet::new() };
+                let is_full_poll = context.needs_full_poll || cycle.is_some();
+                self.state =
+                    State::Planned(Plan { is_scheduled, is_full_poll, cycle, start, retried_regions });
+            }
+        }
+        self.get_plan().cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the plan at `time_s`, at which the demand was last renewed, in a mesh that has bound `used_cycle`.
+    fn poll_plan_at(
+        (scheduler, environment): &mut (Scheduler, Environment),
+        time_s: u64,
+        used_cycle: Option<u64>,
+        demand: Option<Demand>,
+    ) -> Option<Plan> {
+        environment.now = Instant(time_s * 1_000_000);
+        let mut previous = Proposal::default();
+        previous.used_cycles = previous.used_cycles.add_cycle(used_cycle);
+        let context =
+            Context { previous: &previous, demand, needs_full_poll: false, earliest_start: Instant(0) };
+        scheduler.poll_plan(environment, &context)
+    }
+
+    #[test]
+    fn only_an_urgent_demand_starts_a_round_in_the_window_and_the_scheduled_round_replaces_it() {
+        let mut state = (Scheduler::default(), Environment::for_ring(7));
+        assert_eq!(poll_plan_at(&mut state, 1, None, Some(Demand::default())), None);
+        let plan = poll_plan_at(&mut state, 1, None, Some(Demand { is_urgent: true, ..Demand::default() }));
+        assert_eq!(plan, Some(Plan { start: Instant(1_000_000), ..Plan::default() }));
+        let plan = poll_plan_at(&mut state, 20, None, None).unwrap();
+        assert_eq!((plan.is_scheduled, plan.is_full_poll, plan.cycle), (true, true, Some(0)));
+    }
+
+    #[test]
+    fn a_spent_budget_delays_a_narrow_demand_until_it_stops() {
+        let poll_demand = |is_widespread, age_s: u64| {
+            let mut state = (Scheduler::default(), Environment::for_ring(7));
+            for airtime_s in [0, 25] {
+                state.1.airtime = Duration::from_secs(airtime_s);
+                state.0.charge_airtime(&state.1, true);
+            }
+            let demand = Demand {
+                is_widespread,
+                latest_time: Instant((100 - age_s) * 1_000_000),
+                ..Demand::default()
+            };
+            poll_plan_at(&mut state, 100, Some(0), Some(demand)).is_some()
+        };
+        assert_eq!(
+            [poll_demand(false, 0), poll_demand(false, 30), poll_demand(true, 0)],
+            [false, true, true]
+        );
+    }
+
+    #[test]
+    fn a_plan_for_a_cycle_that_the_clock_has_left_is_dropped() {
+        let mut state = (Scheduler::default(), Environment::for_ring(7));
+        assert_eq!(poll_plan_at(&mut state, 20, None, None).unwrap().cycle, Some(0));
+        assert_eq!(poll_plan_at(&mut state, 3020, None, None).unwrap().cycle, Some(10));
+    }
+}
