@@ -171,6 +171,10 @@ pub enum Timer {
     // Requests and fetches.
     /// An outbound request is repeated, or turns to its next recipient.
     RequestTimeout,
+    /// A request for a certificate also goes to spare members.
+    SignerHedge,
+    /// The traffic that has waited for the end of the binding round is sent.
+    DeferredTraffic,
     /// A deferred item's dependencies are fetched.
     DependencyFetch,
     /// A backlogged device may answer the next fetches.

@@ -40,6 +40,7 @@ fn build_message(route: Vec<u8>, item: Item) -> Message {
         trail: Vec::new(),
         failed_links: Vec::new(),
         is_repetition: false,
+        class: Default::default(),
         queueing_delay_s: 0,
         item,
     })

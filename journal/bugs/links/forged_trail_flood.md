@@ -9,7 +9,9 @@
 **Why it is not fixed.** An honest relay carries the fetches of up to the whole mesh, so a link has no small limit for relayed items. A budget for each claimed source gives the forger as many budgets as the mesh has devices,
 and lets it use up those of honest sources. A site could serve a repeated fetch of an outcome less often, but that delays a restarted device, and leaves the fetches of tables unlimited. A fix needs a signed, fresh source on every fetch. None of these was built.
 
-**Test.** `resilience::floods::known_issue_a_forged_trail_does_not_multiply_the_traffic_of_a_flood`.
+**Since a leader keeps early votes,** the same flood costs 517 kB against 347 kB. The likely reason is that a site asks for the same outcome's votes again less often. The limit is still bypassed.
+
+**Test.** `resilience::floods::a_forged_trail_does_not_multiply_the_traffic_of_a_flood`.
 
 **A related suspicion.** A link report has no expiry in its signature, so an old one can be replayed. In `replayed_link_reports_cut_off_no_device`, one device of twelve repeats all four old reports that declare a device unreachable,
 after a restart of the whole mesh. Every other device settles within 30 s, also on a new input of that device. A reported link is only a penalty, and traffic that crosses it fetches the newer report. Nothing was changed.

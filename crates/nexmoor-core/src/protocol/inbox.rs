@@ -20,6 +20,8 @@ pub(super) struct Pending {
     pub lacking: (usize, Instant),
     /// Whether its source has been asked for what it lacks.
     pub has_fetched: bool,
+    /// Whether it has replaced no earlier copy.
+    pub is_first_copy: bool,
     /// The size, once the item has been deferred.
     byte_count: Option<usize>,
 }
@@ -40,6 +42,7 @@ pub(super) struct Inbox(VecDeque<Pending>);
 
 impl Inbox {
     pub fn push_arrival(&mut self, now: Instant, arrival: Arrival) {
+        let item_count = self.0.len();
         self.0.retain(|pending| {
             pending.arrival.source != arrival.source || !is_superseded(&pending.arrival.item, &arrival.item)
         });
@@ -48,6 +51,7 @@ impl Inbox {
             time: now,
             lacking: (0, now),
             has_fetched: false,
+            is_first_copy: self.0.len() == item_count,
             byte_count: None,
         });
     }

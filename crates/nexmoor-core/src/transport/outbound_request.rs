@@ -93,6 +93,10 @@ pub(crate) struct OutboundRequest {
     pub request: Item,
     /// If set, the recipients' votes on the publication's id are collected until they meet it.
     pub threshold: Option<Threshold>,
+    /// Whether the first signers vote unasked, so that they get `request` only after the hedge delay.
+    pub is_eager: bool,
+    /// The committees of an anycast's recipients. The first copy for a recipient also goes to its first signers.
+    pub signers: Vec<Threshold>,
     /// How long a recipient may take to answer, apart from the way there and back.
     pub response_time: Duration,
     /// The backoff ends at this timeout. A longer first timeout is kept.
@@ -114,6 +118,8 @@ impl OutboundRequest {
             data: Vec::new(),
             request,
             threshold: None,
+            is_eager: false,
+            signers: Vec::new(),
             response_time: Duration::ZERO,
             max_backoff: Duration::MAX,
             work_time: Duration::ZERO,

@@ -77,6 +77,7 @@ fn measure_fetch_flood(trail: &[u8]) -> u64 {
         trail: trail.into(),
         failed_links: Vec::new(),
         is_repetition: true,
+        class: Default::default(),
         queueing_delay_s: 0,
         item: Item::FetchOutcome { held: [None; 2] },
     });
@@ -90,8 +91,7 @@ fn measure_fetch_flood(trail: &[u8]) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "a forged trail causes")]
-fn known_issue_a_forged_trail_does_not_multiply_the_traffic_of_a_flood() {
+fn a_forged_trail_does_not_multiply_the_traffic_of_a_flood() {
     let [plain_bytes, forged_bytes] = [&[][..], &[0]].map(measure_fetch_flood);
     assert!(
         forged_bytes < 2 * plain_bytes,
@@ -152,6 +152,7 @@ fn known_issue_a_repaired_sender_of_invalid_messages_stays_shut_out_although_the
         trail: Vec::new(),
         failed_links: Vec::new(),
         is_repetition: false,
+        class: Default::default(),
         queueing_delay_s: 0,
         item: Item::FetchOutcome { held: [None; 2] },
     });

@@ -46,6 +46,7 @@ impl OutboundFilter for Injector {
                 trail,
                 failed_links,
                 is_repetition: false,
+                class: Default::default(),
                 queueing_delay_s: self.queueing_delay_s,
                 item,
             })

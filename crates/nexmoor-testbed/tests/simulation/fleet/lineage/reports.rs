@@ -76,6 +76,7 @@ fn a_wiped_member_does_not_vote_for_a_replayed_succession_of_an_epoch() {
                         trail,
                         failed_links,
                         is_repetition: false,
+                        class: Default::default(),
                         queueing_delay_s: 0,
                         item: item.clone(),
                     })

@@ -120,7 +120,8 @@ fn a_restarted_proposer_resumes_its_endorsed_round() {
     let shared = view_authors.clone();
     crate::schedules::drop_items_if_sent(&mut simulation, move |item| {
         let request = find_request(item);
-        if let Some((author, RequestBody::Prepare { .. })) = request {
+        // Prepare votes that reach the proposer after its restart let it continue with the commit phase.
+        if let Some((author, RequestBody::Prepare { .. } | RequestBody::Commit(_))) = request {
             shared.lock().unwrap().insert(author);
         }
         // A repeated offer of the batch could make the proposer build its proposal again.

@@ -1,0 +1,106 @@
+//! Which members of a committee are asked to sign, and what they have already received or sent.
+//!
+//! The **first signers** are the leader and the earliest other members that meet the threshold. Every device derives them
+//! from the committee's order and the failures that it knows, so operands and votes can travel before a request exists. Devices
+//! that disagree about a failure lose one hedge delay, and no safety property rests on this module.
+
+use alloc::collections::VecDeque;
+use alloc::vec::Vec;
+
+use crate::NodeId;
+use crate::crypto::Digest;
+use crate::wire::{Item, Vote};
+
+/// The most entries of each list in [`SignerLog`].
+const MAX_ENTRY_COUNT: usize = 256;
+/// The most early votes from one source, so that it cannot displace those of the others.
+const MAX_VOTES_PER_SOURCE: usize = 16;
+
+/// Returns the shortest prefix of `candidates` with which `signers` satisfy `is_met`, or all of `candidates`.
+pub(super) fn complete_signers(
+    signers: &[NodeId],
+    candidates: &[NodeId],
+    is_met: impl Fn(&[NodeId]) -> bool,
+) -> Vec<NodeId> {
+    let count = (0..candidates.len()).find(|count| is_met(&[signers, &candidates[..*count]].concat()));
+    candidates[..count.unwrap_or(candidates.len())].to_vec()
+}
+
+fn push_bounded<T>(entries: &mut VecDeque<T>, entry: T) {
+    if entries.len() >= MAX_ENTRY_COUNT {
+        entries.pop_front();
+    }
+    entries.push_back(entry);
+}
+
+fn compute_operand_key(item: &Item) -> u64 {
+    Digest::compute("operand", item).to_short()
+}
+
+/// The recent traffic between signers that no request has caused.
+#[derive(Default)]
+pub(super) struct SignerLog {
+    /// Unverified votes that have arrived before their statement was published, each with its source.
+    early_votes: VecDeque<(NodeId, Vote)>,
+    /// The leaders and statements of this device's eager votes.
+    eager_votes: VecDeque<(NodeId, Digest)>,
+    /// The operands that have arrived in a multicast to the first signers.
+    shared_operands: VecDeque<u64>,
+}
+
+impl SignerLog {
+    pub fn insert_early_vote(&mut self, source: NodeId, vote: &Vote) {
+        let is_same_source = |(other, _): &(NodeId, Vote)| *other == source;
+        if self.early_votes.iter().filter(|entry| is_same_source(entry)).count() >= MAX_VOTES_PER_SOURCE {
+            self.early_votes.remove(self.early_votes.iter().position(is_same_source).unwrap_or(0));
+        }
+        push_bounded(&mut self.early_votes, (source, vote.clone()));
+    }
+
+    /// Returns the early votes on `statement`. They stay, since a leader may return to a statement that it has left.
+    pub fn list_early_votes(&self, statement: Digest) -> impl Iterator<Item = &Vote> {
+        self.early_votes.iter().map(|(_, vote)| vote).filter(move |vote| vote.is_for_statement(statement))
+    }
+
+    /// Records an eager vote on `statement` for `leader`, and returns whether it is the first.
+    pub fn insert_eager_vote(&mut self, leader: NodeId, statement: Digest) -> bool {
+        let is_new = !self.eager_votes.contains(&(leader, statement));
+        if is_new {
+            push_bounded(&mut self.eager_votes, (leader, statement));
+        }
+        is_new
+    }
+
+    pub fn insert_shared_operand(&mut self, item: &Item) {
+        push_bounded(&mut self.shared_operands, compute_operand_key(item));
+    }
+
+    pub fn is_shared_operand(&self, item: &Item) -> bool {
+        !self.shared_operands.is_empty() && self.shared_operands.contains(&compute_operand_key(item))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn candidates_are_added_until_the_threshold_is_met() {
+        let candidates = [3, 1, 4].map(NodeId);
+        let count_added = |signers: &[NodeId], count| {
+            complete_signers(signers, &candidates, |signers| signers.len() >= count).len()
+        };
+        assert_eq!([1, 2, 3, 9].map(|count| count_added(&[NodeId(0)], count)), [0, 1, 2, 3]);
+        let has_pair = |signers: &[NodeId]| signers.contains(&NodeId(1));
+        assert_eq!(complete_signers(&[], &candidates, has_pair), [3, 1].map(NodeId));
+    }
+
+    #[test]
+    fn an_eager_vote_is_sent_once_to_each_leader() {
+        let (mut log, statement) = (SignerLog::default(), Digest::default());
+        assert_eq!(
+            [1, 1, 2].map(|leader| log.insert_eager_vote(NodeId(leader), statement)),
+            [true, false, true]
+        );
+    }
+}
